@@ -28,6 +28,7 @@ extern "C" {
 #define SHEAF_CORRUPT 7       /* damaged beyond what redundancy can rebuild */
 #define SHEAF_CONFLICT 8      /* the number is not above the newest, or another job was first */
 #define SHEAF_DENIED 9        /* wrong or missing key; no permission for the folder */
+#define SHEAF_NO_MEMORY 10    /* no memory for a list of pieces or a buffer; a smaller call may work */
 
 typedef struct sheaf_job sheaf_job;
 

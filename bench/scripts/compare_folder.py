@@ -42,7 +42,8 @@ class Mounts:
         try:
             yield [root / name for root in self.roots]
         finally:
-            shutil.rmtree(self.roots[0] / name)
+            # ceph-fuse can hide a name from the client that has replaced a flat file.
+            shutil.rmtree(self.roots[0] / name, ignore_errors=bool(self.own))
 
     def empty_caches(self, folder):
         """Those of the nodes. A distributed file system's servers keep theirs."""

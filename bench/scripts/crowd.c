@@ -1,5 +1,6 @@
 /* One rank of bench/scripts/crowd.py: joins, saves 4 KiB records that are dealt to all ranks in turn, rests
- * for as many seconds as it is told, and leaves. Rank 0 says when each step is over. */
+ * for as many seconds as it is told, and leaves. Rank 0 says when each step is over. A second argument
+ * is the checkpoint's number. */
 
 #include <stdio.h>
 #include <stdlib.h>
@@ -24,9 +25,10 @@ int main(int count, char **arguments) {
     sheaf_piece pieces[RECORDS];
     for (uint64_t i = 0; i < RECORDS; i++) pieces[i] = (sheaf_piece){(i * size + rank) * RECORD, RECORD};
 
+    uint64_t number = count > 2 ? atoi(arguments[2]) : 1;
     sheaf_job *job;
     report(rank, "join", sheaf_join(&job));
-    report(rank, "save", sheaf_write_all(job, getenv("SHEAF_JOB"), 1, size * sizeof buffer, pieces, RECORDS, buffer));
+    report(rank, "save", sheaf_write_all(job, getenv("SHEAF_JOB"), number, size * sizeof buffer, pieces, RECORDS, buffer));
     sleep(count > 1 ? atoi(arguments[1]) : 0);
     return sheaf_leave(job);
 }

@@ -13,7 +13,7 @@ module sheaf
 
   integer, parameter, public :: SHEAF_OK = 0, SHEAF_INVALID = 1, SHEAF_NOT_COMMITTED = 2, &
     SHEAF_EXPIRED = 3, SHEAF_PEER_LOST = 4, SHEAF_UNAVAILABLE = 5, SHEAF_NO_SPACE = 6, &
-    SHEAF_CORRUPT = 7, SHEAF_CONFLICT = 8, SHEAF_DENIED = 9
+    SHEAF_CORRUPT = 7, SHEAF_CONFLICT = 8, SHEAF_DENIED = 9, SHEAF_NO_MEMORY = 10
 
   integer, parameter :: MAX_AXES = 8, ORDER_C = 0, ORDER_FORTRAN = 1
   integer, parameter :: INT32 = 3, INT64 = 4, FLOAT32 = 9, FLOAT64 = 10

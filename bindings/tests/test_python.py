@@ -46,6 +46,14 @@ class Python(ClusterTest):
         self.assertTrue(loaded["fortran"].flags.f_contiguous)
         self.assertEqual(list(sheaf.load("f", 1, ["i2"])), ["i2"])
 
+    def test_a_call_without_memory_is_a_memory_error_and_the_job_goes_on(self):
+        pieces = range(1 << 56)  # Only its length is looked at before the copy is allocated.
+        with self.assertRaisesRegex(MemoryError, "rank 0: its list of pieces") as raised:
+            self.job.write("f", 1, 1, pieces, b"")
+        self.assertIsInstance(raised.exception, sheaf.NoMemory)
+        self.assertEqual(raised.exception.status, 10)
+        self.write(1, b"smaller")
+
     def test_dimensions_and_attributes_come_back(self):
         attrs = {"units": "°C", "range": np.array([-1.5, 2], "f4"), "flag": np.uint8(3), "on": True}
         block = sheaf.Block(np.ones((2, 3)), (2, 3), (0, 0), dims=("y", "x"), attrs=attrs)

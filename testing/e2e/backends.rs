@@ -51,6 +51,7 @@ in_both_formats! {
         logging_leaves_no_colours_in_a_file_and_survives_a_broken_pipe,
         the_example_of_arrays_restarts_on_another_grid,
         arrays_and_background_saves_work_as_documented,
+        a_program_without_a_launcher_is_a_job_of_one_rank,
         a_job_spans_launchers,
         survivors_learn_that_a_rank_died_and_the_name_serves_again,
         other_launchers_variables_are_understood,
@@ -67,6 +68,10 @@ in_both_formats! {
         an_import_inherits_nothing,
         an_import_takes_more_pieces_than_can_be_mapped,
         an_import_finds_its_direction_and_its_number;
+    going_back:
+        checkpoints_that_were_gone_back_over_were_never_committed,
+        a_number_that_is_used_again_is_another_checkpoint,
+        going_back_needs_a_checkpoint_that_is_kept;
     metadata:
         each_checkpoint_has_its_own_metadata_and_still_inherits_cells,
         metadata_that_is_wrong_or_differs_on_one_rank_is_refused_on_all;

@@ -10,10 +10,10 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use sheaf::{Format, Status};
 
-use crate::c_program::{compile, link};
-use crate::folder::FORMATS;
+use crate::c_program::{link, refusing_library};
+use crate::folder_tools::{Restart, in_both_formats};
 use crate::full_disk::{fill_disk, on_tmpfs, on_tmpfs_with};
-use crate::image::whole;
+use crate::image::{Image, whole};
 use crate::rig::*;
 
 const RANKS: usize = 6;
@@ -31,8 +31,7 @@ impl Setup {
     pub fn new(format: Format) -> Self {
         let rig = Rig::folder_keeping(format, 0);
         link(&rig, "testing/e2e/restarting.c");
-        let options = ["-shared".as_ref(), "-fPIC".as_ref()];
-        compile(&rig, "testing/e2e/refusing.c", &options, "refusing.so");
+        refusing_library(&rig);
         Self { rig, wrapper: String::new() }
     }
 
@@ -116,12 +115,6 @@ impl Setup {
     }
 }
 
-/// Runs `test` for both formats at once, since most of its time is spent waiting.
-fn in_both_formats(test: impl Fn(Format) + Sync) {
-    let test = &test;
-    std::thread::scope(|scope| FORMATS.map(|format| drop(scope.spawn(move || test(format)))));
-}
-
 #[test]
 fn missing() {
     let setup = Setup::new(Format::Segments);
@@ -184,7 +177,7 @@ fn a_reader_that_cannot_hold_its_checkpoint_learns_that_it_has_expired() {
         (1..=2).for_each(|from| assert_eq!(setup.run(1), format!("from {from}, save 0: ")));
         kill(Pid::from_raw(reader.id() as i32), Signal::SIGCONT).unwrap();
         let printed = String::from_utf8(reader.wait_with_output().unwrap().stdout).unwrap();
-        mentions(&printed, &["read 3:", "reclaimed while it was read"]);
+        mentions(&printed, &["read 3:", "removed while it was read"]);
     });
 }
 
@@ -201,6 +194,46 @@ fn far_over_its_quota() {
         mentions(&fails(&mut setup.sheaf("rm f")), &["quota"]);
         setup.wrapper.clear();
         assert_eq!(setup.run(3), "from 1, save 0: ");
+    });
+}
+
+#[test]
+fn over_a_quota_that_only_a_sync_reports() {
+    in_both_formats(|format| {
+        let mut setup = Setup::used(format);
+        for seconds in [0, 3] {
+            setup.refusing(&format!("QUOTA_AT_SYNC={seconds}"));
+            mentions(&setup.run(3), &["from 1, save 6:", "quota"]);
+        }
+        setup.wrapper.clear();
+        assert_eq!(setup.run(3), "from 1, save 0: ");
+    });
+}
+
+#[test]
+fn a_flat_file_is_the_new_checkpoint_although_its_rename_found_stale_handles() {
+    let mut setup = Setup::used(Format::Flat);
+    for (from, failures) in [(1, 2), (2, 7)] {
+        setup.refusing(&format!("STALE_RENAMES={failures}"));
+        assert_eq!(setup.run(3), format!("from {from}, save 0: "));
+        assert!(fs::read(setup.rig.store().join("f")).unwrap() == Restart::image(from + 1).bytes);
+    }
+}
+
+/// As on Lustre, when a storage target evicts a client.
+#[test]
+fn a_save_does_not_succeed_with_writes_whose_loss_only_another_writers_sync_reported() {
+    in_both_formats(|format| {
+        let mut setup = Setup::new(format);
+        let image = Image::default().updated(1, 200 * MIB, &whole(200 * MIB, 1));
+        fs::write(setup.rig.dir().join("in"), &image.bytes).unwrap();
+        setup.refusing("FIRST_SYNC_LOSES_WRITES=1");
+        let output = setup.sheaf("import in f").output().unwrap();
+        mentions(&String::from_utf8_lossy(&output.stderr), &["writes were lost"]);
+        match output.status.success() {
+            true => setup.rig.expect("f", &image),
+            false => assert!(!setup.rig.store().join("f.sheaf/1").exists()),
+        }
     });
 }
 
@@ -279,13 +312,6 @@ fn full_for_longer_than_the_reserve_lasts() {
             write(job, "f", 2, 4096, &layout[0]).unwrap();
         });
     });
-}
-
-#[test]
-fn with_a_damaged_catalog() {
-    let setup = Setup::used(Format::Segments);
-    fs::write(setup.rig.store().join(".sheaf/catalog/000000000001"), "damage").unwrap();
-    setup.assert_cannot_join(7, "damaged");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! C programs, built against the header and the shared library, as ranks of `sheaf run`.
 
 use std::ffi::OsStr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use nix::unistd::Pid;
@@ -24,6 +24,13 @@ pub fn link(rig: &Rig, source: &str) {
     compile(rig, source, &[library.as_ref()], "program");
 }
 
+/// Builds `refusing.c`, and gives the path to preload.
+pub fn refusing_library(rig: &Rig) -> PathBuf {
+    let options = ["-shared".as_ref(), "-fPIC".as_ref()];
+    compile(rig, "testing/e2e/refusing.c", &options, "refusing.so");
+    rig.dir().join("refusing.so")
+}
+
 pub fn compile(rig: &Rig, source: &str, arguments: &[&OsStr], program: &str) {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let mut compiler = Command::new("cc");
@@ -44,6 +51,15 @@ pub fn the_example_carries_on_where_it_stopped_on_any_number_of_ranks() {
     let expected: Vec<_> =
         (0..1_000_000).flat_map(|cell| f64::from(cell + 6).to_ne_bytes()).collect();
     crate::image::same_bytes(&field, &expected);
+}
+
+#[test]
+pub fn a_program_without_a_launcher_is_a_job_of_one_rank() {
+    let rig = rig_with("examples/checkpoint.c");
+    let mut alone = Command::new(rig.dir().join("program"));
+    alone.env_clear().envs(rig.location().to_variables());
+    mentions(&succeeds(&mut alone), &["starting afresh", "saved step 3"]);
+    mentions(&succeeds(&mut alone), &["restarted from step 3", "saved step 6"]);
 }
 
 #[test]

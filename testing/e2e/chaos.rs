@@ -59,12 +59,12 @@ fn jobs_survive_cuts_of_nearly_the_silence_limit() {
 /// As many faults as there are kinds, so each rank and each job is killed and paused at every step.
 #[test]
 fn every_promise_is_kept_in_a_folder_of_segments() {
-    keeps_every_promise_in("--folder segments --faults 60 --megabytes 4", &["saves: Conflict"]);
+    keeps_every_promise_in("--folder segments --faults 64 --megabytes 4", &[]);
 }
 
 #[test]
 fn every_promise_is_kept_in_a_folder_of_flat_files() {
-    keeps_every_promise_in("--folder flat --faults 68 --megabytes 4", &["looks at a flat file"]);
+    keeps_every_promise_in("--folder flat --faults 72 --megabytes 4", &["looks at a flat file"]);
 }
 
 /// A killed client holds up all the others for 30 s, so there are few faults.
@@ -84,7 +84,10 @@ fn keeps_every_promise_in(arguments: &str, findings: &[&str]) {
     let summary = command.output().unwrap();
     let text = String::from_utf8_lossy(&summary.stdout) + String::from_utf8_lossy(&summary.stderr);
     assert!(summary.status.success(), "{text}\nThe evidence is in {:?}", scratch.keep());
-    mentions(&text, &["saves: succeeded", "verified at the end", "Violations: 0"]);
+    mentions(
+        &text,
+        &["saves: succeeded", "saves: Conflict", "verified at the end", "Violations: 0"],
+    );
     mentions(&text, findings);
     assert!(is_empty(scratch.path()));
 }

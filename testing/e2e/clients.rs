@@ -136,7 +136,7 @@ fn a_client_that_wakes_after_its_session_has_expired_spoils_nothing() {
 
 #[test]
 #[ignore = "make test-ceph runs it"]
-fn a_job_carries_on_after_other_clients_have_compacted_the_log() {
+fn a_job_carries_on_after_other_clients_have_saved_many_checkpoints() {
     assert!(file_system().is_some(), "run this with `make test-ceph`");
     for rig in FORMATS.map(|format| Rig::folder_keeping(format, 0)) {
         let join = |client| {
@@ -152,7 +152,7 @@ fn a_job_carries_on_after_other_clients_have_compacted_the_log() {
         };
         save(&mut idle, 1);
         (2..60).for_each(|number| save(&mut busy[number as usize % 3], number));
-        assert!(!rig.store().join(".sheaf/catalog/000000000010").exists());
+        assert!(!rig.store().join("f.sheaf/1").exists());
         save(&mut idle, 60);
         busy.into_iter().chain([idle]).for_each(Job::leave);
         rig.expect("f", &image);

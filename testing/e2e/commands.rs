@@ -47,6 +47,18 @@ fn commands_fail_when_there_is_no_cluster_to_ask() {
 }
 
 #[test]
+fn commands_that_are_for_servers_say_so_in_a_folder() {
+    let rig = Rig::folder_keeping(sheaf::Format::Segments, 0);
+    rig.save_whole("f", 1, 10);
+    for command in ["status", "top", "keep", "keep 3", "recover"] {
+        let with = |option| sheaf(rig.dir(), &format!("{command} {option} store"));
+        for mut command in [rig.sheaf(command), with("--store"), with("--cluster")] {
+            mentions(&fails(&mut command), &["is for a cluster of Sheaf's servers", "sheaf ls"]);
+        }
+    }
+}
+
+#[test]
 fn commands_fail_with_another_clusters_key() {
     for catalog in [CatalogKind::Embedded, CatalogKind::Etcd] {
         let rig = Rig::shaped(ClusterShape {

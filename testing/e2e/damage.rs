@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use fastrand::Rng;
 use sheaf_core::Status;
@@ -30,15 +31,19 @@ fn update(rig: &Rig, image: &Image) -> Image {
 
 /// Turns over one bit in every stripe that a server holds.
 pub fn rot(rig: &Rig, server: Process) {
-    for path in rig.files_of(server).filter(|path| path.extension() == Some("sealed".as_ref())) {
-        let file = File::options().read(true).write(true).open(path).unwrap();
-        for offset in (5..file.metadata().unwrap().len()).step_by(MIB as usize) {
-            let mut byte = [0];
-            file.read_exact_at(&mut byte, offset).unwrap();
-            file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
-        }
-        file.sync_all().unwrap();
+    let is_sealed = |path: &PathBuf| path.extension() == Some("sealed".as_ref());
+    rig.files_of(server).filter(is_sealed).for_each(|path| rot_file(&path));
+}
+
+/// Turns over one bit in every stripe of one of a server's files.
+pub fn rot_file(path: &Path) {
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    for offset in (5..file.metadata().unwrap().len()).step_by(MIB as usize) {
+        let mut byte = [0];
+        file.read_exact_at(&mut byte, offset).unwrap();
+        file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
     }
+    file.sync_all().unwrap();
 }
 
 #[test]

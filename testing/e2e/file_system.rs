@@ -28,7 +28,7 @@ pub fn scratch() -> PathBuf {
 /// Has node `n0` use client `first`, node `n1` the next, and so on.
 pub fn through_own_client(mut settings: Settings, first: usize) -> Settings {
     let node = settings.node.trim_start_matches('n').parse().unwrap_or(0);
-    if let (Some(mount), Location::Folder(path, _)) = (mount(first + node), &mut settings.location)
+    if let (Some(mount), Location::Folder(path, ..)) = (mount(first + node), &mut settings.location)
     {
         *path = mount.join(path.strip_prefix(scratch()).unwrap());
     }

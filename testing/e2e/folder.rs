@@ -24,8 +24,9 @@ pub fn rig(format: Format) -> Rig {
     Rig::folder_keeping(format, 0)
 }
 
-fn largest_data_file(rig: &Rig) -> PathBuf {
-    let files = files_under(&rig.store().join(".sheaf/data"));
+/// The largest file in the directory `checkpoint`, such as `f.sheaf/1`.
+pub fn largest_file(rig: &Rig, checkpoint: &str) -> PathBuf {
+    let files = files_under(&rig.store().join(checkpoint));
     files.into_iter().max_by_key(|file| file.metadata().unwrap().len()).unwrap()
 }
 
@@ -51,7 +52,7 @@ fn a_job_leaves_only_what_is_kept() {
 fn a_file_remembers_its_format_and_how_many_to_keep() {
     let rig = Rig::folder_keeping(Format::Flat, 4);
     rig.save_whole("f", 1, MIB);
-    let defaults = Location::Folder(rig.store(), FolderOptions::default());
+    let defaults = Location::Folder(rig.store(), FolderOptions::default(), None);
     for number in 2..=6 {
         let save = |job: &mut Job, _| write(job, "f", number, MIB, &[piece(0, MIB)]);
         agreed(play(&NodeRanks::whole(defaults.clone(), 1, 1), save)).unwrap();
@@ -115,13 +116,13 @@ fn damage_is_never_read() {
     let open = |path| File::options().read(true).write(true).open(path).unwrap();
     let faults: [&dyn Fn(PathBuf); 3] =
         [&|path| flip(open(path)), &|path| open(path).set_len(100).unwrap(), &|path| {
-            fs::remove_dir_all(path.parent().unwrap()).unwrap()
+            files_under(path.parent().unwrap()).iter().for_each(|it| fs::remove_file(it).unwrap())
         }];
     for (format, fault) in FORMATS.into_iter().flat_map(|it| faults.map(|fault| (it, fault))) {
         let rig = rig(format);
         let image = rig.save_whole("f", 1, SIZE);
         succeeds(&mut rig.sheaf("verify f"));
-        fault(largest_data_file(&rig));
+        fault(largest_file(&rig, "f.sheaf/1"));
         refused(rig.load("f", None, &whole(SIZE, 3), &image), Status::Corrupt);
         mentions(&fails(&mut rig.sheaf("verify f")), &["damaged"]);
         rig.expect("f", &rig.save_whole("f", 2, SIZE));
@@ -132,7 +133,7 @@ fn damage_is_never_read() {
 fn a_save_does_not_succeed_if_what_it_inherits_has_been_purged() {
     for rig in FORMATS.map(rig) {
         rig.save_whole("f", 1, SIZE);
-        fs::remove_file(largest_data_file(&rig)).unwrap();
+        fs::remove_file(largest_file(&rig, "f.sheaf/1")).unwrap();
         fs::remove_file(rig.store().join("f")).ok();
         refused(rig.save("f", 2, SIZE, &vec![vec![]]), Status::Corrupt);
     }
@@ -148,7 +149,8 @@ fn bad_settings_are_refused() {
 
     fs::write(rig.dir().join("file"), "").unwrap();
     for (name, word) in [("absent", "does not exist"), ("file", "Not a directory")] {
-        let share = NodeRanks::whole(Location::Folder(rig.dir().join(name), <_>::default()), 4, 2);
+        let share =
+            NodeRanks::whole(Location::Folder(rig.dir().join(name), <_>::default(), None), 4, 2);
         let joined = agreed(share.in_threads(|settings| Job::join_with(&settings).map(Job::leave)));
         mentions(&refused(joined, Status::Invalid), &[word]);
     }

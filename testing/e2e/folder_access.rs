@@ -10,10 +10,10 @@ use std::process::{Command, Stdio};
 
 use nix::sys::socket::{AddressFamily, SockFlag, SockType, socket};
 use sheaf::Format;
-use sheaf_catalog::JobFiles;
 use sheaf_local::{NodeRanks, Ranks};
 use sheaf_net::Secret;
 use sheaf_net::os::{Keys, Runtime, Site};
+use sheaf_store::JobFiles;
 
 use crate::bad_folders::Setup;
 use crate::folder::FORMATS;
@@ -49,7 +49,8 @@ fn start(setup: &Setup, job: &NodeRanks, rank: u32) -> Ranks {
 /// The secrets that a leader of `job` would find.
 fn secrets(site: &Site, job: &NodeRanks) -> Vec<Secret> {
     let runtime = Runtime::new(site, 1).unwrap();
-    let found = runtime.block_on(JobFiles::of(&runtime.host(), &job.job).unwrap().read());
+    let files = JobFiles::of(&runtime.host(), site.cluster.stripe, &job.job).unwrap();
+    let found = runtime.block_on(files.read());
     found.into_iter().map(|file| file.secret).collect()
 }
 

@@ -3,8 +3,10 @@
 use std::fs;
 
 use fastrand::Rng;
-use sheaf_core::{Outcome, Status};
-use sheaf_local::{ClusterShape, Role};
+use sheaf_core::folder::Format;
+use sheaf_core::{FileName, Outcome, Status};
+use sheaf_local::{ClusterShape, CommandClient, NodeRanks, Role};
+use sheaf_net::os::Site;
 
 use crate::image::{Image, Layout, dealt, overlapping, piece, same_bytes, scattered};
 use crate::rig::*;
@@ -91,4 +93,36 @@ fn a_lost_server_is_read_around_and_then_rebuilt() {
         eventually("redundancy is whole again", || rig.degraded_bytes() == 0);
     }
     succeeds(&mut rig.sheaf("verify f"));
+}
+
+#[test]
+fn small_saves_do_not_multiply_the_manifest_by_the_nodes() {
+    const NODES: u32 = 24;
+    const SAVES: u64 = 12;
+    let size = u64::from(NODES) * 9 * MIB;
+    for rig in [rig(), Rig::folder_keeping(Format::Segments, 2)] {
+        let client = CommandClient::new(Site::open(&rig.location()).unwrap(), 1).unwrap();
+        let manifest_bytes = || {
+            let file = client.file(&FileName::new("f").unwrap()).unwrap();
+            file.checkpoints.last().unwrap().root.blob.length()
+        };
+        let layout = dealt(size, NODES as usize, 32 << 10);
+        let nodes = || NodeRanks::whole(rig.location(), NODES, NODES);
+        agreed(play(&nodes(), |job, rank| write(job, "f", 1, size, &layout[rank]))).unwrap();
+        let mut image = Image::default().updated(1, size, &layout);
+        let first = manifest_bytes();
+
+        // Each save is large enough to compact the bytes around it, which cuts a hole in a band.
+        let mut rng = Rng::with_seed(1);
+        for number in 2..2 + SAVES {
+            let update = vec![vec![piece(rng.u64(..size - 3 * MIB), 3 * MIB)]];
+            rig.save("f", number, size, &update).unwrap();
+            image = image.updated(number, size, &update);
+            let bytes = manifest_bytes();
+            assert!(bytes < first + number * 1500, "{bytes} bytes at {number}, from {first}");
+        }
+        rig.expect("f", &image);
+        agreed(play(&nodes(), |job, rank| image.check(job, "f", None, &layout[rank]))).unwrap();
+        succeeds(&mut rig.sheaf("verify f"));
+    }
 }

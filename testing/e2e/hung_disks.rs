@@ -18,10 +18,10 @@ fn server(id: u16) -> Process {
 }
 
 /// A disk that hangs until this is dropped.
-struct Hang(PathBuf);
+pub struct Hang(PathBuf);
 
 impl Hang {
-    fn begin(rig: &Rig, server: Process, marker: &str) -> Self {
+    pub fn begin(rig: &Rig, server: Process, marker: &str) -> Self {
         let path = rig.folder(server).join(marker);
         fs::write(&path, "").unwrap();
         Self(path)

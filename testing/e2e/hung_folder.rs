@@ -5,28 +5,30 @@ use std::process::Command;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use sheaf_core::folder::{CATALOG_DIR, Format};
+use sheaf_core::folder::Format;
 
-use crate::c_program::link;
+use crate::c_program::{link, refusing_library};
 use crate::folder::rig;
-use crate::rig::{eventually, is_paused, mentions, succeeds};
+use crate::rig::{eventually, is_paused, mentions};
 
 #[test]
 fn a_call_that_waits_for_the_file_system_says_so_and_then_goes_on() {
     let rig = rig(Format::Segments);
     rig.save_whole("f", 1, 10);
-    // Opening a named pipe blocks, as any call on a hung file system does.
-    let entry = rig.store().join(CATALOG_DIR).join(format!("{:012}", 0));
-    let (contents, log) = (fs::read(&entry).unwrap(), rig.dir().join("stderr"));
-    fs::remove_file(&entry).unwrap();
-    succeeds(Command::new("mkfifo").arg(&entry));
+    let entry = rig.store().join("f.sheaf/1/description");
+    let log = rig.dir().join("stderr");
+    let hung = rig.dir().join("hung");
+    fs::write(&hung, "").unwrap();
 
-    let mut listing = rig.sheaf("ls").stderr(File::create(&log).unwrap()).spawn().unwrap();
+    let mut listing = rig.sheaf("ls");
+    listing.env("LD_PRELOAD", refusing_library(&rig));
+    listing.env("HUNG_NAME", "description").env("HUNG_WHILE", &hung);
+    let mut listing = listing.stderr(File::create(&log).unwrap()).spawn().unwrap();
     eventually("the wait was logged", || {
         let log = fs::read_to_string(&log).unwrap();
         log.contains("waiting for the file system") && log.contains(entry.to_str().unwrap())
     });
-    fs::write(&entry, contents).unwrap();
+    fs::remove_file(hung).unwrap();
     assert!(listing.wait().unwrap().success());
 }
 
@@ -52,5 +54,5 @@ fn a_folder_that_is_gone_for_a_while_is_waited_for_and_not_taken_for_empty() {
     fs::rename(away, rig.store()).unwrap();
     assert!(rank.wait().unwrap().success());
     assert!(!is_published);
-    mentions(&logged, &["waits to be given its name", "unmounted"]);
+    mentions(&logged, &["waiting to learn the outcome", "unmounted"]);
 }

@@ -55,7 +55,7 @@ impl Mount {
         fs::read_to_string("/proc/mounts").unwrap().contains(self.dir.path().to_str().unwrap())
     }
 
-    fn list(&self, directory: &str) -> Vec<String> {
+    pub fn list(&self, directory: &str) -> Vec<String> {
         let entries = fs::read_dir(self.path(directory)).unwrap();
         entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect()
     }

@@ -8,11 +8,11 @@ use std::thread;
 use nix::sys::signal::Signal;
 use sheaf::Format;
 use sheaf_core::RunId;
-use sheaf_core::folder::CATALOG_DIR;
 use sheaf_local::{CommandClient, LocalCluster, Process, Role};
 
+use crate::c_program::refusing_library;
 use crate::damage::rot;
-use crate::image::{Image, same_bytes};
+use crate::image::{Image, content, piece, same_bytes};
 use crate::mount::{Mount, expect_range};
 use crate::rig::*;
 
@@ -130,13 +130,42 @@ fn a_mount_that_is_paused_past_its_lease_holds_again_or_gives_errors() {
 }
 
 #[test]
+fn beyond_the_limit_on_descriptors_a_removed_file_gives_errors_and_never_other_bytes() {
+    const FILES: usize = 60;
+    let rig = Rig::folder_keeping(Format::Segments, 2);
+    let names: Vec<_> = (0..FILES).map(|number| format!("f{number}")).collect();
+    let save_all = |number| {
+        let save = |job: &mut sheaf::Job, name| write(job, name, number, 99, &[piece(0, 99)]);
+        rig.job(1, |job, _| names.iter().for_each(|name| _ = save(job, name).unwrap()));
+    };
+    save_all(1);
+    let mut command = Command::new("prlimit");
+    command.args(["--nofile=128", SHEAF, "mount"]).envs(rig.location().to_variables());
+    let mount = Mount::start(command);
+    let files: Vec<_> = names.iter().map(|name| mount.open(name)).collect();
+    (2..=3).for_each(save_all);
+
+    let mut unreadable = 0;
+    for file in &files {
+        let mut found = [0; 99];
+        match file.read_exact_at(&mut found, 0) {
+            Ok(()) => same_bytes(&found, &content(1, &[piece(0, 99)])),
+            Err(error) if error.raw_os_error() == Some(libc::EIO) => unreadable += 1,
+            Err(error) => panic!("{error}"),
+        }
+    }
+    assert!((1..FILES).contains(&unreadable), "{unreadable} files were unreadable");
+    for name in &names {
+        same_bytes(&fs::read(mount.path(name)).unwrap(), &content(3, &[piece(0, 99)]));
+    }
+}
+
+#[test]
 fn a_folder_that_cannot_be_written_is_shown_all_the_same() {
     let rig = Rig::folder_keeping(Format::Segments, 2);
     let image = rig.save_whole("f", 1, MIB);
-    let options = ["-shared".as_ref(), "-fPIC".as_ref()];
-    crate::c_program::compile(&rig, "testing/e2e/refusing.c", &options, "refusing.so");
     let (mut command, cause) = (rig.sheaf("mount"), rig.dir().join("over-quota"));
-    command.env("LD_PRELOAD", rig.dir().join("refusing.so")).env("OVER_QUOTA_WHILE", &cause);
+    command.env("LD_PRELOAD", refusing_library(&rig)).env("OVER_QUOTA_WHILE", &cause);
     let mount = Mount::start(command);
     same_bytes(&fs::read(mount.path("f")).unwrap(), &image.bytes);
     fs::write(cause, "").unwrap();
@@ -148,14 +177,14 @@ fn a_folder_that_cannot_be_written_is_shown_all_the_same() {
 fn while_a_folder_hangs_a_reader_can_be_killed_and_the_mount_stopped() {
     let rig = Rig::folder_keeping(Format::Segments, 2);
     rig.save_whole("f", 1, 10);
-    let (log, catalog) = (rig.dir().join("stderr"), rig.store().join(CATALOG_DIR));
+    let log = rig.dir().join("stderr");
+    let hung = rig.dir().join("hung");
     let mut command = rig.sheaf("mount");
+    command.env("LD_PRELOAD", refusing_library(&rig));
+    command.env("HUNG_NAME", "description").env("HUNG_WHILE", &hung);
     command.stderr(File::create(&log).unwrap());
     let mut mount = Mount::start(command);
-    // Opening a named pipe blocks, as any call on a hung file system does.
-    let names = fs::read_dir(&catalog).unwrap().map(|entry| entry.unwrap().file_name());
-    let last = names.filter_map(|name| name.to_str()?.parse::<u64>().ok()).max().unwrap();
-    succeeds(Command::new("mkfifo").arg(catalog.join(format!("{:012}", last + 1))));
+    fs::write(hung, "").unwrap();
 
     let mut reader = Command::new("cat").arg(mount.path("f")).spawn().unwrap();
     eventually("the wait was logged", || fs::read_to_string(&log).unwrap().contains("waiting for"));

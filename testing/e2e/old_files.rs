@@ -226,3 +226,63 @@ fn a_recovery_does_not_go_by_a_file_that_lacks_most_servers() {
     succeeds(&mut rig.sheaf("recover"));
     rig.expect("f", &image);
 }
+
+#[test]
+fn an_edit_of_parity_or_keep_is_reported_with_what_to_do() {
+    let rig = Rig::new();
+    rig.save_whole("f", 1, MIB);
+    assert_eq!(rig.json("status")["warnings"], serde_json::json!([]));
+    let log = || fs::read_to_string(rig.dir().join("log/server-1.log")).unwrap();
+    let of_parity = ["parity = 2", "is ignored", "parity = 1", "sheaf export", "sheaf import"];
+    let of_keep = ["keep = 7", "sheaf keep 7"];
+
+    let edited = Cluster { parity: 2, keep: 7, ..Cluster::clone(&rig.site().cluster) };
+    let new_file = rig.dir().join("edited.toml");
+    fs::write(&new_file, edited.to_toml()).unwrap();
+    fs::rename(new_file, &rig.site().path).unwrap();
+    let status = succeeds(&mut rig.sheaf("status"));
+    mentions(&status, &of_parity);
+    mentions(&status, &of_keep);
+    mentions(&rig.json("status")["warnings"].to_string(), &of_parity);
+    eventually("a running server says so", || log().contains("an edit of `parity` or `keep`"));
+
+    let stderr = |arguments| {
+        let output = rig.sheaf(arguments).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    rig.kill(server(1)).unwrap();
+    mentions(&stderr("up ."), &of_parity);
+    eventually("a server that starts says so", || log().contains("sheaf import"));
+    mentions(&stderr("import cluster.toml g"), &of_parity);
+    mentions(&fails(&mut rig.sheaf("up . --parity 1")), &["sheaf export"]);
+}
+
+#[test]
+fn a_file_that_lacks_most_servers_does_not_make_a_quorum_of_the_rest() {
+    let rig = Rig::shaped(ClusterShape { aggregators: 0, ..ClusterShape::default() });
+    let image = rig.save_whole("f", 1, MIB);
+    let mut short = Cluster::clone(&rig.site().cluster);
+    short.servers.truncate(3);
+    let old = other_host(&rig, &short);
+    (3..10).for_each(|id| rig.kill(server(id)).unwrap());
+    mentions(&refused(save_from(&old, "f", 2, MIB), Status::Unavailable), &["out of date"]);
+    rig.up().unwrap();
+    rig.expect("f", &image);
+}
+
+#[test]
+fn servers_that_are_gone_for_ever_can_be_retired_without_a_quorum() {
+    let rig = Rig::new();
+    rig.save_whole("before", 1, MIB);
+    (4..10).for_each(|id| rig.destroy(server(id)));
+    let mut cluster = Cluster::clone(&rig.site().cluster);
+    cluster.servers[4..].iter_mut().for_each(|server| server.retired = true);
+    publish(rig.dir(), &cluster);
+    eventually("the servers have read the file", || {
+        succeeds(&mut rig.sheaf("recover --without 4,5,6,7,8,9"));
+        rig.sheaf("rm before").output().unwrap().status.success()
+    });
+    let image = rig.save_whole("f", 1, MIB);
+    rig.expect("f", &image);
+}

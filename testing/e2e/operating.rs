@@ -56,6 +56,14 @@ pub fn holds_objects(rig: &Rig, id: u16) -> bool {
 fn a_running_job_outlives_every_server_that_it_began_with() {
     let rig = Rig::shaped(ClusterShape { servers: 8, ..ClusterShape::default() });
     let all = Cluster::clone(&rig.site().cluster);
+    // Half of the servers cannot simply be left out, since the rest are no quorum.
+    let mut halved = all.clone();
+    halved.servers[4..].iter_mut().for_each(|server| server.retired = true);
+    publish(rig.dir(), &halved);
+    eventually("the cluster has four servers", || {
+        let log = |id| fs::read_to_string(rig.log_file(server(id))).unwrap();
+        (0..8).any(|id| log(id).contains("servers_changed"))
+    });
     LocalCluster::down(rig.dir()).unwrap();
     publish(rig.dir(), &Cluster { servers: all.servers[..4].to_vec(), ..all.clone() });
     succeeds(&mut rig.sheaf("up ."));

@@ -159,3 +159,20 @@ fn a_repeated_layout_is_not_sent_again_and_a_changed_one_is() {
     assert!(exchanged[0].min(exchanged[2]) >= listed, "{exchanged:?}");
     rig.expect("f", &Image::default().updated(4, size, &first));
 }
+
+/// XXH3 sums the words of a list, and the products of their halves after mixing in a published
+/// constant. These offsets' low halves equal the constant's, so their products are zero, and what is
+/// added to one high half can be taken from the other.
+#[test]
+fn a_list_that_was_crafted_to_hash_like_the_last_one_is_not_taken_for_it() {
+    let list = |moved: u64| {
+        let mut pieces = [piece(0, 0); 32];
+        pieces[0] = piece(((1 + moved) << 32) + 0x396c_feb8, 100);
+        pieces[4] = piece(((2 - moved) << 32) + 0x2c81_017c, 100);
+        pieces
+    };
+    Rig::new().job(1, |job, _| {
+        write(job, "f", 1, 1 << 40, &list(0)).unwrap();
+        read_expecting(job, "f", None, &list(1), &[0; 200]).unwrap();
+    });
+}

@@ -1,7 +1,9 @@
 /* Joins, restarts from the newest checkpoint of "f" if there is one, and saves the next. Every rank
- * prints one line: how far it came, with the status and the message of the call that failed. */
+ * prints one line: how far it came, with the status and the message of the call that failed.
+ * With ONE_PIECE set it saves only its first piece, and inherits the rest. */
 #include <sheaf.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 
 #define SIZE (12 << 20)
@@ -31,6 +33,7 @@ int main(void) {
         printf("wrong bytes\n");
     } else {
         memset(state, (int)number + 1, length);
+        if (getenv("ONE_PIECE")) count = 1;
         status = sheaf_write_all(job, "f", number + 1, SIZE, mine, count, state);
         printf("from %d, save %d: %s\n", (int)number, status, sheaf_last_error());
     }

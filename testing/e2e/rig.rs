@@ -56,7 +56,7 @@ impl Rig {
     pub fn folder_keeping(format: Format, keep: u32) -> Self {
         let dir = TempDir::with_prefix_in("sheaf-", file_system::scratch()).unwrap();
         ["store", "log"].into_iter().for_each(|it| fs::create_dir(dir.path().join(it)).unwrap());
-        Self::Folder(dir, FolderOptions { format, keep: NonZero::new(keep) })
+        Self::Folder(dir, FolderOptions { format, keep: NonZero::new(keep), ..Default::default() })
     }
 
     /// Where commands work.
@@ -75,7 +75,7 @@ impl Rig {
     pub fn location(&self) -> Location {
         match self {
             Self::Cluster(cluster) => cluster.site().location(),
-            Self::Folder(_, options) => Location::Folder(self.store(), *options),
+            Self::Folder(_, options) => Location::Folder(self.store(), *options, None),
         }
     }
 

@@ -4,13 +4,14 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixStream};
+use std::path::Path;
 use std::process::Command;
 use std::{fs, iter};
 
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use sheaf_core::cluster::CatalogKind;
 use sheaf_core::message::PROTOCOL_VERSION;
-use sheaf_local::{ClusterShape, NodeRanks};
+use sheaf_local::{ClusterShape, NodeRanks, Role};
 use sheaf_net::os::Keys;
 
 use crate::rig::{Rig, SHEAF, eventually, succeeds};
@@ -101,6 +102,22 @@ pub fn strangers(rig: &Rig) -> [ClientConfig; 2] {
     })
 }
 
+/// A client that trusts the cluster, and shows the key in `secret`. Its certificate has the name
+/// that etcd's members demand of each other, if there is one, so that only the key can be at fault.
+fn posing_as_member(rig: &Rig, secret: &Path) -> ClientConfig {
+    let member = rig.instance(Role::Catalog.number(0)).unwrap();
+    let command = fs::read_to_string(format!("/proc/{}/cmdline", member.pid())).unwrap();
+    let from_flag = command.split('\0').skip_while(|word| *word != "--peer-cert-allowed-hostname");
+    let names = Vec::from_iter(from_flag.skip(1).take(1));
+    let copy = tempfile::tempdir_in(rig.dir()).unwrap();
+    succeeds(Command::new("cp").arg("-aT").args([secret, copy.path()]));
+    fs::write(copy.path().join("cert.pem"), Keys::certify(secret, &names).unwrap()).unwrap();
+    let theirs = Keys::load(copy.path()).unwrap().client_config();
+    let mut config = ClientConfig::clone(&rig.site().keys.client_config());
+    config.client_auth_cert_resolver = theirs.client_auth_cert_resolver.clone();
+    config
+}
+
 fn every_socket_needs_the_key(catalog: CatalogKind, catalog_sockets: usize) {
     let rig = Rig::shaped(ClusterShape {
         servers: 3,
@@ -127,11 +144,14 @@ fn every_socket_needs_the_key(catalog: CatalogKind, catalog_sockets: usize) {
     assert_eq!(sockets.len(), catalog_sockets + 3 + 2 + 3, "{sockets:?}");
 
     let [none, foreign] = strangers(&rig);
+    let impostor = posing_as_member(&rig, &rig.dir().join("other"));
+    let holder = posing_as_member(&rig, &rig.site().secret_dir());
     for socket in &sockets {
         socket.throw_garbage();
         assert!(!socket.answers(&none), "{socket:?} needs no key");
         assert!(!socket.answers(&foreign), "{socket:?} takes another cluster's key");
-        assert!(socket.answers(&rig.site().keys.client_config()), "{socket:?} answers nobody");
+        assert!(!socket.answers(&impostor), "{socket:?} takes a member's name for the key");
+        assert!(socket.answers(&holder), "{socket:?} answers nobody");
     }
 
     let mut second =

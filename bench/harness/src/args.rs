@@ -196,7 +196,9 @@ impl Args {
     pub(crate) fn location_of(&self, share: &NodeRanks, rank: Rank) -> Location {
         let node = share.nodes.iter().position(|node| node == share.node(rank)).unwrap_or(0);
         match (share.settings(rank).location, self.mounts.iter().cycle().nth(node)) {
-            (Location::Folder(_, options), Some(mount)) => Location::Folder(mount.clone(), options),
+            (Location::Folder(_, options, from), Some(mount)) => {
+                Location::Folder(mount.clone(), options, from)
+            }
             (location, _) => location,
         }
     }

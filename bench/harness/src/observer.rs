@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::{join_all, join3};
-use sheaf_core::folder::DATA_DIR;
 use sheaf_core::message::Identity;
 use sheaf_core::message::server::{Counters, Health};
 use sheaf_core::{Boot, Checkpoint, FileName, ServerId, Status};
@@ -93,8 +92,8 @@ impl Observer {
     }
 
     pub fn newest(&self, file: &str) -> Result<Checkpoint> {
-        let newest = self.client.file(&FileName::new(file)?)?.checkpoints.pop();
-        Ok(newest.with_context(|| format!("{file} has no checkpoint"))?.number)
+        let record = self.client.file(&FileName::new(file)?)?;
+        Ok(record.newest()?.with_context(|| format!("{file} has no checkpoint"))?.number)
     }
 
     /// Removes a file, if there is one, and frees its space.
@@ -114,8 +113,7 @@ impl Observer {
         let site = &self.client.site;
         if site.cluster.folder.is_some() {
             self.reclaim().ok()?;
-            let attempts = fs::read_dir(site.path.join(DATA_DIR)).ok()?.flatten();
-            return Some(attempts.filter_map(|attempt| disk_usage(&attempt.path())).sum());
+            return disk_usage(&site.path);
         }
         let folders = site.cluster.servers.iter().map(|one| site.resolve(&one.dir));
         if !folders.clone().all(|folder| folder.is_dir()) {
@@ -131,9 +129,19 @@ fn worst(seen: &[Seen], so_far: Option<Usage>) -> Option<Usage> {
     Usage::worst(usages.chain([so_far]))
 }
 
+/// The space that the files in `folder` and below take. A file with several names counts once.
 fn disk_usage(folder: &Path) -> Option<u64> {
-    let files = fs::read_dir(folder).ok()?.filter_map(|entry| entry.ok()?.metadata().ok());
-    Some(files.map(|file| file.blocks() * 512).sum())
+    let mut blocks = BTreeMap::new();
+    let mut unvisited = Vec::from_iter(fs::read_dir(folder).ok()?.flatten());
+    while let Some(entry) = unvisited.pop() {
+        let Ok(found) = entry.metadata() else { continue };
+        if found.is_dir() {
+            unvisited.extend(fs::read_dir(entry.path()).into_iter().flatten().flatten());
+        } else {
+            blocks.insert(found.ino(), found.blocks());
+        }
+    }
+    Some(blocks.values().sum::<u64>() * 512)
 }
 
 fn add_growth(total: &mut Counters, then: Counters, now: Counters) {
@@ -144,4 +152,20 @@ fn add_growth(total: &mut Counters, then: Counters, now: Counters) {
     total.lock_revocations += now.lock_revocations - then.lock_revocations;
     total.syncs += now.syncs - then.syncs;
     total.fenced_writes += now.fenced_writes - then.fenced_writes;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_counts_once_however_deep_it_lies_and_however_many_names_it_has() {
+        let folder = tempfile::tempdir().unwrap();
+        let [first, second] = ["f.sheaf/1", "f.sheaf/2"].map(|dir| folder.path().join(dir));
+        [&first, &second].into_iter().for_each(|dir| fs::create_dir_all(dir).unwrap());
+        fs::write(first.join("segment"), [1; 1 << 16]).unwrap();
+        fs::hard_link(first.join("segment"), second.join("segment")).unwrap();
+        let blocks = first.join("segment").metadata().unwrap().blocks();
+        assert_eq!(disk_usage(folder.path()), Some(blocks * 512));
+    }
 }

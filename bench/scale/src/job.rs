@@ -8,7 +8,9 @@ use bytesize::ByteSize;
 use sheaf_bench::{Pattern, Placement, Tile, shuffle};
 use sheaf_core::cluster::{AggregatorConfig, ServerConfig};
 use sheaf_core::codec::encode;
+use sheaf_core::digest::Digest;
 use sheaf_core::extents::Extents;
+use sheaf_core::fingerprint::FingerprintKey;
 use sheaf_core::listing::NodeLists;
 use sheaf_core::message::job::{FAN_IN, Node};
 use sheaf_core::plan::{Census, Domains};
@@ -98,7 +100,14 @@ impl Job {
     pub fn demands(&self, cluster: &Cluster) -> Vec<Vec<u8>> {
         let file = FileName::new("scale").expect("the name is good");
         let (number, size, arrays) = (Checkpoint(1), self.size(), Default::default());
-        let intent = Intent::Save { file, number, size, inherit: true, arrays, replicated: 0 };
+        let intent = Intent::Save {
+            file,
+            number,
+            size,
+            inherit: true,
+            arrays,
+            replicated: Digest::default(),
+        };
         let merge = |a: CallSummary, b| a.merge(b).expect("the ranks agree");
         let places = self.places();
         let of_node = |node| {
@@ -131,6 +140,7 @@ impl Job {
                 tables.iter().map(|(_, table)| table.ranges()),
                 stretches,
                 stripe,
+                FingerprintKey([1; 16]),
             )
         };
         let merge = |mut total: Census, more| {

@@ -7,11 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
+use sheaf_core::band::{Band, Member, layer_of};
 use sheaf_core::codec::{decode, encode, scramble};
 use sheaf_core::fingerprint::Fingerprint;
-use sheaf_core::image::{
-    Blob, Group, Index, Manifest, Part, Segment, Slice, Stripe, distinct_parts,
-};
+use sheaf_core::image::{Blob, Group, Index, Manifest, Part, Segment, Stripe, distinct_parts};
 use sheaf_core::message::aggregator::{Cell, Introduce};
 use sheaf_core::message::server::Confirm;
 use sheaf_core::placement::Placement;
@@ -123,11 +122,11 @@ impl Plan {
                 self.task_size = self.task_size.max(task.len());
                 let stored = ByteRange::at(range.start, bytes);
                 let segments = segments(cluster, number, stored, neighbourhood);
-                let slice = move |segment| Slice { range, segment, owner };
-                written.insert(number, segments.into_iter().map(slice));
+                let band = move |segment| Band::new(vec![range], vec![Member { segment, owner }]);
+                written.insert(number, segments.into_iter().map(band));
             }
         }
-        Manifest { layers: vec![written.into_values().flatten().collect()] }
+        Manifest { layers: vec![layer_of(written.into_values().flatten())] }
     }
 
     fn make_durable(&mut self, manifest: &Manifest) {

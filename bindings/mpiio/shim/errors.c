@@ -14,6 +14,7 @@ int mpi_class(int outcome) {
         MPI_ERR_ACCESS,       MPI_ERR_READ_ONLY,   MPI_ERR_NO_SPACE,
         MPI_ERR_IO,           MPI_ERR_UNSUPPORTED_DATAREP,
         MPI_ERR_INTERN,       MPI_ERR_UNSUPPORTED_OPERATION,
+        MPI_ERR_NO_MEM,
     };
     return classes[outcome];
 }

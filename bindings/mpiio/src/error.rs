@@ -26,6 +26,7 @@ impl Class {
     pub const DATA_REPRESENTATION: Self = Self(13);
     pub const INTERNAL: Self = Self(14);
     pub const UNSUPPORTED: Self = Self(15);
+    pub const NO_MEMORY: Self = Self(16);
 
     pub fn because(self, message: impl Into<String>) -> Error {
         Error { class: self, message: Some(message.into()) }
@@ -65,6 +66,7 @@ impl From<SheafError> for Error {
             Status::Conflict => Class::FILE_IN_USE,
             Status::Denied => Class::ACCESS,
             Status::NoSpace => Class::NO_SPACE,
+            Status::NoMemory => Class::NO_MEMORY,
             Status::Expired | Status::PeerLost | Status::Unavailable | Status::Corrupt => Class::IO,
         };
         class.because(message)

@@ -128,13 +128,20 @@ class Rig(unittest.TestCase):
         shutil.rmtree(self.dir / server["dir"])
 
     def stored_bytes(self):
-        total, files = 0, "store/.sheaf/data/*/*" if self.folder_format else "data/server-*/*"
-        for path in [*self.dir.glob(files), *self.dir.glob("store/.sheaf/open/*/*/new/*")]:
+        """A file that has several names counts once. The folder's reserve is no file's."""
+        if self.folder_format:
+            walk = [it for it in os.walk(self.store) if not it[0].endswith(".sheaf/reserve")]
+            paths = [Path(parent, name) for parent, _, names in walk for name in names]
+        else:
+            paths = self.dir.glob("data/server-*/*")
+        sizes = {}
+        for path in paths:
             try:
-                total += path.stat().st_blocks * 512
+                found = path.lstat()
+                sizes[found.st_ino] = found.st_blocks * 512
             except FileNotFoundError:
                 pass
-        return total
+        return sum(sizes.values())
 
     def eventually(self, what, holds):
         deadline = time.monotonic() + TIMEOUT

@@ -1,10 +1,11 @@
 """The layer on a shared folder, in both formats."""
 
+import shutil
 import sys
 
 import test_clients
 import test_promises
-from rig import TIMEOUT, Rig
+from rig import CLIENTS, TIMEOUT, Rig
 
 
 class Clients(test_clients.Clients):
@@ -53,6 +54,75 @@ class FlatClients(Rig):
         job = self.launch("openmpi", 1, sys.executable, "-c", reader)
         self.assertIn("a serial program has made", job.communicate(timeout=TIMEOUT)[1])
         self.assertNotEqual(job.returncode, 0)
+
+    def test_a_file_that_is_no_checkpoint_is_refused_at_the_open(self):
+        (self.store / "state").write_text("precious")
+        opener = "MPI.File.Open(MPI.COMM_WORLD, 'sheaf:state', MPI.MODE_CREATE | MPI.MODE_WRONLY)"
+        job = self.launch("openmpi", 1, sys.executable, "-c", f"from mpi4py import MPI; {opener}")
+        self.assertIn("sheaf import", job.communicate(timeout=TIMEOUT)[1])
+        self.assertNotEqual(job.returncode, 0)
+        self.assertEqual((self.store / "state").read_text(), "precious")
+
+    def test_a_planted_link_is_not_followed(self):
+        self.compile("mpicc.mpich", "path_writer.c")
+        outside = self.dir / "outside"
+        outside.mkdir()
+        (self.store / ".sheaf").mkdir()
+        (self.store / ".sheaf/open").symlink_to(outside)
+        outcomes, said = self.write("a", 0, 2)
+        self.assertEqual(outcomes, {"other"})
+        self.assertIn("is a symbolic link", said)
+        self.assertEqual(list(outside.iterdir()), [])
+
+
+class Drafts(Rig):
+    folder_format = "segments"
+    write = FlatClients.write
+
+    def start_from(self, other_format):
+        """Gives another folder, in which the file has one checkpoint."""
+        self.compile("mpicc.mpich", "path_writer.c")
+        self.env["SHEAF_FORMAT"] = other_format
+        self.write("a", 0, 4 << 20)
+        other = self.store.rename(self.dir / "other")
+        self.store.mkdir()
+        self.env.update(SHEAF_FORMAT=self.folder_format, SHEAF_FROM=str(other))
+        return other
+
+    def test_a_file_that_starts_in_another_folder_stands_alone(self):
+        for other_format in ["segments", "flat"]:
+            other = self.start_from(other_format)
+            before = {path: path.stat().st_ctime_ns for path in other.rglob("*")}
+            self.assertEqual(self.write("b", 0, 2), ({"success"}, ""))
+            self.assertEqual({path: path.stat().st_ctime_ns for path in other.rglob("*")}, before)
+            del self.env["SHEAF_FROM"]
+            shutil.rmtree(other)
+            self.assertEqual(self.checkpoints(), {"state": [2]})
+            self.assertTrue(self.export("state").read_bytes() == b"bb".ljust(4 << 20, b"a"))
+            self.sheaf("rm", "state")
+
+    def test_the_other_folder_may_move_on_while_the_file_is_open(self):
+        other = self.start_from("segments")
+        job = self.launch("mpich", 2, "env", "WAIT=1", "./client", "sheaf:state", "b", 0, 2)
+        job.stdout.readline()
+        within = ["env", "-u", "SHEAF_FROM", f"SHEAF_STORE={other}"]
+        self.job("mpich", 2, *within, "./client", "sheaf:state", "c", 0, 4 << 20)
+        job.stdin.write("close\n")
+        self.assertEqual(self.finish(job).split(), ["success"] * 2)
+        self.assertTrue(self.export("state").read_bytes() == b"bb".ljust(4 << 20, b"a"))
+
+    def test_an_open_file_that_is_rewritten_does_not_grow(self):
+        size = 16 << 20
+        job = self.launch("openmpi", 2, sys.executable, CLIENTS / "rewriter.py", size, 8)
+        self.assertEqual(job.stdout.readline(), "written\n")
+        self.eventually("old passes were freed", lambda: self.stored_bytes() < 3 * size)
+        job.stdin.write("close\n")
+        self.finish(job)
+        self.assertTrue(self.export("state").read_bytes() == b"\7" * (2 * size))
+
+
+class FlatDrafts(Drafts):
+    folder_format = "flat"
 
 
 class Promises(test_promises.Writers, Rig):

@@ -61,6 +61,12 @@ class Denied(Error):
     status = 9
 
 
+class NoMemory(Error, MemoryError):
+    """A rank could not get memory for a list of pieces or a buffer. A smaller call may work."""
+
+    status = 10
+
+
 _BY_STATUS = {error.status: error for error in Error.__subclasses__()}
 
 

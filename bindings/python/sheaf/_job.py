@@ -1,7 +1,7 @@
 """Collective calls.
 
 If one rank raises an exception while it prepares a call, it still enters the call and reports the
-error there. All ranks then raise the same `Invalid`, and none is left waiting.
+error there. All ranks then raise the same `Invalid`, or `NoMemory`, and none is left waiting.
 """
 
 import os
@@ -133,7 +133,7 @@ class Job:
             blocks, metadata = describe(arrays), describe_metadata(arrays, attrs)
             return Saving(self._job.begin_save(file, checkpoint, blocks, metadata, snapshot))
         except Exception as error:
-            return Saving(self._job.begin_refusal(str(error)))
+            return Saving(self._job.begin_refusal(str(error), isinstance(error, MemoryError)))
 
     def find(self, file: str, checkpoint: int | None = None) -> Checkpoint:
         """A checkpoint, or the newest, and what it holds."""
@@ -202,7 +202,7 @@ class Job:
         except Error:
             raise
         except Exception as error:
-            self._job.refuse(str(error))
+            self._job.refuse(str(error), isinstance(error, MemoryError))
             raise
 
 

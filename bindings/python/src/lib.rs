@@ -11,7 +11,7 @@ use std::path::PathBuf;
 
 use parking_lot::Mutex;
 use pyo3::buffer::PyBuffer;
-use pyo3::exceptions::PyValueError;
+use pyo3::exceptions::{PyMemoryError, PyValueError};
 use pyo3::prelude::*;
 use sheaf::{
     Block, Buffers, Checkpoint, Element, Location, Order, Outcome, Piece, Rank, Settings,
@@ -171,8 +171,33 @@ impl Job {
     }
 }
 
-fn pieces(pairs: Vec<(u64, u64)>) -> Vec<Piece> {
-    pairs.into_iter().map(|(offset, length)| Piece { offset, length }).collect()
+/// A plain `MemoryError`, so that `sheaf._job` knows that the call has yet to be entered.
+fn memory_error(error: SheafError) -> PyErr {
+    PyMemoryError::new_err(error.message)
+}
+
+/// Copies a sequence of (offset, length). Extracting a `Vec` would abort if there were no memory.
+fn pieces(pairs: &Bound<'_, PyAny>) -> PyResult<Vec<Piece>> {
+    let mut pieces = sheaf::list_with_room_for(pairs.len()?).map_err(memory_error)?;
+    for pair in pairs.try_iter()? {
+        let (offset, length) = pair?.extract()?;
+        pieces.push(Piece { offset, length });
+    }
+    Ok(pieces)
+}
+
+fn native_blocks(arrays: &Bound<'_, PyAny>) -> PyResult<Vec<NativeBlock>> {
+    sheaf::ensure_room_for_blocks(arrays.len()?).map_err(memory_error)?;
+    arrays.extract()
+}
+
+fn refusal(why: String, is_out_of_memory: bool) -> SheafError {
+    match is_out_of_memory {
+        // Python's own `MemoryError` has no message.
+        true if why.is_empty() => Status::NoMemory.because("Python has run out of memory"),
+        true => Status::NoMemory.because(why),
+        false => Status::Invalid.because(why),
+    }
 }
 
 #[pymethods]
@@ -199,9 +224,10 @@ impl Job {
         py: Python<'_>,
         file: &str,
         checkpoint: u64,
-        arrays: Vec<NativeBlock>,
+        arrays: &Bound<'_, PyAny>,
         metadata: PlainMetadata,
     ) -> PyResult<u64> {
+        let arrays = native_blocks(arrays)?;
         let (checkpoint, metadata) = (Checkpoint(checkpoint), metadata.into());
         with_views(&arrays, false, |views| {
             self.call(py, |joined| {
@@ -215,10 +241,11 @@ impl Job {
         py: Python<'_>,
         file: &str,
         checkpoint: u64,
-        arrays: Vec<NativeBlock>,
+        arrays: &Bound<'_, PyAny>,
         metadata: PlainMetadata,
         snapshot: bool,
     ) -> PyResult<Saving> {
+        let arrays = native_blocks(arrays)?;
         let (checkpoint, metadata) = (Checkpoint(checkpoint), metadata.into());
         let buffers = if snapshot { Buffers::Snapshot } else { Buffers::Lent };
         // One lock covers beginning and keeping, so that no thread can come between the two.
@@ -238,7 +265,8 @@ impl Job {
         self.call(py, |joined| joined.job.pin(file, wanted)).map(Pinned)
     }
 
-    fn load(&self, py: Python<'_>, pinned: &Pinned, arrays: Vec<NativeBlock>) -> PyResult<u64> {
+    fn load(&self, py: Python<'_>, pinned: &Pinned, arrays: &Bound<'_, PyAny>) -> PyResult<u64> {
+        let arrays = native_blocks(arrays)?;
         with_views(&arrays, true, |views| {
             // SAFETY: the memory can be written, and the caller is told to leave it alone.
             let writable = |view| unsafe { ViewMut::from_view(view) };
@@ -253,7 +281,7 @@ impl Job {
         file: &str,
         checkpoint: u64,
         size: u64,
-        pairs: Vec<(u64, u64)>,
+        pairs: &Bound<'_, PyAny>,
         buffer: PyBuffer<u8>,
     ) -> PyResult<u64> {
         let bytes = match extent(&buffer, false)? {
@@ -261,7 +289,8 @@ impl Job {
             // SAFETY: the buffer is held, and the caller is told to leave it alone.
             (start, length) => unsafe { std::slice::from_raw_parts(start, length) },
         };
-        let (checkpoint, pieces) = (Checkpoint(checkpoint), pieces(pairs));
+        let checkpoint = Checkpoint(checkpoint);
+        let pieces = pieces(pairs)?;
         self.call(py, |joined| number(joined.job.write_all(file, checkpoint, size, &pieces, bytes)))
     }
 
@@ -269,7 +298,7 @@ impl Job {
         &self,
         py: Python<'_>,
         pinned: &Pinned,
-        pairs: Vec<(u64, u64)>,
+        pairs: &Bound<'_, PyAny>,
         buffer: PyBuffer<u8>,
     ) -> PyResult<u64> {
         let bytes = match extent(&buffer, true)? {
@@ -277,15 +306,23 @@ impl Job {
             // SAFETY: it is held and writable, and the caller is told to leave it alone.
             (start, length) => unsafe { std::slice::from_raw_parts_mut(start, length) },
         };
-        self.call(py, |joined| number(joined.job.read_pinned(&pinned.0, &pieces(pairs), bytes)))
+        let pieces = pieces(pairs)?;
+        self.call(py, |joined| number(joined.job.read_pinned(&pinned.0, &pieces, bytes)))
     }
 
-    fn refuse(&self, py: Python<'_>, why: String) -> PyResult<u64> {
-        self.call(py, |joined| number(joined.job.refuse(why)))
+    fn refuse(&self, py: Python<'_>, why: String, is_out_of_memory: bool) -> PyResult<u64> {
+        self.call(py, |joined| number(joined.job.refuse_with(refusal(why, is_out_of_memory))))
     }
 
-    fn begin_refusal(&self, py: Python<'_>, why: String) -> PyResult<Saving> {
-        self.call(py, |joined| Ok(Saving(joined.job.begin_refusal(why))))
+    fn begin_refusal(
+        &self,
+        py: Python<'_>,
+        why: String,
+        is_out_of_memory: bool,
+    ) -> PyResult<Saving> {
+        self.call(py, |joined| {
+            Ok(Saving(joined.job.begin_refusal_with(refusal(why, is_out_of_memory))))
+        })
     }
 
     fn leave(&self, py: Python<'_>) {

@@ -62,7 +62,7 @@ async fn read<'a>(
     window: &Window,
 ) -> Result<(Buffer, Option<LocalPart<'a>>), AggregatorError> {
     let (image, transit) = (&walker.image, &walker.resources.memory.transit);
-    let (mut buffer, local) = walker.buffer_for(window);
+    let (mut buffer, local) = walker.buffer_for(window)?;
     if local.is_some()
         && let Some((chunks, _permit)) =
             image.read_runs(&window.extents, Some(&buffer), transit).await?
@@ -73,7 +73,7 @@ async fn read<'a>(
             return Ok((buffer, local));
         }
         // A stripe was rebuilt, and its server's late answer may yet land in `buffer`.
-        let (mut other, local) = walker.buffer_for(window);
+        let (mut other, local) = walker.buffer_for(window)?;
         chunks.iter().fold(0, |start, chunk| {
             other[start..][..chunk.len()].copy_from_slice(chunk);
             start + chunk.len()
@@ -86,7 +86,7 @@ async fn read<'a>(
 
 async fn deliver(walker: &Walker, window: &[u8], parcel: Parcel) -> Result<(), AggregatorError> {
     let (node, permit) = (walker.holders[parcel.source], walker.room_for(&parcel).await);
-    let mut bytes = Buffer::new(parcel.bytes).holding(permit);
+    let mut bytes = Buffer::new(parcel.bytes)?.holding(permit);
     parcel.gather(window, &mut bytes);
     let request = Deliver(Pull { attempt: walker.attempt, ranks: parcel.ranks });
     walker.nodes.ask(node, request, vec![bytes.freeze()]).await?;

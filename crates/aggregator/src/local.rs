@@ -6,8 +6,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use sheaf_core::message::Request;
 use sheaf_core::message::job::{
-    CopyResult, Deliver, DeliverWindow, Direction, List, Listed, Node, PingRanks, Pull, PullWindow,
-    Stale, WindowMap,
+    CopyResult, Deliver, DeliverWindow, Direction, List, Listed, Node, NotMoved, PingRanks, Pull,
+    PullWindow, Stale, WindowMap,
 };
 use sheaf_net::{Buffer, SlotGuard};
 
@@ -19,10 +19,10 @@ pub trait LocalNode: Send + Sync {
     async fn list(&self, request: List) -> Result<Listed, Stale>;
 
     /// The ranks' bytes, share after share.
-    async fn pull(&self, request: Pull) -> Result<Bytes, Stale>;
+    async fn pull(&self, request: Pull) -> Result<Bytes, NotMoved>;
 
     /// Gives the ranks `bytes`, share after share.
-    async fn deliver(&self, request: Deliver, bytes: Bytes) -> Result<(), Stale>;
+    async fn deliver(&self, request: Deliver, bytes: Bytes) -> Result<(), NotMoved>;
 
     /// A buffer that the ranks can map, and a lease on it, if one is free now.
     fn shared_buffer(&self, length: usize) -> Option<(Buffer, SlotGuard)>;
@@ -59,44 +59,52 @@ impl HomeNode {
 }
 
 /// A request to a leader, that a [`LocalNode`] can answer too.
-pub trait NodeRequest: Request<Reply = Result<Self::Answer, Stale>> {
+pub trait NodeRequest: Request<Reply = Result<Self::Answer, Self::Refusal>> {
     type Answer;
+    type Refusal: Into<NotMoved>;
 
     fn ask_directly(
         self,
         node: &dyn LocalNode,
         bulk: Vec<Bytes>,
-    ) -> impl Future<Output = Result<(Self::Answer, Bytes), Stale>> + Send;
+    ) -> impl Future<Output = Result<(Self::Answer, Bytes), NotMoved>> + Send;
 }
 
 impl NodeRequest for List {
     type Answer = Listed;
+    type Refusal = Stale;
 
     async fn ask_directly(
         self,
         node: &dyn LocalNode,
         _: Vec<Bytes>,
-    ) -> Result<(Listed, Bytes), Stale> {
+    ) -> Result<(Listed, Bytes), NotMoved> {
         Ok((node.list(self).await?, Bytes::new()))
     }
 }
 
 impl NodeRequest for Pull {
     type Answer = ();
+    type Refusal = NotMoved;
 
-    async fn ask_directly(self, node: &dyn LocalNode, _: Vec<Bytes>) -> Result<((), Bytes), Stale> {
+    async fn ask_directly(
+        self,
+        node: &dyn LocalNode,
+        _: Vec<Bytes>,
+    ) -> Result<((), Bytes), NotMoved> {
         Ok(((), node.pull(self).await?))
     }
 }
 
 impl NodeRequest for Deliver {
     type Answer = ();
+    type Refusal = NotMoved;
 
     async fn ask_directly(
         self,
         node: &dyn LocalNode,
         bulk: Vec<Bytes>,
-    ) -> Result<((), Bytes), Stale> {
+    ) -> Result<((), Bytes), NotMoved> {
         let bytes = <[_; 1]>::try_from(bulk).map_or_else(|all| all.concat().into(), |[one]| one);
         Ok((node.deliver(self, bytes).await?, Bytes::new()))
     }
@@ -104,8 +112,13 @@ impl NodeRequest for Deliver {
 
 impl NodeRequest for PingRanks {
     type Answer = ();
+    type Refusal = Stale;
 
-    async fn ask_directly(self, node: &dyn LocalNode, _: Vec<Bytes>) -> Result<((), Bytes), Stale> {
+    async fn ask_directly(
+        self,
+        node: &dyn LocalNode,
+        _: Vec<Bytes>,
+    ) -> Result<((), Bytes), NotMoved> {
         Ok((node.ping_ranks().await?, Bytes::new()))
     }
 }
@@ -113,12 +126,13 @@ impl NodeRequest for PingRanks {
 /// The leader in this process is asked to [`LocalNode::copy_shared`] instead.
 impl NodeRequest for PullWindow {
     type Answer = CopyResult;
+    type Refusal = Stale;
 
     async fn ask_directly(
         self,
         _: &dyn LocalNode,
         _: Vec<Bytes>,
-    ) -> Result<(CopyResult, Bytes), Stale> {
+    ) -> Result<(CopyResult, Bytes), NotMoved> {
         Ok((CopyResult::Unavailable, Bytes::new()))
     }
 }
@@ -126,12 +140,13 @@ impl NodeRequest for PullWindow {
 /// The leader in this process is asked to [`LocalNode::copy_shared`] instead.
 impl NodeRequest for DeliverWindow {
     type Answer = CopyResult;
+    type Refusal = Stale;
 
     async fn ask_directly(
         self,
         _: &dyn LocalNode,
         _: Vec<Bytes>,
-    ) -> Result<(CopyResult, Bytes), Stale> {
+    ) -> Result<(CopyResult, Bytes), NotMoved> {
         Ok((CopyResult::Unavailable, Bytes::new()))
     }
 }

@@ -6,6 +6,9 @@ use sheaf_core::Cluster;
 use sheaf_core::cluster::AggregatorConfig;
 use sheaf_net::Budget;
 
+/// The stripes' worth of memory in which each task holds the indexes that it reads.
+pub const INDEX_STRIPES: u64 = 6;
+
 /// How much an aggregator may add to the process that hosts it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Size {
@@ -17,7 +20,7 @@ pub enum Size {
 
 #[derive(Clone)]
 pub struct MemoryBudgets {
-    /// One unit for each task, which covers its piece lists and indexes.
+    /// One unit for each task, which covers its piece lists, and [`INDEX_STRIPES`].
     pub tasks: Budget,
     /// Windows, with their descriptions and parity.
     pub windows: Budget,

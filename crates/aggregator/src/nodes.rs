@@ -11,9 +11,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_core::message::aggregator::{AggregatorError, Task};
-use sheaf_core::message::job::{List, Listed, Listing, Node, PingRanks};
+use sheaf_core::message::job::{List, Listed, Listing, Node, NotMoved, PingRanks};
 use sheaf_core::{AttemptId, ByteRange, Cluster, NodeId, timeouts};
-use sheaf_net::{Budget, Host, Link, Peer};
+use sheaf_net::{Budget, Host, Link, LinkError, Peer};
 
 use crate::listings::Listings;
 use crate::local::{HomeNode, LocalNode, NodeRequest};
@@ -174,14 +174,24 @@ impl Nodes {
     ) -> Result<(R::Answer, Bytes), AggregatorError> {
         let LeaderLink { name, peer, local, .. } = self.leader(node)?;
         let message = |why: String| format!("node {name} does not serve its pieces: {why}");
-        let to_error = |why| AggregatorError::Node(message(why));
+        let to_error = |refusal: NotMoved| match refusal {
+            NotMoved::Stale(stale) => AggregatorError::Node(message(stale.to_string())),
+            NotMoved::NoMemory(error) => {
+                AggregatorError::NodeHasNoMemory(format!("a rank on node {name} {error}"))
+            }
+        };
         if let Some(local) = local {
-            let answer = request.ask_directly(&**local, bulk).await;
-            return answer.map_err(|stale| to_error(stale.to_string()));
+            return request.ask_directly(&**local, bulk).await.map_err(to_error);
         }
-        let answer = peer.exchange(&request, bulk).await.inspect_err(|_| self.stalls.suspect(node));
-        let (reply, bulk) = answer
-            .map_err(|error| AggregatorError::Unreachable(node, message(error.to_string())))?;
-        Ok((reply.map_err(|stale| to_error(stale.to_string()))?, bulk))
+        match peer.exchange(&request, bulk).await {
+            Ok((Ok(answer), bulk)) => Ok((answer, bulk)),
+            Ok((Err(refusal), _)) => Err(to_error(refusal.into())),
+            Err(LinkError::PeerHasNoMemory(error)) => Err(to_error(error.into())),
+            Err(LinkError::NoMemory(error)) => Err(error.into()),
+            Err(error) => {
+                self.stalls.suspect(node);
+                Err(AggregatorError::Unreachable(node, message(error.to_string())))
+            }
+        }
     }
 }

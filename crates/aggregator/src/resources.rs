@@ -5,7 +5,10 @@ use std::sync::Arc;
 use sheaf_core::Cluster;
 use sheaf_core::message::aggregator::RunTask;
 use sheaf_net::Host;
-use sheaf_store::{Folder, Reader, SegmentReader, SegmentWriter, Servers, Writer};
+use sheaf_store::{
+    OthersWait, Reader, SegmentReader, SegmentWriter, Servers, Storage, WriteOptions, Writer,
+    open_storage,
+};
 
 use crate::memory::MemoryBudgets;
 
@@ -18,8 +21,7 @@ pub struct Resources {
     /// Which writer this aggregator is, of how many. Writers start at different servers.
     writer: (usize, usize),
     servers: Arc<Servers>,
-    /// Set if the aggregator writes to a folder, and then there are no servers.
-    folder: Option<Folder>,
+    storage: Arc<dyn Storage>,
 }
 
 impl Resources {
@@ -30,8 +32,8 @@ impl Resources {
         memory: MemoryBudgets,
     ) -> Self {
         let servers = Servers::new(host, &cluster, writer.0, writer.1);
-        let folder = Folder::of(host, cluster.stripe);
-        Self { host: host.clone(), cluster, memory, writer, servers, folder }
+        let storage = open_storage(host, &servers);
+        Self { host: host.clone(), cluster, memory, writer, servers, storage }
     }
 
     /// The same resources with the servers that the cluster file has now, if those have changed.
@@ -39,25 +41,27 @@ impl Resources {
         let cluster = self.host.latest_cluster().await;
         let cluster = cluster.filter(|cluster| cluster.servers != self.cluster.servers)?;
         let servers = Servers::new(&self.host, &cluster, self.writer.0, self.writer.1);
-        Some(Self { cluster, servers, ..self.clone() })
+        let storage = open_storage(&self.host, &servers);
+        Some(Self { cluster, servers, storage, ..self.clone() })
     }
 
-    pub fn reader(&self, request: &RunTask) -> Arc<dyn SegmentReader> {
-        match &self.folder {
-            Some(folder) => folder.reader(),
-            None => Arc::new(self.server_reader(request)),
-        }
+    pub fn reader(&self, request: &RunTask, others_wait: OthersWait) -> Arc<dyn SegmentReader> {
+        self.storage.task_reader(&request.source, request.avoid.clone(), others_wait)
     }
 
     pub fn writer(&self, request: &RunTask, serial: u32) -> Arc<dyn SegmentWriter> {
-        match &self.folder {
-            Some(folder) => folder.writer(request.object(serial), request.format),
-            None => Arc::new(self.server_writer(request, serial)),
-        }
+        let options = WriteOptions {
+            dir: request.target.clone(),
+            format: request.format,
+            avoid: request.avoid.clone(),
+            parity: request.parity,
+            may_narrow: request.may_narrow,
+        };
+        self.storage.writer(request.object(serial), options)
     }
 
-    pub fn server_reader(&self, request: &RunTask) -> Reader {
-        Reader::new(&self.servers, request.avoid.clone())
+    pub fn server_reader(&self, request: &RunTask, others_wait: OthersWait) -> Reader {
+        Reader::new(&self.servers, request.avoid.clone()).making_way(others_wait)
     }
 
     pub fn server_writer(&self, request: &RunTask, serial: u32) -> Writer {

@@ -72,7 +72,7 @@ async fn save_window(
 
 /// This node's ranks fill their places, if they can, while the other nodes' parcels arrive.
 async fn assemble(walker: &Walker, window: &Window) -> Result<Bytes, AggregatorError> {
-    let (mut buffer, local) = walker.buffer_for(window);
+    let (mut buffer, local) = walker.buffer_for(window)?;
     let transit = &walker.resources.memory.transit;
     walker.image.read_over(&window.gaps, &window.extents, &mut buffer, transit).await?;
     let others = Sources::AllBut(local.as_ref().map(|part| part.source));

@@ -9,6 +9,7 @@
 
 use bytes::Bytes;
 use sheaf_core::NodeId;
+use sheaf_core::memory::NoMemory;
 use sheaf_core::message::aggregator::AggregatorError;
 use sheaf_core::message::job::{CopyResult, DeliverWindow, Direction, PullWindow, WindowMap};
 use sheaf_core::window::Window;
@@ -34,7 +35,7 @@ impl Walker {
     }
 
     /// A buffer for `window`, which is in shared memory if there is a local part.
-    pub fn buffer_for(&self, window: &Window) -> (Buffer, Option<LocalPart<'_>>) {
+    pub fn buffer_for(&self, window: &Window) -> Result<(Buffer, Option<LocalPart<'_>>), NoMemory> {
         let length = window.extents.bytes() as usize;
         let shared = self.holders.iter().enumerate().find_map(|(source, node)| {
             let leader = self.nodes.local(*node)?;
@@ -42,7 +43,10 @@ impl Walker {
             let (buffer, slot_guard) = leader.shared_buffer(length)?;
             Some((buffer, Some(LocalPart { source, leader, map, slot_guard })))
         });
-        shared.unwrap_or_else(|| (Buffer::new(length), None))
+        match shared {
+            Some(shared) => Ok(shared),
+            None => Ok((Buffer::new(length)?, None)),
+        }
     }
 
     /// Has the ranks copy `part`. Gives its source if they could not, and it needs parcels after all.

@@ -10,6 +10,7 @@
 //!   until one of its tasks succeeds. So a run on a slow network still finishes.
 //!
 //! A job that has the aggregator to itself is never preempted, and so loses no work to a pause.
+//! A task that waits for a *server* makes way by [`sheaf_core::hedge::LastResort`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -12,9 +12,10 @@ use sheaf_core::message::job::Listing;
 use sheaf_core::table::Overlaps;
 use sheaf_core::window::{Limits, Next, Parcel, Walk, Window};
 use sheaf_core::{AttemptId, ByteRange, NodeId};
-use sheaf_net::{Buffer, Permit};
-use sheaf_store::Image;
+use sheaf_net::{Buffer, Permit, ensure_room};
+use sheaf_store::{Image, SegmentReader};
 
+use crate::memory::INDEX_STRIPES;
 use crate::meter::ByteCounter;
 use crate::nodes::Nodes;
 use crate::pipeline::few_at_a_time;
@@ -52,6 +53,7 @@ impl Walker {
         resources: &Arc<Resources>,
         request: &RunTask,
         cell: &Cell,
+        reader: Arc<dyn SegmentReader>,
         nodes: &Arc<Nodes>,
         holders: Vec<NodeId>,
         counter: ByteCounter,
@@ -59,7 +61,7 @@ impl Walker {
         Arc::new(Self {
             resources: resources.clone(),
             attempt: request.attempt,
-            image: Image::new(resources.reader(request), cell.image.clone()),
+            image: Image::with_index_memory(reader, cell.image.clone(), INDEX_STRIPES),
             holders,
             nodes: nodes.clone(),
             range: cell.range,
@@ -100,6 +102,7 @@ impl Walker {
                         Page::Layer(until, extents) => walk.inherited(source, until, extents),
                     })
                     .await?;
+                    ensure_room(walk.merge_footprint())?;
                 }
             }
         }

@@ -25,9 +25,16 @@ pub enum CatalogError {
     /// It answers, but the servers that must confirm the answer do not.
     #[error(
         "too few servers confirm what the catalog says: a quorum must be up, with room to copy it. \
-         A small cluster that has just started may need more, which `sheaf recover` names"
+         A small cluster that has just started may need more, which `sheaf recover` names. \
+         If enough are up, this host's cluster file is out of date: copy it from a server"
     )]
     NoQuorum,
+    /// It has restarted since an outcome may have been given without copies, and has none now.
+    #[error(
+        "the catalog has restarted while too few servers were up, and may have lost an outcome that \
+         other ranks were given. If those ranks have ended, nobody knows it any more: end this job"
+    )]
+    OutcomeInDoubt,
     /// It belongs to another cluster than the cluster file says.
     #[error("{0}")]
     Foreign(String),

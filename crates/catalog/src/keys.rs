@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::marker::PhantomData;
 
 use sheaf_core::catalog_log::{Head, LogEntry, LogPosition};
-use sheaf_core::last_seen::LastSeen;
 use sheaf_core::records::{File, MaintenanceOwner, OpenAttempt, Rendezvous, Run};
 use sheaf_core::{FileName, RunId};
 
@@ -14,7 +13,6 @@ pub const RUNS: &str = "runs/";
 pub const OPEN: &str = "open/";
 pub const FILES: &str = "files/";
 const LOG: &str = "log/";
-pub const SEEN: &str = "seen/";
 
 /// The name of the file whose record has this key, if it is a file's.
 pub fn file_of(key: &str) -> Option<FileName> {
@@ -53,16 +51,6 @@ impl Key<OpenAttempt> {
 
     pub fn all_open() -> Selector {
         Selector::Prefix(OPEN.into())
-    }
-}
-
-impl Key<LastSeen> {
-    pub fn seen(run: RunId) -> Self {
-        Self(format!("{SEEN}{run}"), PhantomData)
-    }
-
-    pub fn all_seen() -> Selector {
-        Selector::Prefix(SEEN.into())
     }
 }
 

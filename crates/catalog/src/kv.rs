@@ -96,25 +96,8 @@ pub trait Catalog: Send + Sync {
     /// the swap twice, so it can be this very swap that changed the versions.
     async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError>;
 
-    /// Whether it is a log in a shared folder, which promises less. Its calls take as long as the
-    /// file system does. Its reads may be stale, and may show a swap that is not yet durable. A
-    /// swap that succeeds, even one that writes nothing, rules out both for all that came before.
-    fn is_in_folder(&self) -> bool {
-        false
-    }
-
-    /// Refuses if there is so little space that a new run might not be able to record its outcomes.
-    async fn check_room(&self) -> Result<(), CatalogError> {
-        Ok(())
-    }
-
-    /// Makes every swap that a read has shown durable.
-    async fn sync(&self) -> Result<(), CatalogError> {
-        Ok(())
-    }
-
-    /// A number that changes whenever the catalog starts, and perhaps at other times. A catalog
-    /// that is put back from a backup never has a number that it had before that backup was taken.
+    /// A number that is drawn anew whenever the catalog starts from its disks. While it stays the
+    /// same, the catalog loses nothing.
     ///
     /// The default suits a catalog that lives within its caller's process, or has no replicas.
     async fn incarnation(&self) -> Result<u64, CatalogError> {

@@ -2,28 +2,24 @@
 //!
 //! A [`Catalog`] is a small, linearizable key-value store that knows nothing of Sheaf. It is one
 //! [`embedded`] process or three etcd members, as the cluster file says, and [`MemoryCatalog`] in
-//! tests. Without a cluster it is a [log in the shared folder](FolderCatalog). The [`Ledger`] keeps
-//! Sheaf's records in it.
+//! tests. The [`Ledger`] keeps Sheaf's records in it. A folder has no catalog.
 
 pub mod embedded;
 mod error;
 mod etcd;
-mod folder;
 mod keys;
 mod kv;
 mod ledger;
 mod member;
 mod member_folder;
 mod memory;
-mod read_only;
+mod none;
 
 pub use error::CatalogError;
 pub use etcd::decode_as_etcd;
-pub use folder::{FolderCatalog, JobFile, JobFiles};
 pub use kv::{Catalog, Item, Selector, Swap, Version};
 pub use ledger::{
-    CopyUpdate, DraftStart, Ledger, OpenFlags, Opened, Recovery, Replicas, RunActivity,
-    allows_reading,
+    CopyUpdate, Ledger, Opened, Ranks, Recollection, RecordedIn, Recovery, Replicas, checkpoints_in,
 };
 pub use member::{connect, format, probe_member, run_member};
 pub use memory::MemoryCatalog;

@@ -12,14 +12,15 @@ use sheaf_net::{Host, Peer};
 
 use crate::error::cannot_listen;
 use crate::member_folder::MemberFolder;
-use crate::{Catalog, FolderCatalog, embedded, etcd};
+use crate::none::NoCatalog;
+use crate::{Catalog, embedded, etcd};
 
-/// The catalog of a cluster or a folder. Nothing is dialled until it is needed.
+/// The catalog of a cluster. Nothing is dialled until it is needed.
 pub fn connect(host: &Host, site: &Site) -> Arc<dyn Catalog> {
-    if let Some(files) = host.file_system() {
-        return Arc::new(FolderCatalog::new(host, files));
-    }
     let catalog = &site.cluster.catalog;
+    if catalog.members.is_empty() {
+        return Arc::new(NoCatalog);
+    }
     match catalog.kind {
         CatalogKind::Embedded => Arc::new(embedded::Client::new(host, &catalog.members[0].address)),
         CatalogKind::Etcd => Arc::new(etcd::EtcdClient::new(host, site)),
@@ -44,7 +45,7 @@ pub fn format(site: &Site, member: u16) -> Result<(), SheafError> {
 
 /// Becomes a member of the catalog. If this returns, the process must end.
 ///
-/// An etcd member waits until it is safe to take part, and then replaces this process with etcd.
+/// An etcd member waits until it is safe to take part, and then runs etcd as its child.
 pub async fn run_member(host: &Host, site: &Site, member: u16) -> Result<Infallible, SheafError> {
     let member = find(site, member)?;
     let folder = MemberFolder::of(site, member);

@@ -57,13 +57,7 @@ impl MemberFolder {
 
     /// Declares the folder complete.
     pub(crate) fn stamp(&self) -> io::Result<()> {
-        let draft = self.path.join(STAMP).with_extension("draft");
-        let mut file = File::create(&draft)?;
-        writeln!(file, "{}", self.stamp)?;
-        file.sync_all()?;
-        sync(&self.path)?;
-        fs::rename(draft, self.path.join(STAMP))?;
-        sync(&self.path)
+        replace_file(&self.path, STAMP, format!("{}\n", self.stamp).as_bytes())
     }
 
     /// The folder is not fit for use. `is` completes the message.
@@ -75,6 +69,17 @@ impl MemberFolder {
     pub(crate) fn disk_error(&self, error: impl std::fmt::Display) -> SheafError {
         Status::Unavailable.because(format!("catalog folder {}: {error}", self.path.display()))
     }
+}
+
+/// Writes the file `name` in `folder` at one stroke, and only once all else there is durable.
+pub(crate) fn replace_file(folder: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let draft = folder.join(name).with_extension("draft");
+    let mut file = File::create(&draft)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    sync(folder)?;
+    fs::rename(draft, folder.join(name))?;
+    sync(folder)
 }
 
 /// Makes the entries of `folder` durable.

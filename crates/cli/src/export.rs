@@ -69,7 +69,7 @@ impl fmt::Display for Copied<'_> {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let client = self.location.connect()?.or_read_only();
+        let client = self.location.connect()?;
         let wanted = self.checkpoint.filter(|number| *number != 0).map(Checkpoint);
         let mut tries = 1;
         loop {
@@ -106,8 +106,10 @@ impl Args {
 
     /// Copies the checkpoint, and returns how many bytes of data it had.
     fn copy(&self, client: &CommandClient, kept: &KeptCheckpoint, out: &File) -> Result<u64> {
-        let (job, file, out) = (client.join_alone()?, self.file.clone(), out.try_clone()?);
-        let copier = Copier { job, file, number: kept.number, out, buffer: Vec::new() };
+        let job = client.join_alone(|options| options.only_looks = true)?;
+        let out = out.try_clone()?;
+        let copier =
+            Copier { job, file: self.file.clone(), number: kept.number, out, buffer: Vec::new() };
         let (copier, host) = (Arc::new(Mutex::new(copier)), client.runtime.host());
         let (mut batch, mut bytes, bar) = (Batch::default(), 0, show::bar("Exporting", kept.size));
         let visit = async |mut range: ByteRange| {

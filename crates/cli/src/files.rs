@@ -10,6 +10,7 @@ use sheaf_coordinator::VerifyReport;
 use sheaf_core::arrays::{Array, ArrayMetadata, Attributes};
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{Checkpoint, FileName, Report, SheafError};
+use sheaf_local::CommandClient;
 use sheaf_local::options::LocationOption;
 
 use crate::output::Output;
@@ -34,11 +35,11 @@ pub struct ListArgs {
 
 impl ListArgs {
     pub fn run(self) -> Result<()> {
-        let client = self.location.connect()?.or_read_only();
+        let client = self.location.connect()?;
         let files = match &self.file {
             Some(name) => {
                 let file = client.file(name)?;
-                ensure!(!file.checkpoints.is_empty(), "there is no file {name}");
+                ensure!(file.highest_number() > Checkpoint(0), "there is no file {name}");
                 [(name.clone(), file)].into()
             }
             None => client.runtime.block_on(client.store.files())?,
@@ -62,6 +63,15 @@ struct Listing {
 struct ListedFile {
     name: FileName,
     checkpoints: Vec<ListedCheckpoint>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    damaged: Vec<DamagedCheckpoint>,
+}
+
+/// A checkpoint in a folder whose description cannot be read.
+#[derive(Serialize)]
+struct DamagedCheckpoint {
+    number: Checkpoint,
+    reason: String,
 }
 
 #[derive(Serialize)]
@@ -112,7 +122,10 @@ impl From<(FileName, File)> for ListedFile {
                 attributes,
             }
         };
-        Self { name, checkpoints: file.checkpoints.into_iter().map(list).collect() }
+        let damaged =
+            |(number, why): (_, SheafError)| DamagedCheckpoint { number, reason: why.message };
+        let damaged = file.damaged.into_iter().map(damaged).collect();
+        Self { name, checkpoints: file.checkpoints.into_iter().map(list).collect(), damaged }
     }
 }
 
@@ -152,6 +165,9 @@ impl fmt::Display for Listing {
         });
         show::table(["FILE", "CHECKPOINT", "SIZE", "DECLARED", "COMMITTED"], rows)
             .fmt(formatter)?;
+        for DamagedCheckpoint { reason, .. } in self.files.iter().flat_map(|file| &file.damaged) {
+            write!(formatter, "\nWarning: {reason}")?;
+        }
         self.files.iter().try_for_each(|file| file.show_arrays(formatter))
     }
 }
@@ -188,20 +204,31 @@ fn show_attributes(
 }
 
 /// Remove a file with all its checkpoints, and free its space
+///
+/// With --after, go back instead: the checkpoints above N count as never committed, and their
+/// numbers may be used again.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  sheaf rm ocean")]
+#[command(after_help = "Examples:\n  sheaf rm ocean\n  sheaf rm ocean --after 60")]
 pub struct Remove {
     /// The file
     #[arg(value_parser = file_name)]
     file: FileName,
+    /// Remove only the checkpoints above this one, which must be kept and is then the newest
+    #[arg(long, value_name = "N")]
+    after: Option<u64>,
     #[command(flatten)]
     location: LocationOption,
 }
 
 impl Remove {
     pub fn run(self) -> Result<()> {
-        let (client, _spinner) = (self.location.connect()?, show::spinner("Removing"));
-        Ok(client.runtime.block_on(client.store.remove(&self.file))?)
+        let client = self.location.connect()?;
+        let _spinner = show::spinner("Removing");
+        let CommandClient { runtime, store, .. } = &client;
+        Ok(match self.after {
+            Some(number) => runtime.block_on(store.go_back(&self.file, Checkpoint(number))),
+            None => runtime.block_on(store.remove(&self.file)),
+        }?)
     }
 }
 
@@ -223,7 +250,8 @@ pub struct Verify {
 
 impl Verify {
     pub fn run(self) -> Result<()> {
-        let (client, bar) = (self.location.connect()?.or_read_only(), show::bar("Verifying", 0));
+        let client = self.location.connect()?;
+        let bar = show::bar("Verifying", 0);
         let progress = move |done, total| {
             bar.set_length(total);
             bar.set_position(done);
@@ -233,7 +261,12 @@ impl Verify {
         let table = show::table(["CHECKPOINT", "STORED", "FINDING"], verdicts.iter().map(row));
         let findings = json!({ "file": self.file, "intact": intact, "checkpoints": verdicts });
         self.output.print(&findings, table)?;
-        ensure!(intact, "{} is damaged", self.file);
+        let file = &self.file;
+        let advice = match verdicts.iter().rfind(|verdict| verdict.unreadable.is_none()) {
+            Some(whole) => format!("the newest checkpoint that is whole is {}", whole.checkpoint),
+            None => "none of its checkpoints is whole".to_owned(),
+        };
+        ensure!(intact, "{file} is damaged: {advice}");
         Ok(())
     }
 }

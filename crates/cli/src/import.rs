@@ -3,8 +3,9 @@
 //! A checkpoint is one call, so all the file's data must be in one buffer. That buffer is made of
 //! mappings, whose pages are let go of as the call proceeds. Holes are neither read nor stored.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, Read, Seek, SeekFrom};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
@@ -30,6 +31,8 @@ const RELEASE_EVERY: Duration = Duration::from_millis(20);
 /// The checkpoint has exactly that file's bytes: its holes read as zeros and take no space, and
 /// nothing is inherited. If IN is not a file here and FILE is, they are taken the other way round,
 /// so the arguments of an export also undo it.
+///
+/// In a folder, importing DIR/FILE as FILE adopts it: flat saves may replace it from then on.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -58,13 +61,12 @@ impl Args {
         let client = self.location.connect()?;
         let checkpoint = Checkpoint(match self.checkpoint {
             Some(number) => number,
-            None => client
-                .file(&name)?
-                .checkpoints
-                .last()
-                .map_or(1, |kept| kept.number.0.saturating_add(1)),
+            None => client.file(&name)?.highest_number().0.saturating_add(1),
         });
-        let (mut job, spinner) = (client.join_alone()?, show::spinner("Importing"));
+        // Only the very file that is imported may be replaced, since then none of its bytes are lost.
+        let adopts = is_same_file(input, &client.site.path.join(name.as_str()));
+        let mut job = client.join_alone(|options| options.adopts = adopts)?;
+        let spinner = show::spinner("Importing");
         let report = image.lend(|data| {
             job.replace_all(name.as_str(), checkpoint, image.size, &image.pieces, data)
         });
@@ -82,6 +84,12 @@ impl Args {
         };
         Ok((input, FileName::new(name.to_str().context("a file's name must be UTF-8")?)?))
     }
+}
+
+fn is_same_file(one: &Path, other: &Path) -> bool {
+    let identity = |found: Metadata| (found.dev(), found.ino());
+    let one = one.metadata().map(identity).ok();
+    one.is_some() && one == other.symlink_metadata().map(identity).ok()
 }
 
 /// The data of a file, back to back.

@@ -116,8 +116,23 @@ async fn serve_storage(host: &Host, site: &Site, process: Process) -> Result<Inf
     let cluster = site.cluster.clone();
     let server = Server::start(host, cluster.clone(), id, Arc::new(disk), ledger.clone()).await?;
     let rebuilding = sheaf_aggregator::in_server(host, cluster.clone(), id);
+    let _warning =
+        host.task(warn_of_ignored_settings(host.clone(), cluster.clone(), ledger.clone()));
     let _keeping = host.task(keep(host.clone(), cluster, ledger, id, server.clone()));
     Ok(sheaf_server::listen(server, &rebuilding).await?)
+}
+
+/// The catalog may start later than this server, so it is asked until it answers.
+async fn warn_of_ignored_settings(host: Host, cluster: Arc<Cluster>, ledger: Ledger) {
+    loop {
+        if let Ok(Some(policy)) = ledger.peek_policy().await {
+            for warning in policy.ignored_settings(&cluster) {
+                tracing::warn!("{warning}");
+            }
+            return;
+        }
+        host.sleep(timeouts::cluster_file_poll(&cluster)).await;
+    }
 }
 
 async fn keep(

@@ -6,11 +6,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use serde::Serialize;
 use sheaf_core::Status::{Denied, Unavailable};
 use sheaf_core::message::server::Health;
-use sheaf_core::{ServerId, SheafError, timeouts};
+use sheaf_core::{Cluster, ServerId, SheafError, timeouts};
 use sheaf_local::options::ClusterOption;
 use sheaf_local::{CommandClient, Instance, LocalCluster, Process, Role};
 use sheaf_net::os::Site;
@@ -26,9 +26,9 @@ const COUNTING_LIMIT: Duration = Duration::from_secs(3);
 
 /// Show the cluster's processes, and how many bytes lack their full redundancy
 ///
-/// A process is up if it answers, unless it is a server whose disk has hung. If degraded_bytes
-/// cannot be established it is 2^53 - 1, never zero, and degraded_unknown says why. Fails, and
-/// shows nothing, if the cluster refuses the key.
+/// A process is up if it answers, unless it is a server whose disk has hung or failed. If
+/// degraded_bytes cannot be established it is 2^53 - 1, never zero, and degraded_unknown says why.
+/// Fails, and shows nothing, if the cluster refuses the key.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  sheaf status --json | jq '.processes[] | select(.up | not)'")]
 pub struct Args {
@@ -44,6 +44,8 @@ struct Status {
     degraded_bytes: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     degraded_unknown: Option<String>,
+    /// About settings of the cluster file that have no effect.
+    warnings: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -54,6 +56,8 @@ struct Entry {
     dir: Option<PathBuf>,
     up: bool,
     disk_hung: bool,
+    disk_failed: bool,
+    set_aside: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     why_not: Option<String>,
     address: Option<String>,
@@ -67,16 +71,16 @@ impl Args {
         let client = self.cluster.connect()?;
         let (host, cluster) = (client.runtime.host(), LocalCluster::at(client.site.clone()));
         let entries = cluster.processes().into_iter().map(|one| Entry::of(&host, &cluster, one));
-        let (mut processes, (healths, degraded)) =
-            client.runtime.block_on(join(join_all(entries), ask_servers(&client)));
-        for (id, health) in healths.iter().filter(|(_, it)| it.is_hung(&client.site.cluster)) {
+        let questions = join3(join_all(entries), ask_servers(&client), client.ignored_settings());
+        let (mut processes, (healths, degraded), warnings) = client.runtime.block_on(questions);
+        for (id, health) in &healths {
             let entry = processes.iter_mut().find(|it| it.process == Role::Server.number(id.0));
-            entry.into_iter().for_each(|entry| entry.mark_hung(health.disk_stall));
+            entry.into_iter().for_each(|entry| entry.note_disk(health, &client.site.cluster));
         }
         ensure!(!is_key_refused(&processes, &degraded), key_refused(&client.site));
         let degraded_bytes = *degraded.as_ref().unwrap_or(&UNKNOWN_BYTES);
         let degraded_unknown = degraded.err().map(|error| error.message);
-        let status = Status { processes, degraded_bytes, degraded_unknown };
+        let status = Status { processes, degraded_bytes, degraded_unknown, warnings };
         self.output.print(&status, &status)
     }
 }
@@ -123,6 +127,8 @@ impl Entry {
             dir: process.dir(site),
             up: identity.is_some(),
             disk_hung: false,
+            disk_failed: false,
+            set_aside: false,
             refuses_key: error == Some(LinkError::Denied),
             why_not: error.map(|error| error.to_string()),
             address: process.address(&site.cluster).map(str::to_owned),
@@ -130,13 +136,27 @@ impl Entry {
         }
     }
 
-    fn mark_hung(&mut self, stall: Duration) {
-        (self.up, self.disk_hung) = (false, true);
-        self.why_not = Some(format!("its disk has hung for {} s", stall.as_secs()));
+    fn note_disk(&mut self, health: &Health, cluster: &Cluster) {
+        self.set_aside = health.has_set_aside;
+        self.disk_hung = health.is_hung(cluster);
+        self.disk_failed = health.disk_failure.is_some();
+        let why_not = match &health.disk_failure {
+            Some(reason) => format!(
+                "its disk has failed: {reason}. Replace the disk, and restart the server with an \
+                 empty folder"
+            ),
+            None if self.disk_hung => {
+                format!("its disk has hung for {} s", health.disk_stall.as_secs())
+            }
+            None => return,
+        };
+        self.up = false;
+        self.why_not = Some(why_not);
     }
 
     fn row(&self) -> [String; 7] {
         let state = match (self.up, self.pid) {
+            _ if self.disk_failed => "failed",
             _ if self.disk_hung => "hung",
             (true, _) => "up",
             (false, Some(_)) => "silent",
@@ -160,6 +180,16 @@ impl fmt::Display for Status {
         writeln!(formatter, "{}\n", show::table(heading, self.processes.iter().map(Entry::row)))?;
         for Entry { process, why_not, .. } in &self.processes {
             why_not.iter().try_for_each(|why| writeln!(formatter, "{process}: {why}."))?;
+        }
+        for Entry { process, .. } in self.processes.iter().filter(|entry| entry.set_aside) {
+            writeln!(
+                formatter,
+                "{process}: it has set aside checkpoints that the cluster went on without. Remove \
+                 aside.* in its folder to free their space."
+            )?;
+        }
+        for warning in &self.warnings {
+            writeln!(formatter, "Warning: {warning}.")?;
         }
         match (&self.degraded_unknown, self.degraded_bytes) {
             (Some(reason), _) => write!(formatter, "Redundancy is unknown: {reason}."),

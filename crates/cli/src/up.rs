@@ -55,13 +55,16 @@ impl Up {
         let mut cluster = LocalCluster::open_or_make(&self.dir, describe)?;
         cluster.reshape(self.applied_to(ClusterShape::of(&cluster.site().cluster)))?;
         let (started, all) = (cluster.up()?.len(), cluster.processes().len());
+        let client = CommandClient::new(cluster.site().clone(), 1)?;
         if let Some(keep) = self.keep.and_then(NonZero::new) {
-            let client = CommandClient::new(cluster.site().clone(), 1)?;
             match client.runtime.block_on(client.store.policy(Some(keep))) {
                 Ok(_) => {}
                 // The command that made the cluster must also work for starting its recovery.
                 Err(why) => tracing::warn!("--keep has not been applied: {why}"),
             }
+        }
+        for warning in client.runtime.block_on(client.ignored_settings()) {
+            tracing::warn!("{warning}");
         }
         let rest = if started < all { "; the rest were running" } else { "" };
         show::line(format_args!(

@@ -1,14 +1,13 @@
 //! The state of one attempt. Other files add its steps, each in an `impl Attempt` of its own.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::folder::{FilePolicy, Format};
 use sheaf_core::image::{Manifest, Root};
-use sheaf_core::{AttemptId, Epoch, ObjectId, Report, ServerId, SheafError, timeouts};
-use sheaf_store::Folder;
+use sheaf_core::{AttemptId, Epoch, ObjectId, Report, ServerId, SheafError, Status, timeouts};
 
 use crate::context::Context;
 use crate::lease::Lease;
@@ -25,14 +24,19 @@ pub struct Attempt<'a> {
     pub silence: Duration,
     /// Present in a repair. While it is true a call is in progress, and one task runs at a time.
     pub yielding: Option<&'a AtomicBool>,
-    /// Set to the call's number before any outcome is proposed to the catalog.
-    pub proposed: Option<&'a AtomicU64>,
     /// Whether the catalog has opened the attempt.
     pub is_open: bool,
     /// The policy in the catalog or, until the attempt is opened, that in the cluster file.
     pub policy: Policy,
     /// The policy of its file, once it has been opened in a folder.
     pub file_policy: Option<FilePolicy>,
+    /// In a folder, the directory of the checkpoint that its tasks read.
+    pub source: String,
+    /// In a folder, the directory in which its tasks write.
+    pub target: String,
+    /// Set if its checkpoint must have a copy of all that it inherits. Writers share no stripe of
+    /// this size.
+    pub copies_inherited: Option<u64>,
     /// The highest epoch that has been granted or written under.
     pub last_epoch: Epoch,
     /// Servers that answer, but get no more writes because their syncs have failed or been late.
@@ -60,8 +64,10 @@ impl<'a> Attempt<'a> {
             is_open,
             policy,
             file_policy: None,
+            source: String::new(),
+            target: String::new(),
+            copies_inherited: None,
             yielding,
-            proposed: None,
             last_epoch,
             avoided,
             report,
@@ -95,7 +101,7 @@ impl<'a> Attempt<'a> {
 
     /// Reads a manifest, and retries while the servers that hold it may yet come back.
     pub async fn manifest(&self, root: &Root) -> Result<Manifest, SheafError> {
-        let (reader, mut retries) = (self.context.reader(), self.retry.start(1));
+        let (reader, mut retries) = (self.context.reader(root), self.retry.start(1));
         loop {
             match reader.manifest(root).await {
                 Ok(manifest) => return Ok(manifest),
@@ -109,8 +115,23 @@ impl<'a> Attempt<'a> {
         self.file_policy.map(|policy| policy.format).unwrap_or_default()
     }
 
-    /// The folder, if the attempt is for a flat file in one.
-    pub fn flat_folder(&self) -> Option<&Folder> {
-        self.context.folder.as_ref().filter(|_| self.format() == Format::Flat)
+    /// Runs `step` until it succeeds, or its error cannot pass or has lasted too long.
+    pub async fn retrying<T, F: Future<Output = Result<T, SheafError>>>(
+        &self,
+        step: impl Fn() -> F,
+    ) -> Result<T, SheafError> {
+        let mut retries = self.retry.start(1);
+        let mut has_waited_for_room = false;
+        loop {
+            let error = match step().await {
+                Ok(done) => return Ok(done),
+                Err(error) => error,
+            };
+            if error.status == Status::NoSpace {
+                let may_wait = !std::mem::replace(&mut has_waited_for_room, true);
+                self.context.make_room(self.id, &BTreeSet::new(), may_wait).await.ok();
+            }
+            retries.wait_or_fail(error).await?;
+        }
     }
 }

@@ -4,7 +4,8 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::FutureExt;
-use sheaf_core::fingerprint::Fingerprint;
+use futures::future::try_join;
+use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
 use sheaf_core::folder::Format;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::layers::stack;
@@ -18,6 +19,7 @@ use sheaf_core::{
 use sheaf_net::Step;
 
 use crate::attempt::Attempt;
+use crate::backend::SaveIntent;
 use crate::context::Context;
 use crate::events;
 use crate::hold::Hold;
@@ -36,13 +38,20 @@ async fn keep_pinging(context: &Context, tree: &dyn JobTree, retry: RetryPolicy<
     }
 }
 
+/// What a run keeps in order to recognise lists of pieces.
+pub struct Fingerprints {
+    /// Drawn when the run began, and the same in every call, so that nodes can reuse their census.
+    pub key: FingerprintKey,
+    /// The pieces of the last save that had no overlaps, so that a repeat need not be checked.
+    pub checked: Option<Fingerprint>,
+}
+
 /// A call that is in progress.
 pub struct RunningCall<'a> {
     attempt: Attempt<'a>,
     tree: &'a dyn JobTree,
     domains: Domains,
-    /// The fingerprint of the run's last save that was found to have no overlaps.
-    checked: &'a mut Option<Fingerprint>,
+    fingerprints: &'a mut Fingerprints,
     phase_began: Duration,
 }
 
@@ -51,9 +60,9 @@ impl<'a> RunningCall<'a> {
         attempt: Attempt<'a>,
         tree: &'a dyn JobTree,
         domains: Domains,
-        checked: &'a mut Option<Fingerprint>,
+        fingerprints: &'a mut Fingerprints,
     ) -> Self {
-        Self { phase_began: attempt.context.host.now(), attempt, tree, domains, checked }
+        Self { phase_began: attempt.context.host.now(), attempt, tree, domains, fingerprints }
     }
 
     /// Carries the call out, and gives the outcome that the catalog has recorded.
@@ -86,11 +95,14 @@ impl<'a> RunningCall<'a> {
                 (self.attempt.report.checkpoint, self.attempt.report.file_size) = (number, size);
                 self.attempt.report.saved_by = Some(self.attempt.id);
                 // Pieces that add up to the whole file leave nothing to inherit, or else overlap.
-                let inherited = base.as_ref().filter(|_| inherit && summary.bytes < size);
+                let inherits = inherit && summary.bytes < size;
+                let inherited = base.as_ref().filter(|_| inherits);
                 let inherited = inherited
                     .filter(|base| arrays.is_empty() || base.arrays.layout() == arrays.layout());
                 let save = async {
-                    self.attempt.create_image(&file, size, base.as_ref(), &arrays).await?;
+                    let intent =
+                        SaveIntent { file: &file, size, arrays: &arrays, inherits, image: None };
+                    self.attempt.context.backend.begin_save(&mut self.attempt, intent).await?;
                     self.save_over(&file, summary, size, inherited).await
                 };
                 let root = lease.during(save).await?;
@@ -132,19 +144,18 @@ impl<'a> RunningCall<'a> {
             Some(base) => self.attempt.manifest(&base.root).await?.cut_to(ByteRange::new(0, size)),
             None => Manifest::default(),
         };
-        let SavePlan { tasks, old, compactions, fingerprint } = match self.attempt.flat_folder() {
-            None => self.planner().save(summary.sketch, size, old, *self.checked).await,
-            Some(folder) => {
-                let stripe = folder.image_stripe(self.attempt.id).await;
-                self.planner().save_flat(summary.sketch, size, old, stripe).await
-            }
+        let SavePlan { tasks, old, compactions, fingerprint } = match self.attempt.copies_inherited
+        {
+            None => self.planner().save(summary.sketch, size, old, self.fingerprints.checked).await,
+            Some(stripe) => self.planner().save_flat(summary.sketch, size, old, stripe).await,
         };
-        let done = self.transfer(&tasks).await?;
-        *self.checked = fingerprint;
+        let ahead = self.attempt.context.backend.while_writing(self.attempt.id, &old);
+        let (done, ()) = try_join(self.transfer(&tasks), ahead.map(Ok)).await?;
+        self.fingerprints.checked = fingerprint;
         self.attempt.context.host.step(Step::Written).await;
 
         let saved = tasks.iter().zip(done).filter_map(|(task, done)| Some((task.cell()?, done)));
-        let written: Vec<_> = saved.flat_map(|(cell, done)| cell.slices(done)).collect();
+        let written: Vec<_> = saved.flat_map(|(cell, done)| cell.bands(done)).collect();
         // If nothing was written, the top layer is an old one, and no task can write it again.
         let redoable = if written.is_empty() { &[] } else { &tasks[..] };
         let manifest = stack(&old, &compactions, written.into_iter());
@@ -194,7 +205,8 @@ impl<'a> RunningCall<'a> {
 
     fn planner(&self) -> Planner<'_> {
         let Self { attempt, tree, domains, .. } = self;
-        Planner { cluster: &attempt.context.cluster, tree: *tree, domains: *domains }
+        let key = self.fingerprints.key;
+        Planner { cluster: &attempt.context.cluster, tree: *tree, domains: *domains, key }
     }
 
     /// Has the tasks done, and checks that what was moved adds up to what was declared.

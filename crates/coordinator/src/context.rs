@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use sheaf_catalog::Ledger;
+use sheaf_core::image::Root;
 use sheaf_core::{Cluster, ServerId, timeouts};
 use sheaf_net::Host;
-use sheaf_store::{Folder, Reader, SegmentReader, Servers};
+use sheaf_store::{Reader, SegmentReader, Servers, Storage, open_storage};
 
-use crate::reclaim::ReclaimBacklog;
+use crate::backend::{self, Backend};
 use crate::replicas::ServerReplicas;
 
 /// One process's ways to reach the cluster. Nothing is dialled until it is needed.
@@ -21,10 +22,8 @@ pub struct Context {
     pub ledger: Ledger,
     /// The storage servers. There are none if there is a folder.
     pub servers: Arc<Servers>,
-    /// The shared folder, if checkpoints are kept in one.
-    pub folder: Option<Folder>,
-    /// What this process has yet to reclaim in that folder.
-    pub backlog: ReclaimBacklog,
+    pub(crate) storage: Arc<dyn Storage>,
+    pub(crate) backend: Arc<dyn Backend>,
 }
 
 impl Context {
@@ -32,10 +31,21 @@ impl Context {
     pub fn new(host: &Host, cluster: Arc<Cluster>, ledger: Ledger) -> Self {
         let count = cluster.servers.len().max(1);
         let servers = Servers::new(host, &cluster, host.random() as usize % count, count);
-        let replicas = Arc::new(ServerReplicas(servers.clone()));
+        let replicas = ServerReplicas::of(&servers);
         let ledger = ledger.replicated_to(replicas, timeouts::replication(&cluster));
-        let (folder, backlog) = (Folder::of(host, cluster.stripe), ReclaimBacklog::default());
-        Self { host: host.clone(), cluster, ledger, servers, folder, backlog }
+        let storage = open_storage(host, &servers);
+        let backend = backend::open(host, cluster.stripe);
+        Self { host: host.clone(), cluster, ledger, servers, storage, backend }
+    }
+
+    /// The same context, with its tasks on another `host` of this machine.
+    pub fn on(&self, host: Host) -> Self {
+        Self { host, ..self.clone() }
+    }
+
+    /// The same context, with another `ledger` of the same catalog.
+    pub fn with_ledger(&self, ledger: Ledger) -> Self {
+        Self { ledger, ..self.clone() }
     }
 
     /// This context with the cluster file as it is now, if that has changed.
@@ -57,11 +67,9 @@ impl Context {
         self.cluster.server(server).is_some_and(|server| server.retired)
     }
 
-    pub(crate) fn reader(&self) -> Arc<dyn SegmentReader> {
-        match &self.folder {
-            Some(folder) => folder.reader(),
-            None => Arc::new(self.server_reader()),
-        }
+    /// A reader of the checkpoint that has this `root`.
+    pub(crate) fn reader(&self, root: &Root) -> Arc<dyn SegmentReader> {
+        self.storage.reader(&root.dir)
     }
 
     pub(crate) fn server_reader(&self) -> Reader {

@@ -1,17 +1,16 @@
 //! What the root of a job keeps from one call to the next.
 
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use sheaf_core::fingerprint::Fingerprint;
+use sheaf_core::fingerprint::FingerprintKey;
 use sheaf_core::message::job::Node;
 use sheaf_core::plan::Domains;
-use sheaf_core::summary::{Intent, SummaryResult};
-use sheaf_core::{AttemptId, Call, Outcome};
+use sheaf_core::summary::SummaryResult;
+use sheaf_core::{AttemptId, Outcome};
 use sheaf_net::Step;
 
 use crate::attempt::Attempt;
-use crate::call::RunningCall;
+use crate::call::{Fingerprints, RunningCall};
 use crate::context::Context;
 use crate::events;
 use crate::pool::AggregatorPool;
@@ -23,10 +22,7 @@ pub struct Coordinator {
     pool: AggregatorPool,
     silence: Duration,
     domains: Domains,
-    /// The pieces of the last save that had no overlaps, so that a repeat need not be checked.
-    checked: Option<Fingerprint>,
-    /// The number of the last call for which an outcome has been proposed. Joining is call 0.
-    proposed: AtomicU64,
+    fingerprints: Fingerprints,
 }
 
 impl Coordinator {
@@ -36,13 +32,9 @@ impl Coordinator {
             cluster.with_aggregators_on(nodes.iter().map(|it| (&*it.name, &*it.address)))
         });
         let pool = AggregatorPool::new(&context, nodes);
-        Self { context, pool, silence, domains, checked: None, proposed: AtomicU64::new(0) }
-    }
-
-    /// Whether an outcome has been proposed for `call`, which must be the latest call. If so, the
-    /// catalog may have recorded that outcome, even if it has not answered.
-    pub fn has_proposed(&self, call: Call) -> bool {
-        self.proposed.load(SeqCst) >= call.0
+        let key = FingerprintKey::draw(|| context.host.random());
+        let fingerprints = Fingerprints { key, checked: None };
+        Self { context, pool, silence, domains, fingerprints }
     }
 
     /// Brings a call to an outcome that the catalog has recorded.
@@ -55,22 +47,15 @@ impl Coordinator {
         self.follow_cluster_file().await;
         let host = &self.context.host;
         self.pool.dial_all();
-        let mut attempt = Attempt::new(&self.context, &self.pool, id, self.silence);
-        attempt.proposed = Some(&self.proposed);
-        let to_reclaim = summary.as_ref().ok().and_then(|summary| match &summary.intent {
-            Intent::Save { file, .. } => Some(file.clone()),
-            // A restart is the first chance to clear up after the run that crashed.
-            Intent::Load { file, .. } => Some(file.clone()).filter(|_| id.call == Call(1)),
-        });
+        let attempt = Attempt::new(&self.context, &self.pool, id, self.silence);
         let every = attempt.lease().every;
-        let mut call = RunningCall::new(attempt, tree, self.domains, &mut self.checked);
+        let mut call = RunningCall::new(attempt, tree, self.domains, &mut self.fingerprints);
         let outcome = tokio::select! {
             biased;
             outcome = call.decide(summary) => outcome,
             never = self.context.renew_by_proxy(id, every, Some(tree)) => match never {},
         };
         host.step(Step::Decided).await;
-        to_reclaim.into_iter().for_each(|file| self.context.reclaim_soon(file));
         outcome.inspect_err(|error| events::call_failed(id, error))
     }
 
@@ -79,5 +64,20 @@ impl Coordinator {
         if let Some(context) = self.context.renewed().await {
             *self = Self::new(context, self.pool.nodes(), self.silence, self.domains);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sheaf_core::testing::cluster;
+
+    use super::*;
+    use crate::testing::context;
+
+    #[tokio::test]
+    async fn each_run_has_a_key_of_its_own_for_fingerprints() {
+        let context = context(cluster(3, 1));
+        let run = || Coordinator::new(context.clone(), Vec::new(), Duration::MAX, Domains::Local);
+        assert_ne!(run().fingerprints.key, run().fingerprints.key);
     }
 }

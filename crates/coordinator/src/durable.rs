@@ -1,27 +1,34 @@
-//! Carrying out the actions of [`MakeDurable`], on the servers or in a folder.
+//! Carrying out the actions of [`MakeDurable`] on the servers.
 //!
-//! The state machine decides every step. The two loops here only do the I/O, and decide for how
+//! The state machine decides every step. The loop here only does the I/O, and decides for how
 //! long to retry.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use sheaf_catalog::CatalogError;
 use sheaf_core::durable::{Action, Event, MakeDurable, Origin, SavedCell, UnconfirmedParts};
-use sheaf_core::folder::Format;
 use sheaf_core::image::{LostParts, Manifest, Part, Root};
 use sheaf_core::message::aggregator::Done;
 use sheaf_core::plan::Domains;
 use sheaf_core::{ObjectId, SheafError, Status, timeouts};
 use sheaf_net::{InjectedBug, Step};
-use sheaf_store::{Folder, SegmentWriter, Writer};
+use sheaf_store::{SegmentWriter, Writer};
 
 use crate::attempt::Attempt;
 use crate::context::Context;
 use crate::events;
 use crate::task::PlannedTask;
 
-/// However long they take, this many rounds are tried on the servers.
+/// However long they take, this many rounds are tried on the servers, if each rebuilds something.
 const LEAST_ROUNDS: u32 = 5;
+
+/// The manifest of a committed checkpoint, stored anew by a repair.
+pub struct Restored {
+    pub root: Root,
+    /// Whether any of its segments was rebuilt.
+    pub has_new_segments: bool,
+}
 
 impl Attempt<'_> {
     /// Makes the `manifest` of a new checkpoint durable, and gives the root to commit. `saves` are
@@ -31,39 +38,53 @@ impl Attempt<'_> {
         manifest: Manifest,
         saves: &[PlannedTask],
     ) -> Result<Root, SheafError> {
+        self.context.backend.make_durable(self, manifest, saves).await
+    }
+
+    /// As [`Self::make_durable`], on servers.
+    pub async fn make_durable_on_servers(
+        &mut self,
+        manifest: Manifest,
+        saves: &[PlannedTask],
+    ) -> Result<Root, SheafError> {
         let origin = Origin::Save(saves.iter().filter_map(PlannedTask::cell).collect());
-        let machine = MakeDurable::new(self.id, &self.context.cluster, vec![manifest], origin);
-        let mut roots = match &self.context.folder {
-            Some(folder) => self.run_in_folder(machine, folder).await?,
-            None => self.run_on_servers(machine, saves).await?,
-        };
-        Ok(roots.remove(0))
+        let mut machine = MakeDurable::new(self.id, &self.context.cluster, vec![manifest], origin);
+        Ok(self.run_on_servers(&mut machine, saves).await?.remove(0))
     }
 
     /// Rebuilds what the `manifests` of committed checkpoints have lost, as far as parity allows.
-    /// Gives the root to commit for each.
     pub async fn restore_redundancy(
         &mut self,
         manifests: Vec<Manifest>,
-    ) -> Result<Vec<Root>, SheafError> {
-        let machine = MakeDurable::new(self.id, &self.context.cluster, manifests, Origin::Repair);
-        self.run_on_servers(machine, &[]).await
+    ) -> Result<Vec<Restored>, SheafError> {
+        let names = |manifest: &Manifest| Vec::from_iter(manifest.segments().into_keys());
+        let before: Vec<_> = manifests.iter().map(names).collect();
+        let mut machine =
+            MakeDurable::new(self.id, &self.context.cluster, manifests, Origin::Repair);
+        let roots = self.run_on_servers(&mut machine, &[]).await?;
+        let changes = machine.manifests().iter().zip(before).map(|(now, old)| names(now) != old);
+        let restored = |(root, has_new_segments)| Restored { root, has_new_segments };
+        Ok(roots.into_iter().zip(changes).map(restored).collect())
     }
 
     async fn run_on_servers(
         &mut self,
-        mut machine: MakeDurable,
+        machine: &mut MakeDurable,
         saves: &[PlannedTask],
     ) -> Result<Vec<Root>, SheafError> {
-        let (mut retries, avoided_before) = (self.retry.start(LEAST_ROUNDS), self.avoided.clone());
+        let mut retries = self.retry.start(LEAST_ROUNDS);
+        let avoided_before = self.avoided.clone();
+        let began = self.context.host.now();
         loop {
+            // This grows with each round, so a server that is only slow is in time in the end.
+            let spent = self.report.phases.transfer + (self.context.host.now() - began);
             self.avoided = &avoided_before | &machine.servers_to_avoid();
             let event = match machine.action() {
                 Action::Store(manifests) => self.store(manifests).await.map(Event::Stored),
                 Action::Seal { parts, may_hedge } => {
-                    Ok(self.seal(&machine, parts, may_hedge).await)
+                    Ok(self.seal(machine, parts, may_hedge, spent).await)
                 }
-                Action::Confirm(parts) => Ok(self.confirm(parts).await),
+                Action::Confirm(parts) => Ok(self.confirm(parts, spent).await),
                 Action::CheckQuorum => self.check_quorum().await.map(|()| Event::HasQuorum),
                 Action::Rebuild { lost, reason } => {
                     events::rebuilding(self.id, lost.len(), reason);
@@ -99,14 +120,21 @@ impl Attempt<'_> {
         Ok(roots)
     }
 
-    async fn seal(&mut self, machine: &MakeDurable, parts: Vec<&Part>, may_hedge: bool) -> Event {
+    async fn seal(
+        &mut self,
+        machine: &MakeDurable,
+        parts: Vec<&Part>,
+        may_hedge: bool,
+        spent: Duration,
+    ) -> Event {
         let event = if self.context.host.has_bug(InjectedBug::CommitBeforeSync) {
             self.seal_too_late(parts.into_iter().copied().collect());
             Event::Sealed(UnconfirmedParts::new())
         } else if may_hedge {
-            self.seal_or_rebuild(&parts, |late: &LostParts| machine.rebuild_tasks(late)).await
+            let rebuild_tasks = |late: &LostParts| machine.rebuild_tasks(late);
+            self.seal_or_rebuild(&parts, spent, rebuild_tasks).await
         } else {
-            Event::Sealed(self.context.servers.seal(parts.into_iter().copied()).await)
+            Event::Sealed(self.context.servers.seal_after(parts.into_iter().copied(), spent).await)
         };
         match event {
             Event::Sealed(lacking) => Event::Sealed(self.unless_ignored(lacking)),
@@ -114,17 +142,19 @@ impl Attempt<'_> {
         }
     }
 
-    async fn confirm(&self, parts: Vec<&Part>) -> Event {
-        let (Context { host, servers, .. }, mut lacking) = (self.context, UnconfirmedParts::new());
+    async fn confirm(&self, parts: Vec<&Part>, spent: Duration) -> Event {
+        let Context { host, servers, .. } = self.context;
+        let mut lacking = UnconfirmedParts::new();
         if !host.has_bug(InjectedBug::CommitBeforeSync) {
             host.step(Step::Sealed).await;
-            lacking = self.unless_ignored(servers.confirm(parts.into_iter().copied()).await);
+            let unconfirmed = servers.confirm_after(parts.into_iter().copied(), spent).await;
+            lacking = self.unless_ignored(unconfirmed);
         }
         Event::Confirmed { lacking, down: servers.down() }
     }
 
     async fn check_quorum(&self) -> Result<(), SheafError> {
-        match self.context.servers.can_replicate(self.policy.parity).await {
+        match self.context.servers.can_replicate(&self.policy).await {
             true => Ok(()),
             false => Err(CatalogError::NoQuorum.into()),
         }
@@ -157,52 +187,6 @@ impl Attempt<'_> {
             UnconfirmedParts::new()
         } else {
             lacking
-        }
-    }
-
-    /// In a folder each writer has synced its own files, so sealing only has to sync their names.
-    /// There is no parity to rebuild from, so a file that is missing fails the round.
-    async fn run_in_folder(
-        &mut self,
-        mut machine: MakeDurable,
-        folder: &Folder,
-    ) -> Result<Vec<Root>, SheafError> {
-        let (mut object, mut retries) = (self.new_object(), self.retry.start(1));
-        loop {
-            let event = match machine.action() {
-                Action::Store([manifest]) => {
-                    let root = folder.writer(object, Format::Segments).root(manifest).await;
-                    root.map(|root| Event::Stored(vec![root]))
-                }
-                Action::Seal { .. } => folder
-                    .sync_names(self.id)
-                    .await
-                    .map(|()| Event::Sealed(UnconfirmedParts::new())),
-                Action::Confirm(parts) => {
-                    self.context.host.step(Step::Sealed).await;
-                    // This process has only just written and synced the manifest's own file.
-                    let files = parts.iter().map(|part| part.object).filter(|it| *it != object);
-                    let (lacking, down) = Default::default();
-                    folder
-                        .confirm(files.collect())
-                        .await
-                        .map(|()| Event::Confirmed { lacking, down })
-                }
-                // The folder holds the only copy of its catalog.
-                Action::CheckQuorum => Ok(Event::HasQuorum),
-                Action::Retry(error) => {
-                    self.make_room_after(error).await;
-                    retries.wait_or_fail(error.clone()).await?;
-                    object.serial += 1;
-                    Ok(Event::Waited)
-                }
-                Action::Commit(roots) => return Ok(roots.to_vec()),
-                Action::Store(_) | Action::Rebuild { .. } | Action::Redo(_) => {
-                    let rule = "nothing in a folder is repaired or rebuilt";
-                    return Err(SheafError::broken_invariant(rule, file!(), line!()));
-                }
-            };
-            machine.handle(event.unwrap_or_else(Event::Failed))?;
         }
     }
 }

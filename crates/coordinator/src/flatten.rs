@@ -1,41 +1,47 @@
-//! Copying a draft into the image of a flat file, when the draft is closed.
+//! Copying a checkpoint through this process: a draft into the image of a flat file when it is closed,
+//! or a checkpoint in `SHEAF_FROM` into a draft that starts from it.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
+use sheaf_core::band::Band;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::Format;
-use sheaf_core::image::{Entry, Manifest, Slice};
+use sheaf_core::image::{Entry, Manifest, Root};
 use sheaf_core::{ByteRange, ObjectId, SheafError};
 use sheaf_net::{Budget, Buffer};
-use sheaf_store::{Folder, Image, SegmentWriter};
+use sheaf_store::{Image, SegmentWriter, WriteOptions};
 
 use crate::attempt::Attempt;
 
 const WINDOWS_PER_SEGMENT: usize = 64;
 
 impl Attempt<'_> {
-    /// Copies the first `size` bytes of `source` into the attempt's flat image, through this process.
+    /// Copies the first `size` bytes of `source` to where the attempt writes, as one layer.
     pub async fn flatten(
         &mut self,
-        folder: &Folder,
+        root: &Root,
         source: Manifest,
         size: u64,
+        format: Format,
     ) -> Result<Manifest, SheafError> {
-        let image = Image::new(folder.reader(), source);
-        let (mut rest, mut slices) = (ByteRange::new(0, size), Vec::new());
+        let image = Image::new(self.context.reader(root), source);
+        let mut rest = ByteRange::new(0, size);
+        let mut bands = Vec::new();
+        let options = WriteOptions { dir: self.target.clone(), format, ..Default::default() };
         while !rest.is_empty() {
             let (first, serials) = (self.new_object(), AtomicU32::new(0));
             // No rank has these bytes any more, so a temporary error must not fail the close.
             let try_once = async || {
                 let serial = serials.fetch_add(1, Relaxed);
-                let writer = folder.writer(ObjectId { serial, ..first }, Format::Flat);
+                let writer =
+                    self.context.storage.writer(ObjectId { serial, ..first }, options.clone());
                 copy_segment(&image, &*writer, rest).await
             };
-            let (slice, left) = self.retry_in_folder(&try_once).await?;
-            slices.extend(slice);
+            let (band, left) = self.retrying(&try_once).await?;
+            bands.extend(band);
             rest = left;
         }
-        Ok(Manifest { layers: Vec::from_iter((!slices.is_empty()).then_some(slices)) })
+        Ok(Manifest::of([bands]))
     }
 }
 
@@ -44,14 +50,14 @@ async fn copy_segment(
     image: &Image,
     writer: &dyn SegmentWriter,
     mut rest: ByteRange,
-) -> Result<(Option<Slice>, ByteRange), SheafError> {
+) -> Result<(Option<Band>, ByteRange), SheafError> {
     let (window_bytes, mut entries, mut index_bytes) = (writer.stripe(), Vec::new(), 0);
     let memory = Budget::new(window_bytes as usize);
     while entries.len() < WINDOWS_PER_SEGMENT
         && index_bytes < window_bytes as usize / 8
         && let Some(extents) = next_window(image, &mut rest, window_bytes).await?
     {
-        let mut window = Buffer::new(extents.bytes() as usize);
+        let mut window = Buffer::new(extents.bytes() as usize)?;
         image.read(&extents, &mut window, &memory).await?;
         let data = writer.put_window(&extents, window.freeze()).await?;
         index_bytes += extents.encoded_len();
@@ -59,7 +65,7 @@ async fn copy_segment(
     }
     match entries.is_empty() {
         true => Ok((None, rest)),
-        false => Ok((Some(Slice::whole(writer.finish(&entries, &[]).await?)), rest)),
+        false => Ok((Some(Band::whole(writer.finish(&entries, &[]).await?)), rest)),
     }
 }
 

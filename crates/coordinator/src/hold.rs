@@ -1,32 +1,37 @@
-//! Using a checkpoint that repair may change meanwhile.
-//!
-//! A hold keeps a checkpoint's parts from being reclaimed, but a repair changes only the file's
-//! record, and not the held copy of it. So a held checkpoint may seem to have lost more than parity
-//! covers, although each loss was repaired before the next. The holder then takes the new record.
+//! Using a checkpoint that may be repaired or removed meanwhile.
 
 use futures::future::BoxFuture;
-use sheaf_catalog::Ledger;
+use sheaf_core::message::aggregator::Task;
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{AttemptId, FileName, SheafError, Status};
 
 use crate::attempt::Attempt;
+use crate::context::Context;
+use crate::retry::RetryPolicy;
 
 /// The one checkpoint that an attempt still needs.
 pub struct Hold<'a> {
-    ledger: &'a Ledger,
+    context: &'a Context,
     holder: AttemptId,
     file: FileName,
     kept: KeptCheckpoint,
+    retry: RetryPolicy<'a>,
 }
 
 impl<'a> Hold<'a> {
     /// The catalog must already have `attempt` holding `kept`.
     pub fn new(attempt: &Attempt<'a>, file: &FileName, kept: KeptCheckpoint) -> Self {
-        Self { ledger: &attempt.context.ledger, holder: attempt.id, file: file.clone(), kept }
+        Self {
+            context: attempt.context,
+            holder: attempt.id,
+            file: file.clone(),
+            kept,
+            retry: attempt.retry.clone(),
+        }
     }
 
     /// Runs `step` on `user` and the checkpoint. If parts are lacking and the checkpoint has been
-    /// repaired meanwhile, runs it again on the repaired one.
+    /// repaired meanwhile, runs it again on the repaired one, in the time that the attempt has left.
     pub async fn with_checkpoint<U, T>(
         &mut self,
         user: &mut U,
@@ -37,19 +42,31 @@ impl<'a> Hold<'a> {
                 Err(why) if matches!(why.status, Status::Corrupt | Status::Unavailable) => why,
                 result => return result,
             };
-            let latest = self.ledger.refresh_hold(self.holder, &self.file, &self.kept).await;
-            if latest.is_none() && self.ledger.read_only_reason().is_some() {
-                return Err(reclaimed_under_reader(&self.file, &self.kept));
+            let Self { context, holder, file, kept, .. } = self;
+            let repaired = context
+                .backend
+                .after_failed_read(context, *holder, file, kept, error.clone())
+                .await?;
+            if !(self.may_help(&repaired).await && self.retry.start_again()) {
+                return Err(error);
             }
-            self.kept = latest.filter(|latest| latest.root != self.kept.root).ok_or(error)?;
+            self.kept = repaired;
         }
     }
-}
 
-/// A reader that may not write to the catalog cannot record its hold, so its checkpoint can be
-/// reclaimed while it reads.
-pub fn reclaimed_under_reader(file: &FileName, kept: &KeptCheckpoint) -> SheafError {
-    let number = kept.number;
-    Status::Expired
-        .because(format!("checkpoint {number} of {file} was reclaimed while it was read"))
+    /// A repair that has mended only other segments than the failed task needs is of no use.
+    async fn may_help(&self, repaired: &KeptCheckpoint) -> bool {
+        let Some(task) = self.retry.take_hopeless_task() else { return true };
+        let Ok(manifest) = self.context.reader(&repaired.root).manifest(&repaired.root).await
+        else {
+            return false;
+        };
+        let segments = manifest.segments();
+        match &*task {
+            Task::Rebuild(segment, _) => !segments.contains_key(&segment.id),
+            Task::Save(cell) | Task::Load(cell) | Task::Check(cell) => {
+                cell.image.segments().keys().any(|id| !segments.contains_key(id))
+            }
+        }
+    }
 }

@@ -3,6 +3,7 @@
 //! A rebuild that fails is forgotten, and the seal is then waited for as usual.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::OptionFuture;
@@ -19,13 +20,14 @@ impl Attempt<'_> {
     pub async fn seal_or_rebuild(
         &mut self,
         parts: &[&Part],
+        spent: Duration,
         rebuild_tasks: impl FnOnce(&LostParts) -> Vec<Task>,
     ) -> Event {
         let (Context { host, cluster, servers, .. }, transfer) =
             (self.context, self.report.phases.transfer);
         let mut progress = SealProgress::new(cluster, self.policy.parity, parts, transfer);
         let (began, mut hedge_after) = (host.now(), None);
-        let mut answers = servers.seal_each(parts.iter().copied().copied());
+        let mut answers = servers.seal_each(parts.iter().copied().copied(), spent);
         loop {
             tokio::select! {
                 biased;

@@ -1,6 +1,5 @@
 //! Keeping an attempt open.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -56,8 +55,8 @@ impl Lease<'_> {
     }
 
     async fn renew(&self) -> Result<(), SheafError> {
-        let (id, no_fences) = (self.id, BTreeSet::new());
-        match self.retry.watch(self.context.ledger.renew(id, &no_fences)).await {
+        let id = self.id;
+        match self.retry.watch(self.context.backend.renew(self.context, id)).await {
             true => Ok(()),
             false => Err(Status::PeerLost.because(format!("attempt {id} was given up"))),
         }

@@ -8,6 +8,7 @@
 //! To follow a save, read `call`, and then `open`, `planner`, `dispatch`, `durable` and `commit`.
 
 mod attempt;
+mod backend;
 mod call;
 mod client;
 mod commit;
@@ -17,7 +18,6 @@ mod dispatch;
 mod durable;
 mod events;
 mod flatten;
-mod folder;
 mod hold;
 mod late_seal;
 mod lease;
@@ -27,11 +27,11 @@ mod open;
 mod planner;
 mod pool;
 mod proxies;
-mod publish;
 mod queries;
 mod reclaim;
 mod replicas;
 mod retry;
+mod runs;
 mod space;
 mod task;
 #[cfg(test)]
@@ -39,12 +39,11 @@ mod testing;
 mod tree;
 
 pub use client::{
-    CheckedImage, Draft, DraftAccess, DraftChange, DraftTicket, FlatAttempt, OpenCheckpoint,
-    RecoveryReport, StoreClient, VerifyReport,
+    CheckedImage, Draft, DraftAccess, DraftChange, DraftTicket, FlatAttempt, FlatSave,
+    OpenCheckpoint, RecoveryReport, StoreClient, VerifyReport,
 };
 pub use context::Context;
 pub use coordinator::Coordinator;
 pub use maintenance::Maintenance;
-pub use reclaim::ReclaimBacklog;
-pub use sheaf_catalog::OpenFlags;
+pub use sheaf_core::draft::OpenFlags;
 pub use tree::{JobTree, Proxy};

@@ -1,7 +1,6 @@
 //! Recording that a run has lost a rank, and learning the outcomes of its calls.
 
-use std::sync::Arc;
-
+use sheaf_catalog::Recollection;
 use sheaf_core::records::RunOutcomes;
 use sheaf_core::{AttemptId, RunId, timeouts};
 
@@ -11,29 +10,34 @@ use crate::replicas::ServerReplicas;
 
 impl Context {
     /// Declares a run lost, and waits to learn what had become of its calls up to `id` by then.
-    pub async fn give_up(&self, id: AttemptId, reason: &str) -> RunOutcomes {
+    pub async fn give_up(&self, id: AttemptId, reason: &str, recall: &Recollection) -> RunOutcomes {
         events::lost(id.run, reason);
-        let replicas = Arc::new(ServerReplicas(self.servers.clone()));
+        self.backend.give_up(self, id, reason, recall).await
+    }
+
+    /// As [`Self::give_up`], on servers.
+    pub(crate) async fn give_up_in_catalog(
+        &self,
+        id: AttemptId,
+        reason: &str,
+        recall: &Recollection,
+    ) -> RunOutcomes {
+        let replicas = ServerReplicas::of(&self.servers);
         let ledger =
             self.ledger.replicated_to(replicas, timeouts::replication_of_loss(&self.cluster));
-        let outcomes = tokio::select! {
+        tokio::select! {
             biased;
-            outcomes = ledger.retry_forever(|| ledger.give_up(id, reason)) => outcomes,
-            outcomes = self.ended_by_coordinator(id.run), if self.folder.is_none() => outcomes,
-        };
-        self.publish_if_saved(id, outcomes.outcome(id.call)).await;
-        outcomes
+            outcomes = ledger.retry_forever(|| ledger.learn_outcome(id, reason, recall)) => outcomes,
+            outcomes = self.ended_by_coordinator(id.run) => outcomes,
+        }
     }
 
     /// As [`Self::give_up`], for a run's coordinator that has proposed no outcome for `id`, and has
     /// the `known` outcomes of all calls before it. No server has to confirm that, so the ranks get
     /// their outcome even if most servers are down.
     pub async fn end_run(&self, id: AttemptId, known: &RunOutcomes, reason: &str) -> RunOutcomes {
-        if self.folder.is_some() {
-            return self.give_up(id, reason).await;
-        }
         events::lost(id.run, reason);
-        self.ledger.retry_forever(|| self.ledger.end_run(id.run, known, reason)).await
+        self.backend.end_run(self, id, known, reason).await
     }
 
     /// Waits until the catalog says that the coordinator has ended `run`.

@@ -1,13 +1,12 @@
-//! Opening an attempt in the catalog, and preparing the folder for it if there is one.
+//! Opening an attempt.
 
 use std::collections::BTreeSet;
+use std::sync::Once;
 
 use sheaf_catalog::{CatalogError, Opened};
-use sheaf_core::folder::{Format, flat_path};
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::{FileName, SheafError, Status, timeouts};
-use sheaf_net::{InjectedBug, Step};
-use sheaf_store::Folder;
+use sheaf_net::Step;
 
 use crate::attempt::Attempt;
 use crate::context::Context;
@@ -19,18 +18,27 @@ impl Attempt<'_> {
         file: &FileName,
         purpose: Purpose,
     ) -> Result<Vec<KeptCheckpoint>, SheafError> {
-        let Context { host, cluster, folder, .. } = self.context;
-        let Opened { holds, policy, file_policy } = self.open_with_quorum(file, purpose).await?;
+        let holds = self.context.backend.open(self, file, purpose).await?;
+        self.source = holds.last().map(|held| held.root.dir.clone()).unwrap_or_default();
+        self.context.host.step(Step::Opened).await;
+        Ok(holds)
+    }
+
+    /// As [`Self::open`], on servers.
+    pub async fn open_in_catalog(
+        &mut self,
+        file: &FileName,
+        purpose: Purpose,
+    ) -> Result<Vec<KeptCheckpoint>, SheafError> {
+        let Opened { holds, policy } = self.open_with_quorum(file, purpose).await?;
         self.is_open = true;
-        if let Some(folder) = folder {
-            self.file_policy = cluster.folder.map(|asked| asked.policy_for(file, file_policy));
-            let prepare = self.prepare(folder, file, purpose, &holds);
-            self.lease().during(prepare).await?;
-        } else {
-            let unset = || Status::Unavailable.because("no server of this cluster has started yet");
-            self.policy = policy.ok_or_else(unset)?;
+        let unset = || Status::Unavailable.because("no server of this cluster has started yet");
+        self.policy = policy.ok_or_else(unset)?;
+        if let Some(warning) = self.policy.ignored_parity(&self.context.cluster) {
+            // Once in a process, and not at every call.
+            static WARNED: Once = Once::new();
+            WARNED.call_once(|| tracing::warn!("{warning}"));
         }
-        host.step(Step::Opened).await;
         Ok(holds)
     }
 
@@ -40,15 +48,35 @@ impl Attempt<'_> {
         file: &FileName,
         purpose: Purpose,
     ) -> Result<Opened, SheafError> {
-        let Context { host, ledger, .. } = self.context;
+        let Context { host, cluster, ledger, .. } = self.context;
+        // A silent server costs a try less than this, and only the catalog or a pause can cost more.
+        let replication = timeouts::replication(cluster);
+        let whole_try = timeouts::quorum_try(replication);
+        let crawling = whole_try - replication..whole_try + replication;
         let open = async {
-            let mut retries = self.retry.start(1);
+            let (mut retries, mut has_crawled) = (self.retry.start(1), false);
             loop {
-                match ledger.open(self.id, file, purpose, timeouts::lease(self.silence)).await {
+                let began = host.now();
+                let answer =
+                    ledger.open(self.id, file, purpose, timeouts::lease(self.silence)).await;
+                has_crawled |= crawling.contains(&(host.now() - began));
+                match answer {
                     Err(error) if error == CatalogError::NoQuorum.into() => {
                         retries.wait_or_fail(error).await?
                     }
-                    opened => return opened,
+                    Ok(opened) => match self.check_failure_domains(&opened, purpose) {
+                        // The cluster's list follows an edit of the files within seconds.
+                        Err(error) => retries.wait_or_fail(error).await?,
+                        Ok(()) => {
+                            drop(retries);
+                            // That server may take no writes, and much of the 60 s is gone.
+                            if has_crawled {
+                                self.retry.start_clock();
+                            }
+                            return Ok(opened);
+                        }
+                    },
+                    Err(error) => return Err(error),
                 }
             }
         };
@@ -66,29 +94,15 @@ impl Attempt<'_> {
         }
     }
 
-    /// Gets the folder ready for an attempt that has just been opened, and `holds` these checkpoints.
-    async fn prepare(
-        &self,
-        folder: &Folder,
-        file: &FileName,
-        purpose: Purpose,
-        holds: &[KeptCheckpoint],
-    ) -> Result<(), SheafError> {
-        let is_writing = matches!(purpose, Purpose::Save(_) | Purpose::Draft);
-        if is_writing && self.format() == Format::Flat {
-            flat_path(file)?;
+    /// Refuses to write by a cluster file that could put two stripes of a group in one failure domain.
+    fn check_failure_domains(&self, opened: &Opened, purpose: Purpose) -> Result<(), SheafError> {
+        let policy = opened.policy.as_ref().filter(|_| !matches!(purpose, Purpose::Load(_)));
+        match policy.and_then(|policy| policy.roster.split_by(&self.context.cluster)) {
+            Some((one, other)) => Err(Status::Unavailable.because(format!(
+                "servers {one} and {other} share a failure domain, but not in this host's cluster \
+                 file. Copy the servers' file to this host, or a new one to all of them"
+            ))),
+            None => Ok(()),
         }
-        if self.context.ledger.read_only_reason().is_some() {
-            return Ok(());
-        }
-        // The job that committed the newest checkpoint may have died before publishing it.
-        if let (Format::Flat, Some(newest)) = (self.format(), holds.last()) {
-            match is_writing {
-                true if self.context.host.has_bug(InjectedBug::LateRename) => {}
-                true => self.retry_in_folder(|| folder.publish(newest.attempt, file)).await?,
-                false => _ = folder.publish(newest.attempt, file).await,
-            }
-        }
-        if is_writing { self.retry_in_folder(|| folder.begin(self.id)).await } else { Ok(()) }
     }
 }

@@ -31,7 +31,7 @@ impl Context {
         loop {
             let check = timeouts::proxy_check(every);
             self.host.sleep(check).await;
-            if let Some(Ok(_)) = self.host.timeout(check, self.ledger.peek_loss(id.run)).await {
+            if let Some(Ok(_)) = self.host.timeout(check, self.peek_loss(id.run)).await {
                 continue;
             }
             let leaders = tree.map(|tree| tree.renewers(id)).unwrap_or_default();

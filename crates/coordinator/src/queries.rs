@@ -16,7 +16,7 @@ impl Context {
 
     /// The parts that the manifest at `root` names, unless it cannot be read.
     pub(crate) async fn manifest_parts(&self, root: &Root) -> Option<BTreeSet<Part>> {
-        self.reader().manifest(root).await.ok().map(|manifest| manifest.parts())
+        self.reader(root).manifest(root).await.ok().map(|manifest| manifest.parts())
     }
 
     /// Asks the catalog for long enough to outlast an election.

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use sheaf_core::ByteRange;
 use sheaf_core::durable::SavedCell;
 use sheaf_core::fingerprint::Fingerprint;
 use sheaf_core::image::Manifest;
 use sheaf_core::message::aggregator::{Cell, Task};
-use sheaf_core::plan::CellStats;
 use sheaf_core::plan::gather::NodeCell;
+use sheaf_core::plan::{self, CellStats};
+use sheaf_core::{ByteRange, Cluster};
 
 /// A task, and which nodes hold its bytes.
 #[derive(Clone)]
@@ -34,6 +34,25 @@ impl PlannedTask {
     /// As [`Self::for_range`], for the bytes of one node.
     pub fn for_node(kind: fn(Cell) -> Task, cell: NodeCell, image: Manifest) -> Self {
         Self { owner: Some(cell.owner), ..Self::for_range(kind, cell.range, cell.stats, image) }
+    }
+
+    /// One or more tasks that do the same, each with an image that fits in a message.
+    pub fn divided(self, cluster: &Cluster) -> Vec<Self> {
+        let (kind, cell): (fn(Cell) -> Task, _) = match &*self.task {
+            Task::Save(cell) => (Task::Save, cell),
+            Task::Load(cell) => (Task::Load, cell),
+            Task::Check(_) | Task::Rebuild(..) => return vec![self],
+        };
+        let ranges = plan::divide(cluster, cell.range, &cell.image);
+        if ranges.len() == 1 {
+            return vec![self];
+        }
+        let part = |range| {
+            let image = cell.image.cut_to(range);
+            let task = Arc::new(kind(Cell { range, nodes: cell.nodes.clone(), image }));
+            Self { task, stats: self.stats.share(cell.range, range), owner: self.owner }
+        };
+        ranges.into_iter().map(part).collect()
     }
 
     /// A task that needs no node, as a rebuild does not.

@@ -13,11 +13,12 @@ use crate::context::Context;
 /// A process on tokio's paused clock. Its catalog is in memory, and no server has to copy it.
 pub fn context(cluster: Cluster) -> Context {
     let (host, cluster) = (Host::new(TestMachine::new(1)), Arc::new(cluster));
+    let servers = Servers::new(&host, &cluster, 0, 1);
     Context {
         ledger: Ledger::new(&host, Arc::new(MemoryCatalog::default())),
-        servers: Servers::new(&host, &cluster, 0, 1),
-        folder: None,
-        backlog: Default::default(),
+        storage: sheaf_store::open_storage(&host, &servers),
+        backend: crate::backend::open(&host, cluster.stripe),
+        servers,
         host,
         cluster,
     }

@@ -1,8 +1,9 @@
 //! What a coordinator asks of its job's tree of node leaders.
 
 use futures::future::BoxFuture;
+use sheaf_core::AttemptId;
+use sheaf_core::message::job::TakeCensus;
 use sheaf_core::plan::Census;
-use sheaf_core::{AttemptId, ByteRange};
 
 /// A request that another process renew an attempt. It is sent when it is awaited, and gives
 /// whether the catalog answered that process.
@@ -11,7 +12,7 @@ pub type Proxy<'a> = BoxFuture<'a, bool>;
 /// The job's tree, as far as the coordinator needs it.
 pub trait JobTree: Sync {
     /// How much of each cell the ranks hold. Never ends if a node has been lost.
-    fn census(&self, cells: Vec<ByteRange>) -> BoxFuture<'_, Census>;
+    fn census(&self, request: TakeCensus) -> BoxFuture<'_, Census>;
 
     /// Ends once every rank has answered, and so never if one has been lost.
     fn ping(&self) -> BoxFuture<'_, ()>;

@@ -19,6 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{at_most, checked};
+use crate::roster::Roster;
 use crate::{AttemptId, Cluster};
 
 /// How many of the newest changes the log, and every [`History`], keeps at least.
@@ -27,7 +28,8 @@ pub const KEPT_CHANGES: usize = 256;
 /// One state of the catalog. The default is that of an empty catalog.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogPosition {
-    /// How many times the catalog has been recovered, or verified without hearing every server.
+    /// Rises when the catalog is recovered, or verified without hearing every server. See
+    /// [`generation_after`].
     pub generation: u64,
     /// How many changes it has had, in all generations.
     pub index: u64,
@@ -35,8 +37,17 @@ pub struct LogPosition {
     pub nonce: u64,
 }
 
+/// The generation to begin at `date`, if `newest` is the latest that a quorum knows of.
+///
+/// Safety needs only that it is above `newest`. But a silent server may be alone in a generation that
+/// the catalog has lost, and it stops all work when it returns unless this one is later. The date sees
+/// to that, and a wrong one costs no more than another recovery.
+pub fn generation_after(newest: u64, date: u64) -> u64 {
+    newest.saturating_add(1).max(date)
+}
+
 /// The settings that decide how safe stored data is. The first server of a new cluster records
-/// them from its cluster file, and from then on no copy of that file can change them.
+/// them from its cluster file, and from then on no single copy of that file can change them.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Policy {
@@ -46,6 +57,10 @@ pub struct Policy {
     pub keep: u32,
     /// Parity stripes in a group.
     pub parity: u8,
+    /// The servers in which quorums are counted.
+    pub roster: Roster,
+    /// The list that it is taking the place of, which counts too until the change is durable.
+    pub former_roster: Option<Roster>,
 }
 
 checked! {
@@ -54,9 +69,46 @@ checked! {
 }
 
 impl Policy {
+    /// The stored groups and the catalog's quorums both rest on the parity, so it is fixed.
+    pub const HOW_TO_CHANGE_PARITY: &str = "To change the parity, make a new cluster with `--parity`, \
+         and move each file to it with `sheaf export` and `sheaf import`";
+
     /// The policy that a cluster file asks for.
     pub fn of(cluster: &Cluster) -> Self {
-        Self { cluster: cluster.id.clone(), keep: cluster.keep, parity: cluster.parity }
+        Self {
+            cluster: cluster.id.clone(),
+            keep: cluster.keep,
+            parity: cluster.parity,
+            roster: Roster::of(cluster),
+            former_roster: None,
+        }
+    }
+
+    /// What to tell an operator about each setting of a cluster `file` that this policy overrides.
+    pub fn ignored_settings(&self, file: &Cluster) -> Vec<String> {
+        self.ignored_parity(file).into_iter().chain(self.ignored_keep(file)).collect()
+    }
+
+    /// What to tell an operator whose cluster `file` has another parity.
+    pub fn ignored_parity(&self, file: &Cluster) -> Option<String> {
+        let (asked, actual) = (file.parity, self.parity);
+        (asked != actual).then(|| {
+            format!(
+                "`parity = {asked}` in the cluster file is ignored: this cluster has \
+                 `parity = {actual}`. Put that back in the file. {}",
+                Self::HOW_TO_CHANGE_PARITY
+            )
+        })
+    }
+
+    fn ignored_keep(&self, file: &Cluster) -> Option<String> {
+        let (asked, actual) = (file.keep, self.keep);
+        (asked != actual).then(|| {
+            format!(
+                "`keep = {asked}` in the cluster file is ignored: this cluster keeps {actual}. \
+                 Run `sheaf keep {asked}`, or put `keep = {actual}` in the file"
+            )
+        })
     }
 }
 
@@ -71,6 +123,8 @@ pub struct Head {
     pub copied: u64,
     /// The last incarnation of the catalog that was found to have every durable change.
     pub verified: Option<u64>,
+    /// A random number that each recovery draws, or zero before the first.
+    pub recovery: u64,
     /// Absent until the first server has started.
     pub policy: Option<Policy>,
     /// Why the catalog must not be used until it is recovered, if that is so.
@@ -191,6 +245,14 @@ pub struct Changes {
 }
 
 impl Changes {
+    /// Whether a copy at `position` may have changes that it loses by taking these. A later
+    /// generation that is too far ahead to tell counts as having gone on without them.
+    pub fn may_overrule(&self, position: LogPosition) -> bool {
+        position.generation < self.history.generation
+            && position.index > 0
+            && self.history.nonce_at(position.index) != Some(position.nonce)
+    }
+
     /// Adds `later` changes, which must apply to the state that these end in.
     pub fn extend(&mut self, later: Self) {
         self.history.extend(&later.history);

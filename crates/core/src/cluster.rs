@@ -48,9 +48,44 @@ pub struct Cluster {
     /// Set if there is no cluster file, and jobs save to a folder. Nothing is listed above then.
     #[serde(skip)]
     pub folder: Option<FolderOptions>,
+    /// What the code above the backends must know of this kind of store.
+    #[serde(skip)]
+    pub traits: StoreTraits,
     /// Bytes in a stripe. Always 1 MiB, except in simulations, where smaller is quicker.
     #[serde(skip)]
     pub stripe: u64,
+}
+
+/// How kinds of store differ, for the code that all of them share.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct StoreTraits {
+    /// Data stripes in a group, unless that depends on the servers.
+    pub width: Option<usize>,
+    /// The fewest tasks that an aggregator is given at once, as far as it can take them.
+    pub least_running: u64,
+    /// Whether a run is lost as soon as its lease lapses.
+    pub lapse_ends_run: bool,
+    /// Whether the store has machines of its own, which may have to reach a job.
+    pub has_machines: bool,
+}
+
+impl StoreTraits {
+    const SERVERS: Self =
+        Self { width: None, least_running: 2, lapse_ends_run: true, has_machines: true };
+
+    const FOLDER: Self = Self {
+        width: Some(Cluster::NARROW_WIDTH),
+        // Each task ends by syncing its own file, and the others must fill that time.
+        least_running: u64::MAX,
+        lapse_ends_run: false,
+        has_machines: false,
+    };
+}
+
+impl Default for StoreTraits {
+    fn default() -> Self {
+        Self::SERVERS
+    }
 }
 
 /// The cost model of the storage servers.
@@ -179,6 +214,7 @@ impl Default for Cluster {
             aggregators: Vec::new(),
             aggregators_in_job: false,
             folder: None,
+            traits: StoreTraits::default(),
             stripe: Self::MAX_STRIPE,
         }
     }
@@ -236,6 +272,11 @@ impl Cluster {
         rules.into_iter().find_map(|(holds, problem)| (!holds).then_some(problem))
     }
 
+    /// The settings of jobs that save to a folder.
+    pub fn of_folder(options: FolderOptions) -> Self {
+        Self { folder: Some(options), traits: StoreTraits::FOLDER, ..Self::default() }
+    }
+
     /// The server with this number.
     pub fn server(&self, id: ServerId) -> Option<&ServerConfig> {
         self.servers.iter().find(|server| server.id == id)
@@ -277,11 +318,8 @@ impl Cluster {
 
     /// As [`Self::width`], for the parity that the catalog prescribes.
     pub fn width_with(&self, parity: u8) -> usize {
-        if self.folder.is_some() {
-            return Self::NARROW_WIDTH;
-        }
         let domains: BTreeSet<_> = self.in_service().map(ServerConfig::domain).collect();
-        Self::width_among(domains.len(), parity)
+        self.traits.width.unwrap_or(Self::width_among(domains.len(), parity))
     }
 
     fn width_among(domains: usize, parity: u8) -> usize {

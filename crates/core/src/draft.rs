@@ -1,13 +1,18 @@
-//! What the catalog knows of a draft beyond its bytes, and the rules by which that changes.
+//! What a store knows of a draft beyond its bytes, and the rules by which that changes.
 //!
 //! All the opens with which one job writes one file are *members* of one draft. Each close commits
 //! the draft's newest revision, and the draft lasts until its last member has left.
+//!
+//! Each rule is a function of the records as they were read, which a backend applies by
+//! compare-and-swap. Each is safe to repeat.
 
 use serde::{Deserialize, Serialize};
 
+use crate::arrays::Contents;
 use crate::codec::at_most;
+use crate::image::Root;
 use crate::records::{File, KeptCheckpoint};
-use crate::{AttemptId, Checkpoint, RunId};
+use crate::{AttemptId, Checkpoint, FileName, Report, RunId, SheafError, Status};
 
 /// The number of a draft's first revision.
 pub const FIRST_REVISION: Checkpoint = Checkpoint(1);
@@ -40,6 +45,16 @@ pub struct DraftMember {
     pub overlay: u64,
 }
 
+/// Which revision of which draft a checkpoint in a folder was made from. There a commit and the
+/// [note](File::note_commit) of it are two steps, and anybody can do the second from this.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct DraftOrigin {
+    /// A random number that tells the draft from all others, also of the same name.
+    pub nonce: u64,
+    /// The number of the revision.
+    pub revision: Checkpoint,
+}
+
 /// A draft as one member sees it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revision {
@@ -62,6 +77,115 @@ pub struct JobDraft {
     pub since: u64,
     /// Whether this open writes. One that only reads has a draft of its own.
     pub writes: bool,
+}
+
+/// How the application opens a file.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct OpenFlags {
+    /// The file need not exist. Otherwise a missing one is [`Status::NotCommitted`].
+    pub create: bool,
+    /// The file must not exist. One that does is a [`Status::Conflict`].
+    pub exclusive: bool,
+    /// The draft starts empty, whatever the file holds.
+    pub truncate: bool,
+}
+
+/// What an attempt knows when it starts a draft.
+pub struct DraftStart<'a> {
+    /// The real file.
+    pub real: &'a FileName,
+    /// What the application asked for.
+    pub flags: OpenFlags,
+    /// The real file's newest checkpoint when the attempt was opened.
+    pub held: Option<&'a KeptCheckpoint>,
+    /// An empty image, if the draft may have to start as one.
+    pub blank: Option<&'a KeptCheckpoint>,
+    /// Absent if the draft is shared with no other open.
+    pub job: Option<JobDraft>,
+}
+
+/// The error for an open that is no member of its draft any more.
+pub fn given_up(owner: AttemptId) -> SheafError {
+    Status::PeerLost.because(format!(
+        "the writes of open {owner} are gone: it was silent for too long, or another open of the \
+         file in this job has failed"
+    ))
+}
+
+impl DraftStart<'_> {
+    /// The draft that `owner` is to be a member of, and its record. `shared` is the record under
+    /// the name of the job's draft, which is empty if there is none.
+    ///
+    /// # Errors
+    /// If the flags do not allow the open, or the draft has too many members.
+    pub fn choose(
+        &self,
+        owner: RunId,
+        real: &File,
+        mut shared: File,
+        now: u64,
+    ) -> Result<(RunId, File), SheafError> {
+        let member = DraftMember { owner, overlay: 0 };
+        let current = self.job.filter(|job| shared.is_current_draft(*job, real));
+        if let Some((job, record)) = current.filter(|job| job.writes).zip(shared.draft.as_mut()) {
+            self.check(true)?;
+            if record.members.len() == MAX_MEMBERS {
+                return Err(Status::NoSpace.because("a job has one file open too many times"));
+            }
+            record.members.push(member);
+            return Ok((job.id, shared));
+        }
+        // Another open of the job may have committed since the attempt was opened.
+        let is_base = |checkpoint: &&KeptCheckpoint| {
+            self.job.is_some() || self.held.is_some_and(|held| held.attempt == checkpoint.attempt)
+        };
+        let base = real.checkpoints.iter().rfind(is_base).or(self.held);
+        let is_synced = current.and(shared.draft.as_ref()).is_some_and(|it| it.is_synced);
+        let inherited = shared.checkpoints.last().filter(|_| is_synced).or(base);
+        self.check(inherited.is_some())?;
+        let inherited = inherited.filter(|_| !self.flags.truncate);
+        let first = inherited.or(self.blank).expect("a file that may be new has a blank image");
+        let record = DraftRecord {
+            base: base.map(|base| base.attempt),
+            committed: inherited.map_or(Checkpoint(0), |_| FIRST_REVISION),
+            is_synced: false,
+            began: now,
+            members: vec![member],
+        };
+        let is_free = |job: &JobDraft| shared.draft.as_ref().is_none_or(|it| it.began < job.since);
+        let id = self.job.filter(|job| job.writes && is_free(job)).map_or(owner, |job| job.id);
+        let checkpoints = vec![KeptCheckpoint { number: FIRST_REVISION, ..first.clone() }];
+        Ok((id, File { checkpoints, draft: Some(record), ..File::default() }))
+    }
+
+    fn check(&self, exists: bool) -> Result<(), SheafError> {
+        let file = self.real;
+        match self.flags {
+            OpenFlags { create: false, .. } if !exists => {
+                Err(Status::NotCommitted.because(format!("there is no file {file}")))
+            }
+            OpenFlags { exclusive: true, .. } if exists => {
+                Err(Status::Conflict.because(format!("there is already a file {file}")))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl KeptCheckpoint {
+    /// The first revision of a draft that `owner` starts empty. `root` is that of an empty manifest.
+    pub fn blank(owner: AttemptId, root: Root) -> Self {
+        Self {
+            number: FIRST_REVISION,
+            attempt: owner,
+            size: 0,
+            declared: 0,
+            time: 0,
+            report: Report::default(),
+            root,
+            arrays: Contents::default(),
+        }
+    }
 }
 
 impl File {
@@ -89,11 +213,145 @@ impl File {
         self.draft.as_ref().is_some_and(|it| it.began >= job.since && it.base == newest)
     }
 
-    /// Takes `owner` out of a draft's members. A draft that has none left is empty.
-    pub fn leave(&mut self, owner: RunId) {
-        self.draft.iter_mut().for_each(|it| it.members.retain(|member| member.owner != owner));
-        if self.members().next().is_none() {
+    /// Lets the job's readers see this draft, if a member `syncs`.
+    pub fn note_sync(&mut self, syncs: bool) {
+        self.draft.iter_mut().for_each(|record| record.is_synced |= syncs);
+    }
+
+    /// Replaces the revision `old` with the one that `owner` has made, unless another has replaced it.
+    pub fn revise(&mut self, owner: RunId, old: &Revision, new: &Revision, syncs: bool) {
+        if let Some(record) = &mut self.draft
+            && self.checkpoints.last() == Some(&old.checkpoint)
+        {
+            self.checkpoints = vec![new.checkpoint.clone()];
+            record.is_synced |= syncs;
+            let members = record.members.iter_mut();
+            members.filter(|it| it.owner == owner).for_each(|it| it.overlay = new.overlay);
+        }
+    }
+
+    /// Moves the draft of a read-only open on to what its `job` has synced in the `shared` draft, or
+    /// else to the `real` file's newest checkpoint.
+    pub fn follow(&mut self, job: JobDraft, shared: &Self, real: &Self) {
+        let is_synced = shared.draft.as_ref().is_some_and(|record| record.is_synced);
+        let source = if is_synced && shared.is_current_draft(job, real) { shared } else { real };
+        if let (Some(new), [old], Some(record)) =
+            (source.checkpoints.last(), &mut self.checkpoints[..], &mut self.draft)
+            && !new.root.is_same_manifest(&old.root)
+        {
+            record.committed = Checkpoint(old.number.0 + 1);
+            *old = KeptCheckpoint { number: record.committed, ..new.clone() };
+        }
+    }
+
+    /// Ends a draft that has a member which is not open, since it may have only half of that
+    /// member's writes.
+    pub fn end_unless_all_open(&mut self, is_open: impl Fn(RunId) -> bool) {
+        if !self.members().all(is_open) {
             *self = Self::default();
         }
+    }
+
+    /// Notes that the attempt `by` has committed a `revision` of this draft, unless as much is known.
+    pub fn note_commit(&mut self, by: AttemptId, revision: Checkpoint) {
+        if let Some(record) = self.draft.as_mut().filter(|record| record.committed < revision) {
+            record.base = Some(by);
+            record.committed = revision;
+        }
+    }
+
+    /// Takes `owner` out of a draft's members. The draft ends if it has none left, or if a member
+    /// `discards` it.
+    pub fn leave(&mut self, owner: RunId, discards: bool) {
+        let was_member = self.members().any(|member| member == owner);
+        self.draft.iter_mut().for_each(|it| it.members.retain(|member| member.owner != owner));
+        if (was_member && discards) || self.members().next().is_none() {
+            *self = Self::default();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{attempt, checkpoint, file_name};
+
+    const JOB: JobDraft = JobDraft { id: RunId(100), since: 0, writes: true };
+
+    fn real(newest: u64) -> File {
+        File { checkpoints: vec![checkpoint(newest, &[])], ..File::default() }
+    }
+
+    fn open(owner: u64, job: JobDraft, real: &File, shared: &File) -> (RunId, File) {
+        let name = file_name();
+        let flags = OpenFlags::default();
+        let start = DraftStart { real: &name, flags, held: None, blank: None, job: Some(job) };
+        start.choose(RunId(owner), real, shared.clone(), 0).unwrap()
+    }
+
+    /// The draft that opens 1 and 2 share, of checkpoint 5.
+    fn shared() -> File {
+        let (_, first) = open(1, JOB, &real(5), &File::default());
+        open(2, JOB, &real(5), &first).1
+    }
+
+    /// What open 1 makes of `old`. Its manifest is that of checkpoint `content`.
+    fn next(old: &Revision, content: u64) -> Revision {
+        let number = Checkpoint(old.checkpoint.number.0 + 1);
+        Revision {
+            checkpoint: KeptCheckpoint { number, ..checkpoint(content, &[]) },
+            ..old.clone()
+        }
+    }
+
+    #[test]
+    fn an_open_joins_its_jobs_draft_only_while_that_can_be_committed() {
+        let mut draft = shared();
+        assert_eq!(open(3, JOB, &real(5), &draft).0, JOB.id);
+        assert_eq!(open(3, JOB, &real(6), &draft).0, RunId(3));
+        draft.note_commit(attempt(6), Checkpoint(2));
+        assert_eq!(open(3, JOB, &real(6), &draft).1.members().count(), 3);
+    }
+
+    #[test]
+    fn a_late_note_of_a_commit_does_not_undo_a_newer_one() {
+        let mut draft = shared();
+        draft.note_commit(attempt(7), Checkpoint(3));
+        draft.note_commit(attempt(6), Checkpoint(2));
+        assert!(draft.is_current_draft(JOB, &real(7)));
+    }
+
+    #[test]
+    fn of_two_revisions_of_one_only_the_first_counts() {
+        let mut draft = shared();
+        let old = draft.revision(JOB.id, RunId(1)).unwrap();
+        draft.revise(RunId(1), &old, &next(&old, 8), false);
+        draft.revise(RunId(1), &old, &next(&old, 9), false);
+        assert_eq!(draft.checkpoints, [next(&old, 8).checkpoint]);
+    }
+
+    #[test]
+    fn a_reader_follows_only_what_has_been_synced() {
+        let reader = JobDraft { writes: false, ..JOB };
+        let mut draft = shared();
+        let old = draft.revision(JOB.id, RunId(1)).unwrap();
+        draft.revise(RunId(1), &old, &next(&old, 8), false);
+        let (_, mut own) = open(3, reader, &real(5), &draft);
+        own.follow(reader, &draft, &real(5));
+        assert_eq!(own.checkpoints[0].attempt, attempt(5));
+        draft.note_sync(true);
+        own.follow(reader, &draft, &real(5));
+        assert_eq!(own.checkpoints[0].attempt, attempt(8));
+    }
+
+    #[test]
+    fn only_a_member_can_discard_a_draft() {
+        let mut draft = shared();
+        draft.leave(RunId(1), false);
+        draft.leave(RunId(1), true);
+        assert!(draft.members().eq([RunId(2)]));
+        let mut draft = shared();
+        draft.leave(RunId(1), true);
+        assert_eq!(draft, File::default());
     }
 }

@@ -25,6 +25,8 @@ pub enum Status {
     Conflict = 8,
     /// A wrong or missing key.
     Denied = 9,
+    /// A process of the job could not get memory for a list of pieces or a buffer.
+    NoMemory = 10,
 }
 
 impl Status {

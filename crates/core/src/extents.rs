@@ -113,6 +113,27 @@ impl Extents {
         ByteRange::new(offset(packed.start), offset(packed.end - 1) + 1)
     }
 
+    /// A shorter list that is the same `within` a range, positions included, and has as many bytes.
+    /// The ranges before that range become one, and so do those after it. It is empty if this list
+    /// has nothing there.
+    pub fn abridged(&self, within: ByteRange) -> Self {
+        let mut abridged = Self::default();
+        for (range, position) in self.packed_within(within) {
+            if abridged.count == 0 && position > 0 {
+                abridged.push(ByteRange::at(0, position));
+            }
+            abridged.push(range);
+        }
+        let rest = self.bytes() - abridged.bytes();
+        match (abridged.count, rest) {
+            (0, _) => return Self::default(),
+            (_, 0) => {}
+            _ => abridged.push(ByteRange::at(within.end, rest)),
+        }
+        abridged.encoded.shrink_to_fit();
+        abridged
+    }
+
     /// Reads on from the last bookmark that `is_passed`.
     fn resume(&self, is_passed: impl Fn(&Bookmark) -> bool) -> Reader<'_> {
         let last = self.bookmarks.partition_point(is_passed).checked_sub(1);
@@ -225,7 +246,12 @@ mod tests {
                 .iter()
                 .filter_map(|(range, at)| range.intersect(within).map(|cut| (cut, at + cut.start - range.start)))
                 .collect();
-            prop_assert_eq!(extents.packed_within(within).collect::<Vec<_>>(), expected);
+            prop_assert_eq!(&extents.packed_within(within).collect::<Vec<_>>(), &expected);
+
+            let abridged = extents.abridged(within);
+            prop_assert!(abridged.count() <= expected.len() + 2);
+            prop_assert!(expected.is_empty() || abridged.bytes() == extents.bytes());
+            prop_assert_eq!(abridged.packed_within(within).collect::<Vec<_>>(), expected);
         }
     }
 

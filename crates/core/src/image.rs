@@ -1,7 +1,7 @@
 //! How a checkpoint lies on the servers, or in a folder.
 //!
 //! ```text
-//! catalog ─► manifest ─► slices of segments ─► index ─► entries ─► blobs
+//! catalog ─► manifest ─► bands of segments ─► index ─► entries ─► blobs
 //! ```
 //!
 //! Only declared bytes are stored, packed back to back; an entry's extents say where they belong.
@@ -14,10 +14,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::band::{Band, Member, bands_within};
 use crate::codec::{at_most, checked};
 use crate::extents::Extents;
-use crate::fingerprint::Fingerprint;
-use crate::range::scale;
+use crate::fingerprint::{Fingerprint, FingerprintKey};
 use crate::{AttemptId, Boot, ByteRange, Cluster, MAX_FILE_SIZE, ObjectId, ServerId};
 
 /// The most bytes that a window has, in any cluster.
@@ -219,6 +219,16 @@ pub enum Index {
     Stored(Blob),
 }
 
+impl Index {
+    /// How many bytes its encoding has.
+    pub fn length(&self) -> u64 {
+        match self {
+            Self::Inline(encoded) => encoded.len() as u64,
+            Self::Stored(blob) => blob.length(),
+        }
+    }
+}
+
 /// Consecutive windows, written together: the unit of inheriting and rebuilding.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -241,50 +251,13 @@ checked! {
         && !matches!(&segment.index, Index::Stored(blob) if blob.length() > MAX_INDEX)
 }
 
-/// What a checkpoint uses of a segment.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Slice {
-    /// The segment counts only within this range.
-    pub range: ByteRange,
-    /// The segment.
-    pub segment: Arc<Segment>,
-    /// If the segment has the bytes of one node, the fingerprint of all that the node saved.
-    pub owner: Option<Fingerprint>,
-}
-
-impl Slice {
-    /// All of a segment.
-    pub fn whole(segment: Arc<Segment>) -> Self {
-        Self { range: segment.hull, segment, owner: None }
-    }
-
-    /// The part of it that is `within`, if any is.
-    pub fn cut_to(&self, within: ByteRange) -> Option<Self> {
-        let range = self.range.intersect(within)?;
-        range.intersect(self.segment.hull).map(|_| Self { range, ..self.clone() })
-    }
-
-    /// The range in which it may have bytes. That is less than its own if it shares that with others.
-    pub fn hull(&self) -> ByteRange {
-        self.range.intersect(self.segment.hull).unwrap_or_default()
-    }
-
-    /// How many bytes it would hold if the segment's were spread evenly.
-    pub fn estimated_bytes(&self) -> u64 {
-        scale(self.segment.bytes, self.hull().len(), self.segment.hull.len())
-    }
-}
-
-/// Layers of slices, the newest first.
-///
-/// The slices of a layer are sorted, and no two have the same byte. Their ranges are disjoint or
-/// else equal: such a *band* has the interleaved bytes of several nodes.
+/// Layers of bands, the newest first. The hulls of a layer's bands are sorted and disjoint.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Manifest {
     /// A byte has the value given by the first layer that holds it.
     #[serde(deserialize_with = "at_most::<MAX_LAYERS, _, _>")]
-    pub layers: Vec<Vec<Slice>>,
+    pub layers: Vec<Vec<Band>>,
 }
 
 checked! {
@@ -293,84 +266,122 @@ checked! {
 }
 
 impl Manifest {
-    /// Whether its layers are not too many, and their slices are in order and meet their segments.
+    /// Whether its layers are not too many, and their bands are sound and in order.
     pub fn is_sound(&self) -> bool {
-        let is_within = |slice: &Slice| match slice.owner {
-            Some(_) => !slice.hull().is_empty(),
-            None => slice.range.intersect(slice.segment.hull) == Some(slice.range),
-        };
-        let follows = |a: &Slice, b: &Slice| {
-            a.range.end <= b.range.start || (a.range == b.range && a.owner.and(b.owner).is_some())
-        };
-        let is_sorted = |layer: &Vec<Slice>| layer.is_sorted_by(follows);
+        let is_sorted =
+            |layer: &Vec<Band>| layer.is_sorted_by(|a, b| a.hull().end <= b.hull().start);
         self.layers.len() <= MAX_LAYERS
             && self.layers.iter().all(is_sorted)
-            && self.slices().all(is_within)
+            && self.bands().all(Band::is_sound)
     }
 
-    /// Every slice of every layer.
-    pub fn slices(&self) -> impl Iterator<Item = &Slice> {
+    /// Every band of every layer.
+    pub fn bands(&self) -> impl Iterator<Item = &Band> {
         self.layers.iter().flatten()
+    }
+
+    /// The segments of every band.
+    fn named(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        self.bands().flat_map(Band::members).map(|member| &member.segment)
     }
 
     /// Every segment, once.
     pub fn segments(&self) -> BTreeMap<ObjectId, Arc<Segment>> {
-        self.slices().map(|slice| (slice.segment.id, slice.segment.clone())).collect()
+        self.named().map(|segment| (segment.id, segment.clone())).collect()
     }
 
     /// Every part of every segment.
     pub fn parts(&self) -> BTreeSet<Part> {
-        self.slices().flat_map(|slice| &slice.segment.parts).copied().collect()
+        self.named().flat_map(|segment| &segment.parts).copied().collect()
+    }
+
+    /// Every attempt that wrote one of those parts.
+    pub fn attempts(&self) -> BTreeSet<AttemptId> {
+        let parts = self.named().flat_map(|segment| &segment.parts);
+        parts.map(|part| part.object.attempt).collect()
     }
 
     /// About how many bytes a reader of the whole image would fetch.
     pub fn estimated_bytes(&self) -> u64 {
-        self.slices().map(Slice::estimated_bytes).sum()
+        self.bands().map(Band::estimated_bytes).sum()
+    }
+
+    /// The most that the segments which meet any one offset weigh together.
+    pub fn most_at_one_offset(&self, weight: impl Fn(&Segment) -> u64) -> u64 {
+        let mut edges = Vec::new();
+        for band in self.bands() {
+            for Member { segment, .. } in band.members() {
+                let hull = segment.hull.intersect(band.hull()).unwrap_or_default();
+                let weight = i128::from(weight(segment));
+                edges.extend([(hull.start, weight), (hull.end, -weight)]);
+            }
+        }
+        edges.sort_unstable();
+        let sums = edges.into_iter().scan(0, |sum, (_, step)| {
+            *sum += step;
+            Some(*sum)
+        });
+        sums.max().unwrap_or(0).try_into().unwrap_or(u64::MAX)
     }
 
     /// The same image, with nothing outside `range`.
     pub fn cut_to(&self, range: ByteRange) -> Self {
-        self.select(range, |_| true)
+        Self::of(self.layers.iter().map(|layer| bands_within(layer, range).collect()))
     }
 
-    /// As [`Self::cut_to`], with only the slices that `is_wanted` picks.
-    pub fn select(&self, range: ByteRange, is_wanted: impl Fn(&Slice) -> bool) -> Self {
-        let select = |layer: &Vec<Slice>| -> Vec<_> {
-            let wanted = meeting(layer, range).iter().filter(|slice| is_wanted(slice));
-            wanted.filter_map(|slice| slice.cut_to(range)).collect()
+    /// As [`Self::cut_to`], with only the members that `is_wanted` picks.
+    pub fn select(&self, range: ByteRange, is_wanted: impl Fn(&Member) -> bool) -> Self {
+        let select = |layer: &Vec<Band>| {
+            bands_within(layer, range).filter_map(|band| band.select(&is_wanted)).collect()
         };
-        Self { layers: self.layers.iter().map(select).filter(|layer| !layer.is_empty()).collect() }
+        Self::of(self.layers.iter().map(select))
+    }
+
+    /// The image of those `layers` that are not empty.
+    pub fn of(layers: impl IntoIterator<Item = Vec<Band>>) -> Self {
+        Self { layers: layers.into_iter().filter(|layer| !layer.is_empty()).collect() }
     }
 
     /// Whether some band has the bytes of more than one node.
     pub fn is_interleaved(&self) -> bool {
-        self.layers.iter().any(|layer| {
-            layer.windows(2).any(|two| two[0].owner != two[1].owner && two[0].range == two[1].range)
+        self.bands().any(|band| {
+            let mut owners = band.members().map(|member| member.owner);
+            owners.next().is_some_and(|first| owners.any(|owner| owner != first))
         })
+    }
+
+    /// The key of the fingerprints in its newest gathered layer, if it has one.
+    pub fn fingerprint_key(&self) -> Option<FingerprintKey> {
+        self.bands().flat_map(Band::members).find_map(|member| Some(member.owner?.key))
     }
 
     /// Removes any layer that a save of exactly these `pieces` wrote, since another such save hides
     /// it all. Says whether there was one.
     pub fn drop_layer_of(&mut self, pieces: Fingerprint) -> bool {
-        let is_hidden = |layer: &mut Vec<Slice>| {
-            let owners: Option<BTreeSet<_>> = layer.iter().map(|slice| slice.owner).collect();
-            owners.is_some_and(|owners| owners.into_iter().sum::<Fingerprint>() == pieces)
+        let is_hidden = |layer: &mut Vec<Band>| {
+            let members = layer.iter().flat_map(Band::members);
+            let owners: Option<BTreeSet<_>> = members.map(|member| member.owner).collect();
+            owners.and_then(Fingerprint::of_all) == Some(pieces)
         };
         self.layers.extract_if(.., is_hidden).count() > 0
     }
 
     /// The same image for those who only read it, in a fraction of the memory.
     pub fn without_parts(mut self) -> Self {
-        for slice in self.layers.iter_mut().flatten() {
-            Arc::make_mut(&mut slice.segment).parts = Vec::new();
-        }
+        self.map_segments(|segment| {
+            Arc::new(Segment { index: segment.index.clone(), parts: Vec::new(), ..**segment })
+        });
         self
     }
 
     /// Replaces segments by their `rebuilt` copies, which hold the same bytes.
     pub fn replace(&mut self, rebuilt: &BTreeMap<ObjectId, Arc<Segment>>) {
-        for slice in self.layers.iter_mut().flatten() {
-            rebuilt.get(&slice.segment.id).inspect(|segment| slice.segment = Arc::clone(segment));
+        self.map_segments(|segment| rebuilt.get(&segment.id).unwrap_or(segment).clone());
+    }
+
+    fn map_segments(&mut self, replacement: impl Fn(&Arc<Segment>) -> Arc<Segment>) {
+        for band in self.layers.iter_mut().flatten() {
+            *band = band.map_segments(&replacement);
         }
     }
 }
@@ -378,26 +389,11 @@ impl Manifest {
 /// The parts of `manifests` and of their `roots`, each once and in order. A large checkpoint has
 /// tens of megabytes of them, so they are not copied.
 pub fn distinct_parts<'a>(manifests: &'a [Manifest], roots: &'a [Root]) -> Vec<&'a Part> {
-    let named = manifests.iter().flat_map(Manifest::slices).flat_map(|slice| &slice.segment.parts);
+    let named = manifests.iter().flat_map(Manifest::named).flat_map(|segment| &segment.parts);
     let mut parts: Vec<_> = named.chain(roots.iter().flat_map(|root| &root.parts)).collect();
     parts.sort_unstable();
     parts.dedup();
     parts
-}
-
-/// The slices of one layer that meet `range`, cut to it.
-pub fn slices_within(layer: &[Slice], range: ByteRange) -> impl Iterator<Item = Slice> + '_ {
-    meeting(layer, range).iter().filter_map(move |slice| slice.cut_to(range))
-}
-
-fn meeting(layer: &[Slice], range: ByteRange) -> &[Slice] {
-    let rest = &layer[layer.partition_point(|slice| slice.range.end <= range.start)..];
-    &rest[..rest.partition_point(|slice| slice.range.start < range.end)]
-}
-
-/// The slices of one layer, band by band.
-pub fn bands(layer: &[Slice]) -> impl Iterator<Item = &[Slice]> {
-    layer.chunk_by(|a, b| a.range == b.range)
 }
 
 /// Where a manifest is stored. This is all that the catalog knows of a checkpoint's bytes.
@@ -409,4 +405,13 @@ pub struct Root {
     pub parts: Vec<Part>,
     /// Every attempt whose objects the manifest names: what to spare while it cannot be read.
     pub attempts: BTreeSet<AttemptId>,
+    /// In a folder, the directory in which it was found, and which has all its objects. Not stored.
+    pub dir: String,
+}
+
+impl Root {
+    /// Whether the two are one stored manifest, wherever each was found.
+    pub fn is_same_manifest(&self, other: &Self) -> bool {
+        self.blob == other.blob && self.parts == other.parts && self.attempts == other.attempts
+    }
 }

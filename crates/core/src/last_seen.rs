@@ -16,8 +16,8 @@ pub struct LastSeen {
     pub suspected: Option<u64>,
 }
 
-/// What the dates say about a run.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// What the dates say about a run, the liveliest first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Liveness {
     /// The run has shown life recently, or has not been suspected for long enough.
     MayBeAlive,

@@ -3,12 +3,16 @@
 //! Nothing here opens a socket, touches a disk or reads a clock.
 
 pub mod arrays;
+pub mod band;
 pub mod catalog_log;
 pub mod cluster;
 pub mod codec;
+pub mod digest;
+pub mod disk_health;
 pub mod draft;
 pub mod durable;
 mod error;
+pub mod etcd_start;
 pub mod extents;
 pub mod fingerprint;
 pub mod folder;
@@ -18,6 +22,7 @@ pub mod image;
 pub mod last_seen;
 pub mod layers;
 pub mod listing;
+pub mod memory;
 pub mod message;
 pub mod placement;
 pub mod plan;
@@ -27,6 +32,7 @@ pub mod reclaim;
 pub mod records;
 mod report;
 pub mod retry;
+pub mod roster;
 pub mod snapshot;
 pub mod summary;
 pub mod table;

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::extents::Extents;
+use crate::fingerprint::FingerprintKey;
 use crate::message::job::{ListVersion, Listing};
 use crate::plan::Census;
 use crate::{ByteRange, NodeId, Rank};
@@ -52,18 +53,37 @@ impl NodeLists {
         batch.count() == 0 || Arc::make_mut(list).push(batch)
     }
 
+    /// Drops a rank's list, as if it had described an empty one.
+    pub fn forget(&mut self, rank: Rank) {
+        self.version.0 += 1;
+        self.ranks.remove(&rank);
+    }
+
+    /// Drops every list.
+    pub fn clear(&mut self) {
+        self.version.0 += 1;
+        self.ranks.clear();
+    }
+
     /// Whatever was worked out from the lists holds for as long as this stays the same.
     pub fn version(&self) -> ListVersion {
         self.version
     }
 
     /// How much of each cell this node holds.
-    pub fn census(&self, node: NodeId, cells: &[ByteRange], stripe: u64) -> Census {
+    pub fn census(
+        &self,
+        node: NodeId,
+        cells: &[ByteRange],
+        stripe: u64,
+        key: FingerprintKey,
+    ) -> Census {
         Census::of(
             node,
             self.ranks.values().map(|list| list.0.iter().flat_map(Extents::iter)),
             cells,
             stripe,
+            key,
         )
     }
 

@@ -72,6 +72,11 @@ impl ByteRange {
         Self::new(self.start.min(other.start), self.end.max(other.end))
     }
 
+    /// Whether it has all of `other`.
+    pub const fn contains(self, other: Self) -> bool {
+        self.start <= other.start && other.end <= self.end
+    }
+
     /// The bytes that are in both, if there are any.
     pub fn intersect(self, other: Self) -> Option<Self> {
         let common = Self::new(self.start.max(other.start), self.end.min(other.end));

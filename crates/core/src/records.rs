@@ -61,6 +61,11 @@ impl RunOutcomes {
         }
     }
 
+    /// Whether `call` has an outcome of its own, and not just that of a lost run.
+    pub fn has_decided(&self, call: Call) -> bool {
+        self.decided.as_ref().is_some_and(|(decided, _)| *decided == call)
+    }
+
     /// Settles `call` with what `outcome` gives, unless it is settled already.
     pub fn decide(&mut self, call: Call, outcome: impl FnOnce() -> Outcome) -> Outcome {
         self.outcome(call).unwrap_or_else(|| self.decided.insert((call, outcome())).1.clone())
@@ -82,12 +87,49 @@ pub struct Run {
     /// Whether its coordinator has found it lost, with no commit in doubt. Then `outcomes` is right
     /// even if the catalog has lost changes.
     pub ended_by_coordinator: bool,
+    /// The index in the catalog's log that must be durable before a rank is given the decided
+    /// outcome. It is zero if the outcome may be given without copies.
+    pub decided_at: u64,
+    /// The latest call whose lease lapsed without losing the run. See [`Self::note_lapse`].
+    pub lapsed_in: Option<Call>,
 }
 
 impl Run {
     /// A run of `job` that has decided nothing yet.
     pub fn new(job: impl Into<String>) -> Self {
-        Self { job: job.into(), outcomes: RunOutcomes::default(), ended_by_coordinator: false }
+        let outcomes = RunOutcomes::default();
+        Self {
+            job: job.into(),
+            outcomes,
+            ended_by_coordinator: false,
+            decided_at: 0,
+            lapsed_in: None,
+        }
+    }
+
+    /// Notes that the lease of its `open` attempt has lapsed in this `incarnation` of the catalog.
+    ///
+    /// A lease from an earlier one proves no death. The catalog may have lost the end of that call,
+    /// and nobody renews the lease of a call that is over. So only that call is lost.
+    pub fn note_lapse(&mut self, open: &OpenAttempt, incarnation: u64) {
+        match open.renewed_in == incarnation {
+            true => self.outcomes.give_up(&format!(
+                "the coordinator of attempt {} was silent for {:?}",
+                open.id, open.lease
+            )),
+            false => self.lapsed_in = Some(open.id.call),
+        }
+    }
+
+    /// Why attempt `id`, which was opened and has no outcome, is no longer on record.
+    pub fn why_interrupted(&self, id: AttemptId) -> SheafError {
+        match self.lapsed_in == Some(id.call) {
+            true => Status::PeerLost
+                .because(format!("the coordinator of attempt {id} was silent for its whole lease")),
+            false => Status::Unavailable.because(format!(
+                "the catalog was restored or recovered during attempt {id}; make the call again"
+            )),
+        }
     }
 }
 
@@ -105,10 +147,12 @@ pub struct OpenAttempt {
     pub holds: Vec<KeptCheckpoint>,
     /// The epochs whose writes servers must refuse.
     pub fenced: BTreeSet<Epoch>,
-    /// If the record stays unchanged for this long, the run is declared lost.
+    /// If the record stays unchanged for this long, the attempt [lapses](Run::note_lapse).
     pub lease: Duration,
     /// Raised by each renewal of the lease.
     pub renewals: u64,
+    /// The incarnation of the catalog in which it was opened or last renewed.
+    pub renewed_in: u64,
 }
 
 /// Which server does the cluster's maintenance. This is only a hint: two at once do no harm.
@@ -131,6 +175,20 @@ pub enum Purpose {
     Repair,
     /// To keep a draft, and in the end to commit it as the next checkpoint.
     Draft,
+}
+
+impl Purpose {
+    /// Why checkpoint `number` of `file` cannot be saved.
+    pub fn not_above_the_newest(
+        file: &FileName,
+        number: Checkpoint,
+        newest: Checkpoint,
+    ) -> SheafError {
+        Status::Conflict.because(format!(
+            "checkpoint {number} of {file} is not above the newest, which is {newest}. To go back, \
+             see `sheaf rm --after`"
+        ))
+    }
 }
 
 /// A committed checkpoint that is still kept.
@@ -178,6 +236,8 @@ pub struct File {
     pub policy: Option<FilePolicy>,
     /// Who uses it, if it is a draft.
     pub draft: Option<DraftRecord>,
+    /// In a folder, the checkpoints whose descriptions cannot be read, oldest first. Not stored.
+    pub damaged: Vec<(Checkpoint, SheafError)>,
 }
 
 checked! {
@@ -200,6 +260,13 @@ pub struct ExpiredSeries {
     pub step: u64,
 }
 
+impl ExpiredSeries {
+    pub(crate) fn contains(&self, number: u64) -> bool {
+        (self.first..=self.last).contains(&number)
+            && (number - self.first).is_multiple_of(self.step)
+    }
+}
+
 impl File {
     /// Its format, if it is in a folder.
     pub fn format(&self) -> Format {
@@ -212,14 +279,19 @@ impl File {
         name: &FileName,
         purpose: Purpose,
     ) -> Result<Vec<KeptCheckpoint>, SheafError> {
-        match (purpose, self.checkpoints.last()) {
+        let damaged = |number| self.damaged.iter().find(|(damaged, _)| *damaged == number);
+        let newest = match purpose {
+            Purpose::Load(Some(number)) => match damaged(number) {
+                Some((_, damage)) => return Err(damage.clone()),
+                None => self.checkpoints.last(),
+            },
+            _ => self.newest()?,
+        };
+        match (purpose, newest) {
             (_, None) if name.draft_owner().is_some() => Err(Status::PeerLost
                 .because("the draft is gone: it was closed, or its owner was silent for too long")),
             (Purpose::Save(number), Some(newest)) if number <= newest.number => {
-                Err(Status::Conflict.because(format!(
-                    "checkpoint {number} of {name} is not above the newest, which is {}",
-                    newest.number
-                )))
+                Err(Purpose::not_above_the_newest(name, number, newest.number))
             }
             (Purpose::Save(_) | Purpose::Draft, newest) => {
                 Ok(newest.cloned().into_iter().collect())
@@ -232,17 +304,38 @@ impl File {
     }
 
     fn find(&self, name: &FileName, number: Checkpoint) -> Result<&KeptCheckpoint, SheafError> {
-        self.checkpoints.iter().find(|checkpoint| checkpoint.number == number).ok_or_else(|| {
-            let has = |series: &ExpiredSeries| {
-                (series.first..=series.last).contains(&number.0)
-                    && (number.0 - series.first).is_multiple_of(series.step)
-            };
-            let (status, what_happened) = match self.expired.iter().any(has) {
-                true => (Status::Expired, "has been reclaimed"),
-                false => (Status::NotCommitted, "was never committed"),
-            };
-            status.because(format!("checkpoint {number} of {name} {what_happened}"))
-        })
+        let found = self.checkpoints.iter().find(|checkpoint| checkpoint.number == number);
+        found.ok_or_else(|| self.error_for_absent(name, number))
+    }
+
+    /// Why checkpoint `number`, which is not kept, cannot be read.
+    pub(crate) fn error_for_absent(&self, name: &FileName, number: Checkpoint) -> SheafError {
+        let has = |series: &ExpiredSeries| series.contains(number.0);
+        let (status, what_happened) = match self.expired.iter().any(has) {
+            true => (Status::Expired, "has been reclaimed"),
+            false => (Status::NotCommitted, "was never committed"),
+        };
+        status.because(format!("checkpoint {number} of {name} {what_happened}"))
+    }
+
+    /// The highest number that it has, damaged or not, or zero.
+    pub fn highest_number(&self) -> Checkpoint {
+        let kept = self.checkpoints.last().map(|newest| newest.number);
+        kept.max(self.damaged.last().map(|(number, _)| *number)).unwrap_or_default()
+    }
+
+    /// Its newest checkpoint, if it has any.
+    ///
+    /// # Errors
+    /// [`Status::Corrupt`] if that one is [damaged](Self::damaged).
+    pub fn newest(&self) -> Result<Option<&KeptCheckpoint>, SheafError> {
+        let newest = self.checkpoints.last();
+        match self.damaged.last() {
+            Some((number, damage)) if newest.is_none_or(|it| it.number < *number) => {
+                Err(damage.clone())
+            }
+            _ => Ok(newest),
+        }
     }
 
     /// Adds `new` if the newest checkpoint is still `base`, and keeps the last `keep`. After an
@@ -257,7 +350,8 @@ impl File {
     ) -> Result<(), SheafError> {
         if self.checkpoints.last().map(|newest| newest.attempt) != base {
             return Err(Status::Conflict.because(format!(
-                "another job committed to {name}, or removed it, while checkpoint {} was written",
+                "another job committed to {name}, or `sheaf rm` changed it, while checkpoint {} \
+                 was written",
                 new.number
             )));
         }
@@ -276,7 +370,33 @@ impl File {
         Ok(())
     }
 
-    fn expire(&mut self, number: u64) {
+    /// Removes the checkpoints above `number`, which then count as never committed. `seen` is this
+    /// record as it was when the command began.
+    ///
+    /// # Errors
+    /// If checkpoint `number` was not kept then, or is not any more.
+    pub fn go_back(
+        &mut self,
+        name: &FileName,
+        number: Checkpoint,
+        seen: &Self,
+    ) -> Result<(), SheafError> {
+        let target = seen.find(name, number)?.attempt;
+        let Some(index) = self.checkpoints.iter().position(|it| it.attempt == target) else {
+            return Err(Status::Expired
+                .because(format!("checkpoint {number} of {name} has just gone: see `sheaf ls`")));
+        };
+        // A successor that was not seen was saved when the target was the newest, perhaps because an
+        // earlier try had worked. Removing it would make one command go back twice.
+        let was_seen =
+            |next: &KeptCheckpoint| seen.checkpoints.iter().any(|it| it.attempt == next.attempt);
+        if self.checkpoints.get(index + 1).is_some_and(was_seen) {
+            self.checkpoints.truncate(index + 1);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn expire(&mut self, number: u64) {
         match self.expired.last_mut() {
             Some(series) if series.first == series.last || number - series.last == series.step => {
                 (series.step, series.last) = (number - series.last, number);
@@ -327,6 +447,20 @@ mod tests {
     }
 
     #[test]
+    fn a_lease_from_an_earlier_incarnation_loses_only_its_own_call() {
+        let open = crate::testing::open_attempt(1, Purpose::Load(None), &[]);
+        let next = AttemptId { call: Call(open.id.call.0 + 1), ..open.id };
+        let mut run = Run::new("j");
+        run.note_lapse(&open, open.renewed_in + 1);
+        assert_eq!(run.outcomes.outcome(next.call), None);
+        assert_eq!(run.why_interrupted(open.id).status, Status::PeerLost);
+        assert_eq!(run.why_interrupted(next).status, Status::Unavailable);
+
+        run.note_lapse(&open, open.renewed_in);
+        assert!(run.outcomes.lost.is_some());
+    }
+
+    #[test]
     fn reclaimed_numbers_are_told_from_those_never_used() {
         let (name, mut file) = (FileName::new("f").unwrap(), File::default());
         let numbers = [10, 20, 30, 31, 33, 50, 51];
@@ -373,6 +507,80 @@ mod tests {
         };
         assert_eq!(commit(u32::MAX).unwrap_err().status, Status::NoSpace);
         assert_eq!(commit(2), Ok(()));
+    }
+
+    fn name() -> FileName {
+        FileName::new("f").unwrap()
+    }
+
+    /// Commits `new` on the newest checkpoint, and keeps three.
+    fn save(file: &mut File, new: KeptCheckpoint) {
+        let base = file.checkpoints.last().map(|newest| newest.attempt);
+        file.commit(&name(), base, new, 3, stored_size).unwrap();
+    }
+
+    /// A file that keeps 20, 30 and 40, and has reclaimed 10.
+    fn four_saves() -> File {
+        let mut file = File::default();
+        [10, 20, 30, 40].into_iter().for_each(|number| save(&mut file, checkpoint(number)));
+        file
+    }
+
+    /// Another checkpoint with the same number.
+    fn again(number: u64) -> KeptCheckpoint {
+        KeptCheckpoint { attempt: checkpoint(1000 + number).attempt, ..checkpoint(number) }
+    }
+
+    #[test]
+    fn what_going_back_removes_was_never_committed() {
+        let mut file = four_saves();
+        file.go_back(&name(), Checkpoint(20), &four_saves()).unwrap();
+        assert_eq!(file.checkpoints, [checkpoint(20)]);
+        // They must not come to count as reclaimed when later numbers do.
+        [50, 60, 70, 80].into_iter().for_each(|number| save(&mut file, checkpoint(number)));
+        let status = |number| file.find(&name(), Checkpoint(number)).unwrap_err().status;
+        assert_eq!([10, 20, 50].map(status), [Status::Expired; 3]);
+        assert_eq!([30, 40].map(status), [Status::NotCommitted; 2]);
+    }
+
+    #[test]
+    fn going_back_needs_the_very_checkpoint_that_was_seen() {
+        let seen = four_saves();
+        let refusal = |mut file: File, number| {
+            let before = file.clone();
+            let error = file.go_back(&name(), Checkpoint(number), &seen).unwrap_err();
+            assert_eq!(file, before);
+            error.status
+        };
+        assert_eq!(refusal(four_saves(), 10), Status::Expired);
+        assert_eq!(refusal(four_saves(), 25), Status::NotCommitted);
+        let rewritten = File { checkpoints: vec![again(20), again(30)], ..File::default() };
+        assert_eq!(refusal(rewritten, 20), Status::Expired);
+    }
+
+    #[test]
+    fn going_back_takes_what_was_built_on_the_removed_but_not_what_was_saved_afterwards() {
+        let seen = four_saves();
+        let mut file = four_saves();
+        save(&mut file, checkpoint(50));
+        file.go_back(&name(), Checkpoint(30), &seen).unwrap();
+        assert_eq!(file.checkpoints, [checkpoint(30)]);
+
+        save(&mut file, again(40));
+        file.go_back(&name(), Checkpoint(30), &seen).unwrap();
+        assert_eq!(file.checkpoints, [checkpoint(30), again(40)]);
+    }
+
+    #[test]
+    fn a_number_that_is_used_again_is_neither_a_base_nor_repaired() {
+        let mut file = four_saves();
+        file.go_back(&name(), Checkpoint(30), &four_saves()).unwrap();
+        save(&mut file, again(40));
+        file.repair(&checkpoint(40), &Root::default());
+        assert_eq!(file.checkpoints.last(), Some(&again(40)));
+        let base = Some(checkpoint(40).attempt);
+        let refused = file.commit(&name(), base, checkpoint(50), 3, stored_size);
+        assert_eq!(refused.unwrap_err().status, Status::Conflict);
     }
 
     #[test]

@@ -1,5 +1,9 @@
 //! When errors from servers or aggregators have lasted long enough to refuse an attempt.
 //!
+//! An attempt has one clock for that, which all its steps share. Its first error starts the clock,
+//! and only progress stops it. A new grant, a new round, a repaired record and a task that merely
+//! runs are no progress, and nor is work that is done for the second time.
+//!
 //! A coordinator cannot tell whether the servers and aggregators are gone, or its own node is cut
 //! off from them. So:
 //!
@@ -9,8 +13,12 @@
 //!   node is then probably cut off. It will come back, or its neighbours will report it as lost.
 //! - A pause of the coordinator itself does not use the time up.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
+use crate::message::aggregator::AggregatorError;
+use crate::plan::Grant;
 use crate::{Cluster, SheafError, Status, timeouts};
 
 /// For how long one attempt retries.
@@ -18,20 +26,59 @@ use crate::{Cluster, SheafError, Status, timeouts};
 pub struct RetryLimit {
     when_unavailable: Duration,
     when_full: Duration,
+    longest_failing_try: Duration,
+    longest_failure_gap: Duration,
     /// How many answers from the catalog or the job's nodes are overdue now.
     overdue: u32,
+    overdue_since: Duration,
     /// When the last overdue answer came, or was no longer waited for.
     overdue_until: Duration,
+    streak: Streak,
+    progress_at: Duration,
+    /// The tasks that are done since the attempt last started again, and the most that ever were.
+    tasks_done: u64,
+    most_tasks_done: u64,
+}
+
+/// The failures since the last progress.
+#[derive(Debug, Clone, Default)]
+struct Streak {
+    length: Duration,
+    last_failure_at: Option<Duration>,
+    /// How much of that time the catalog or the job's nodes were away.
+    overdue_for: Duration,
+    /// Whether servers were to blame for any of them.
+    lacks_servers: bool,
+    is_refused: bool,
+    /// Whether the attempt has started again although it had been refused.
+    has_had_last_chance: bool,
+}
+
+/// One try that has failed.
+#[derive(Debug, Clone, Copy)]
+pub struct Failure {
+    /// When it was reported.
+    pub at: Duration,
+    /// For how long many disks had been hung by then. Those are waited for in silence, and that
+    /// wait must count as failing, or the two waits would add up to more than promise 7 allows.
+    pub hung_for: Duration,
 }
 
 impl RetryLimit {
-    /// The limit for a run whose ranks may be silent for `silence`.
-    pub fn new(cluster: &Cluster, silence: Duration) -> Self {
+    /// The limit for an attempt that begins `now`, in a run whose ranks may be silent for `silence`.
+    pub fn new(cluster: &Cluster, silence: Duration, now: Duration) -> Self {
         Self {
             when_unavailable: timeouts::refuse_after(cluster, silence, Status::Unavailable),
             when_full: timeouts::refuse_after(cluster, silence, Status::NoSpace),
+            longest_failing_try: timeouts::longest_failing_try(cluster),
+            longest_failure_gap: timeouts::longest_failure_gap(cluster),
             overdue: 0,
+            overdue_since: Duration::ZERO,
             overdue_until: Duration::ZERO,
+            streak: Streak::default(),
+            progress_at: now,
+            tasks_done: 0,
+            most_tasks_done: 0,
         }
     }
 
@@ -40,49 +87,172 @@ impl RetryLimit {
         if status == Status::NoSpace { self.when_full } else { self.when_unavailable }
     }
 
-    /// Notes that an answer from the catalog or the job's nodes has become overdue.
-    pub fn begin_overdue(&mut self) {
+    /// Notes that a question to the catalog or the job's nodes, `asked` then, has become overdue.
+    pub fn begin_overdue(&mut self, asked: Duration) {
+        if self.overdue == 0 {
+            self.overdue_since = asked.max(self.overdue_until);
+        }
         self.overdue += 1;
     }
 
     /// Notes that such an answer is no longer waited for.
     pub fn end_overdue(&mut self, now: Duration) {
-        (self.overdue, self.overdue_until) = (self.overdue.saturating_sub(1), now);
+        self.overdue = self.overdue.saturating_sub(1);
+        self.overdue_until = now;
+        if self.overdue == 0 {
+            self.streak.overdue_for += now - self.overdue_since;
+        }
+    }
+
+    /// Notes that a task is done. That is progress, unless the attempt had got this far before.
+    fn task_done(&mut self, now: Duration) {
+        self.tasks_done += 1;
+        if self.tasks_done > self.most_tasks_done {
+            self.most_tasks_done = self.tasks_done;
+            self.progressed(now);
+        }
+    }
+
+    /// Notes that the attempt has got further than it ever had.
+    fn progressed(&mut self, now: Duration) {
+        self.streak = Streak::default();
+        self.progress_at = now;
+    }
+
+    /// Whether the servers are worth watching, because they have failed or nothing gets done.
+    pub fn is_stuck(&self, now: Duration) -> bool {
+        self.streak.lacks_servers || now - self.progress_at > self.longest_failing_try
+    }
+
+    /// Whether to refuse without waiting for another failure, when more servers than parity covers
+    /// have been out for `short_for`. A try can take long to fail if it queues behind others, or
+    /// meets one hung disk after another.
+    pub fn is_hopeless(&self, short_for: Duration, now: Duration) -> bool {
+        let failing_for = self.streak.length.max((now - self.progress_at) / 2);
+        self.streak.lacks_servers
+            && short_for >= self.when_unavailable
+            && self.is_reached(failing_for, Status::Unavailable, now)
+    }
+
+    /// Says whether the attempt may do its work again, on a record that has been repaired. The
+    /// clock runs on. So an attempt that was refused gets one more try, and only once.
+    pub fn start_again(&mut self) -> bool {
+        if self.streak.is_refused && self.streak.has_had_last_chance {
+            return false;
+        }
+        self.streak.has_had_last_chance |= self.streak.is_refused;
+        self.streak.is_refused = false;
+        self.tasks_done = 0;
+        true
+    }
+
+    /// Starts the clock although nothing has failed yet. That matters only if the next thing to
+    /// happen is a failure, and not progress.
+    pub fn start_clock(&mut self, now: Duration) {
+        self.streak.last_failure_at.get_or_insert(now);
+    }
+
+    /// For work that needs every server, and so need not fail before it can be hopeless.
+    pub fn need_all_servers(&mut self) {
+        self.streak.lacks_servers = true;
+    }
+
+    /// Notes that the attempt has been given up, so that no outer step tries again.
+    pub fn refuse(&mut self) {
+        self.streak.is_refused = true;
+    }
+
+    fn note(&mut self, failure: Failure) {
+        let last = self.streak.last_failure_at.replace(failure.at);
+        let gap = failure.at - last.unwrap_or(failure.at);
+        // A try that has queued behind other jobs' failing tasks may take twice as long.
+        self.streak.length += match gap <= 2 * self.longest_failing_try {
+            true => gap.min(self.longest_failing_try),
+            false => self.longest_failure_gap,
+        };
+        self.streak.length = self.streak.length.max(failure.hung_for);
     }
 
     /// Whether to refuse with `status`, when everything has been `failing_for` so long.
-    pub fn is_reached(&self, failing_for: Duration, status: Status, now: Duration) -> bool {
+    fn is_reached(&self, failing_for: Duration, status: Status, now: Duration) -> bool {
         let in_touch_for = now.saturating_sub(self.overdue_until);
-        self.overdue == 0 && failing_for.min(in_touch_for) > self.timeout(status)
+        let timeout = self.timeout(status);
+        // Failures from before an outage of the catalog still count, once it has been back a while.
+        let counted = match in_touch_for > timeout / 2 {
+            true => failing_for.saturating_sub(self.streak.overdue_for),
+            false => Duration::ZERO,
+        };
+        self.overdue == 0 && failing_for.min(in_touch_for).max(counted) > timeout
     }
 }
 
 /// The tries at one step, which follow each other.
+///
+/// They have a clock of their own as well. A round of making durable may rebuild something each
+/// time, and lose it again, which is progress by the attempt's clock.
 #[derive(Debug, Clone)]
 pub struct Tries {
-    /// How many more there are to be, however long they take.
+    /// How many more there are to be, however long they take, if each makes some progress.
     least: u32,
-    first_error_at: Option<Duration>,
-    began_past_limit: bool,
+    failing_since: Option<Duration>,
+    try_began: Duration,
+    /// Whether the last try took longer to fail than a cut could explain.
+    was_slow: bool,
 }
 
 impl Tries {
-    /// The step is tried at `least` so many times, unless it fails in a way that cannot pass.
-    pub fn at_least(least: u32) -> Self {
-        Self { least, first_error_at: None, began_past_limit: false }
+    /// The tries of a step that begins `now`, and is given at `least` so many.
+    pub fn at_least(least: u32, now: Duration) -> Self {
+        Self { least, failing_since: None, try_began: now, was_slow: false }
     }
 
     /// Notes that a try has failed with `error`, and says whether to try again.
     ///
     /// The last try is one that *began* past the limit. A try that only ends there may have failed
     /// because this process was paused.
-    pub fn failed(&mut self, error: &SheafError, limit: &RetryLimit, now: Duration) -> bool {
-        let failing_for = now - *self.first_error_at.get_or_insert(now);
-        let is_past_limit = limit.is_reached(failing_for, error.status, now);
+    pub fn failed(&mut self, error: &SheafError, failure: Failure, limit: &mut RetryLimit) -> bool {
+        if !may_pass(error) {
+            return false;
+        }
+        let began = std::mem::replace(&mut self.try_began, failure.at);
+        let mut failing_for = limit.streak.length;
+        if limit.progress_at <= began {
+            limit.note(failure);
+            limit.streak.lacks_servers = true;
+            // There is no time for one more try if each is slow to fail.
+            if failure.at - began > limit.longest_failure_gap {
+                failing_for = limit.streak.length;
+            }
+            // No pause of this process makes disks hang, so that needs no further try to be sure.
+            if self.least <= 1 {
+                failing_for = failing_for.max(failure.hung_for);
+            }
+        }
+        let onset = failure.at.saturating_sub(failure.hung_for);
+        let since = self.failing_since.map_or(onset, |earlier| earlier.min(onset));
+        let is_first = self.failing_since.replace(since).is_none();
         self.least = self.least.saturating_sub(1);
-        let was_last = is_past_limit && self.began_past_limit && self.least == 0;
-        self.began_past_limit = is_past_limit;
-        may_pass(error) && !was_last
+        // Each try may take seconds to find another hung disk, so those allow no least number.
+        if !is_first && (self.least == 0 || !failure.hung_for.is_zero()) {
+            failing_for = failing_for.max(began.saturating_sub(since));
+        }
+        // A read that fails at its end does all its work again. After two such tries, a third would
+        // end too late. A still longer try may have been a pause of this process.
+        let took = failure.at - began;
+        let is_slow = took > limit.longest_failing_try && took <= 2 * limit.longest_failing_try;
+        if std::mem::replace(&mut self.was_slow, is_slow) && is_slow && self.least == 0 {
+            limit.streak.is_refused |= limit.is_reached(2 * took, error.status, failure.at);
+        }
+        let judged_at = if failure.hung_for.is_zero() { began } else { failure.at };
+        limit.streak.is_refused |= limit.is_reached(failing_for, error.status, judged_at);
+        !limit.streak.is_refused
+    }
+
+    /// Notes that the step is over. If it had been failing and was not given up, that is progress.
+    pub fn end(&self, limit: &mut RetryLimit, now: Duration) {
+        if self.failing_since.is_some() && !limit.streak.is_refused {
+            limit.progressed(now);
+        }
     }
 }
 
@@ -91,33 +261,130 @@ pub fn may_pass(error: &SheafError) -> bool {
     matches!(error.status, Status::Unavailable | Status::NoSpace) && !error.is_broken_invariant()
 }
 
-/// For how long tasks that run side by side have all been failing.
+/// The tries at tasks that run side by side.
+///
+/// A task that is running says nothing either way. It may be working its way through a slow disk
+/// while only a dead aggregator fails, or it may be about to fail too. So once the time is up, each
+/// aggregator that has a task is waited for until it has failed once more.
+///
+/// One task may also be hopeless while thousands of others succeed for minutes. The attempt is
+/// refused if that task keeps failing, also on aggregators that have just shown that they work.
+///
+/// Or most tasks are hopeless, and now and then one succeeds. So the time is also up if the servers
+/// have kept some task undone for that long. A success then counts only until the same aggregator's
+/// next failure.
 #[derive(Debug, Clone, Default)]
-pub struct FailureStreak {
-    length: Duration,
-    last_failure_at: Option<Duration>,
+pub struct TaskTries {
+    failed_past_limit: BTreeSet<usize>,
+    /// For each aggregator whose last task succeeded, when that was.
+    succeeded_at: BTreeMap<usize, Duration>,
+    failing: BTreeMap<usize, FailingTask>,
+    /// From when to when the servers have kept failing tasks, without all of those being done.
+    outage: Option<Range<Duration>>,
 }
 
-impl FailureStreak {
-    /// Ends the streak, because a task has succeeded.
-    pub fn succeeded(&mut self) {
-        *self = Self::default();
-    }
+/// A task whose tries have failed one after another.
+#[derive(Debug, Clone)]
+struct FailingTask {
+    since: Duration,
+    last_failure_at: Duration,
+    /// How often it has failed on an aggregator that had done another task meanwhile.
+    witnesses: usize,
+}
 
-    /// Notes that a task has failed, and gives the length of the streak. `running_since` is when
-    /// the oldest task began that is still running: one that has run for long counts as a success.
+/// One witness may have been cut off just then.
+const LEAST_WITNESSES: usize = 2;
+
+impl TaskTries {
+    /// Notes that `grant` has failed with `error`, and says whether to go on. `running` are
+    /// the grants that have not ended.
     pub fn failed(
         &mut self,
-        cluster: &Cluster,
-        running_since: Option<Duration>,
-        now: Duration,
-    ) -> Duration {
-        if running_since.is_some_and(|since| now > since + timeouts::task_proven_alive(cluster)) {
-            self.succeeded();
+        grant: Grant,
+        error: &AggregatorError,
+        mut running: impl Iterator<Item = Grant>,
+        failure: Failure,
+        limit: &mut RetryLimit,
+    ) -> bool {
+        limit.note(failure);
+        let succeeded_at = self.succeeded_at.remove(&grant.aggregator);
+        let status = error.clone().into_sheaf_error().status;
+        // Any other error is the fault of an aggregator or a node, and not of the task.
+        let lacks_servers = matches!(error, AggregatorError::Failed(_));
+        if lacks_servers {
+            limit.streak.lacks_servers = true;
+            self.extend_outage(failure.at, limit);
+            let task = self.note_failure_of(grant.task, failure.at, limit);
+            task.witnesses += usize::from(succeeded_at.is_some_and(|at| at > task.since));
+            let failing_for = failure.hung_for.max(failure.at - task.since);
+            let is_late = limit.is_reached(failing_for, Status::Unavailable, failure.at);
+            if is_late && task.witnesses >= LEAST_WITNESSES {
+                return false;
+            }
         }
-        let gap = now - self.last_failure_at.replace(now).unwrap_or(now);
-        self.length += gap.min(timeouts::longest_failure_gap(cluster));
-        self.length
+        let is_stuck = limit.is_reached(limit.streak.length, status, failure.at);
+        let is_long = |it: &Range<_>| limit.is_reached(it.end - it.start, status, failure.at);
+        let long_outage = self.outage.clone().filter(|it| lacks_servers && is_long(it));
+        if !is_stuck && long_outage.is_none() {
+            self.failed_past_limit.clear();
+            return true;
+        }
+        self.failed_past_limit.insert(grant.aggregator);
+        // The aggregators that fail may be cut off, while an idle one could do their tasks.
+        let has_worked_in = |it: Range<_>| self.succeeded_at.values().any(|at| *at > it.start);
+        if !is_stuck && long_outage.is_some_and(has_worked_in) {
+            return true;
+        }
+        // A task that is slow to fail is raced by one aggregator after another, so there is always
+        // a newer try. Those are not waited for once the servers have failed several aggregators.
+        let are_servers_at_fault = lacks_servers && self.failed_past_limit.len() > LEAST_WITNESSES;
+        running.any(|other| {
+            let is_new_race = other.task == grant.task && other.since > grant.since;
+            let is_doomed = is_new_race && are_servers_at_fault;
+            !is_doomed && !self.failed_past_limit.contains(&other.aggregator)
+        })
+    }
+
+    fn extend_outage(&mut self, now: Duration, limit: &RetryLimit) {
+        let ongoing = self.outage.take().filter(|it| now - it.end <= limit.longest_failing_try);
+        self.outage = Some(ongoing.map_or(now, |it| it.start)..now);
+    }
+
+    /// Notes that `task` is not going to be tried again, because the caller can do without it.
+    pub fn forget(&mut self, task: usize) {
+        self.failing.remove(&task);
+    }
+
+    /// Whether a task that the servers have failed is still to be done.
+    pub fn has_failing_task(&self) -> bool {
+        !self.failing.is_empty()
+    }
+
+    fn note_failure_of(
+        &mut self,
+        task: usize,
+        now: Duration,
+        limit: &RetryLimit,
+    ) -> &mut FailingTask {
+        let fresh = FailingTask { since: now, last_failure_at: now, witnesses: 0 };
+        let task = self.failing.entry(task).or_insert(fresh.clone());
+        // After a longer gap it had been working, and this is another outage.
+        if now - task.last_failure_at > limit.longest_failing_try {
+            *task = fresh;
+        }
+        task.last_failure_at = now;
+        task
+    }
+
+    /// Notes that `grant` has done its task.
+    pub fn succeeded(&mut self, grant: Grant, limit: &mut RetryLimit, now: Duration) {
+        self.failed_past_limit.remove(&grant.aggregator);
+        self.succeeded_at.insert(grant.aggregator, now);
+        self.failing.remove(&grant.task);
+        if self.failing.is_empty() {
+            self.outage = None;
+        }
+        limit.task_done(now);
     }
 }
 
@@ -132,7 +399,19 @@ mod tests {
 
     /// With the default settings, the limit is 24 s, or 12 s for lack of space.
     fn limit() -> RetryLimit {
-        RetryLimit::new(&cluster(10, 1), at(20))
+        RetryLimit::new(&cluster(10, 1), at(20), at(0))
+    }
+
+    fn grant(task: usize, aggregator: usize) -> Grant {
+        Grant { epoch: crate::Epoch(1), task, aggregator, since: Duration::ZERO }
+    }
+
+    fn no_servers() -> AggregatorError {
+        Status::Unavailable.because("").into()
+    }
+
+    fn failure(seconds: u64) -> Failure {
+        Failure { at: at(seconds), hung_for: Duration::ZERO }
     }
 
     /// When a step is given up that fails with `status` at each of these `times`.
@@ -141,8 +420,31 @@ mod tests {
         status: Status,
         times: impl IntoIterator<Item = u64>,
     ) -> Option<u64> {
-        let (mut tries, error) = (Tries::at_least(least), status.because(""));
-        times.into_iter().find(|time| !tries.failed(&error, &limit(), at(*time)))
+        given_up_within(&mut limit(), least, status, times)
+    }
+
+    fn given_up_within(
+        limit: &mut RetryLimit,
+        least: u32,
+        status: Status,
+        times: impl IntoIterator<Item = u64>,
+    ) -> Option<u64> {
+        let mut tries = Tries::at_least(least, limit.progress_at);
+        times.into_iter().find(|time| !tries.failed(&status.because(""), failure(*time), limit))
+    }
+
+    /// When tasks are given up, of which aggregator 0 fails one at each of these `times`.
+    fn tasks_given_up_at(
+        limit: &mut RetryLimit,
+        busy: &[usize],
+        times: impl IntoIterator<Item = u64>,
+    ) -> Option<u64> {
+        let mut tries = TaskTries::default();
+        let mut goes_on = |time| {
+            let running = busy.iter().map(|aggregator| grant(1, *aggregator));
+            tries.failed(grant(0, 0), &no_servers(), running, failure(time), limit)
+        };
+        times.into_iter().find(|time| !goes_on(*time))
     }
 
     #[test]
@@ -170,7 +472,7 @@ mod tests {
     #[test]
     fn the_time_starts_again_when_the_catalog_has_been_unreachable_too() {
         let mut limit = limit();
-        limit.begin_overdue();
+        limit.begin_overdue(at(100));
         assert!(!limit.is_reached(at(500), Status::Unavailable, at(600)));
         limit.end_overdue(at(600));
         assert!(!limit.is_reached(at(524), Status::Unavailable, at(624)));
@@ -178,20 +480,147 @@ mod tests {
     }
 
     #[test]
-    fn a_streak_of_failed_tasks_leaves_out_long_gaps_and_ends_with_a_success() {
-        let (cluster, mut streak) = (cluster(10, 1), FailureStreak::default());
-        assert_eq!(streak.failed(&cluster, None, at(100)), at(0));
-        assert_eq!(streak.failed(&cluster, None, at(101)), at(1));
-        assert_eq!(streak.failed(&cluster, None, at(900)), at(5));
-        streak.succeeded();
-        assert_eq!(streak.failed(&cluster, None, at(901)), at(0));
+    fn failed_tasks_count_in_full_unless_the_gap_is_longer_than_a_try() {
+        assert_eq!(tasks_given_up_at(&mut limit(), &[], (100..).step_by(10)), Some(130));
+        assert_eq!(
+            tasks_given_up_at(&mut limit(), &[], [100, 101].into_iter().chain(900..)),
+            Some(920)
+        );
     }
 
     #[test]
-    fn a_task_that_has_long_been_running_ends_the_streak() {
-        let (cluster, mut streak) = (cluster(10, 1), FailureStreak::default());
-        streak.failed(&cluster, Some(at(100)), at(106));
-        assert_eq!(streak.failed(&cluster, Some(at(100)), at(108)), at(2));
-        assert_eq!(streak.failed(&cluster, Some(at(100)), at(109)), at(0));
+    fn once_the_clock_is_started_the_first_try_counts_too() {
+        let mut limit = limit();
+        limit.start_clock(at(90));
+        assert_eq!(tasks_given_up_at(&mut limit, &[], (100..).step_by(10)), Some(120));
+    }
+
+    #[test]
+    fn a_running_task_is_waited_for_and_adds_no_time() {
+        let mut limit = limit();
+        assert_eq!(tasks_given_up_at(&mut limit, &[1], 100..900), None);
+        assert_eq!(tasks_given_up_at(&mut limit, &[], 900..), Some(900));
+    }
+
+    #[test]
+    fn a_task_that_is_done_gives_the_whole_time_again() {
+        let mut limit = limit();
+        tasks_given_up_at(&mut limit, &[], 100..120);
+        limit.task_done(at(120));
+        assert_eq!(tasks_given_up_at(&mut limit, &[], 121..), Some(146));
+    }
+
+    /// Every second, aggregator 1 does some task, and task 0 fails on the `failing` aggregator.
+    fn one_task_given_up_at(failing: usize) -> Option<u64> {
+        let mut limit = limit();
+        let mut tries = TaskTries::default();
+        (100..900).find(|time| {
+            tries.succeeded(grant(*time as usize, 1), &mut limit, at(*time));
+            let busy = [grant(1, 1)].into_iter();
+            !tries.failed(grant(0, failing), &no_servers(), busy, failure(*time), &mut limit)
+        })
+    }
+
+    #[test]
+    fn a_hopeless_task_does_not_wait_for_all_the_others() {
+        assert_eq!(one_task_given_up_at(1), Some(125));
+    }
+
+    #[test]
+    fn an_aggregator_that_is_cut_off_from_the_servers_gets_no_task_given_up() {
+        assert_eq!(one_task_given_up_at(0), None);
+    }
+
+    #[test]
+    fn a_rare_success_among_hopeless_tasks_adds_no_time() {
+        let mut limit = limit();
+        let mut tries = TaskTries::default();
+        let given_up_at = (100..900).find(|time| {
+            let task = grant(*time as usize, 0);
+            if time % 20 == 0 {
+                tries.succeeded(task, &mut limit, at(*time));
+                return false;
+            }
+            !tries.failed(task, &no_servers(), [].into_iter(), failure(*time), &mut limit)
+        });
+        assert_eq!(given_up_at, Some(126));
+    }
+
+    #[test]
+    fn an_idle_aggregator_that_works_is_waited_for() {
+        let mut limit = limit();
+        let mut tries = TaskTries::default();
+        for time in 100..900 {
+            tries.succeeded(grant(time as usize, 1), &mut limit, at(time));
+            let idle = [].into_iter();
+            assert!(tries.failed(grant(0, 0), &no_servers(), idle, failure(time), &mut limit));
+        }
+    }
+
+    #[test]
+    fn a_hopeless_task_is_not_raced_by_every_aggregator() {
+        let mut limit = limit();
+        let mut tries = TaskTries::default();
+        let race = |time: u64| Grant { since: at(time - 2), ..grant(0, time as usize) };
+        let given_up_at = (100..900).find(|time| {
+            let next = [race(time + 1)].into_iter();
+            !tries.failed(race(*time), &no_servers(), next, failure(*time), &mut limit)
+        });
+        assert_eq!(given_up_at, Some(127));
+    }
+
+    #[test]
+    fn a_step_that_is_slow_to_fail_is_given_up_within_a_minute() {
+        for length in 1..=30 {
+            let times = (length..).step_by(length as usize);
+            let given_up = given_up_at(1, Status::Unavailable, times);
+            assert!(given_up <= Some(60), "tries of {length} s end at {given_up:?}");
+        }
+    }
+
+    #[test]
+    fn with_too_few_servers_a_try_that_is_slow_to_fail_is_not_waited_for() {
+        let mut limit = limit();
+        assert!(!limit.is_hopeless(at(100), at(100)), "nothing has failed");
+        tasks_given_up_at(&mut limit, &[1], [10]);
+        assert!(!limit.is_hopeless(at(19), at(100)), "it may be a cut");
+        assert!(!limit.is_hopeless(at(48), at(48)));
+        assert!(limit.is_hopeless(at(24), at(49)));
+    }
+
+    #[test]
+    fn failures_from_before_an_outage_of_the_catalog_still_count() {
+        let mut limit = limit();
+        limit.begin_overdue(at(120));
+        limit.end_overdue(at(150));
+        assert!(!limit.is_reached(at(62), Status::Unavailable, at(162)));
+        assert!(limit.is_reached(at(63), Status::Unavailable, at(163)));
+    }
+
+    #[test]
+    fn steps_share_the_time() {
+        let mut limit = limit();
+        tasks_given_up_at(&mut limit, &[], 100..120);
+        assert_eq!(given_up_within(&mut limit, 5, Status::Unavailable, 120..), Some(126));
+    }
+
+    #[test]
+    fn a_repaired_record_gives_one_more_try_and_work_that_is_repeated_no_more_time() {
+        let mut limit = limit();
+        limit.task_done(at(100));
+        assert_eq!(tasks_given_up_at(&mut limit, &[], 100..), Some(125));
+        limit.refuse();
+        assert!(limit.start_again());
+        limit.task_done(at(126));
+        assert_eq!(tasks_given_up_at(&mut limit, &[], 127..), Some(127));
+        limit.refuse();
+        assert!(!limit.start_again());
+    }
+
+    #[test]
+    fn the_wait_for_many_hung_disks_counts_as_failing() {
+        let failure = Failure { at: at(41), hung_for: at(40) };
+        let mut tries = TaskTries::default();
+        assert!(!tries.failed(grant(0, 0), &no_servers(), [].into_iter(), failure, &mut limit()));
     }
 }

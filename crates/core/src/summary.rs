@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::arrays::Contents;
 use crate::codec::checked;
+use crate::digest::Digest;
 use crate::plan::{Sketch, cost};
 use crate::table::Table;
 use crate::{AttemptId, ByteRange, Checkpoint, FileName, MAX_FILE_SIZE, Rank, SheafError, Status};
@@ -31,7 +32,7 @@ pub enum Intent {
         /// The arrays that it consists of. They inherit only from a checkpoint of the same arrays.
         arrays: Contents,
         /// A digest of the names of the arrays that every rank holds whole, and rank zero saves.
-        replicated: u64,
+        replicated: Digest,
     },
     /// Read a checkpoint.
     Load {

@@ -4,6 +4,7 @@
 //! they may: each byte is then fetched once, and copied to its other places in memory.
 
 use crate::extents::Extents;
+use crate::memory::{NoMemory, try_vec};
 use crate::{ByteRange, MAX_FILE_SIZE, Piece};
 
 /// No process has more memory than this, so a list that claims more is wrong.
@@ -46,6 +47,9 @@ pub enum BadPiece {
     /// Two of the rank's own pieces overlap.
     #[error("piece at {0} overlaps its own at {1}")]
     Overlap(ByteRange, ByteRange),
+    /// There is no memory for a table of so many.
+    #[error("table of pieces: {0}")]
+    NoMemory(#[from] NoMemory),
 }
 
 /// A rank's pieces in file order. It takes 24 bytes a piece, at all times.
@@ -63,6 +67,11 @@ pub struct Table {
 }
 
 impl Table {
+    /// The memory that a table of `count` pieces takes.
+    pub fn footprint(count: usize) -> usize {
+        count.saturating_mul(size_of::<Placed>())
+    }
+
     /// The table of `pieces` that lie back to back in a buffer.
     pub fn of_buffer(
         pieces: &[Piece],
@@ -75,7 +84,7 @@ impl Table {
         Self::new(placed, pieces.len(), file_size, overlaps)
     }
 
-    /// The table of about `count` pieces, each with its position in memory.
+    /// The table of at most `count` pieces, each with its position in memory.
     pub fn new(
         pieces: impl Iterator<Item = (Piece, u64)>,
         count: usize,
@@ -83,7 +92,8 @@ impl Table {
         overlaps: Overlaps,
     ) -> Result<Self, BadPiece> {
         let file_size = file_size.min(MAX_FILE_SIZE);
-        let (mut placed, mut total) = (Vec::with_capacity(count), 0);
+        let mut placed = try_vec(count)?;
+        let mut total = 0;
         for (piece, position) in pieces.filter(|(piece, _)| piece.length > 0) {
             let range = ByteRange::at(piece.offset, piece.length);
             if range.end > file_size {
@@ -211,6 +221,12 @@ mod tests {
             prop_assert_eq!(table.totals(), (lengths.iter().sum(), lengths.len() as u64));
             prop_assert!(table.placed.capacity() <= list.len());
         }
+    }
+
+    #[test]
+    fn a_table_that_no_memory_can_hold_is_an_error() {
+        let table = Table::new(std::iter::empty(), 1 << 56, 100, Overlaps::Refuse);
+        assert_eq!(table.unwrap_err(), NoMemory { bytes: 24 << 56 }.into());
     }
 
     #[test]

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::cluster::{AggregatorConfig, ServerConfig};
+use crate::fingerprint::FingerprintKey;
 use crate::image::{Index, Part, Root, Segment};
 use crate::records::{File, KeptCheckpoint, OpenAttempt, Purpose};
 use crate::snapshot::Snapshot;
@@ -11,6 +12,9 @@ use crate::{
     AggregatorId, AttemptId, ByteRange, Call, Checkpoint, Cluster, Epoch, FileName, ObjectId,
     RunId, ServerId,
 };
+
+/// A key for fingerprints.
+pub const KEY: FingerprintKey = FingerprintKey([0x5a; 16]);
 
 /// A cluster with default settings, whose aggregator `i` is on node `n<i>`.
 pub fn cluster(servers: u16, aggregators: u16) -> Cluster {
@@ -74,9 +78,16 @@ pub fn checkpoint(number: u64, data: &[ObjectId]) -> KeptCheckpoint {
 
 /// An attempt on [`file_name`], with a lease of 30 s.
 pub fn open_attempt(run: u64, purpose: Purpose, holds: &[KeptCheckpoint]) -> OpenAttempt {
-    let (id, file, holds, lease) =
-        (attempt(run), file_name(), holds.to_vec(), Duration::from_secs(30));
-    OpenAttempt { id, purpose, file, holds, fenced: Default::default(), lease, renewals: 0 }
+    OpenAttempt {
+        id: attempt(run),
+        purpose,
+        file: file_name(),
+        holds: holds.to_vec(),
+        fenced: Default::default(),
+        lease: Duration::from_secs(30),
+        renewals: 0,
+        renewed_in: 0,
+    }
 }
 
 /// A catalog in which [`file_name`] has these `checkpoints`, or does not exist if there are none.

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use sheaf_core::band::Band;
 use sheaf_core::codec::{self, scramble};
-use sheaf_core::image::{Blob, Group, Index, Manifest, Part, Segment, Slice, Stripe};
+use sheaf_core::image::{Blob, Group, Index, Manifest, Part, Segment, Stripe};
 use sheaf_core::{AttemptId, Boot, ByteRange, Call, Epoch, ObjectId, RunId, ServerId};
 use sheaf_format::Stored;
 
@@ -12,7 +13,7 @@ const SEGMENTS: u64 = 15_000;
 const SEGMENT_BYTES: u64 = 256 << 20;
 const PARTS_A_SEGMENT: u64 = 10;
 
-fn slice(number: u64) -> Slice {
+fn band(number: u64) -> Band {
     let attempt = AttemptId { run: RunId(scramble(0)), call: Call(1) };
     let object = ObjectId { attempt, epoch: Epoch(number as u32), serial: 0 };
     let part = |nth| {
@@ -26,7 +27,7 @@ fn slice(number: u64) -> Slice {
     let groups = vec![Group { length: 1 << 17, stripe_length: 1 << 16, stripes }];
     let (hull, index) =
         (ByteRange::at(number * SEGMENT_BYTES, SEGMENT_BYTES), Index::Stored(Blob::Groups(groups)));
-    Slice::whole(Arc::new(Segment { id: object, hull, bytes: SEGMENT_BYTES, index, parts }))
+    Band::whole(Arc::new(Segment { id: object, hull, bytes: SEGMENT_BYTES, index, parts }))
 }
 
 fn measure<T>(name: &str, work: impl Fn() -> T) {
@@ -41,7 +42,7 @@ fn measure<T>(name: &str, work: impl Fn() -> T) {
 }
 
 fn main() {
-    let manifest = Manifest { layers: vec![(0..SEGMENTS).map(slice).collect()] };
+    let manifest = Manifest { layers: vec![(0..SEGMENTS).map(band).collect()] };
     let (stored, wire) = (manifest.encode(), codec::encode(&manifest));
     println!("bytes: stored {}, postcard {}", stored.len(), wire.len());
     measure("encode, stored", || manifest.encode());

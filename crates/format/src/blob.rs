@@ -161,7 +161,7 @@ pub struct RootSchema {
 }
 
 impl From<&Root> for RootSchema {
-    fn from(Root { blob, parts, attempts }: &Root) -> Self {
+    fn from(Root { blob, parts, attempts, dir: _ }: &Root) -> Self {
         let default = DefaultObject(parts.first().map(|part| part.object));
         Self {
             default_object: default.0.map(Into::into),
@@ -182,6 +182,7 @@ impl TryFrom<RootSchema> for Root {
             blob: decode_blob(&root.blob, default)?,
             parts: decode_parts(&root.parts, default)?,
             attempts: decode_list(&root.attempts, UNLIMITED, attempt)?.into_iter().collect(),
+            dir: String::new(),
         })
     }
 }

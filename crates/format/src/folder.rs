@@ -1,119 +1,99 @@
-//! The catalog's log in a shared folder. Each entry is a file: the value, and then its CRC-32C.
+//! The description in a checkpoint's directory. Its file has the value, and then the value's CRC-32C.
 
 use prost::Message;
+use sheaf_core::Checkpoint;
 use sheaf_core::codec::{Malformed, checksum};
-use sheaf_core::last_seen::LastSeen;
+use sheaf_core::draft::DraftOrigin;
+use sheaf_core::folder::Description;
+use sheaf_core::records::File;
 
+use crate::catalog::FileSchema;
 use crate::fields::{UNLIMITED, decode_list, encode_list};
+use crate::ids::ObjectSchema;
 use crate::{FormatError, Stored};
 
-/// One swap of the catalog.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct FolderLogEntry {
-    /// Its place in the log, which is also the name of its file.
-    pub number: u64,
-    /// If it starts a generation, that one's staging directory, and then the one before.
-    /// `writes` is then the whole catalog.
-    pub staging: Vec<u64>,
-    /// The keys that it sets or removes.
-    pub writes: Vec<KeyWrite>,
-}
-
-/// The new state of one key.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct KeyWrite {
-    /// The key.
-    pub key: String,
-    /// Its value, or `None` if it is removed.
-    pub value: Option<Vec<u8>>,
-    /// Its version from now on.
-    pub version: u64,
-}
-
-/// The stored form of a [`FolderLogEntry`].
+/// The stored form of a [`Description`].
 #[derive(Message)]
-pub struct FolderLogEntrySchema {
-    #[prost(uint64, tag = 1)]
-    number: u64,
-    #[prost(fixed64, repeated, tag = 2)]
-    staging: Vec<u64>,
-    /// A list of [`KeyWriteSchema`].
-    #[prost(bytes = "vec", tag = 3)]
-    writes: Vec<u8>,
+pub struct DescriptionSchema {
+    /// Required. It has a policy and one checkpoint, and all earlier numbers count as expired.
+    #[prost(message, optional, tag = 1)]
+    file: Option<FileSchema>,
+    /// A list of [`ObjectSchema`].
+    #[prost(bytes = "vec", tag = 2)]
+    objects: Vec<u8>,
+    /// Only a checkpoint that was made from a draft has it.
+    #[prost(message, optional, tag = 3)]
+    origin: Option<OriginSchema>,
+    /// The least length of each of the objects.
+    #[prost(uint64, repeated, tag = 4)]
+    lengths: Vec<u64>,
+    #[prost(uint64, optional, tag = 5)]
+    keep_lost_with: Option<u64>,
 }
 
 #[derive(Message)]
-struct KeyWriteSchema {
-    #[prost(string, tag = 1)]
-    key: String,
-    #[prost(bytes = "vec", optional, tag = 2)]
-    value: Option<Vec<u8>>,
-    #[prost(uint64, tag = 3)]
-    version: u64,
+struct OriginSchema {
+    #[prost(fixed64, tag = 1)]
+    nonce: u64,
+    #[prost(uint64, tag = 2)]
+    revision: u64,
 }
 
-impl Stored for FolderLogEntry {
-    const NAME: &str = "entry of the folder's log";
-    const KIND: u8 = b'E';
-    type Schema = FolderLogEntrySchema;
+impl Stored for Description {
+    const NAME: &str = "description of a checkpoint";
+    const KIND: u8 = b'N';
+    type Schema = DescriptionSchema;
 
-    fn to_schema(&self) -> FolderLogEntrySchema {
-        let write = |KeyWrite { key, value, version }| KeyWriteSchema { key, value, version };
-        let writes = encode_list(self.writes.iter().cloned().map(write));
-        FolderLogEntrySchema { number: self.number, staging: self.staging.clone(), writes }
-    }
-
-    fn from_schema(entry: FolderLogEntrySchema) -> Result<Self, Malformed> {
-        let write = |KeyWriteSchema { key, value, version }| match key.is_empty() {
-            true => Err(Malformed("key")),
-            false => Ok(KeyWrite { key, value, version }),
+    fn to_schema(&self) -> DescriptionSchema {
+        let file = File {
+            checkpoints: vec![self.checkpoint.clone()],
+            expired: self.earlier.clone(),
+            policy: Some(self.policy),
+            ..File::default()
         };
-        let writes = decode_list(&entry.writes, UNLIMITED, write)?;
-        Ok(Self { number: entry.number, staging: entry.staging, writes })
-    }
-}
-
-impl FolderLogEntry {
-    /// The contents of its file.
-    pub fn to_file(&self) -> Vec<u8> {
-        let mut file = self.encode();
-        file.extend(checksum(&file).to_le_bytes());
-        file
+        let objects = encode_list(self.objects.keys().copied().map(ObjectSchema::from));
+        let lengths = self.objects.values().copied().collect();
+        let origin =
+            self.origin.map(|it| OriginSchema { nonce: it.nonce, revision: it.revision.0 });
+        let keep_lost_with = self.keep_lost_with.map(|number| number.0);
+        DescriptionSchema { file: Some(file.to_schema()), objects, origin, lengths, keep_lost_with }
     }
 
-    /// The reverse of [`Self::to_file`].
-    ///
-    /// # Errors
-    /// If the file is damaged, or a later version of Sheaf wrote it.
-    pub fn from_file(file: &[u8]) -> Result<Self, FormatError> {
-        match file.split_last_chunk() {
-            Some((value, sum)) if checksum(value) == u32::from_le_bytes(*sum) => {
-                Self::decode(value)
-            }
-            _ => Err(FormatError::Damaged(Self::NAME, Malformed("checksum"))),
+    fn from_schema(description: DescriptionSchema) -> Result<Self, Malformed> {
+        let file = File::from_schema(description.file.ok_or(Malformed("file"))?)?;
+        let [checkpoint] = file.checkpoints.try_into().map_err(|_| Malformed("checkpoint"))?;
+        let object = |object: ObjectSchema| Ok(object.into());
+        let objects = decode_list(&description.objects, UNLIMITED, object)?;
+        if objects.len() != description.lengths.len() {
+            return Err(Malformed("lengths"));
         }
+        let origin =
+            |it: OriginSchema| DraftOrigin { nonce: it.nonce, revision: Checkpoint(it.revision) };
+        Ok(Self {
+            checkpoint,
+            policy: file.policy.ok_or(Malformed("policy"))?,
+            earlier: file.expired,
+            objects: objects.into_iter().zip(description.lengths).collect(),
+            origin: description.origin.map(origin),
+            keep_lost_with: description.keep_lost_with.map(Checkpoint),
+        })
     }
 }
 
-/// The stored form of a [`LastSeen`], which only a folder's catalog has.
-#[derive(Message)]
-pub struct LastSeenSchema {
-    #[prost(uint64, tag = 1)]
-    date: u64,
-    #[prost(uint64, optional, tag = 2)]
-    suspected: Option<u64>,
+/// The contents of a file that holds `value`.
+pub fn to_file(value: &impl Stored) -> Vec<u8> {
+    let mut file = value.encode();
+    file.extend(checksum(&file).to_le_bytes());
+    file
 }
 
-impl Stored for LastSeen {
-    const NAME: &str = "record of a run's last sign of life";
-    const KIND: u8 = b'A';
-    type Schema = LastSeenSchema;
-
-    fn to_schema(&self) -> LastSeenSchema {
-        LastSeenSchema { date: self.date, suspected: self.suspected }
-    }
-
-    fn from_schema(LastSeenSchema { date, suspected }: LastSeenSchema) -> Result<Self, Malformed> {
-        Ok(Self { date, suspected })
+/// The reverse of [`to_file`].
+///
+/// # Errors
+/// If the file is damaged, or a later version of Sheaf wrote it.
+pub fn from_file<T: Stored>(file: &[u8]) -> Result<T, FormatError> {
+    match file.split_last_chunk() {
+        Some((value, sum)) if checksum(value) == u32::from_le_bytes(*sum) => T::decode(value),
+        _ => Err(FormatError::Damaged(T::NAME, Malformed("checksum"))),
     }
 }

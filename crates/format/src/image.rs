@@ -5,10 +5,11 @@ use std::sync::Arc;
 use prost::bytes::Bytes;
 use prost::{Message, Oneof};
 use sheaf_core::ByteRange;
+use sheaf_core::band::{Band, Member};
 use sheaf_core::codec::Malformed;
 use sheaf_core::extents::Extents;
-use sheaf_core::fingerprint::Fingerprint;
-use sheaf_core::image::{Entry, Index, MAX_LAYERS, Manifest, Segment, Slice};
+use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
+use sheaf_core::image::{Entry, Index, MAX_LAYERS, Manifest, Segment};
 
 use crate::blob::{DefaultObject, decode_blob, decode_parts, encode_blob, encode_parts};
 use crate::fields::{
@@ -26,9 +27,9 @@ pub struct ManifestSchema {
 
 #[derive(Message)]
 struct LayerSchema {
-    /// A list of [`SliceSchema`], in file order.
+    /// A list of [`BandSchema`], in file order.
     #[prost(bytes = "bytes", tag = 1)]
-    slices: Bytes,
+    bands: Bytes,
 }
 
 impl Stored for Manifest {
@@ -37,51 +38,102 @@ impl Stored for Manifest {
     type Schema = ManifestSchema;
 
     fn to_schema(&self) -> ManifestSchema {
-        let layer = |slices: &Vec<Slice>| LayerSchema {
-            slices: encode_list(slices.iter().map(SliceSchema::from)).into(),
+        let layer = |bands: &Vec<Band>| LayerSchema {
+            bands: encode_list(bands.iter().map(BandSchema::from)).into(),
         };
         ManifestSchema { layers: encode_list(self.layers.iter().map(layer)).into() }
     }
 
     fn from_schema(manifest: ManifestSchema) -> Result<Self, Malformed> {
-        let slice = |slice: SliceSchema| slice.try_into();
-        let layer = |layer: LayerSchema| decode_list(&layer.slices, UNLIMITED, slice);
+        let band = |band: BandSchema| band.try_into();
+        let layer = |layer: LayerSchema| decode_list_from(layer.bands, UNLIMITED, band);
         checked(Self { layers: decode_list_from(manifest.layers, MAX_LAYERS, layer)? })
     }
 }
 
 #[derive(Message)]
-struct SliceSchema {
-    /// Required.
-    #[prost(message, optional, tag = 1)]
-    segment: Option<SegmentSchema>,
-    /// Absent if the slice is all of the segment.
-    #[prost(message, optional, tag = 2)]
-    range: Option<RangeSchema>,
-    /// Sixteen bytes if the segment has one node's pieces. Slices with an owner may share a range.
-    #[prost(bytes = "vec", optional, tag = 3)]
-    owner: Option<Vec<u8>>,
+struct BandSchema {
+    /// A list of [`MemberSchema`].
+    #[prost(bytes = "bytes", tag = 1)]
+    members: Bytes,
+    /// A list of [`RangeSchema`], in file order. Empty if the band is just its first member's hull.
+    #[prost(bytes = "vec", tag = 2)]
+    ranges: Vec<u8>,
 }
 
-impl From<&Slice> for SliceSchema {
-    fn from(Slice { range, segment, owner }: &Slice) -> Self {
-        let range = (*range != segment.hull).then(|| (*range).into());
+impl From<&Band> for BandSchema {
+    fn from(band: &Band) -> Self {
+        let is_hull = |first: &Member| band.ranges() == [first.segment.hull];
+        let ranges = if band.members().next().is_some_and(is_hull) { &[] } else { band.ranges() };
         Self {
-            segment: Some(segment.as_ref().into()),
-            range,
-            owner: owner.map(|owner| owner.0.to_vec()),
+            members: encode_list(band.members().map(MemberSchema::from)).into(),
+            ranges: encode_list(ranges.iter().copied().map(RangeSchema::from)),
         }
     }
 }
 
-impl TryFrom<SliceSchema> for Slice {
+impl TryFrom<BandSchema> for Band {
     type Error = Malformed;
 
-    fn try_from(slice: SliceSchema) -> Result<Self, Malformed> {
-        let segment: Segment = required(slice.segment, "segment")?;
-        let range = optional(slice.range, "range")?.unwrap_or(segment.hull);
-        let owner = optional(slice.owner, "owner")?.map(Fingerprint);
-        Ok(Self { range, segment: Arc::new(segment), owner })
+    fn try_from(band: BandSchema) -> Result<Self, Malformed> {
+        let members = decode_list(&band.members, UNLIMITED, MemberSchema::try_into)?;
+        let mut ranges = decode_list(&band.ranges, UNLIMITED, RangeSchema::try_into)?;
+        if ranges.is_empty() {
+            ranges = Vec::from_iter(members.first().map(|first: &Member| first.segment.hull));
+        }
+        Self::decoded(ranges, members)
+    }
+}
+
+#[derive(Message)]
+struct MemberSchema {
+    /// Required.
+    #[prost(message, optional, tag = 1)]
+    segment: Option<SegmentSchema>,
+    /// Present if the segment has one node's pieces. Only such members may share a band.
+    #[prost(message, optional, tag = 2)]
+    owner: Option<FingerprintSchema>,
+}
+
+impl From<&Member> for MemberSchema {
+    fn from(Member { segment, owner }: &Member) -> Self {
+        Self { segment: Some(segment.as_ref().into()), owner: owner.map(Into::into) }
+    }
+}
+
+impl TryFrom<MemberSchema> for Member {
+    type Error = Malformed;
+
+    fn try_from(member: MemberSchema) -> Result<Self, Malformed> {
+        let segment: Segment = required(member.segment, "segment")?;
+        let owner = optional(member.owner, "owner")?;
+        Ok(Self { segment: Arc::new(segment), owner })
+    }
+}
+
+#[derive(Message)]
+struct FingerprintSchema {
+    /// Sixteen bytes.
+    #[prost(bytes = "vec", tag = 1)]
+    key: Vec<u8>,
+    /// Sixteen bytes.
+    #[prost(bytes = "vec", tag = 2)]
+    product: Vec<u8>,
+}
+
+impl From<Fingerprint> for FingerprintSchema {
+    fn from(Fingerprint { key, product }: Fingerprint) -> Self {
+        Self { key: key.0.to_vec(), product: product.to_vec() }
+    }
+}
+
+impl TryFrom<FingerprintSchema> for Fingerprint {
+    type Error = Malformed;
+
+    fn try_from(fingerprint: FingerprintSchema) -> Result<Self, Malformed> {
+        let sixteen = |bytes: Vec<u8>| bytes.try_into().map_err(|_| Malformed("fingerprint"));
+        let key = FingerprintKey(sixteen(fingerprint.key)?);
+        Ok(Self { key, product: sixteen(fingerprint.product)? })
     }
 }
 

@@ -15,7 +15,7 @@
 //! | --- | --- | --- |
 //! | `M`, `I` | a manifest, and a segment's index | `image` |
 //! | `F`, `O`, `R`, `J`, `D`, `H`, `L` | the catalog's records | `catalog` |
-//! | `E` | an entry of the catalog's log in a shared folder | [`folder`] |
+//! | `N` | the description of a checkpoint in a folder | [`folder`] |
 //! | `S`, `T`, `C` | a server's stamp, an object's trailer, and its copy of the catalog | [`server`] |
 
 mod arrays;

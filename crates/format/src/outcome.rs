@@ -132,6 +132,7 @@ impl TryFrom<FailureSchema> for SheafError {
             7 => Status::Corrupt,
             8 => Status::Conflict,
             9 => Status::Denied,
+            10 => Status::NoMemory,
             _ => return Err(Malformed("status")),
         };
         Ok(status.because(failure.message))

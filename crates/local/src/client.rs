@@ -4,8 +4,9 @@ use anyhow::Result;
 use sheaf::{Job, Settings};
 use sheaf_catalog::Ledger;
 use sheaf_coordinator::StoreClient;
+use sheaf_core::folder::FolderOptions;
 use sheaf_core::records::File;
-use sheaf_core::{FileName, Rank};
+use sheaf_core::{FileName, Rank, timeouts};
 use sheaf_net::os::{Runtime, Site};
 
 use crate::fresh_job_name;
@@ -32,21 +33,25 @@ impl CommandClient {
         Ok(Self { site, ledger, store, runtime })
     }
 
-    /// The same client if the folder can be written, and otherwise one that can still read it.
-    pub fn or_read_only(self) -> Self {
-        let ledger = self.runtime.block_on(self.ledger.or_read_only());
-        let store =
-            StoreClient::new(&self.runtime.host(), self.site.cluster.clone(), ledger.clone());
-        Self { ledger, store, ..self }
-    }
-
     /// A file's record, which is empty if there is no such file.
     pub fn file(&self, name: &FileName) -> Result<File> {
         Ok(self.runtime.block_on(self.store.file(name))?)
     }
 
-    /// A job in which this process is the only rank.
-    pub fn join_alone(&self) -> Result<Job> {
-        Ok(Job::join_with(&Settings::new(self.site.location(), &fresh_job_name(), Rank(0), 1))?)
+    /// A warning for each setting of the cluster file that the catalog overrides. There are none if
+    /// the catalog does not answer.
+    pub async fn ignored_settings(&self) -> Vec<String> {
+        let cluster = &self.site.cluster;
+        let limit = timeouts::maintenance_catalog_retry(cluster);
+        match self.runtime.host().timeout(limit, self.ledger.peek_policy()).await {
+            Some(Ok(Some(policy))) => policy.ignored_settings(cluster),
+            _ => Vec::new(),
+        }
+    }
+
+    /// A job in which this process is the only rank. In a folder it has the `options` that are set.
+    pub fn join_alone(&self, options: impl FnOnce(&mut FolderOptions)) -> Result<Job> {
+        let location = self.site.location().with_options(options);
+        Ok(Job::join_with(&Settings::new(location, &fresh_job_name(), Rank(0), 1))?)
     }
 }

@@ -10,10 +10,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use sheaf_core::Cluster;
+use sheaf_core::catalog_log::Policy;
 use sheaf_core::cluster::CatalogKind;
 use sheaf_net::os::{Keys, Site};
 
-use crate::{ClusterShape, Instance, Process, ProcessState};
+use crate::{ClusterShape, Instance, Process, ProcessState, Role};
 
 /// The name of the cluster file in a cluster's folder.
 pub const CLUSTER_FILE: &str = "cluster.toml";
@@ -89,13 +90,19 @@ impl LocalCluster {
 
     /// The current instance of a process that is running or paused.
     pub fn instance(&self, process: Process) -> Option<Instance> {
+        let started = self.started(process)?;
+        Some(if process.role == Role::Catalog { started.worker() } else { started })
+    }
+
+    /// The process that was started for `process`, unless it is dead.
+    fn started(&self, process: Process) -> Option<Instance> {
         Instance::recorded(&self.pid_file(process))
             .filter(|instance| instance.state() != ProcessState::Dead)
     }
 
     /// Kills a process, and waits until it is dead.
     pub fn kill(&self, process: Process) -> Result<()> {
-        Instance::end_all(self.instance(process).as_slice())
+        Instance::end_all(self.started(process).as_slice())
     }
 
     /// Stops whatever was started in `dir`, even if its cluster file or key is gone, and says how
@@ -122,12 +129,17 @@ impl LocalCluster {
         wanted.check()?;
         let ClusterShape { model, keep, .. } = wanted;
         ensure!(
+            wanted.parity == shape.parity,
+            "this cluster's file has parity {}, and `--parity` counts only for a new cluster. {}",
+            shape.parity,
+            Policy::HOW_TO_CHANGE_PARITY,
+        );
+        ensure!(
             wanted == ClusterShape { model, keep, ..shape },
-            "this cluster was made with {} servers, {} aggregators, parity {} and an {} catalog. \
+            "this cluster was made with {} servers, {} aggregators and an {} catalog. \
              Leave those options out, or edit {}",
             shape.servers,
             shape.aggregators,
-            shape.parity,
             format!("{:?}", shape.catalog).to_lowercase(),
             self.site.path.display(),
         );

@@ -62,6 +62,20 @@ impl Instance {
         })
     }
 
+    /// The living child that does its work, if it has one, as an etcd member has. Or else itself.
+    pub(crate) fn worker(self) -> Self {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten();
+        let lists =
+            threads.filter_map(|task| fs::read_to_string(task.ok()?.path().join("children")).ok());
+        let children: String = lists.collect();
+        let living = |pid| {
+            let (child, state) =
+                parse_stat(&fs::read_to_string(format!("/proc/{pid}/stat")).ok()?)?;
+            (state != ProcessState::Dead).then_some(child)
+        };
+        children.split_whitespace().find_map(living).unwrap_or(self)
+    }
+
     /// Its process id.
     pub fn pid(self) -> u32 {
         self.pid.as_raw().unsigned_abs()
@@ -95,6 +109,8 @@ impl Instance {
     ///
     /// No role has a gentler way to stop: each must survive a crash anyway.
     pub(crate) fn end_all(instances: &[Self]) -> anyhow::Result<()> {
+        // A worker dies with its parent, but may hold its ports a moment longer.
+        let instances = Vec::from_iter(instances.iter().flat_map(|one| [*one, one.worker()]));
         instances.iter().try_for_each(|instance| instance.signal(Signal::SIGKILL))?;
         let deadline = Instant::now() + DYING_LIMIT;
         for instance in instances {

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::de::{DeserializeOwned, IntoDeserializer, value};
 use sheaf_core::cluster::{CatalogKind, Model};
@@ -12,23 +12,45 @@ use crate::{CLUSTER_FILE, CommandClient};
 
 const CLIENT_THREADS: usize = 4;
 
+/// What a command that needs a cluster says to the user of a folder.
+pub const FOR_SERVERS: &str = "this command is for a cluster of Sheaf's servers, and a folder has none. \
+    In a folder, `sheaf ls FILE` shows the checkpoints and their saves, `sheaf verify FILE` checks them, \
+    and SHEAF_KEEP says how many are kept";
+
 #[derive(clap::Args)]
 #[allow(missing_docs, reason = "it would become the help of every command that has it")]
 pub struct ClusterOption {
-    /// The cluster file, or the folder that holds it
-    #[arg(long, env = "SHEAF_CLUSTER", value_name = "FILE", hide_env_values = true)]
+    /// The cluster file, or the folder that holds it [env: SHEAF_CLUSTER]
+    #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
+    /// It is accepted only so that it can be refused with the reason.
+    #[arg(long, hide = true)]
+    store: Option<PathBuf>,
 }
 
 impl ClusterOption {
+    /// A variable that is empty counts as unset, as it does for a job.
+    fn named(&self) -> Option<PathBuf> {
+        self.cluster.clone().or_else(|| environment("SHEAF_CLUSTER").map(PathBuf::from))
+    }
+
     /// The cluster file, as an absolute path, if one was named.
     pub fn path(&self) -> Option<PathBuf> {
-        Some(cluster_file(&std::path::absolute(self.cluster.as_ref()?).ok()?))
+        Some(cluster_file(&std::path::absolute(self.named()?).ok()?))
     }
 
     /// The cluster that was named.
     pub fn load(&self) -> Result<Site> {
-        let path = self.path().context("name a cluster file, with --cluster or SHEAF_CLUSTER")?;
+        ensure!(self.store.is_none(), FOR_SERVERS);
+        if let Some(dir) = self.named().filter(|path| path.is_dir()) {
+            let shown = dir.display();
+            let has_file = dir.join(CLUSTER_FILE).exists();
+            ensure!(has_file, "{shown} has no {CLUSTER_FILE}: {FOR_SERVERS}");
+        }
+        let path = self.path().context(match environment("SHEAF_STORE") {
+            Some(_) => FOR_SERVERS,
+            None => "name a cluster file, with --cluster or SHEAF_CLUSTER",
+        })?;
         Ok(Site::load(&path)?)
     }
 
@@ -55,13 +77,17 @@ impl LocationOption {
         let is_set = |name| environment(name).is_some();
         let named = match (&self.store, &self.cluster) {
             (Some(dir), _) => Location::folder(dir.clone(), &environment)?,
-            (_, Some(file)) => file.into(),
+            (_, Some(file)) => Location::cluster(file.clone(), &environment)?,
             _ if !is_set("SHEAF_STORE") && !is_set("SHEAF_CLUSTER") => return Ok(None),
             _ => Location::from_variables(&environment)?,
         };
         Ok(Some(match named {
             Location::Cluster(path) => cluster_file(&std::path::absolute(path)?).into(),
-            Location::Folder(dir, options) => Location::Folder(std::path::absolute(dir)?, options),
+            Location::Folder(dir, options, from) => {
+                let from = from.map(std::path::absolute).transpose()?;
+                from.as_deref().map(sheaf_net::os::check_from).transpose()?;
+                Location::Folder(std::path::absolute(dir)?, options, from)
+            }
         }))
     }
 

@@ -38,7 +38,7 @@ fn main() -> Outcome<()> {
         [("local", &local, false), ("tcp", &tcp, false), ("tcp, encrypted", &tcp, true)]
     {
         let cluster = Arc::new(Cluster { encrypt, ..Cluster::default() });
-        let site = Site { path: folder.path().into(), cluster, keys: keys.clone() };
+        let site = Site { path: folder.path().into(), from: None, cluster, keys: keys.clone() };
         let (near, far) = (Runtime::new(&site, 1)?, Runtime::new(&site, 1)?);
         let (host, listener) = (far.host(), far.host().listen(address)?);
         let measuring = measure(near.host(), listener.address());

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use sheaf_core::memory::{NoMemory, try_vec};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::pages::{HUGE_PAGE, Pages};
@@ -46,20 +47,28 @@ struct Pool {
 }
 
 impl Pool {
-    fn take(size: usize) -> Pages {
+    fn take(size: usize) -> Result<Pages, NoMemory> {
+        Self::take_once(size).or_else(|_| {
+            // Idle buffers of other sizes may be all that is in the way.
+            release_buffers();
+            Self::take_once(size)
+        })
+    }
+
+    fn take_once(size: usize) -> Result<Pages, NoMemory> {
         let mut evicted = Vec::new();
         let mut pool = POOL.lock();
         if let Some(pages) = pool.idle.get_mut(&size).and_then(VecDeque::pop_back) {
-            return pages;
+            return Ok(pages);
         }
         // A stripe in small pages is scattered in memory, and a disk moves it at as little as half the
         // speed. So stripes are cut from a huge page, if the pool can keep the rest of that.
         if (LEAST_STRIPE..HUGE_PAGE).contains(&size) && pool.mapped + HUGE_PAGE <= pool.limit {
-            let mut parts = Pages::parts_of_huge_page(size);
+            let mut parts = Pages::parts_of_huge_page(size)?;
             let first = parts.pop().expect("a huge page has several parts");
             pool.mapped += HUGE_PAGE;
             pool.idle.entry(size).or_default().extend(parts);
-            return first;
+            return Ok(first);
         }
         pool.mapped += size;
         while pool.mapped > pool.limit {
@@ -69,7 +78,7 @@ impl Pool {
             evicted.push(pages);
         }
         drop((pool, evicted));
-        Pages::new(size)
+        Pages::new(size).inspect_err(|_| POOL.lock().mapped -= size)
     }
 
     fn give_back(pages: Pages) {
@@ -101,12 +110,19 @@ impl Buffer {
     pub const LARGE: usize = 32 << 10;
 
     /// A buffer that no budget knows of. The caller should hold a permit that covers it.
-    pub fn new(length: usize) -> Self {
-        let memory = match length {
-            ..Self::LARGE => Storage::Small(vec![FRESH; length]),
-            _ => Storage::Large(Pool::take(Self::footprint(length))),
-        };
-        Self { memory, length, permit: None }
+    pub fn new(length: usize) -> Result<Self, NoMemory> {
+        if length < Self::LARGE {
+            return Self::from_allocator(length);
+        }
+        let pages = Pool::take(Self::footprint(length))?;
+        Ok(Self { memory: Storage::Large(pages), length, permit: None })
+    }
+
+    /// A buffer that may use the process's [headroom](crate::headroom).
+    pub(crate) fn from_allocator(length: usize) -> Result<Self, NoMemory> {
+        let mut bytes = try_vec(length)?;
+        bytes.resize(length, FRESH);
+        Ok(Self { memory: Storage::Small(bytes), length, permit: None })
     }
 
     pub(crate) fn shared(memory: SharedMemory, slot_guard: SlotGuard, length: usize) -> Self {
@@ -229,8 +245,8 @@ impl Budget {
     }
 
     /// Waits for room, and gives a buffer that is charged to this budget for as long as it lives.
-    pub async fn buffer(&self, length: usize) -> Buffer {
+    pub async fn buffer(&self, length: usize) -> Result<Buffer, NoMemory> {
         let permit = self.reserve(Buffer::footprint(length)).await;
-        Buffer::new(length).holding(permit)
+        Ok(Buffer::new(length)?.holding(permit))
     }
 }

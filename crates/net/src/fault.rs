@@ -29,26 +29,29 @@ pub enum Step {
     ServerSealing,
     /// Maintenance has chosen objects to delete, and has deleted none.
     Reclaiming,
-    /// An entry of a folder's log is synced under its private name, and has no number yet.
-    EntryStaged,
-    /// It has won its number, which is not yet durable.
-    EntryLinked,
-    /// A generation of the log has begun, and the old entries have not been removed.
-    Compacting,
+    /// In a folder, an outcome is synced under its private name, and has not been linked.
+    Proposed,
+    /// A change has its file's turn, and has looked at nothing yet.
+    TurnTaken,
+    /// A checkpoint's directory has its number, which is not yet durable.
+    Renamed,
+    /// An old checkpoint is about to be renamed away.
+    Expiring,
     /// A flat checkpoint is committed, and is about to be given the file's name.
     Publishing,
     /// It has that name, which is not yet durable.
     Published,
-    /// A flat file has been removed, and its record has not.
+    /// A flat file has been removed, and its checkpoints have not.
     Unpublished,
 }
 
 impl Step {
     /// The steps that only a folder has.
-    pub const IN_FOLDER: [Self; 6] = [
-        Self::EntryStaged,
-        Self::EntryLinked,
-        Self::Compacting,
+    pub const IN_FOLDER: [Self; 7] = [
+        Self::Proposed,
+        Self::TurnTaken,
+        Self::Renamed,
+        Self::Expiring,
         Self::Publishing,
         Self::Published,
         Self::Unpublished,
@@ -98,6 +101,8 @@ pub enum InjectedBug {
     NoDataSync,
     /// Servers seal objects without syncing their folder.
     NoFolderSync,
+    /// Servers confirm whatever `stat` finds, and never probe their disks.
+    TrustsStat,
     /// The coordinator commits first, and syncs afterwards.
     CommitBeforeSync,
     /// The coordinator commits although a server has lost its parts.
@@ -112,37 +117,46 @@ pub enum InjectedBug {
     UnsyncedFiles,
     /// The coordinator commits without syncing the directories that its files are in.
     UnsyncedNames,
-    /// An entry of a folder's log counts before its name is synced.
-    UnsyncedEntry,
+    /// A checkpoint in a folder counts before its number is synced.
+    UnsyncedCommit,
     /// A flat file's new name is not synced.
     UnsyncedRename,
-    /// What a folder's log is read to say is taken for an outcome, although it may be stale.
-    StaleOutcome,
-    /// A save does not publish its base first, so an earlier rename can come late.
-    LateRename,
-    /// Entries are staged in a directory that stays, so a paused writer can win a removed number.
-    ReusedLogNumber,
+    /// What a client has cached of a folder is taken for an answer.
+    StaleListing,
+    /// A save is settled without being aborted first, so its rename can come late.
+    NoAbort,
+    /// Checkpoints are renamed straight to the trash, which a holder can do after its turn has ended.
+    LateRemoval,
+    /// A change acts without waiting for its file's turn.
+    NoTurn,
+    /// A writer of a flat image trusts its own sync, although another call on the file has failed.
+    UnsharedErrors,
     /// Maintenance breaks an invariant before it reclaims, and ignores the error.
     IgnoredInvariant,
+    /// The coordinator proposes outcomes without calling the roll or warning the ranks.
+    NoRollCall,
 }
 
 impl InjectedBug {
     /// The bugs that only a folder shows.
-    pub const IN_FOLDER: [Self; 7] = [
+    pub const IN_FOLDER: [Self; 9] = [
         Self::UnsyncedFiles,
         Self::UnsyncedNames,
-        Self::UnsyncedEntry,
+        Self::UnsyncedCommit,
         Self::UnsyncedRename,
-        Self::StaleOutcome,
-        Self::LateRename,
-        Self::ReusedLogNumber,
+        Self::StaleListing,
+        Self::NoAbort,
+        Self::LateRemoval,
+        Self::NoTurn,
+        Self::UnsharedErrors,
     ];
 
     /// Every bug that a cluster of servers shows.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::NoFence,
         Self::NoDataSync,
         Self::NoFolderSync,
+        Self::TrustsStat,
         Self::CommitBeforeSync,
         Self::NoRewrite,
         Self::RankGuesses,
@@ -152,6 +166,9 @@ impl InjectedBug {
 
     /// Every bug, whichever backend shows it.
     pub fn every() -> impl Iterator<Item = Self> {
-        Self::ALL.into_iter().chain(Self::IN_FOLDER).chain([Self::IgnoredInvariant])
+        Self::ALL
+            .into_iter()
+            .chain(Self::IN_FOLDER)
+            .chain([Self::IgnoredInvariant, Self::NoRollCall])
     }
 }

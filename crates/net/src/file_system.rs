@@ -8,13 +8,19 @@
 //!
 //! It does not ask for more. Listings and lookups may come from a stale cache, and a change that
 //! reports failure may have been made.
+//!
+//! Whoever may write the folder can plant anything in it. So no symbolic link below it is followed,
+//! and a link, a FIFO or a device in the place of a file is an error of the kind `InvalidData`.
 
 use std::io;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_core::extents::Extents;
+use sheaf_core::folder::FROM_DIR;
 use sheaf_core::{SheafError, Status};
 
 use crate::Buffer;
@@ -37,22 +43,31 @@ pub enum OpenMode {
 pub enum FileKind {
     /// A directory.
     Directory,
-    /// Anything else, with its length in bytes.
+    /// A regular file, with its length in bytes.
     File(u64),
 }
 
 /// The folder. Paths are relative to it, and the empty path is the folder itself.
+///
+/// Paths under [`FROM_DIR`] lead to the folder that `SHEAF_FROM` names. Every change there fails
+/// with `ReadOnlyFilesystem`, a link out of it included. If there is no such folder, nothing is found.
 ///
 /// A call takes as long as the file system does, and may still take effect after it is dropped.
 #[async_trait]
 pub trait FileSystem: Send + Sync {
     /// A path as a user would write it.
     fn show(&self, path: &str) -> String;
+    /// How many files this process could have open at once.
+    fn most_open_files(&self) -> usize {
+        512
+    }
     /// Opens or creates a file.
     async fn open(&self, path: &str, mode: OpenMode) -> io::Result<Arc<dyn OpenFile>>;
     /// Creates a file that holds `contents`, syncs it and closes it.
     async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()>;
-    /// All the bytes of a file.
+    /// As [`Self::write_new`] without the sync, so a loss of power may leave the file empty or torn.
+    async fn write_unsynced(&self, path: &str, contents: Vec<u8>) -> io::Result<()>;
+    /// All the bytes of a small file. One of more than 64 MiB is `InvalidData`.
     async fn read_whole(&self, path: &str) -> io::Result<Vec<u8>>;
     /// As [`Self::write_new`], for a file that no other user can read.
     async fn write_private(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
@@ -70,9 +85,22 @@ pub trait FileSystem: Send + Sync {
     }
     /// The names in a directory.
     async fn list(&self, dir: &str) -> io::Result<Vec<String>>;
+    /// The names of the directories in a directory. A link to one is not among them.
+    async fn list_dirs(&self, dir: &str) -> io::Result<Vec<String>>;
+    /// Makes this client ask its server again about `dir`, the path to it and the names in it. A
+    /// listing or lookup there that begins afterwards is at least as new as this call.
+    ///
+    /// It changes nothing in the folder, and a missing `dir` is no error.
+    async fn refresh(&self, dir: &str) -> io::Result<()>;
+    /// Whether two names, which must both exist, stand for one file.
+    async fn is_same_file(&self, a: &str, b: &str) -> io::Result<bool>;
+    /// Fails as a rename of one of Sheaf's own files onto `path` would, or the sync of its
+    /// directory. It changes nothing.
+    async fn check_replace(&self, path: &str) -> io::Result<()>;
     /// Gives a file a second name, which must be new.
     async fn link(&self, from: &str, to: &str) -> io::Result<()>;
-    /// Moves a name, and replaces any file at `to` atomically.
+    /// Moves a name atomically. A file replaces any file at `to`. A directory replaces only an
+    /// empty one, and otherwise fails with `DirectoryNotEmpty`. Two names of one file both stay.
     async fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Removes a file's name.
     async fn remove(&self, path: &str) -> io::Result<()>;
@@ -96,12 +124,23 @@ pub trait OpenFile: Send + Sync {
     /// Cuts the file short, or extends it with a hole.
     async fn set_length(&self, length: u64) -> io::Result<()>;
     /// Makes what was written through this handle durable. It must not be retried after a failure.
+    ///
+    /// A file that was opened with `Write` or `CreateShared` has other writers, and this fails if one
+    /// of their calls has: see [`SharedWrites`](crate::SharedWrites).
     async fn sync(&self) -> io::Result<()>;
+    /// Closes the file, as dropping it does, and gives the error of that. Nothing else may follow.
+    async fn close(&self) -> io::Result<()>;
 }
 
 /// The directory that `path` is in.
 pub fn parent_dir(path: &str) -> &str {
     path.rsplit_once('/').map_or("", |(parent, _)| parent)
+}
+
+/// The rest of `path`, if it leads into the folder that `SHEAF_FROM` names.
+pub fn within_from(path: &str) -> Option<&str> {
+    let rest = path.strip_prefix(FROM_DIR)?;
+    if rest.is_empty() { Some(rest) } else { rest.strip_prefix('/') }
 }
 
 /// Turns the error for a missing name into `None`. NFS may report such a name as a stale handle.
@@ -124,12 +163,14 @@ pub fn file_error(verb: &str, path: &str, error: &io::Error) -> SheafError {
     let (status, advice) = match error.kind() {
         StorageFull | QuotaExceeded => (Status::NoSpace, ""),
         FileTooLarge => (Status::NoSpace, "; this file system cannot hold so large a file"),
+        // Only Sheaf's own buffers. The kernel's shortage may pass, as any other error may.
+        OutOfMemory if error.raw_os_error().is_none() => (Status::NoMemory, ""),
         PermissionDenied | ReadOnlyFilesystem => (Status::Denied, ""),
-        Unsupported => {
+        Unsupported | CrossesDevices => {
             (Status::Invalid, "; SHEAF_STORE must be on one file system with hard links")
         }
         NotADirectory | IsADirectory | InvalidFilename => (Status::Invalid, ""),
-        NotFound | UnexpectedEof => (Status::Corrupt, ""),
+        NotFound | UnexpectedEof | InvalidData => (Status::Corrupt, ""),
         _ => (Status::Unavailable, ""),
     };
     status.because(format!("cannot {verb} {path}: {error}{advice}"))
@@ -173,11 +214,12 @@ impl dyn FileSystem {
         }
     }
 
-    /// Removes the files in `dir`, and then `dir` itself. It is no error if it is gone already.
-    pub async fn remove_with_files(&self, dir: &str) -> io::Result<()> {
+    /// Removes `dir` and all that is in it, and follows no link. It is no error if it is gone already.
+    pub async fn remove_tree(&self, dir: &str) -> io::Result<()> {
         match self.remove_listed(dir).await {
-            // The listing was stale, and the next may not be.
+            // The listing was stale, or somebody has added a name since.
             Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => {
+                self.refresh(dir).await?;
                 self.remove_listed(dir).await
             }
             result => result,
@@ -185,13 +227,35 @@ impl dyn FileSystem {
     }
 
     async fn remove_listed(&self, dir: &str) -> io::Result<()> {
+        use io::ErrorKind::{InvalidData, IsADirectory, NotADirectory};
         /// Freeing a large file is slow, and a parallel file system can free many at once.
         const AT_ONCE: usize = 8;
-        let remove = async |name: String| if_present(self.remove(&format!("{dir}/{name}")).await);
-        let names = if_present(self.list(dir).await)?.unwrap_or_default();
-        for batch in names.chunks(AT_ONCE) {
-            futures::future::try_join_all(batch.iter().cloned().map(remove)).await?;
+
+        let names = match if_present(self.list(dir).await) {
+            // A file or a link has the directory's name.
+            Err(error) if matches!(error.kind(), InvalidData | NotADirectory) => {
+                return if_present(self.remove(dir).await).map(drop);
+            }
+            listed => listed?.unwrap_or_default(),
+        };
+        // Nearly every name is a file, so trying costs less than asking first.
+        let remove_unless_dir = |name: String| async move {
+            let path = format!("{dir}/{name}");
+            match if_present(self.remove(&path).await) {
+                Err(error) if error.kind() == IsADirectory => Ok(Some(path)),
+                removed => removed.map(|_| None),
+            }
+        };
+        let removals = stream::iter(names).map(remove_unless_dir).buffer_unordered(AT_ONCE);
+        let subdirs: Vec<_> = removals.try_collect().await?;
+        for subdir in subdirs.into_iter().flatten() {
+            self.remove_subtree(&subdir).await?;
         }
         if_present(self.remove_dir(dir).await).map(drop)
+    }
+
+    /// A future that contains itself must be boxed.
+    fn remove_subtree<'a>(&'a self, dir: &'a str) -> BoxFuture<'a, io::Result<()>> {
+        Box::pin(self.remove_tree(dir))
     }
 }

@@ -9,6 +9,7 @@ mod arena;
 mod buffer;
 mod fault;
 mod file_system;
+mod headroom;
 mod host;
 mod interface;
 mod link;
@@ -17,6 +18,7 @@ mod pages;
 mod peer;
 mod pipe;
 mod shared;
+mod shared_writes;
 mod slot_guard;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -27,13 +29,15 @@ pub use buffer::{Budget, Buffer, Permit, release_buffers, retain_buffers};
 pub use fault::{DiskAccess, InjectedBug, Step};
 pub use file_system::{
     FileKind, FileSystem, OpenFile, OpenMode, file_error, folder_error, if_present, is_full,
-    parent_dir,
+    parent_dir, within_from,
 };
+pub use headroom::{STACK, SpareMemory, ensure_room};
 pub use host::{Backoff, Host, JoinHandle, Machine, Secret};
 pub use interface::Interface;
 pub use link::{Answer, Incoming, KeepAlive, Link, LinkError, Router, Service, serve};
 pub use peer::Peer;
 pub use pipe::{Address, Bulk, Frame, Listener, MAX_BULK, MAX_HEAD, Pipe, Receiver, Sender};
 pub use shared::{SharedMemory, before_sharing};
+pub use shared_writes::SharedWrites;
 pub use slot_guard::SlotGuard;
 pub use watched::Watched;

@@ -7,6 +7,11 @@
 use std::ops::{Deref, DerefMut};
 use std::{ptr, slice};
 
+use parking_lot::Mutex;
+use sheaf_core::memory::NoMemory;
+
+use crate::headroom::leaves_headroom;
+
 /// The size of a huge page, on most machines.
 pub const HUGE_PAGE: usize = 2 << 20;
 
@@ -22,25 +27,31 @@ unsafe impl Send for Pages {}
 unsafe impl Sync for Pages {}
 
 impl Pages {
-    /// `length` bytes, rounded up to whole pages.
-    pub fn new(length: usize) -> Self {
+    /// `length` bytes, rounded up to whole pages, if they leave the process its headroom.
+    pub fn new(length: usize) -> Result<Self, NoMemory> {
+        // Two threads must not both be given the last of the room.
+        static MAPPING: Mutex<()> = Mutex::new(());
+        let _alone = MAPPING.lock();
+        leaves_headroom(length)?;
         let access = libc::PROT_READ | libc::PROT_WRITE;
         let kind = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
         // SAFETY: a new anonymous mapping overlaps nothing.
         let start = unsafe { libc::mmap(ptr::null_mut(), length, access, kind, -1, 0) };
-        assert_ne!(start, libc::MAP_FAILED, "out of memory");
+        if start == libc::MAP_FAILED {
+            return Err(NoMemory { bytes: length });
+        }
         // SAFETY: only a hint. Without huge pages the memory is slower, and as good.
         unsafe { libc::madvise(start, length, libc::MADV_HUGEPAGE) };
-        Self { start: start.cast(), length }
+        Ok(Self { start: start.cast(), length })
     }
 
     /// One huge page in parts of `length` bytes, which is a power of two and at least a page. Each
     /// is unmapped by itself.
-    pub fn parts_of_huge_page(length: usize) -> Vec<Self> {
+    pub fn parts_of_huge_page(length: usize) -> Result<Vec<Self>, NoMemory> {
         assert!(HUGE_PAGE.is_multiple_of(length));
-        let whole = std::mem::ManuallyDrop::new(Self::new(HUGE_PAGE));
+        let whole = std::mem::ManuallyDrop::new(Self::new(HUGE_PAGE)?);
         let part = |offset| Self { start: whole.start.wrapping_add(offset), length };
-        (0..HUGE_PAGE).step_by(length).map(part).collect()
+        Ok((0..HUGE_PAGE).step_by(length).map(part).collect())
     }
 }
 
@@ -73,7 +84,7 @@ mod tests {
 
     #[test]
     fn a_half_outlives_the_other() {
-        let mut parts = Pages::parts_of_huge_page(HUGE_PAGE / 2);
+        let mut parts = Pages::parts_of_huge_page(HUGE_PAGE / 2).unwrap();
         let (mut first, mut second) = (parts.remove(0), parts.remove(0));
         second.fill(2);
         first.fill(1);

@@ -67,7 +67,9 @@ impl Peer {
         bulk: impl Into<Bulk>,
     ) -> Result<(R::Reply, Bytes), LinkError> {
         let answer = self.link().await?.exchange(request, bulk).await;
-        *self.failed.lock() = answer.as_ref().err().map(|why| (self.host.now(), why.clone()));
+        // This end's lack of memory says nothing about the other.
+        let failure = answer.as_ref().err().filter(|why| !matches!(why, LinkError::NoMemory(_)));
+        *self.failed.lock() = failure.map(|why| (self.host.now(), why.clone()));
         answer
     }
 

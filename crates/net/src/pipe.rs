@@ -45,6 +45,7 @@ pub struct Frame {
 }
 
 /// Bulk data for a request. Bare bytes convert into it.
+#[derive(Default)]
 pub struct Bulk {
     /// See [`Frame::bulk`].
     pub parts: Vec<Bytes>,
@@ -53,11 +54,14 @@ pub struct Bulk {
     /// Where the reply's bulk data is received, if it has exactly this length. That may go on after
     /// the request has been withdrawn.
     pub reply_into: Option<Buffer>,
+    /// Whether the reply's bulk data is needed even to fail a call. It may then use the process's
+    /// headroom, so it must be small.
+    pub is_reply_vital: bool,
 }
 
 impl From<Vec<Bytes>> for Bulk {
     fn from(parts: Vec<Bytes>) -> Self {
-        Self { parts, checksum: None, reply_into: None }
+        Self { parts, ..Self::default() }
     }
 }
 
@@ -99,6 +103,9 @@ pub trait Receiver: Send {
 
     /// That frame's bulk, intact. Must be called next, with that length, unless it is zero.
     async fn bulk(&mut self, into: &mut [u8]) -> io::Result<()>;
+
+    /// In place of [`Self::bulk`], passes over that frame's bulk without holding it.
+    async fn skip_bulk(&mut self) -> io::Result<()>;
 }
 
 /// Takes connections until it is dropped.

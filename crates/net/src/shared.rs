@@ -19,6 +19,7 @@ use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 use sheaf_core::message::job::SharedName;
 
+use crate::headroom::has_ample_room;
 use crate::pages::HUGE_PAGE;
 
 /// Linux 6.1 and later. Not every C library names it.
@@ -155,6 +156,10 @@ impl Mapping {
     fn new(name: SharedName, file: File, is_creator: bool) -> io::Result<Self> {
         let size = (name.length as usize).next_multiple_of(HUGE_PAGE);
         let (reserved, private) = (size + HUGE_PAGE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+        // It stays mapped until the job ends, and parcels can do without it.
+        if !has_ample_room(reserved) {
+            return Err(io::ErrorKind::OutOfMemory.into());
+        }
         // SAFETY: a new anonymous mapping overlaps nothing.
         let whole = unsafe { libc::mmap(ptr::null_mut(), reserved, 0, private, -1, 0) };
         if whole == libc::MAP_FAILED {

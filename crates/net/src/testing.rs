@@ -165,4 +165,8 @@ impl Receiver for TestReceiver {
         into.copy_from_slice(&self.bulk);
         Ok(())
     }
+
+    async fn skip_bulk(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }

@@ -59,7 +59,12 @@ fn main() -> Result<()> {
 fn site(root: &Path) -> Result<Site> {
     Keys::generate(&root.join("secret"))?;
     let cluster = Arc::new(Cluster { id: "rate".into(), ..Cluster::default() });
-    Ok(Site { path: root.join("cluster.toml"), cluster, keys: Keys::load(&root.join("secret"))? })
+    Ok(Site {
+        path: root.join("cluster.toml"),
+        from: None,
+        cluster,
+        keys: Keys::load(&root.join("secret"))?,
+    })
 }
 
 async fn start(host: &Host, site: &Site, id: ServerId, ledger: Ledger) -> Result<Address> {

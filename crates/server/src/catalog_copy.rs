@@ -9,30 +9,34 @@
 //!   verifies any other, and then reads again.
 //! - The disk that the server starts from may be old. So it confirms nothing until one update has
 //!   succeeded, and until then it says that it has not caught up.
+//! - While its disk has failed, the server neither holds a copy nor speaks for one.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use sheaf_catalog::{CatalogError, CopyUpdate};
 use sheaf_core::catalog_log::{Changes, LogPosition, Policy};
 use sheaf_core::message::server::{
     CopyDescription, CopyPage, CopyPosition, MAX_BATCH, Replicate, ServerError,
 };
-use sheaf_core::{Cluster, timeouts};
+use sheaf_core::roster::Roster;
+use sheaf_core::{Cluster, ServerId, timeouts};
 use sheaf_net::{Backoff, DiskAccess};
 use sheaf_store::Servers;
 use tokio::sync::OwnedMutexGuard;
 
 use crate::copy_files::CopyFiles;
 use crate::copy_state::Files;
-use crate::disk::server_error;
 use crate::server::Server;
 
 /// A page ends before the record that would take it past this many bytes, unless that is its first.
 const PAGE_BYTES: usize = 2 << 20;
+const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 impl Server {
     /// Keeps the copy up to date when nobody asks, and so notices soon if the catalog goes back.
@@ -44,6 +48,7 @@ impl Server {
                 tracing::debug!(server = %self.id, "cannot copy the catalog: {error}");
             }
             self.update_reserve().await;
+            self.notice_removed_copies().await;
             // Retry sooner until this server has caught up, because a small cluster may need it for
             // a quorum.
             match self.copy.has_caught_up() {
@@ -58,6 +63,7 @@ impl Server {
         request: Replicate,
     ) -> Result<LogPosition, ServerError> {
         let Replicate { position, keys } = request;
+        self.require_working_disk()?;
         if self.copy.has_caught_up() && self.copy.position() == position {
             return Ok(position);
         }
@@ -98,6 +104,7 @@ impl Server {
 
     async fn fetch_and_store(self: &Arc<Self>, keys: Vec<String>) -> Result<(), ServerError> {
         loop {
+            self.require_working_disk()?;
             let Files { is_damaged, reads, .. } = *self.copy.files.lock().await;
             let Some(changes) = self.fetch_changes(is_damaged, keys.clone()).await? else {
                 continue;
@@ -112,7 +119,7 @@ impl Server {
     /// What the copy lacks or, if it `is_damaged`, the whole catalog. Gives nothing if the catalog
     /// had to be verified first.
     async fn fetch_changes(
-        &self,
+        self: &Arc<Self>,
         is_damaged: bool,
         keys: Vec<String>,
     ) -> Result<Option<Changes>, ServerError> {
@@ -129,7 +136,7 @@ impl Server {
         };
         let mut update = read().await?;
         if update.changes.policy.is_none() {
-            let ours = Policy::of(&self.cluster);
+            let ours = Policy::of(&*self.latest_cluster().await);
             ledger.change_policy(|policy| policy.or(Some(ours.clone()))).await.ok();
             update = read().await?;
         }
@@ -143,37 +150,83 @@ impl Server {
         if !is_verified {
             return self.verify_catalog().await.map(|()| None);
         }
-        if !changes.history.may_include((position.index, position.nonce)) {
-            tracing::warn!(
-                server = self.id.0,
-                "giving up changes up to {}, since the cluster has gone on without them. No job was \
-                 told of them, unless this server was named in `sheaf recover --without`",
-                position.index
-            );
-        }
         ended.into_iter().for_each(|attempt| self.fences.close(attempt));
         Ok(Some(changes))
     }
 
-    async fn verify_catalog(&self) -> Result<(), ServerError> {
+    async fn verify_catalog(self: &Arc<Self>) -> Result<(), ServerError> {
         let cluster = self.latest_cluster().await;
+        let limit = timeouts::copy_position_answer(&cluster);
+        let (verified, silent) = self.verify_within(&cluster, limit).await;
+        match verified {
+            Err(CatalogError::NoQuorum) if !silent.is_empty() => {
+                self.explain_the_wait(&silent);
+                self.verify_patiently(cluster);
+            }
+            _ => *self.copy.next_explanation.lock() = None,
+        }
+        verified.map_err(|_| ServerError::OutOfTouch)
+    }
+
+    /// Gives slow servers the time that they need. That is done in the background, so that a server
+    /// which returns meanwhile is heard at once.
+    fn verify_patiently(self: &Arc<Self>, cluster: Arc<Cluster>) {
+        let Ok(only_one) = self.copy.patient_verification.clone().try_lock_owned() else { return };
+        let server = self.clone();
+        let verify = async move {
+            let limit = timeouts::slow_copy_position_answer(&cluster);
+            // The next update finds out how it went.
+            _ = server.verify_within(&cluster, limit).await;
+            drop(only_one);
+        };
+        self.host.task(verify).detach();
+    }
+
+    /// Verifies the catalog by the servers that answer within `limit`. Also gives those that do not.
+    async fn verify_within(
+        &self,
+        cluster: &Arc<Cluster>,
+        limit: Duration,
+    ) -> (Result<(), CatalogError>, BTreeSet<ServerId>) {
+        let mut silent: BTreeSet<_> = cluster.in_service().map(|server| server.id).collect();
         let ask_servers = async || {
-            let peers = Servers::new(&self.host, &cluster, 0, 1);
-            let mut answers = peers.copy_positions(timeouts::copy_position_answer(&cluster)).await;
-            answers.insert(self.id, self.locate_copy().await);
+            let peers = Servers::new(&self.host, cluster, 0, 1);
+            let mut answers = peers.copy_positions(limit).await;
+            answers.extend(self.locate_copy().await.map(|ours| (self.id, ours)));
+            silent.retain(|server| !answers.contains_key(server));
             answers
         };
-        self.copy.ledger.verify(&cluster, ask_servers).await.map_err(|_| ServerError::OutOfTouch)
+        let verified = self.copy.ledger.verify(cluster, ask_servers).await;
+        (verified, silent)
     }
 
-    pub(crate) async fn locate_copy(&self) -> CopyPosition {
-        let in_service = self.latest_cluster().await.in_service().map(|one| one.id).collect();
+    /// Logs now and then that all calls are refused for want of the `silent` servers.
+    fn explain_the_wait(&self, silent: &BTreeSet<ServerId>) {
+        let now = self.host.now();
+        let mut next = self.copy.next_explanation.lock();
+        // Not at once, since the servers of a cluster never start at quite the same moment.
+        if now < *next.get_or_insert(now + EXPLAIN_EVERY) {
+            return;
+        }
+        *next = Some(now + EXPLAIN_EVERY);
+        let silent = Vec::from_iter(silent.iter().map(ServerId::to_string)).join(",");
+        tracing::warn!(
+            server = self.id.0,
+            "calls are refused: the catalog has started anew, and too few servers answer to show \
+             that it has lost nothing. Start server {silent}, with an empty folder if its disk is \
+             lost. Or give up what only it has, with `sheaf recover --without {silent}`"
+        );
+    }
+
+    pub(crate) async fn locate_copy(&self) -> Result<CopyPosition, ServerError> {
+        let listed = Roster::of(&*self.latest_cluster().await);
         self.copy.files.lock().await.reads += 1;
         let has_caught_up = self.copy.has_caught_up();
-        CopyPosition { position: self.copy.position(), has_caught_up, in_service }
+        self.require_working_disk()?;
+        Ok(CopyPosition { position: self.copy.position(), has_caught_up, listed })
     }
 
-    async fn latest_cluster(&self) -> Arc<Cluster> {
+    pub(crate) async fn latest_cluster(&self) -> Arc<Cluster> {
         self.host.latest_cluster().await.unwrap_or_else(|| self.cluster.clone())
     }
 
@@ -196,6 +249,11 @@ impl Server {
             return Ok(());
         }
         self.on_disk_to(DiskAccess::Sync, move |server| {
+            if changes.may_overrule(server.copy.position()) {
+                let ours = files.files.read(&*server.disk);
+                let kept = ours.and_then(|ours| server.set_aside(ours, &changes));
+                kept.map_err(|error| server.handle_other_error(&error))?;
+            }
             let mut history =
                 changes.since.map(|_| server.copy.history.lock().clone()).unwrap_or_default();
             history.extend(&changes.history);
@@ -205,7 +263,7 @@ impl Server {
                 Ok(()) => (*server.copy.history.lock(), files.is_damaged) = (history, false),
                 Err(error) => files.is_damaged |= error.kind() == io::ErrorKind::InvalidData,
             }
-            stored.map_err(|error| server_error(&error))
+            stored.map_err(|error| server.handle_other_error(&error))
         })
         .await
     }
@@ -232,21 +290,28 @@ impl Server {
     async fn read_copy(self: &Arc<Self>) -> Result<Changes, ServerError> {
         let mut files = self.copy.files.clone().lock_owned().await;
         files.reads += 1;
-        let read = self.on_disk(move |server| files.files.read(&*server.disk));
-        read.await.map_err(|error| server_error(&error))
+        self.on_disk(move |server| {
+            let read = files.files.read(&*server.disk);
+            let copy = read.map_err(|error| server.handle_other_error(&error))?;
+            // A file that cannot be read counts as empty. A dead disk must not pass for an empty one.
+            if copy.history.position() != server.copy.position() {
+                server.diagnose_disk()?;
+            }
+            server.require_working_disk().map(|()| copy)
+        })
+        .await
     }
 
     pub(crate) async fn describe_copy(self: Arc<Self>) -> Result<CopyDescription, ServerError> {
         let (ledger, limit) = (&self.copy.ledger, timeouts::copy_description(&self.cluster));
         let outdated = self.host.timeout(limit, ledger.retry_for(limit, || ledger.why_outdated()));
         let outdated = outdated.await.and_then(Result::ok).flatten();
-        let cluster = self.latest_cluster().await;
-        let in_service = cluster.in_service().map(|one| one.id);
+        let listed = Roster::of(&*self.latest_cluster().await);
         let has_caught_up = self.copy.has_caught_up();
-        let history = self.read_copy().await?.history;
+        let Changes { history, policy, .. } = self.read_copy().await?;
         // Damage can leave the disk with less than the server has confirmed.
         let has_caught_up = has_caught_up && history.position() == self.copy.position();
-        Ok(CopyDescription { history, has_caught_up, outdated, in_service: in_service.collect() })
+        Ok(CopyDescription { history, has_caught_up, outdated, policy, listed })
     }
 
     pub(crate) async fn fetch_copy(

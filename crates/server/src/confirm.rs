@@ -2,12 +2,18 @@
 //!
 //! Every part is looked up on the disk afresh. It counts only if it is sealed and undamaged, and
 //! if the boot that its writer names took all of its writes.
+//!
+//! The kernel answers such a look-up from its cache, also for a disk that has died. So each request
+//! also reads the trailer and one block of one of its parts from the disk itself. After any error,
+//! it does that for all of them: see [`sheaf_core::disk_health`].
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use sheaf_core::disk_health::Moment;
 use sheaf_core::image::Part;
 use sheaf_core::message::server::{PartErrors, ServerError};
+use sheaf_net::InjectedBug;
 
 use crate::disk::{Stat, damage};
 use crate::format::Kind;
@@ -17,15 +23,57 @@ use crate::server::Server;
 
 impl Server {
     pub(crate) async fn confirm(self: Arc<Self>, parts: Vec<Part>) -> PartErrors {
+        let arrived = self.moment();
+        let has_evidence =
+            self.host.has_bug(InjectedBug::TrustsStat) || self.read_stalest(&parts).await;
+        let looks_since = if has_evidence { Moment::default() } else { arrived };
+        self.confirm_looked_at(parts, looks_since).await
+    }
+
+    /// As [`Self::confirm`], for parts whose sync has just shown that the disk answers.
+    pub(crate) async fn confirm_sealed(self: Arc<Self>, parts: Vec<Part>) -> PartErrors {
+        self.confirm_looked_at(parts, Moment::default()).await
+    }
+
+    /// Reads from the part that has gone longest without a look. Says whether it could.
+    async fn read_stalest(self: &Arc<Self>, parts: &[Part]) -> bool {
+        let looked_at = |part: &Part| {
+            let object = self.objects.lock().get(part.object).ok()?;
+            Some((object.looked_at()?, object.id))
+        };
+        let Some((_, stalest)) = parts.iter().filter_map(looked_at).min() else { return false };
+        self.require_working_disk().is_ok()
+            && self.with_object(stalest, Self::look_at).await.is_ok()
+    }
+
+    /// Confirms `parts`, and reads those that have had no trusted look `since` then.
+    async fn confirm_looked_at(self: Arc<Self>, parts: Vec<Part>, since: Moment) -> PartErrors {
         self.costs.pay(Charge::default()).await;
-        let verdicts = self.each(parts, |server, part| async move {
-            server.confirm_part(part).await.err().map(|why| (part.object, why))
+        let began = self.moment();
+        let errors = self.confirm_each(&parts, since).await;
+        if self.disk_health.read(|health| health.trusts(began)) {
+            return errors;
+        }
+        // An error has come up meanwhile, and some parts may have passed unread before it did.
+        let errors = self.confirm_each(&parts, since).await;
+        match self.require_working_disk() {
+            Ok(()) => errors,
+            Err(why) => PartErrors(parts.iter().map(|part| (part.object, why.clone())).collect()),
+        }
+    }
+
+    async fn confirm_each(self: &Arc<Self>, parts: &[Part], since: Moment) -> PartErrors {
+        let requests = parts.iter().map(|part| (*part, since)).collect();
+        let verdicts = self.each(requests, |server, (part, since)| async move {
+            server.confirm_part(part, since).await.err().map(|why| (part.object, why))
         });
         PartErrors(verdicts.await.into_iter().flatten().collect())
     }
 
-    async fn confirm_part(self: &Arc<Self>, part: Part) -> Result<(), ServerError> {
-        let (seen, stat) = self.with_object(part.object, Self::stat_sealed).await?;
+    async fn confirm_part(self: &Arc<Self>, part: Part, since: Moment) -> Result<(), ServerError> {
+        self.require_working_disk()?;
+        let look_up = move |server: &Self, object: &Object| server.stat_sealed(object, since);
+        let (seen, stat) = self.with_object(part.object, look_up).await?;
         if stat != seen.stat {
             // Someone else has touched the file. It counts again once it is checked and synced.
             self.verify(part.object, Duration::ZERO).await?;
@@ -37,14 +85,23 @@ impl Server {
     }
 
     /// A sealed and undamaged object as it was last seen, and its file as it is now.
-    fn stat_sealed(&self, object: &Object) -> Result<(Seen, Stat), ServerError> {
+    fn stat_sealed(&self, object: &Object, since: Moment) -> Result<(Seen, Stat), ServerError> {
         let seen = match &*object.state.lock() {
             State::Sealed { damaged: false, seen } => *seen,
             State::Sealed { .. } => return Err(ServerError::Damaged),
             State::Open(_) => return Err(ServerError::Missing),
             State::Dropped(why) => return Err(why.clone()),
         };
-        let seen = seen.map_or_else(|| self.load_trailer(object).map(|(_, seen)| seen), Ok)?;
+        let is_trusted =
+            |look| look >= since && self.disk_health.read(|health| health.trusts(look));
+        let seen = match seen {
+            Some(seen) if is_trusted(seen.looked_at) => seen,
+            // The earlier `stat` is kept, since it is what shows that the file has been touched.
+            earlier => {
+                let now = self.look_at(object)?;
+                earlier.unwrap_or(now)
+            }
+        };
         let stat = self.disk.stat(&Kind::Sealed.name(object.id));
         Ok((seen, stat.map_err(|error| self.handle_disk_error(object, &error))?))
     }

@@ -9,6 +9,7 @@
 //! - Both files are made larger than they need be, so a full disk can still take changes.
 //! - Nothing is appended after a failed write or sync, or after a restart. The next change
 //!   rewrites the whole catalog instead, so no sync is ever a retry.
+//! - A record counts only once it has been read back. A disk may take writes and give nothing back.
 
 use std::io;
 use std::ops::Range;
@@ -129,6 +130,7 @@ impl CopyFiles {
         if let Some(room) = self.room.take().filter(|room| end(room) <= room.end) {
             disk.write(NAMES[self.current], room.start, &framed)?;
             disk.sync(NAMES[self.current])?;
+            read_back(disk, NAMES[self.current], room.start, &framed)?;
             self.room = Some(end(&room)..room.end);
             return Ok(());
         }
@@ -152,6 +154,7 @@ impl CopyFiles {
         let before = disk.stat(NAMES[other])?.length;
         let end = grow(disk, NAMES[other], wanted).map_or(before, |()| wanted);
         disk.sync(NAMES[other])?;
+        read_back(disk, NAMES[other], 0, &framed)?;
         if is_new || !are_created {
             disk.sync_folder()?;
         }
@@ -160,6 +163,13 @@ impl CopyFiles {
         (self.current, self.room, self.are_created) = (other, Some(length..end), true);
         Ok(())
     }
+}
+
+fn read_back(disk: &dyn Disk, name: &str, offset: u64, written: &[u8]) -> io::Result<()> {
+    if disk.read(name, offset, written.len() as u64)? != written {
+        return Err(damage("the copy of the catalog does not read as it was written"));
+    }
+    Ok(())
 }
 
 /// The size of a file whose first record has `length` bytes. With as much again for changes,

@@ -1,14 +1,17 @@
 //! What a server keeps in memory about its [copy of the catalog](crate::catalog_copy).
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use sheaf_catalog::Ledger;
 use sheaf_core::catalog_log::{History, LogPosition};
 use sheaf_core::message::server::ServerError;
 
+use crate::aside;
 use crate::copy_files::CopyFiles;
 use crate::disk::Disk;
 
@@ -25,6 +28,12 @@ pub struct CatalogCopy {
     pub deleted: AtomicU64,
     /// Whether an update has succeeded since the server started. Read it before the position.
     pub has_caught_up: AtomicBool,
+    /// While too few servers answer to verify the catalog, when the log is next to say so.
+    pub next_explanation: Mutex<Option<Duration>>,
+    /// Held by the one verification that waits for slow servers.
+    pub patient_verification: Arc<tokio::sync::Mutex<()>>,
+    /// The names of the earlier copies that are [set aside](crate::aside).
+    pub set_aside: Mutex<BTreeSet<String>>,
 }
 
 pub struct Files {
@@ -48,7 +57,19 @@ impl CatalogCopy {
             updates_begun: AtomicU64::new(0),
             deleted: AtomicU64::new(0),
             has_caught_up: AtomicBool::new(false),
+            next_explanation: Mutex::default(),
+            patient_verification: Arc::default(),
+            set_aside: Mutex::new(aside::find_copies(disk)?),
         })
+    }
+
+    /// Takes note that the disk has less than it had. The server is then like one that has started
+    /// from an old disk.
+    pub fn note_lost(&self, files: &mut Files) {
+        files.is_damaged = true;
+        // An update that is under way would append to what is not there, so it must start again.
+        files.reads += 1;
+        self.has_caught_up.store(false, SeqCst);
     }
 
     pub fn note_deleted(&self, bytes: u64) {

@@ -3,22 +3,38 @@
 //! - An open object survives no error. It is dropped, and its bytes are written again elsewhere.
 //! - A sealed object that is damaged is marked, durably, so that it is repaired. Until then its
 //!   good stripes can still be read.
+//! - An object is not blamed for the error if [the whole disk](crate::disk_probe) has failed.
 
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 
 use sheaf_core::ObjectId;
+use sheaf_core::disk_health::DiskHealth;
 use sheaf_core::message::server::ServerError;
 
-use crate::disk::server_error;
+use crate::disk::{is_exhaustion, server_error};
 use crate::format::Kind;
 use crate::objects::{Object, State};
 use crate::server::Server;
 
 impl Server {
+    /// Acts on an error that concerns no object. This blocks.
+    pub(crate) fn handle_other_error(&self, error: &io::Error) -> ServerError {
+        match server_error(error) {
+            why @ (ServerError::NoSpace | ServerError::Missing) => why,
+            why => self.diagnose_disk().err().unwrap_or(why),
+        }
+    }
+
     /// Acts on an error that came of using `object`, to which the caller has access.
     pub(crate) fn handle_disk_error(&self, object: &Object, error: &io::Error) -> ServerError {
-        let (id, why) = (object.id, server_error(error));
+        let id = object.id;
+        let is_known = matches!(*object.state.lock(), State::Sealed { damaged: true, .. });
+        // Every read of a rotten stripe fails again, and need not cost a probe each time.
+        let why = if is_known { server_error(error) } else { self.handle_other_error(error) };
+        if !is_known && object.is_sealed() && !is_exhaustion(error) {
+            self.disk_health.update(DiskHealth::note_bad_object);
+        }
         let is_damage = matches!(why, ServerError::Damaged | ServerError::Missing);
         let mut state = object.state.lock();
         let record = match &mut *state {

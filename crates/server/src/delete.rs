@@ -47,13 +47,17 @@ impl Server {
     /// the server deletes only by a state of the catalog that its own copy has been in.
     pub(crate) async fn delete(self: Arc<Self>, request: Delete) -> Result<(), ServerError> {
         let Delete { objects, position } = request;
+        self.require_working_disk()?;
         self.reach(position).await?;
         self.costs.pay(Charge::default()).await;
         let removed: io::Result<()> =
             self.each(objects, Self::delete_one).await.into_iter().collect();
         // A journalling file system frees the space only when it commits the removal.
-        let synced = self.on_disk(|server| server.folder_syncs.after(&*server.disk, || ()).1).await;
-        removed.and(synced).map_err(|error| server_error(&error))
+        self.on_disk(|server| {
+            let ((), synced) = server.folder_syncs.after(&*server.disk, || ());
+            removed.and(synced).map_err(|error| server.handle_other_error(&error))
+        })
+        .await
     }
 
     async fn delete_one(self: Arc<Self>, id: ObjectId) -> io::Result<()> {
@@ -67,9 +71,11 @@ impl Server {
             if let Some(object) = &object {
                 *object.state.lock() = State::Dropped(ServerError::Missing);
             }
-            let removed = server.remove_files(id);
+            server.spare_if_set_aside(id)?;
+            // An object whose files are still there must stay in the inventory, or they would leak.
+            server.remove_files(id)?;
             server.forget(id);
-            removed
+            Ok(())
         });
         removed.await
     }

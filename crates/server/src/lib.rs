@@ -11,6 +11,7 @@
 //! The server answers [`sheaf_core::message::server`]. It reaches its folder only through a
 //! [`Disk`], so the same code runs over [`OsDisk`] and over [`MemoryDisk`], which can lose power.
 
+mod aside;
 mod catalog_copy;
 mod confirm;
 mod copy_files;
@@ -18,6 +19,7 @@ mod copy_state;
 mod damage;
 mod delete;
 mod disk;
+mod disk_probe;
 mod fences;
 mod folder;
 mod lookup;
@@ -44,7 +46,7 @@ use sheaf_net::{Address, Host, Service};
 
 pub use sheaf_format::server as format;
 
-pub use disk::{Disk, DiskSnapshot, MemoryDisk, OsDisk, Sharing, Space, Stat};
+pub use disk::{Disk, DiskFailure, DiskSnapshot, MemoryDisk, OsDisk, Sharing, Space, Stat};
 pub use server::Server;
 
 /// Runs server `id` at its address in the cluster file.

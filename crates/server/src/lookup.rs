@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use sheaf_core::ObjectId;
 use sheaf_core::message::server::ServerError;
+use sheaf_net::DiskAccess;
 
-use crate::disk::server_error;
 use crate::folder;
 use crate::format::Kind;
 use crate::objects::{Object, Objects};
@@ -68,8 +68,11 @@ impl Server {
                 }
                 objects.evictions()
             };
-            let found = self.on_disk(move |server| folder::find_sealed(&*server.disk, id)).await;
-            let found = found.map_err(|error| server_error(&error))?;
+            let find = move |server: &Self| {
+                let found = folder::find_sealed(&*server.disk, id);
+                found.map_err(|error| server.handle_other_error(&error))
+            };
+            let found = self.on_disk(find).await?;
             let mut objects = self.objects.lock();
             // Otherwise the object may have come and gone from memory, and the answer be stale.
             if objects.evictions() == evictions {
@@ -86,7 +89,7 @@ impl Server {
         pick: impl Fn(ObjectId, Kind) -> bool,
     ) -> io::Result<()> {
         folder::scan(&*self.disk, |id, kind| {
-            self.stall_timer.note_progress();
+            self.stall_timer.note_progress(DiskAccess::Other);
             if pick(id, kind) {
                 page.add(id);
             }

@@ -10,10 +10,11 @@
 //!   much, and sealed ones are evicted, to be [looked up](crate::lookup) on the disk when needed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Deref;
+use std::ops::{Bound, Deref};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
+use sheaf_core::disk_health::Moment;
 use sheaf_core::message::server::ServerError;
 use sheaf_core::{AttemptId, Boot, Epoch, ObjectId};
 use tokio::sync::{
@@ -71,11 +72,13 @@ pub struct Seen {
     pub stat: Stat,
     pub boot: Boot,
     pub taken: u64,
+    /// When the disk itself last showed that it has the file.
+    pub looked_at: Moment,
 }
 
 impl Seen {
-    pub fn new(stat: Stat, trailer: &Trailer) -> Self {
-        Self { stat, boot: trailer.boot, taken: trailer.taken }
+    pub fn new(stat: Stat, trailer: &Trailer, looked_at: Moment) -> Self {
+        Self { stat, boot: trailer.boot, taken: trailer.taken, looked_at }
     }
 }
 
@@ -127,6 +130,16 @@ impl Object {
 
     pub fn is_sealed(&self) -> bool {
         matches!(*self.state.lock(), State::Sealed { .. })
+    }
+
+    /// When it was last looked at, if it is sealed and not known to be damaged.
+    pub fn looked_at(&self) -> Option<Moment> {
+        match &*self.state.lock() {
+            State::Sealed { damaged: false, seen } => {
+                Some(seen.map_or(Moment::default(), |seen| seen.looked_at))
+            }
+            _ => None,
+        }
     }
 
     /// Waits for a stripe of an open object.
@@ -258,6 +271,23 @@ impl Objects {
         open.sort_unstable();
         let count = open.len().div_ceil(EARLY_SHARE).min(MAX_EARLY);
         open.into_iter().take(count).map(|(_, id)| id).collect()
+    }
+
+    /// Drops every open object. Their files stay until they are reclaimed.
+    pub fn drop_open(&self, why: &ServerError) {
+        for object in self.present.values() {
+            let mut state = object.state.lock();
+            if matches!(*state, State::Open(_)) {
+                *state = State::Dropped(why.clone());
+            }
+        }
+    }
+
+    /// The next object in memory that is sealed and not known to be damaged.
+    pub fn next_intact(&self, after: Option<ObjectId>) -> Option<ObjectId> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let mut onward = self.present.range((start, Bound::Unbounded));
+        onward.find(|(_, object)| object.looked_at().is_some()).map(|(id, _)| *id)
     }
 
     /// Keeps the name from being created, whether or not it is present.

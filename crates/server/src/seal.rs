@@ -28,7 +28,7 @@ impl Server {
         let (ours, earlier): (Vec<_>, Vec<_>) =
             parts.into_iter().partition(|part| part.boot == self.boot);
         self.seal_open_ones(ours.iter().map(|part| part.object).collect()).await;
-        let PartErrors(mut refused) = self.confirm(ours).await;
+        let PartErrors(mut refused) = self.confirm_sealed(ours).await;
         refused.extend(earlier.iter().map(|part| (part.object, ServerError::Missing)));
         PartErrors(refused)
     }
@@ -141,15 +141,20 @@ impl Server {
     fn rename(&self, id: ObjectId) -> io::Result<Stat> {
         let sealed = Kind::Sealed.name(id);
         self.disk.rename(&Kind::Open.name(id), &sealed)?;
-        self.stall_timer.note_progress();
+        self.stall_timer.note_progress(DiskAccess::Sync);
         self.disk.stat(&sealed)
     }
 
     fn become_sealed(&self, object: &Object, stat: Stat) {
         if let Ok(trailer) = object.if_open(|open| open.trailer.clone()) {
-            let seen = Some(Seen::new(stat, &trailer));
+            let seen = Some(Seen::new(stat, &trailer, self.moment()));
             self.cache(trailer);
-            *object.state.lock() = State::Sealed { damaged: false, seen };
+            let mut state = object.state.lock();
+            // A failure of the disk drops open objects without waiting for their locks.
+            if matches!(*state, State::Open(_)) {
+                *state = State::Sealed { damaged: false, seen };
+            }
+            drop(state);
             self.counters.lock().syncs += 1;
         }
     }

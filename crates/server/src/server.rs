@@ -10,13 +10,15 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use sheaf_catalog::Ledger;
+use sheaf_core::disk_health::DiskHealth;
 use sheaf_core::message::server::{Counters, Health, ServerError};
 use sheaf_core::{Boot, Cluster, ObjectId, ServerId, SheafError, Status};
-use sheaf_net::{Budget, DiskAccess, Host};
+use sheaf_net::{Budget, DiskAccess, Host, Watched};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::copy_state::CatalogCopy;
 use crate::disk::{DISK_DEPTH, Disk, server_error};
+use crate::disk_probe::{self, Probes};
 use crate::fences::Fences;
 use crate::folder::{self, FolderSyncs, StartError};
 use crate::format::{Geometry, Stamp, Trailer};
@@ -43,6 +45,11 @@ pub struct Server {
     pub(crate) id: ServerId,
     pub(crate) boot: Boot,
     pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) disk_health: Watched<DiskHealth>,
+    /// Held during a probe of the disk.
+    pub(crate) probes: Mutex<Probes>,
+    /// How often an object has been looked at.
+    pub(crate) looks: AtomicU64,
     pub(crate) geometry: Geometry,
     pub(crate) objects: Mutex<Objects>,
     pub(crate) trailers: Mutex<Recent<ObjectId, Arc<Trailer>>>,
@@ -77,10 +84,14 @@ impl Server {
             Status::Invalid.because("the stripe size is not a multiple of the disk's alignment")
         })?;
         let stamp = Stamp { cluster: cluster.id.clone(), server: id, geometry };
+        // A server changes the catalog while it updates its copy, and would wait for itself.
+        let ledger = ledger.unreplicated();
         let (mounted, followed) = (disk.clone(), ledger.clone());
         let recovered = host.blocking(move || {
             folder::claim(&*mounted, &stamp)?;
             let copy = CatalogCopy::open(&*mounted, followed)?;
+            // This only makes the file while there is room. Later probes judge the disk.
+            disk_probe::probe(&*mounted, 0).ok();
             Ok((copy, folder::recover(&*mounted, Objects::new(geometry))?))
         });
         let (copy, objects) = recovered.await.map_err(|error| cannot_use_folder(id, error))?;
@@ -90,6 +101,9 @@ impl Server {
             id,
             boot: Boot(host.random()),
             disk,
+            disk_health: Watched::default(),
+            probes: Mutex::default(),
+            looks: AtomicU64::new(0),
             geometry,
             objects: Mutex::new(objects),
             trailers: Mutex::new(Recent::new(TRAILER_MEMORY)),
@@ -124,7 +138,9 @@ impl Server {
             has_caught_up: self.copy.has_caught_up(),
             damage_found: self.damage_found.load(SeqCst),
             disk_stall: self.stall_timer.stall(),
+            disk_failure: self.disk_health.read(|health| health.failure().map(str::to_owned)),
             degraded_bytes: *self.degraded_bytes.lock(),
+            has_set_aside: !self.copy.set_aside.lock().is_empty(),
             counters: *self.counters.lock(),
         }
     }
@@ -151,7 +167,7 @@ impl Server {
     ) -> T {
         let _read = (access == DiskAccess::Read).then(|| self.write_queue.count_read());
         let (turn, server) = (self.disk_turns.reserve(1).await, self.clone());
-        let operation = self.stall_timer.begin();
+        let operation = self.stall_timer.begin(access);
         let work = move || {
             let _held = (operation, turn);
             work(&server)

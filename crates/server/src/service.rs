@@ -41,7 +41,8 @@ impl Server {
             error = self.folder_lost() => cannot_use_folder(self.id, error.into()),
             never = answer => match never {},
             never = self.follow_catalog() => match never {},
-            never = self.scrub_periodically() => match never {},
+            never = self.scrub_while_disk_works() => match never {},
+            never = self.watch_disk() => match never {},
             never = self.stall_timer.run(self.id) => match never {},
         }
     }
@@ -86,10 +87,9 @@ impl Server {
         let domain = |cluster: &Cluster| cluster.server(self.id)?.failure_domain.clone();
         let truth = if (&expected.cluster, expected.server) != (&self.cluster.id, self.id) {
             format!("server {} of cluster {} is at its address", self.id, self.cluster.id)
-        } else if expected.failure_domain == domain(&self.cluster) {
-            return Ok(());
         } else {
-            match domain(&self.host.latest_cluster().await.unwrap_or(self.cluster.clone())) {
+            // Not the file that the server started with, by which it may be in another rack.
+            match domain(&*self.latest_cluster().await) {
                 ours if ours == expected.failure_domain => return Ok(()),
                 ours => format!("its own cluster file gives it the failure domain {ours:?}"),
             }

@@ -4,14 +4,14 @@
 //!   queue that moves is no stall, and one sync that is stuck is, whatever overtakes it.
 //! - Only time in which this process was awake counts, so a pause is not blamed on the disk.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use sheaf_core::{Cluster, ServerId, timeouts};
-use sheaf_net::Host;
+use sheaf_net::{DiskAccess, Host};
 
 /// The stall is brought up to date this often in each `suspect_after`.
 const TICKS: u32 = 8;
@@ -25,7 +25,7 @@ pub struct StallTimer {
 #[derive(Default)]
 struct State {
     operations_begun: u64,
-    running: BTreeSet<u64>,
+    running: BTreeMap<u64, DiskAccess>,
     /// The length of the stall at the time `counted_at`.
     stall: Duration,
     counted_at: Duration,
@@ -46,20 +46,24 @@ impl StallTimer {
         })
     }
 
-    pub fn begin(self: &Arc<Self>) -> DiskOperation {
+    pub fn begin(self: &Arc<Self>, access: DiskAccess) -> DiskOperation {
         let mut state = self.state.lock();
         if state.running.is_empty() {
             self.restart(&mut state);
         }
         state.operations_begun += 1;
         let number = state.operations_begun;
-        state.running.insert(number);
+        state.running.insert(number, access);
         DiskOperation { timer: self.clone(), number }
     }
 
     /// An operation that makes thousands of calls to the disk must say so after each of them.
-    pub fn note_progress(&self) {
-        self.restart(&mut self.state.lock());
+    /// That excuses only its own kind, or each listing of the folder would hide a stuck sync.
+    pub fn note_progress(&self, access: DiskAccess) {
+        let mut state = self.state.lock();
+        if state.running.values().next() == Some(&access) {
+            self.restart(&mut state);
+        }
     }
 
     fn restart(&self, state: &mut State) {
@@ -97,7 +101,7 @@ impl StallTimer {
 impl Drop for DiskOperation {
     fn drop(&mut self) {
         let mut state = self.timer.state.lock();
-        if state.running.first() == Some(&self.number) {
+        if state.running.keys().next() == Some(&self.number) {
             self.timer.restart(&mut state);
         }
         state.running.remove(&self.number);
@@ -110,12 +114,23 @@ mod tests {
 
     use super::*;
 
+    #[tokio::test(start_paused = true)]
+    async fn a_listing_does_not_hide_a_stuck_sync() {
+        let host = Host::new(TestMachine::new(0));
+        let timer = StallTimer::new(&host, &Cluster::default());
+        let _sync = timer.begin(DiskAccess::Sync);
+        let _listing = timer.begin(DiskAccess::Other);
+        host.sleep(Duration::from_secs(1)).await;
+        timer.note_progress(DiskAccess::Other);
+        assert_eq!(timer.stall(), Duration::from_secs(1));
+    }
+
     /// At 5 MiB/s, the last of 32 stripes waits for longer than `suspect_after`.
     #[tokio::test(start_paused = true)]
     async fn a_long_queue_that_moves_is_no_stall() {
         let (host, each) = (Host::new(TestMachine::new(0)), Duration::from_millis(200));
         let timer = StallTimer::new(&host, &Cluster::default());
-        for operation in Vec::from_iter((0..32).map(|_| timer.begin())) {
+        for operation in Vec::from_iter((0..32).map(|_| timer.begin(DiskAccess::Other))) {
             host.sleep(each).await;
             assert_eq!(timer.stall(), each);
             drop(operation);

@@ -5,9 +5,12 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use sheaf_core::ObjectId;
+use sheaf_core::codec::scramble;
+use sheaf_core::disk_health::Moment;
 use sheaf_core::message::server::ServerError;
+use sheaf_core::{ByteRange, ObjectId};
 
 use crate::disk::damage;
 use crate::format::{Kind, Trailer, Unreadable, record};
@@ -32,9 +35,31 @@ impl Server {
         let (trailer, now) =
             self.read_trailer(object.id).map_err(|error| self.handle_disk_error(object, &error))?;
         if let State::Sealed { seen, .. } = &mut *object.state.lock() {
+            // It stays as it was first seen, so that a confirmation notices a changed file.
             seen.get_or_insert(now);
         }
         Ok((self.cache(trailer), now))
+    }
+
+    /// Reads a sealed object's trailer, and one block of its stripes, from the disk itself. The
+    /// trailer alone would pass a disk that gives back all but the data.
+    pub(crate) fn look_at(&self, object: &Object) -> Result<Seen, ServerError> {
+        let began = self.moment();
+        let (trailer, found) = self.load_trailer(object)?;
+        // Each look takes another block, so that looks add up to a sample of the whole disk.
+        let draw = scramble(self.boot.0 ^ self.looks.fetch_add(1, Relaxed));
+        let stripes = &trailer.stripes;
+        if let Some((&slot, checksums)) = stripes.iter().nth(draw as usize % stripes.len().max(1))
+            && let Some(offset) = scramble(draw).checked_rem(checksums.length())
+        {
+            let name = Kind::Sealed.name(object.id);
+            let block = self.read_blocks(&name, slot, checksums, ByteRange::at(offset, 1));
+            block.map_err(|error| self.handle_disk_error(object, &error))?;
+        }
+        if let State::Sealed { seen: Some(seen), .. } = &mut *object.state.lock() {
+            seen.looked_at = began;
+        }
+        Ok(found)
     }
 
     pub(crate) fn cache(&self, trailer: Trailer) -> Arc<Trailer> {
@@ -58,7 +83,7 @@ impl Server {
         if trailer.object != id || trailer.offset(self.geometry) + length != stat.length {
             return Err(damage("its trailer is not its own"));
         }
-        let seen = Seen::new(stat, &trailer);
+        let seen = Seen::new(stat, &trailer, Moment::default());
         Ok((trailer, seen))
     }
 }

@@ -74,6 +74,7 @@ impl Server {
         let cuts = split(self.geometry, write.offset, bulk)
             .ok_or_else(|| ServerError::Failed("the write is too long, or too far out".into()))?;
         self.fences.admit(write.object).await?;
+        self.require_working_disk()?;
         self.seal_early().await;
         let ready = Arc::new(self.prepare(&write, cuts).await?);
         self.host.step(Step::ServerWriting).await;
@@ -124,6 +125,8 @@ impl Server {
     }
 
     fn apply(&self, Ready { patches, object, .. }: &Ready) -> Result<(), ServerError> {
+        // The object may have been opened just after a failure dropped all the others.
+        self.require_working_disk()?;
         object.if_open(|_| ())?;
         let name = Kind::Open.name(object.id);
         let create =
@@ -159,7 +162,7 @@ impl Server {
             }
             None => Bytes::new(),
         };
-        let mut stripe = Buffer::new(patch.range.end.max(patch.old_length()) as usize);
+        let mut stripe = Buffer::new(patch.range.end.max(patch.old_length()) as usize)?;
         stripe[..old.len()].copy_from_slice(&old);
         stripe[old.len()..].fill(0);
         stripe[patch.range.indices()].copy_from_slice(&patch.bytes);

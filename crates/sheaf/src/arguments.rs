@@ -4,6 +4,7 @@
 //! agree.
 
 use sheaf_core::arrays::Contents;
+use sheaf_core::digest::Digest;
 use sheaf_core::summary::Intent;
 use sheaf_core::{Checkpoint, FileName, MAX_FILE_SIZE, SheafError, Status};
 
@@ -39,7 +40,7 @@ pub enum CallArguments<'a> {
         /// The arrays.
         arrays: &'a Contents,
         /// A digest of the names of the replicated arrays, on which the ranks must agree too.
-        replicated: u64,
+        replicated: Digest,
     },
     /// Read this very checkpoint.
     LoadPinned(&'a Pinned),
@@ -59,7 +60,14 @@ impl CallArguments<'_> {
             }
             Self::Save { file, number, size, inherit } => {
                 let (file, arrays) = (FileName::new(file)?, Contents::default());
-                Ok(Intent::Save { file, number, size, inherit, arrays, replicated: 0 })
+                Ok(Intent::Save {
+                    file,
+                    number,
+                    size,
+                    inherit,
+                    arrays,
+                    replicated: Digest::default(),
+                })
             }
             Self::SaveArrays { file, number, arrays, replicated } => {
                 let (file, size, arrays) =
@@ -105,7 +113,12 @@ mod tests {
     #[test]
     fn arrays_are_numbered_from_one_too() {
         let arrays = &Contents::default();
-        let save = |number| CallArguments::SaveArrays { file: "f", number, arrays, replicated: 0 };
+        let save = |number| CallArguments::SaveArrays {
+            file: "f",
+            number,
+            arrays,
+            replicated: Digest::default(),
+        };
         assert!(save(Checkpoint(1)).check().is_ok() && save(Checkpoint(0)).check().is_err());
     }
 

@@ -5,11 +5,14 @@
 
 #![allow(unsafe_code)]
 
+use std::io;
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
 use memmap2::{MmapMut, MmapOptions};
-use sheaf_core::{Outcome, Rank};
+use sheaf_core::memory::NoMemory;
+use sheaf_core::{Outcome, Rank, SheafError};
+use sheaf_net::{STACK, ensure_room};
 
 use crate::log::log_error;
 use crate::memory::Region;
@@ -76,9 +79,12 @@ impl Background {
             outcome.set(ended).ok();
         });
         let shared = work.clone();
-        let spawned = thread::Builder::new().name("sheaf-save".into()).spawn(move || {
-            sheaf_net::os::block_signals();
-            shared();
+        // A thread that gets its stack, and nothing more, aborts the process as it starts.
+        let spawned = ensure_room(STACK).map_err(io::Error::from).and_then(|()| {
+            thread::Builder::new().name("sheaf-save".into()).spawn(move || {
+                sheaf_net::os::block_signals();
+                shared();
+            })
         });
         // The other ranks are waiting for this one, so if no thread can be started it saves at
         // once.
@@ -100,13 +106,14 @@ impl Background {
         &mut self,
         regions: &mut [Region],
         buffers: Buffers,
-    ) -> Result<(), String> {
+    ) -> Result<(), SheafError> {
         self.finish();
         if buffers == Buffers::Lent {
             return Ok(());
         }
         let room = |region: &Region| region.length.next_multiple_of(ALIGNMENT);
-        let mut next = self.reserve(regions.iter().map(room).fold(0, usize::saturating_add))?;
+        let bytes = regions.iter().map(room).fold(0, usize::saturating_add);
+        let mut next = self.reserve(bytes).map_err(|error| error.needed_for("its snapshot"))?;
         for region in regions.iter_mut().filter(|region| region.length > 0) {
             // SAFETY: the snapshot has room for all the regions, and no save is reading it.
             unsafe {
@@ -118,13 +125,13 @@ impl Background {
         Ok(())
     }
 
-    fn reserve(&mut self, bytes: usize) -> Result<*mut u8, String> {
+    fn reserve(&mut self, bytes: usize) -> Result<*mut u8, NoMemory> {
         let memory = match self.snapshot.take().filter(|memory| memory.len() >= bytes) {
             Some(memory) => memory,
             None => {
-                MmapOptions::new().len(bytes.max(ALIGNMENT)).populate().map_anon().map_err(
-                    |error| format!("no memory for a snapshot of {bytes} bytes: {error}"),
-                )?
+                ensure_room(bytes)?;
+                let mapped = MmapOptions::new().len(bytes.max(ALIGNMENT)).populate().map_anon();
+                mapped.map_err(|_| NoMemory { bytes })?
             }
         };
         Ok(self.snapshot.insert(memory).as_mut_ptr())
@@ -177,7 +184,7 @@ mod tests {
     #[test]
     fn a_snapshot_that_is_too_large_is_an_error() {
         let error = Background::default().reserve(usize::MAX / 2).unwrap_err();
-        assert!(error.contains("no memory for a snapshot"), "{error}");
+        assert_eq!(error, NoMemory { bytes: usize::MAX / 2 });
     }
 
     #[test]

@@ -6,14 +6,13 @@
 #![allow(unsafe_code)]
 
 use std::collections::BTreeSet;
-use std::hash::Hash;
 use std::sync::Arc;
 
 use sheaf_core::arrays::{Block, Contents, Metadata, Rows};
-use sheaf_core::codec::encode;
+use sheaf_core::digest::Digest;
 use sheaf_core::table::Table;
-use sheaf_core::{Checkpoint, Outcome, Rank, Status};
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+use sheaf_core::{Checkpoint, Outcome, Rank, SheafError, Status};
+use sheaf_net::ensure_room;
 
 use crate::memory::{Borrowed, Region};
 use crate::{CallArguments, Member, View};
@@ -21,28 +20,55 @@ use crate::{CallArguments, Member, View};
 /// A table of more rows than this would take more memory than is likely to be there.
 const MAX_ROWS: u64 = 1 << 28;
 
+/// More than a call takes for a block with the most axes and the longest name: its copies, its
+/// view and the description of its rows.
+const BLOCK_FOOTPRINT: usize = 2 << 10;
+
+/// Fails unless there is memory to describe `count` blocks to a call. They are many small
+/// allocations, none of which can fail by itself without aborting the process.
+pub fn ensure_room_for_blocks(count: usize) -> Result<(), SheafError> {
+    let bytes = count.saturating_mul(BLOCK_FOOTPRINT);
+    ensure_room(bytes).map_err(|error| error.needed_for(&format!("its {count} blocks")))
+}
+
+pub(crate) fn invalid(why: impl Into<String>) -> SheafError {
+    Status::Invalid.because(why)
+}
+
 /// One rank's blocks and where they are, or what is wrong with them.
 #[derive(Default)]
 pub(crate) struct RankBlocks {
     blocks: Vec<Block>,
     pub regions: Vec<Region>,
-    error: Option<String>,
+    error: Option<SheafError>,
 }
 
 impl RankBlocks {
     pub fn new<'a>(views: impl Iterator<Item = View<'a>> + Clone) -> Self {
-        if let Err(why) = views.clone().try_for_each(|view| view.check()) {
-            return Self { error: Some(why), ..Self::default() };
+        let checked = views.clone().try_for_each(|view| view.check()).map_err(invalid);
+        if let Err(error) = checked.and_then(|()| ensure_room_for_blocks(views.clone().count())) {
+            return Self { error: Some(error), ..Self::default() };
         }
         let (blocks, regions) = views.map(|view| (view.block.clone(), view.region)).unzip();
         Self { blocks, regions, error: None }
     }
 
+    /// The arrays that the blocks belong to, with this `metadata`.
+    fn arrays(&self, metadata: &Metadata) -> Result<Contents, SheafError> {
+        self.error.clone().map_or(Ok(()), Err)?;
+        // A snapshot may have taken the room that there was when the blocks were copied.
+        ensure_room_for_blocks(self.blocks.len())?;
+        let arrays = self.blocks.iter().map(|block| block.array().clone());
+        Contents::new(arrays)
+            .and_then(|arrays| arrays.with_metadata(metadata.clone()))
+            .map_err(invalid)
+    }
+
     /// A digest of the names of the replicated arrays, in whatever order they were listed.
-    fn replicated(&self) -> u64 {
+    fn replicated(&self) -> Digest {
         let blocks = self.blocks.iter().filter(|block| block.is_replicated());
         let names: BTreeSet<_> = blocks.map(|block| &block.array().name).collect();
-        xxh3_64(&encode(&names))
+        Digest::of_items(names)
     }
 
     /// The rows of the blocks that are `wanted`, in a file of these `arrays`.
@@ -50,9 +76,9 @@ impl RankBlocks {
         &self,
         arrays: &Contents,
         wanted: impl Fn(&Block) -> bool,
-    ) -> Result<Vec<Rows>, String> {
+    ) -> Result<Vec<Rows>, SheafError> {
         self.error.clone().map_or(Ok(()), Err)?;
-        let offsets = arrays.locate(self.blocks.iter().map(Block::array))?;
+        let offsets = arrays.locate(self.blocks.iter().map(Block::array)).map_err(invalid)?;
         let placed = self.blocks.iter().zip(&self.regions).zip(offsets);
         let placed = placed.filter(|((block, _), _)| wanted(block));
         Ok(placed
@@ -71,11 +97,9 @@ pub(crate) async unsafe fn save(
     blocks: &RankBlocks,
     metadata: &Metadata,
 ) -> Outcome {
-    let arrays = blocks.blocks.iter().map(|block| block.array().clone());
-    let arrays = blocks.error.clone().map_or_else(|| Contents::new(arrays), Err);
-    let arrays = match arrays.and_then(|arrays| arrays.with_metadata(metadata.clone())) {
+    let arrays = match blocks.arrays(metadata) {
         Ok(arrays) => arrays,
-        Err(why) => return member.refuse(Status::Invalid.because(why)).await,
+        Err(error) => return member.refuse(error).await,
     };
     let rows = blocks.rows(&arrays, |block| rank == Rank(0) || !block.is_replicated());
     let arguments = CallArguments::SaveArrays {
@@ -93,22 +117,25 @@ pub(crate) async unsafe fn save(
 pub(crate) async unsafe fn call_with_rows(
     member: &mut Member,
     arguments: CallArguments<'_>,
-    blocks: Result<Vec<Rows>, String>,
+    blocks: Result<Vec<Rows>, SheafError>,
 ) -> Outcome {
     let counted = blocks.and_then(|blocks| {
         match blocks.iter().map(Rows::remaining).fold(0, u64::saturating_add) {
             count @ ..=MAX_ROWS => Ok((blocks, count as usize)),
-            count => Err(format!("its blocks have {count} rows, and the limit is {MAX_ROWS}")),
+            count => {
+                Err(invalid(format!("its blocks have {count} rows, and the limit is {MAX_ROWS}")))
+            }
         }
     });
     let (blocks, count) = match counted {
         Ok(counted) => counted,
-        Err(why) => return member.refuse(Status::Invalid.because(why)).await,
+        Err(error) => return member.refuse(error).await,
     };
-    let mut digest = Xxh3Default::new();
-    ("rows", &blocks).hash(&mut digest);
+    // The label keeps rows apart from a list of pieces that has the same bytes.
+    let digest = Digest::of_items([("rows", &blocks)]);
     let build = |size, overlaps| Table::new(blocks.into_iter().flatten(), count, size, overlaps);
-    member.call_with(arguments, digest.digest128(), build, Arc::new(Borrowed { start: 0 })).await
+    let memory = Arc::new(Borrowed { start: 0 });
+    member.call_with(arguments, digest, count, build, memory).await
 }
 
 #[cfg(test)]
@@ -125,7 +152,9 @@ mod tests {
     #[test]
     fn memory_of_the_wrong_type_or_size_is_kept_as_the_calls_error() {
         let block = whole("sea").halo(&[0, 1], &[0, 1]);
-        let error = |view| RankBlocks::new([view].into_iter()).error.unwrap_or_default();
+        let error = |view| {
+            RankBlocks::new([view].into_iter()).error.map(|it| it.message).unwrap_or_default()
+        };
         assert_eq!(error(View::new(&block, &[0i32; 10])), "");
         assert!(error(View::new(&block, &[0i32; 6])).contains("takes 40 bytes with its halo"));
         assert!(error(View::new(&block, &[0f32; 10])).contains("holds float32"));

@@ -1,5 +1,7 @@
 //! Connecting this process to a cluster or a folder.
 
+use std::io::ErrorKind;
+
 use sheaf_catalog::Ledger;
 use sheaf_coordinator::Context;
 use sheaf_core::{SheafError, Status};
@@ -8,8 +10,10 @@ use sheaf_net::os::{Location, Runtime, Site};
 /// Opens a cluster file or a folder, and starts a thread from which to reach it.
 pub fn connect(location: &Location) -> Result<(Site, Runtime, Context), SheafError> {
     let site = Site::for_rank(location)?;
-    let runtime = Runtime::new(&site, 1).map_err(|error| {
-        Status::Unavailable.because(format!("cannot start a thread: {error}; see ulimit -u and -n"))
+    let runtime = Runtime::new(&site, 1).map_err(|error| match error.kind() {
+        ErrorKind::OutOfMemory => Status::NoMemory.because(format!("a rank's thread: {error}")),
+        _ => Status::Unavailable
+            .because(format!("cannot start a thread: {error}; see ulimit -u and -n")),
     })?;
     let host = runtime.host();
     let ledger = Ledger::new(&host, sheaf_catalog::connect(&host, &site));

@@ -74,6 +74,21 @@ impl<'a> JobLauncher<'a> {
         Self { variable, known: LAUNCHERS.iter().find(is_in_use) }
     }
 
+    /// Whether this process was started by itself. Any sign of a launcher rules that out, even of one
+    /// that is not understood: its processes must not each take themselves for the whole job.
+    pub fn is_absent(&self) -> bool {
+        const SIGNS: [&str; 7] = [
+            "SHEAF_JOB",
+            "SHEAF_RANK",
+            "SHEAF_SIZE",
+            "PMIX_RANK",
+            "PMI_FD",
+            "PMI_PORT",
+            "WORLD_SIZE",
+        ];
+        self.known.is_none() && SIGNS.iter().all(|name| (self.variable)(name).is_none())
+    }
+
     pub fn rank(&self) -> Result<Rank, SheafError> {
         let rank = self.number("SHEAF_RANK", self.known.map_or(&[], |it| it.rank))?;
         rank.map(Rank).ok_or_else(|| self.missing("SHEAF_RANK"))

@@ -7,7 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
+use sheaf_catalog::Recollection;
 use sheaf_coordinator::Context;
+use sheaf_core::digest::Digest;
+use sheaf_core::memory::{NoMemory, try_vec};
 use sheaf_core::message::job::{Arrive, Describe, Enter, Greet, Leave, Welcome};
 use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
 use sheaf_core::table::{BadPiece, Overlaps, Table};
@@ -15,7 +18,9 @@ use sheaf_core::tree::{RankAction, RankEvent, RankProtocol};
 use sheaf_core::{
     AttemptId, MAX_FILE_SIZE, Outcome, Piece, Rank, RunId, SheafError, Status, timeouts,
 };
-use sheaf_net::{Address, Backoff, InjectedBug, JoinHandle, Link, LinkError, Service, Step};
+use sheaf_net::{
+    Address, Backoff, InjectedBug, JoinHandle, Link, LinkError, Service, Step, ensure_room,
+};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::leader::Leader;
@@ -26,10 +31,16 @@ use crate::{CallArguments, RankMemory, Settings};
 /// The pieces of the last call. An application usually repeats them, and then they are neither
 /// sorted nor sent to the leader again.
 struct LastPieces {
-    digest: u128,
+    digest: Digest,
     table: Arc<Table>,
     /// The intent in this summary is that of the first call, so each later call replaces it.
     summary: CallSummary,
+}
+
+/// An empty list that takes `count` pieces, for a binding that has to copy its caller's.
+pub fn list_with_room_for(count: usize) -> Result<Vec<Piece>, SheafError> {
+    let room = ensure_room(count.saturating_mul(size_of::<Piece>()));
+    room.and_then(|()| try_vec(count)).map_err(|error| error.needed_for("its list of pieces"))
 }
 
 /// One rank of a job, on any [`sheaf_net::Machine`].
@@ -49,7 +60,7 @@ impl Member {
     /// Joins, and waits for all the others to. Ranks of one job on one node find each other under
     /// a name made from the job, the node and `scope`, which stands for the cluster and its key.
     pub async fn join(
-        mut context: Context,
+        context: Context,
         settings: &Settings,
         scope: &[u8],
     ) -> Result<Self, SheafError> {
@@ -58,12 +69,8 @@ impl Member {
         let lender = Lender::new(&context.host, context.cluster.stripe as usize);
         let name = sheaf_core::codec::encode(&(scope, &settings.job, &settings.node));
         let address = Address::Local(format!("sheaf-{:032x}", xxh3_128(&name)));
-        let (link, Welcome { run, catalog_error }, leader) =
+        let (link, Welcome { run }, leader) =
             greet_leader(&context, settings, &address, lender.service()).await?;
-        if let Some(error) = catalog_error {
-            context.ledger = context.ledger.with_fallback();
-            context.ledger.run_in_memory(&settings.job, run, error).await;
-        }
         let Settings { rank, size, .. } = *settings;
         let (protocol, last_pieces) = Default::default();
         let mut member = Self { context, rank, run, protocol, link, lender, last_pieces, leader };
@@ -97,20 +104,25 @@ impl Member {
         pieces: &[Piece],
         memory: Arc<dyn RankMemory>,
     ) -> Outcome {
-        let digest = xxh3_128(bytemuck::cast_slice(pieces));
+        let digest = Digest::of_bytes(bytemuck::cast_slice(pieces));
         let build = |size, overlaps| Table::of_buffer(pieces, size, overlaps);
-        self.call_with(arguments, digest, build, memory).await
+        self.call_with(arguments, digest, pieces.len(), build, memory).await
     }
 
-    /// Makes a collective call with the table that `build` gives. If the last call had the same
-    /// `digest`, its table is used again, and `build` is not called.
+    /// Makes a collective call with the table of `count` pieces that `build` gives. If the last
+    /// call had the same `digest`, its table is used again, and `build` is not called.
     pub async fn call_with(
         &mut self,
         arguments: CallArguments<'_>,
-        digest: u128,
+        digest: Digest,
+        count: usize,
         build: impl FnOnce(u64, Overlaps) -> Result<Table, BadPiece>,
         memory: Arc<dyn RankMemory>,
     ) -> Outcome {
+        let build = |size, overlaps| {
+            ensure_room(Table::footprint(count))?;
+            build(size, overlaps)
+        };
         let (summary, table) = match self.describe(arguments, digest, build).await {
             Ok(described) => described,
             Err(error) => return self.enter(Some(Err(error))).await,
@@ -139,7 +151,7 @@ impl Member {
     async fn describe(
         &mut self,
         arguments: CallArguments<'_>,
-        digest: u128,
+        digest: Digest,
         build: impl FnOnce(u64, Overlaps) -> Result<Table, BadPiece>,
     ) -> Result<(CallSummary, Arc<Table>), SheafError> {
         let intent = arguments.check().map_err(|error| self.name_rank_in(error))?;
@@ -156,10 +168,15 @@ impl Member {
             Some(last) => last,
             None => {
                 let table = build(size, overlaps).map_err(|bad| {
-                    Status::Invalid.because(format!("rank {}'s {bad}", self.rank))
+                    let status = match bad {
+                        BadPiece::NoMemory(_) => Status::NoMemory,
+                        _ => Status::Invalid,
+                    };
+                    status.because(format!("rank {}'s {bad}", self.rank))
                 })?;
-                // If this fails, the link has closed, and entering the call notices that.
-                self.send_list(&table).await.ok();
+                self.send_list(&table).await.map_err(|error| {
+                    error.needed_for(&format!("the leader's copy of rank {}'s pieces", self.rank))
+                })?;
                 let summary = CallSummary::new(
                     self.rank,
                     intent.clone(),
@@ -173,13 +190,15 @@ impl Member {
         Ok((CallSummary { intent, ..summary.clone() }, table.clone()))
     }
 
-    async fn send_list(&self, table: &Table) -> Result<(), LinkError> {
+    /// Sends one batch at a time, so that this takes little memory however long the list is.
+    async fn send_list(&self, table: &Table) -> Result<(), NoMemory> {
         let mut batches = table.batches((self.context.cluster.stripe as usize / 32).max(4));
-        self.link
-            .call(&Describe { first: true, extents: batches.next().unwrap_or_default() })
-            .await?;
-        for extents in batches {
-            self.link.call(&Describe { first: false, extents }).await?;
+        let first = Describe { first: true, extents: batches.next().unwrap_or_default() };
+        let rest = batches.map(|extents| Describe { first: false, extents });
+        for batch in std::iter::once(first).chain(rest) {
+            // If the link has closed, entering the call notices that.
+            let Ok(kept) = self.link.call(&batch).await else { break };
+            kept?;
         }
         Ok(())
     }
@@ -190,7 +209,15 @@ impl Member {
         host.step(Step::RankEntering).await;
         loop {
             let event = match action {
-                RankAction::Return(outcome) => return outcome,
+                RankAction::Return(outcome) => {
+                    // The leader has dropped its copy of the list, and the application may need
+                    // the memory for its next step.
+                    if outcome.as_ref().is_err_and(|error| error.status == Status::NoMemory) {
+                        self.last_pieces = None;
+                        sheaf_net::release_buffers();
+                    }
+                    return outcome;
+                }
                 RankAction::AskLeader(call) => {
                     let answer = self.link.call(&Enter { call, summary: summary.take() }).await;
                     let lost =
@@ -205,7 +232,10 @@ impl Member {
                 RankAction::GiveUp(call, reason) => {
                     self.link.close();
                     let id = AttemptId { run: self.run, call };
-                    RankEvent::CatalogAnswered(self.context.give_up(id, &reason).await)
+                    let warned_in = self.lender.attendance.lock().give_up(call);
+                    let only_proposed_in = self.lender.attendance.lock().only_proposed_in(call);
+                    let recall = Recollection { decided: None, warned_in, only_proposed_in };
+                    RankEvent::CatalogAnswered(self.context.give_up(id, &reason, &recall).await)
                 }
             };
             action = self.protocol.handle(event)?;

@@ -2,6 +2,7 @@
 //!
 //! Sheaf's own variables come first, and an empty variable counts as not set.
 
+use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use sheaf_core::plan::Domains;
@@ -113,7 +114,13 @@ impl Settings {
 
     fn from_variables(variable: &dyn Fn(&str) -> Option<String>) -> Result<Self, SheafError> {
         let launcher = JobLauncher::detect(variable);
-        let (rank, size) = (launcher.rank()?, launcher.size()?);
+        if launcher.is_absent() {
+            // The name is random, so that two such programs on one node never meet.
+            let job = format!("alone-{:016x}", RandomState::new().hash_one(std::process::id()));
+            return Self::with_variables(variable, &job, Rank(0), 1);
+        }
+        let rank = launcher.rank()?;
+        let size = launcher.size()?;
         let job = launcher.run().ok_or_else(|| launcher.missing("SHEAF_JOB"))?;
         Self::with_variables(variable, &job, rank, size)
     }

@@ -38,10 +38,15 @@ pub trait SegmentReader: Send + Sync {
     /// How many bytes it has fetched.
     fn traffic(&self) -> u64;
 
+    /// Does what a reader can to go on reading the checkpoint at `root` after that is removed. On
+    /// servers that is nothing, since the caller's attempt holds it.
+    async fn keep_readable(&self, _root: &Root) -> Result<(), SheafError> {
+        Ok(())
+    }
+
     /// The manifest at `root`.
     async fn manifest(&self, root: &Root) -> Result<Manifest, SheafError> {
-        Manifest::decode(&self.read_whole(&root.blob).await?)
-            .map_err(|error| Status::Corrupt.because(error.to_string()))
+        decode_manifest(&self.read_whole(&root.blob).await?)
     }
 
     /// The entries of `segment`.
@@ -107,9 +112,12 @@ pub trait SegmentWriter: Send + Sync {
         }
         let blob = self.put(manifest.encode().into()).await?;
         let parts = used_by([&blob], self.close().await?);
-        let named = manifest.slices().flat_map(|slice| &slice.segment.parts);
-        Ok(Root { blob, parts, attempts: named.map(|part| part.object.attempt).collect() })
+        Ok(Root { blob, parts, attempts: manifest.attempts(), dir: String::new() })
     }
+}
+
+pub(crate) fn decode_manifest(bytes: &[u8]) -> Result<Manifest, SheafError> {
+    Manifest::decode(bytes).map_err(|error| Status::Corrupt.because(error.to_string()))
 }
 
 /// Those of `parts` that have bytes of the `blobs`.

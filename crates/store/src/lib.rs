@@ -13,11 +13,13 @@ mod folder;
 mod image;
 mod recently_used;
 mod servers;
+mod storage;
 #[cfg(test)]
 mod testing;
 
 pub use backend::{SegmentReader, SegmentWriter, used_by};
-pub use folder::Folder;
+pub use folder::{Checkpoints, Folder, JobFile, JobFiles, Save, StoredDraft};
 pub use image::Image;
-pub use servers::{Reader, Remote, Servers, Writer, rebuild_segment};
+pub use servers::{OthersWait, Reader, Remote, Servers, Writer, rebuild_segment};
 pub use sheaf_core::durable::UnconfirmedParts;
+pub use storage::{Storage, WriteOptions, open_storage};

@@ -1,20 +1,24 @@
 //! Fixtures for this crate's tests: a real folder that is removed afterwards.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use sheaf_core::codec::scramble;
 use sheaf_core::extents::Extents;
-use sheaf_core::folder::{DATA_DIR, FolderOptions, object_path};
+use sheaf_core::folder::{FolderOptions, Format, object_path};
 use sheaf_core::image::Entry;
 use sheaf_core::{AttemptId, ByteRange, Call, Epoch, ObjectId, RunId};
 use sheaf_net::os::{Location, Runtime, Site};
 use tempfile::TempDir;
 
-use crate::{Folder, SegmentWriter};
+use crate::{Folder, SegmentReader, SegmentWriter};
 
 /// With this stripe, a checksum covers 64 bytes.
 pub const STRIPE: u64 = 1024;
+
+/// The directory of the objects that belong to no save.
+pub const OBJECTS: &str = "objects";
 
 pub struct TempFolder {
     pub folder: Folder,
@@ -23,14 +27,12 @@ pub struct TempFolder {
 }
 
 impl TempFolder {
-    /// A folder in which the attempts of calls 1 and 2 have begun.
     pub fn new() -> Self {
         let dir = TempDir::new().unwrap();
-        std::fs::create_dir_all(dir.path().join(DATA_DIR)).unwrap();
-        let site = Site::open(&Location::Folder(dir.path().into(), FolderOptions::default()));
+        std::fs::create_dir(dir.path().join(OBJECTS)).unwrap();
+        let site = Site::open(&Location::Folder(dir.path().into(), FolderOptions::default(), None));
         let runtime = Runtime::new(&site.unwrap(), 1).unwrap();
         let folder = Folder::of(&runtime.host(), STRIPE).unwrap();
-        (1..=2).for_each(|call| runtime.block_on(folder.begin(attempt(call))).unwrap());
         Self { folder, runtime, dir }
     }
 
@@ -43,7 +45,15 @@ impl TempFolder {
     }
 
     pub fn path_of(&self, object: ObjectId) -> PathBuf {
-        self.path(&object_path(object))
+        self.path(&object_path(OBJECTS, object))
+    }
+
+    pub fn writer(&self, object: ObjectId, format: Format) -> Arc<dyn SegmentWriter> {
+        self.folder.writer(OBJECTS, object, format)
+    }
+
+    pub fn reader(&self) -> Arc<dyn SegmentReader> {
+        self.folder.reader(OBJECTS)
     }
 }
 

@@ -2,15 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use sheaf_coordinator::{Context, StoreClient, VerifyReport};
+use sheaf_core::folder::{DESCRIPTION, Description, object_path, parse_object};
 use sheaf_core::message::server::{Inventory, Scrub, ServerError, Write};
 use sheaf_core::records::Purpose;
 use sheaf_core::{AttemptId, Boot, Call, Checkpoint, Epoch, FileName, ObjectId, RunId, ServerId};
+use sheaf_format::folder::from_file;
 use sheaf_local::options::ClusterOption;
 use sheaf_local::{CommandClient, Process, Role, limits};
 use sheaf_net::os::{Runtime, Site};
@@ -135,7 +137,7 @@ impl Auditor {
     /// The sum of the files' newest numbers.
     pub fn progress(&self) -> u64 {
         let files = self.runtime.block_on(self.store.files()).unwrap_or_default();
-        files.values().filter_map(|file| file.checkpoints.last()).map(|kept| kept.number.0).sum()
+        files.values().map(|file| file.highest_number().0).sum()
     }
 
     /// Has a server read all that it holds, as its own scrub would within a day.
@@ -241,16 +243,30 @@ impl Auditor {
         Ok(count)
     }
 
-    /// In a folder, how many attempts have files although no checkpoint names them. A dead reader may
-    /// still hold a checkpoint, but no save may be open.
+    /// In a folder, how many attempts have files that no checkpoint names: in a directory that is
+    /// prepared, trash or in a turn, or among the files of a checkpoint. No save may be open.
     pub fn stray_attempts(&self) -> Option<usize> {
-        let stored = self.runtime.block_on(self.context.folder.as_ref()?.attempts()).ok()?;
-        let snapshot = self.runtime.block_on(self.context.ledger.snapshot()).ok()?;
-        let reads = snapshot.open.iter().filter(|open| matches!(open.purpose, Purpose::Load(_)));
-        let kept = snapshot.files.values().flat_map(|file| &file.checkpoints);
-        let needed = kept.chain(reads.flat_map(|open| &open.holds));
-        let named = needed.flat_map(|kept| kept.root.attempts.iter().chain([&kept.attempt]));
-        Some(stored.difference(&named.copied().collect()).count())
+        let mut named = BTreeSet::new();
+        for file in self.runtime.block_on(self.store.files()).ok()?.values() {
+            for kept in &file.checkpoints {
+                let dir = &kept.root.dir;
+                let bytes = fs::read(self.site.path.join(dir).join(DESCRIPTION)).ok()?;
+                let objects = from_file::<Description>(&bytes).ok()?.objects;
+                let paths = objects.into_keys().map(|object| object_path(dir, object));
+                named.extend(paths.map(|path| self.site.path.join(path)));
+            }
+        }
+        let mut strays = BTreeSet::new();
+        let mut unvisited = vec![self.site.path.clone()];
+        while let Some(path) = unvisited.pop() {
+            if path.is_dir() {
+                unvisited.extend(fs::read_dir(&path).ok()?.flatten().map(|entry| entry.path()));
+            } else if !named.contains(&path) {
+                let object = path.file_name()?.to_str().and_then(parse_object);
+                strays.extend(object.map(|object| object.attempt));
+            }
+        }
+        Some(strays.len())
     }
 
     /// How many stored objects no kept checkpoint names.

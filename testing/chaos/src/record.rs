@@ -69,6 +69,9 @@ pub struct Who {
     pub node: String,
     /// How many checkpoints of a file the cluster keeps.
     pub keep: u32,
+    /// Whether it saves to a folder, where nothing holds a checkpoint for its readers.
+    #[serde(default)]
+    pub in_folder: bool,
 }
 
 /// A collective call. It is the same on every rank, and each rank's pieces follow from it.

@@ -62,14 +62,13 @@ impl Args {
         let (rank, size, node) = (settings.rank, settings.size, settings.node.clone());
         let cluster = match settings.location {
             // A folder may be unmounted just now, which is for the join to report.
-            Location::Folder(_, options) => {
-                Cluster { folder: Some(options), ..Cluster::default() }.into()
-            }
+            Location::Folder(_, options, _) => Cluster::of_folder(options).into(),
             Location::Cluster(_) => Site::open(&settings.location)?.cluster,
         };
         let keep = cluster.keep;
+        let in_folder = cluster.folder.is_some();
         let recorder = Recorder::create(&self.records, &format!("run-{}-rank-{rank}", self.run))?;
-        recorder.note(Event::Started(Who { run: self.run, rank, size, node, keep }))?;
+        recorder.note(Event::Started(Who { run: self.run, rank, size, node, keep, in_folder }))?;
 
         recorder.note(Event::Entered(Request::Join))?;
         let joined = Job::join_with(&settings);

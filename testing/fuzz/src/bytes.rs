@@ -89,6 +89,7 @@ const DECODERS: &[fn(&[u8])] = decoders! {
         job::Greet, job::JoinTree, job::Attach, job::Arrive, job::Describe, job::Enter, job::CallStarted,
         job::TakeCensus, job::RunLost, job::Leave, job::List, job::Pull, job::Deliver, job::PingRanks,
         job::PullWindow, job::DeliverWindow, job::CopyShared, job::Reattach, job::PingLeader,
+        job::RollCall,
         server::Write, server::Read, server::Seal, server::Confirm, server::Scrub, server::Fence,
         server::Replicate, server::ExpectServer, server::DescribeCopy, server::FetchCopy,
         server::LocateCopy, server::Inventory, server::Delete, server::Probe, Swap,
@@ -112,12 +113,11 @@ const STORED: &[fn(&[u8])] = &[
     stored::<catalog_log::Head>,
     stored::<catalog_log::LogEntry>,
     stored::<sheaf_format::server::CopyRecord>,
-    stored::<sheaf_format::folder::FolderLogEntry>,
+    stored::<sheaf_core::folder::Description>,
     stored::<records::Rendezvous>,
     stored::<records::Run>,
     stored::<records::OpenAttempt>,
     stored::<records::MaintenanceOwner>,
-    stored::<sheaf_core::last_seen::LastSeen>,
     stored::<records::File>,
 ];
 

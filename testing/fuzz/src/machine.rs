@@ -238,4 +238,8 @@ impl Receiver for End {
         into.copy_from_slice(&self.last.bulk.concat());
         Ok(())
     }
+
+    async fn skip_bulk(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }

@@ -3,8 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use sheaf_core::band::Band;
 use sheaf_core::codec::{decode, encode};
-use sheaf_core::image::{Index, Manifest, Segment, Slice};
+use sheaf_core::digest::Digest;
+use sheaf_core::fingerprint::FingerprintKey;
+use sheaf_core::image::{Index, Manifest, Segment};
 use sheaf_core::layers::{plan_compactions, stack};
 use sheaf_core::listing::NodeLists;
 use sheaf_core::plan::{Census, Domains, Schedule, Sketch, assign_domains, cost, cut, gather};
@@ -44,7 +47,7 @@ fn manifest(choices: &mut Choices) -> Manifest {
         choices
             .extents(3, 2000)
             .iter()
-            .map(|hull| Slice::whole(segment(hull.end as u32, hull)))
+            .map(|hull| Band::whole(segment(hull.end as u32, hull)))
             .collect()
     };
     let honest = Manifest { layers: (0..3).map(&mut layer).collect() };
@@ -57,7 +60,7 @@ fn manifest(choices: &mut Choices) -> Manifest {
 fn demand(choices: &mut Choices) -> Option<CallSummary> {
     let file = FileName::new("f").ok()?;
     let intent = Intent::Save {
-        replicated: 0,
+        replicated: Digest::default(),
         file,
         number: Checkpoint(1),
         size: 8000,
@@ -86,7 +89,12 @@ pub fn plans(choices: &mut Choices) {
     let mut census = Census::default();
     for id in 0..3 {
         let (asked, lists) = (choices.corrupt(&cells), node(choices));
-        census.merge(choices.corrupt(&lists.census(NodeId(id), &asked, 0)));
+        census.merge(choices.corrupt(&lists.census(
+            NodeId(id),
+            &asked,
+            0,
+            FingerprintKey([1; 16]),
+        )));
     }
     gather::mirror(&old, &cells, census.clone());
     let cell_stats: Vec<_> =
@@ -96,7 +104,7 @@ pub fn plans(choices: &mut Choices) {
     gather::checks(&small_cluster(1), &declared);
     gather::coarsen(&small_cluster(1), &declared);
     let compactions = plan_compactions(&small_cluster(1), &old, &declared);
-    let new = stack(&old, &compactions, cells.iter().map(|cell| Slice::whole(segment(0, *cell))));
+    let new = stack(&old, &compactions, cells.iter().map(|cell| Band::whole(segment(0, *cell))));
     assert!(Manifest::decode(&new.encode()).is_ok(), "a save would commit {new:?}");
 
     let domains = if choices.flip() { Domains::Local } else { Domains::Contiguous };

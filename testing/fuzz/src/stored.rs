@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use sheaf_catalog::{Catalog, Ledger, MemoryCatalog, Selector, Swap};
 use sheaf_coordinator::Context;
+use sheaf_core::band::Band;
 use sheaf_core::codec::checksum;
 use sheaf_core::extents::Extents;
-use sheaf_core::image::{Entry, Index, LostParts, Manifest, Root, Segment, Slice};
+use sheaf_core::image::{Entry, Index, LostParts, Manifest, Root, Segment};
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{
     AttemptId, ByteRange, Call, Checkpoint, FileName, Report, RunId, ServerId, SheafError,
@@ -106,7 +107,7 @@ pub fn images(choices: &mut Choices) {
                 segment.index = Index::Inline(choices.mangle(&entries.encode()).into());
             }
             lost.insert((ServerId(choices.below(5) as u16), segment.id));
-            layers.push(vec![Slice::whole(segment.into())]);
+            layers.push(vec![Band::whole(segment.into())]);
         }
         let manifest = Manifest { layers };
         let root = store.writer(2).root(&manifest).await?;
@@ -138,7 +139,7 @@ pub fn folders(choices: &mut Choices) {
         let (ledger, name) = (&store.context.ledger, FileName::new("f")?);
         _ = (ledger.start_run("other", RunId(99), None).await, ledger.file(&name).await);
         store
-            .consume(Manifest { layers: vec![vec![Slice::whole(segment)]] }, &LostParts::new())
+            .consume(Manifest { layers: vec![vec![Band::whole(segment)]] }, &LostParts::new())
             .await;
         servers.scrub(parts.into_iter()).await;
         Ok(())
@@ -148,6 +149,9 @@ pub fn folders(choices: &mut Choices) {
 /// Mangles a file, or else the record at its end and gives that a checksum that fits.
 fn forge(disk: &dyn Disk, name: &str, choices: &mut Choices) -> std::io::Result<()> {
     let file = disk.read(name, 0, disk.stat(name)?.length)?;
+    if name == "probe" {
+        return disk.write(name, 0, &choices.mangle(&file));
+    }
     if name.starts_with("catalog") {
         let length = u32::from_le_bytes(file[4..8].try_into().expect("it has four bytes")) as usize;
         let value = choices.mangle(&file[8..8 + length]);

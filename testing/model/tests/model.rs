@@ -69,6 +69,8 @@ fn every_flaw_of_the_real_code_is_caught() {
             InjectedBug::NoReplication => continue,
             // The model has no windows. The simulator catches this too.
             InjectedBug::EarlySlotReuse => continue,
+            // Its disks have no cache that could answer for them. The simulator catches this too.
+            InjectedBug::TrustsStat => continue,
             _ => unreachable!("only a folder shows {bug:?}"),
         };
         breaks(Bug::InjectedBug(bug), scenario, promise);

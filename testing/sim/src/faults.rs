@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use sheaf_core::ServerId;
 use sheaf_net::{DiskAccess, Step};
+use sheaf_server::DiskFailure;
 
 use crate::fault_log::Effect;
 use crate::phase::{CurrentPhase, FAULT_COUNTS, Phase};
@@ -41,6 +42,8 @@ enum DiskFault {
     Rot,
     FailingSyncs,
     FailingWrites,
+    /// It gives back nothing that it stores, while `stat` still answers.
+    Failed,
     Full,
     Hung,
     HungSyncs,
@@ -51,9 +54,9 @@ const ANYWHERE: [Fault; 8] = {
     use Fault::*;
     [Kill, PowerLoss, Pause, Slow, Isolation, OneWayIsolation, Cut, Reset]
 };
-const OF_DISKS: [DiskFault; 10] = {
+const OF_DISKS: [DiskFault; 11] = {
     use DiskFault::*;
-    [Wiped, Wiped, Old, Rot, FailingSyncs, FailingWrites, Full, Hung, HungSyncs, HungReads]
+    [Wiped, Wiped, Old, Rot, FailingSyncs, FailingWrites, Failed, Full, Hung, HungSyncs, HungReads]
 };
 
 /// How far a simulation's faults go.
@@ -337,6 +340,7 @@ impl FaultInjector {
                 return (0..=rng.skewed(16)).for_each(|_| _ = disk.rot(rng.any()));
             }
             DiskFault::Wiped | DiskFault::Old | DiskFault::Rot => return,
+            DiskFault::Failed => return self.fail_disk(id, length).await,
             DiskFault::Hung => return self.hang(site, None, length).await,
             DiskFault::HungSyncs => return self.hang(site, Some(DiskAccess::Sync), length).await,
             DiskFault::HungReads => return self.hang(site, Some(DiskAccess::Read), length).await,
@@ -349,6 +353,17 @@ impl FaultInjector {
         disk.fail_syncs(0);
         disk.fail_writes(0);
         disk.limit(None);
+    }
+
+    /// The disk keeps what it has, so this excuses no loss.
+    async fn fail_disk(&self, id: ServerId, length: Duration) {
+        use DiskFailure::{Dead, Unreadable, WrongBytes};
+        let world = &self.world;
+        world.disk(id).fail(Some(world.rng.pick(&[Dead, Dead, Unreadable, WrongBytes])));
+        world.fault_log.note_disk_failed(id, world.now());
+        self.impair(Site::Server(id), &[], length).await;
+        world.fault_log.note_disk_works(id);
+        world.disk(id).fail(None);
     }
 
     /// Promise 7 counts a server whose disk hangs as paused.

@@ -7,13 +7,15 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use sheaf::{CallArguments, Domains, Member, Settings};
 use sheaf_coordinator::Context;
+use sheaf_core::arrays::{Array, Contents, Element, Order};
+use sheaf_core::digest::Digest;
 use sheaf_core::summary::Intent;
-use sheaf_core::{Checkpoint, Rank, SheafError, Status};
+use sheaf_core::{Checkpoint, Outcome, Rank, SheafError, Status};
 use sheaf_net::{Host, Watched};
 
 use crate::Promise;
-use crate::check::{Call, Loan, check_durability, check_promptness};
-use crate::fault_log::{Effect, Span};
+use crate::check::{Call, Loan, check_durability, check_promptness, note_repairs};
+use crate::fault_log::{Effect, Ended, Span};
 use crate::pattern::{Defect, File, Plan, Verb, add_overlaps, draw_layout};
 use crate::times::{OUTCOME_AFTER_DEATH, SILENCE};
 use crate::world::{Process, Site, Trigger, World};
@@ -230,6 +232,7 @@ impl Job {
     async fn make_call(&self, host: &Host, member: &mut Member, rank: usize, index: usize) {
         let (world, entered) = (&self.world, self.world.now());
         if self.calls.lock().len() == index {
+            note_repairs(world, host);
             let call =
                 world.history.begin(member.next_attempt(), self.plan(index), self.span(entered));
             self.calls.lock().push(call);
@@ -238,33 +241,49 @@ impl Job {
         *call.last_entry.lock() = entered;
         let (plan, loan) = (&call.plan, Loan::new(world, &call.plan, rank));
         let pieces = plan.file.pieces(&plan.layout[rank]);
-        let on_draft = intent_on_draft(plan);
+        let on_draft = intent_on_draft(plan).or_else(|| intent_with_array(plan));
         let request = self.request(plan, rank, on_draft.as_ref());
         let outcome = member.call(request, &pieces, loan.clone()).await;
         tracing::info!("call {} returns {outcome:?}", call.attempt);
         let is_first_success = outcome.is_ok() && call.status().is_none();
         world.history.returned(world, &call, rank, &outcome, &loan.end());
-        let has_saved = outcome.as_ref().is_ok_and(|it| it.saved_by == Some(call.attempt));
-        self.check_time(&call, entered, has_saved);
+        self.check_time(&call, entered, &outcome);
         if is_first_success && matches!(plan.verb, Verb::Save { .. }) {
             let processes = self.processes.lock().clone();
             let sealed = processes.iter().map(|process| *process.sealed_at.lock()).max();
             check_durability(world, host, &plan.file, call.attempt, sealed.unwrap_or_default());
+            self.check_expiry(&call);
             world.triggers.fire(Trigger::Success, &processes[rank]);
         }
     }
 
-    /// Judges how long a rank that `entered` a call has had to wait. If the call `has_saved`,
+    /// In a folder, a save that has met no fault lets old checkpoints expire before it succeeds.
+    fn check_expiry(&self, call: &Call) {
+        let (world, file) = (&self.world, &call.plan.file);
+        let is_newest =
+            || world.history.kept(&file.name).pop().is_some_and(|it| it.attempt == call.attempt);
+        if world.cluster.folder.is_some()
+            && world.fault_log.is_untroubled(call.span)
+            && !world.is_interrupted(call.attempt)
+            && is_newest()
+        {
+            crate::folder::check_kept(world, file);
+        }
+    }
+
+    /// Judges how long a rank that `entered` a call has had to wait. If the call has saved,
     /// promise 8 forbids saying so without a quorum of servers, and no other answer would be true.
     /// So time without a quorum is not counted, until the catalog records that the commit is
     /// durable.
-    fn check_time(&self, call: &Call, entered: Duration, has_saved: bool) {
+    fn check_time(&self, call: &Call, entered: Duration, outcome: &Outcome) {
+        let has_saved = outcome.as_ref().is_ok_and(|it| it.saved_by == Some(call.attempt));
         let (world, now, span) = (&self.world, self.world.now(), call.span);
         let death = self.counts.read(|counts| counts.first_death);
+        let durable_at = world.history.known_durable_at(call.attempt);
+        let in_doubt_until = has_saved.then(|| durable_at.unwrap_or(now));
         if let Some(death) = death.filter(|_| world.fault_log.has_only_deaths(span)) {
             world.count("deaths timed");
-            let in_doubt_until = world.history.known_durable_at(call.attempt).unwrap_or(now);
-            let quorum = world.fault_log.last_without_quorum(in_doubt_until).filter(|_| has_saved);
+            let quorum = in_doubt_until.and_then(|at| world.fault_log.last_without_quorum(at));
             if now > death.max(entered).max(quorum.unwrap_or_default()) + OUTCOME_AFTER_DEATH {
                 world.violate(
                     Promise::Progress,
@@ -272,7 +291,12 @@ impl Job {
                 );
             }
         }
-        check_promptness(world, span, now - *call.last_entry.lock());
+        let ending = match (in_doubt_until, outcome) {
+            (Some(end), _) => Ended::CommitInDoubtUntil(end),
+            (None, Ok(_)) => Ended::Otherwise,
+            (None, Err(error)) => Ended::with(error),
+        };
+        check_promptness(world, span, *call.last_entry.lock(), ending);
     }
 
     fn request<'a>(
@@ -301,7 +325,7 @@ impl Job {
         };
         let World { rng, history, .. } = &*self.world;
         let file = rng.pick(files);
-        let newest = history.kept(&file.name).pop();
+        let newest = history.readable(&file.name).pop();
         let (last, old_size) =
             newest.map_or((0, None), |image| (image.number.0, Some(image.size())));
         let is_save = rng.below(8) < saves || (last == 0 && !rng.one_in(8));
@@ -311,7 +335,7 @@ impl Job {
         let verb = if is_save {
             let number =
                 Checkpoint((last + rng.pick(&[0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 10])).max(1));
-            Verb::Save { number, inherit: !rng.one_in(8) }
+            Verb::Save { number, inherit: !rng.one_in(if file.has_arrays { 2 } else { 8 }) }
         } else {
             add_overlaps(rng, &mut layout, size);
             let number = (last + 1).saturating_sub(rng.pick(&[0, 1, 1, 2, 2, 3])).max(1);
@@ -344,8 +368,23 @@ fn intent_on_draft(plan: &Plan) -> Option<Intent> {
     Some(match plan.verb {
         Verb::Save { number, inherit } => {
             let (size, arrays) = (plan.file.size(plan.size), Default::default());
-            Intent::Save { file, number, size, inherit, arrays, replicated: 0 }
+            Intent::Save { file, number, size, inherit, arrays, replicated: Digest::default() }
         }
         Verb::Load(number) => Intent::Load { file, number, saved_by: None },
+    })
+}
+
+/// What the library makes of `plan`, if that is a save which names an array.
+fn intent_with_array(plan: &Plan) -> Option<Intent> {
+    let Verb::Save { number, inherit } = plan.verb else { return None };
+    let name = plan.array()?.to_owned();
+    let array = Array { name, element: Element::ALL[0], order: Order::C, shape: vec![1] };
+    Some(Intent::Save {
+        file: plan.file.key(),
+        number,
+        size: plan.file.size(plan.size),
+        inherit,
+        arrays: Contents::new([array]).ok()?,
+        replicated: Digest::default(),
     })
 }

@@ -73,8 +73,20 @@ pub enum Scenario {
     /// As `Partition` in a small cluster, where some of the others get an old or empty disk
     /// instead.
     OldDisk,
+    /// As `Jobs`, with several servers in a failure domain, and few domains or none to spare.
+    Racks,
+    /// As `OldDisk` in such a cluster, where whole failure domains get old or empty disks.
+    OldRacks,
     /// A rank dies while most servers are down, and perhaps the catalog has restarted.
     NoQuorum,
+    /// The catalog loses a change that too few servers had, or that the operator gives up.
+    LostChanges,
+    /// The catalog has started anew, and servers that could verify it are away or slow.
+    Unverified,
+    /// More servers than parity covers die, hang or rot. Every call must still end.
+    TooFew,
+    /// Every disk crawls, and perhaps one aggregator or server is lost. No call may be refused.
+    Crawling,
     /// Jobs and drafts under faults, on a cluster with groups of 16+2.
     Wide,
     /// A server is lost or crawls in the middle of a large save, which must not take much longer.
@@ -89,6 +101,8 @@ pub enum Scenario {
     Segments,
     /// As `Segments`, with flat files.
     Flat,
+    /// Two jobs save over one checkpoint in a folder, and one is paused when it gets the turn.
+    Rivals,
 }
 
 /// What users may rely on. The numbers are those in `docs/guarantees.md`.
@@ -108,6 +122,12 @@ pub enum Promise {
     Progress,
     /// 8. All that was reported saved, and nothing else, can be found from the servers alone.
     Recoverable,
+    /// 9. A checkpoint is a directory, and a copy of it is whole or says that it is not.
+    StandsAlone,
+    /// 10. Damage costs only the checkpoints that hold it, and makes Sheaf delete nothing.
+    DamageStays,
+    /// 11. Looking changes nothing.
+    LookingOnly,
     /// No buffer is touched after its call has returned.
     BuffersLeftAlone,
     /// Redundancy comes back, and leftovers are reclaimed.
@@ -171,11 +191,18 @@ pub fn simulate(
         }
         Scenario::StalledJobs => scripted::stalled_jobs::shrink(&mut cluster),
         Scenario::PausedRank if rng.one_in(3) => cluster.aggregators.clear(),
-        Scenario::Segments => cluster = folder::draw_cluster(&rng, Format::Segments),
+        Scenario::Segments | Scenario::Rivals => {
+            cluster = folder::draw_cluster(&rng, Format::Segments)
+        }
         Scenario::Flat => cluster = folder::draw_cluster(&rng, Format::Flat),
         Scenario::Wide => world::widen(&mut cluster, &rng),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&rng),
         Scenario::OldDisk => cluster = scripted::recovery::small_cluster(&rng, &cluster),
+        Scenario::Racks | Scenario::OldRacks => world::fill_racks(&mut cluster, &rng),
+        Scenario::LostChanges => cluster = scripted::lost_changes::cluster(&rng, &cluster),
+        Scenario::Unverified => cluster = scripted::unverified::cluster(&cluster),
+        Scenario::TooFew if rng.one_in(2) => cluster = scripted::too_few::cluster(&rng),
+        Scenario::Crawling => cluster = scripted::crawling::cluster(&rng),
         Scenario::SilentNode => cluster = scripted::silent_node::cluster(&rng),
         _ => {}
     }

@@ -10,7 +10,7 @@ use sheaf_net::Host;
 
 use crate::Promise;
 use crate::check::{check_durability, check_promptness};
-use crate::fault_log::Span;
+use crate::fault_log::{Ended, Span};
 use crate::pattern::File;
 use crate::world::{Site, Trigger, World};
 
@@ -87,7 +87,11 @@ impl Program {
         let verdict = world.history.draft_began(world, (file, opening), (since, span), owner);
         self.report("begin", span, &result, verdict);
         // The draft may be gone already.
-        world.history.observe(world, &world.snapshot(host));
+        match (world.cluster.folder, &result) {
+            (None, _) => world.history.observe(world, &world.snapshot(host)),
+            (Some(_), Ok(draft)) => world.history.catch_up_with_draft(world, draft.owner()),
+            (Some(_), Err(_)) => {}
+        }
         result.ok()
     }
 
@@ -135,6 +139,11 @@ impl Program {
                 format!("the {call} of a draft of {}: {description}", self.file.name),
             );
         }
-        check_promptness(world, span, world.now() - span.call_began);
+        let ending = match result {
+            Ok(_) if span.is_join => Ended::Otherwise,
+            Ok(_) => Ended::CommitInDoubtUntil(world.now()),
+            Err(error) => Ended::with(error),
+        };
+        check_promptness(world, span, span.call_began, ending);
     }
 }

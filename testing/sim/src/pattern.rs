@@ -8,6 +8,9 @@ use sheaf_core::{ByteRange, Checkpoint, FileName, Piece, RunId};
 
 use crate::rng::SharedRng;
 
+/// A save that names an array names one of these.
+pub const ARRAY_NAMES: [&str; 2] = ["salinity", "pressure"];
+
 #[derive(Debug, Clone)]
 pub struct File {
     pub name: String,
@@ -15,22 +18,24 @@ pub struct File {
     pub limit: u64,
     gap_at: u64,
     gap: u64,
+    /// Whether its saves name an array, unless they inherit.
+    pub has_arrays: bool,
 }
 
 impl File {
     pub fn draw(rng: &SharedRng, name: &str, stripe: u64) -> Self {
         let limit = stripe * rng.pick(&[2, 6, 12, 24]);
         let gap = if rng.one_in(4) { rng.skewed(1 << 59) } else { 0 };
-        Self { name: name.into(), limit, gap_at: rng.within(0..=limit), gap }
+        Self { name: name.into(), limit, gap_at: rng.within(0..=limit), gap, has_arrays: false }
     }
 
     pub fn dense(name: &str, limit: u64) -> Self {
-        Self { name: name.into(), limit, gap_at: limit, gap: 0 }
+        Self { name: name.into(), limit, gap_at: limit, gap: 0, has_arrays: false }
     }
 
     /// The draft of this file that `owner` keeps.
     pub fn draft(&self, owner: RunId) -> Self {
-        Self { name: FileName::of_draft(owner).to_string(), ..self.clone() }
+        Self { name: FileName::of_draft(owner).to_string(), has_arrays: false, ..self.clone() }
     }
 
     /// Its name in the catalog.
@@ -97,6 +102,12 @@ impl Plan {
     pub fn whole(rng: &SharedRng, file: &File, verb: Verb, size: u64) -> Self {
         let layout = vec![vec![ByteRange::new(0, size)]];
         Self { file: file.clone(), verb, size, layout, defect: None, salt: rng.any() }
+    }
+
+    /// The array that it names, if it is a save that names one.
+    pub fn array(&self) -> Option<&'static str> {
+        let is_fresh = matches!(self.verb, Verb::Save { inherit: false, .. });
+        (is_fresh && self.file.has_arrays).then(|| ARRAY_NAMES[self.salt as usize % 2])
     }
 
     /// What a save puts in `range`. No byte of it is zero.

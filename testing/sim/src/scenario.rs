@@ -9,20 +9,23 @@ use sheaf_coordinator::StoreClient;
 use sheaf_core::Cluster;
 use sheaf_net::Host;
 
-use crate::Scenario;
 use crate::after_faults::check_after_faults;
 use crate::faults::FaultInjector;
 use crate::lanes::{LANES, run_drafts, run_lane};
 use crate::pattern::File;
 use crate::phase::Phase;
 use crate::scripted::{
-    dead_aggregators, disk_losses, lost_rebuild, lost_server, no_catalog, no_quorum, outages,
-    paused_rank, recovery, silent_node, stalled_jobs,
+    crawling, dead_aggregators, disk_losses, lost_changes, lost_rebuild, lost_server, no_catalog,
+    no_quorum, outages, paused_rank, recovery, silent_node, stalled_jobs, too_few, unverified,
 };
 use crate::times::{FOR_EVER, START_UP};
 use crate::world::{Site, Trigger, World};
+use crate::{Promise, Scenario};
 
 pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
+    if scenario == Scenario::Rivals {
+        return crate::folder::rivals::play(&world, &host).await;
+    }
     if world.cluster.folder.is_some() {
         return crate::folder::drive(world, host).await;
     }
@@ -51,13 +54,17 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::StalledJobs => return stalled_jobs::play(world, host, &files[0]).await,
         Scenario::DeadAggregators => return dead_aggregators::play(world, host).await,
         Scenario::PausedRank => return paused_rank::play(world, host).await,
-        Scenario::Recovery | Scenario::Partition | Scenario::OldDisk => {
+        Scenario::Recovery | Scenario::Partition | Scenario::OldDisk | Scenario::OldRacks => {
             return recovery::play(world, host, scenario).await;
         }
         Scenario::LostServer => return lost_server::play(world, host).await,
         Scenario::SilentNode => return silent_node::play(world, host).await,
         Scenario::Outages => return outages::play(world).await,
         Scenario::NoQuorum => return no_quorum::play(world).await,
+        Scenario::LostChanges => return lost_changes::play(world, host).await,
+        Scenario::Unverified => return unverified::play(world, host).await,
+        Scenario::TooFew => return too_few::play(world, host).await,
+        Scenario::Crawling => return crawling::play(world).await,
         Scenario::NoCatalog => return no_catalog::play(world).await,
         _ => run_round(world, host, &files, scenario).await,
     }
@@ -73,7 +80,7 @@ async fn run_round(world: &Arc<World>, host: &Host, files: &[File], scenario: Sc
     let work = async {
         let has_drafts = |lane| match scenario {
             Scenario::Drafts => lane == 0 || rng.one_in(2),
-            Scenario::Retiring | Scenario::Wide => rng.one_in(4),
+            Scenario::Retiring | Scenario::Wide | Scenario::Racks => rng.one_in(4),
             _ => false,
         };
         let run = async |lane| match has_drafts(lane) {
@@ -81,7 +88,13 @@ async fn run_round(world: &Arc<World>, host: &Host, files: &[File], scenario: Sc
             false => run_lane(world, lane, files).await,
         };
         let lanes = join_all((0..rng.pick(&[1, 1, 2, 2, LANES])).map(run));
-        tokio::join!(biased; lanes, remove_a_file(world, host, files), borrow_retired_servers(world));
+        tokio::join!(
+            biased;
+            lanes,
+            remove_a_file(world, host, files),
+            go_back_in_files(world, host, files),
+            borrow_retired_servers(world),
+        );
         // Maintenance goes on working after the jobs, and can be hit by faults as well.
         host.sleep(rng.time(Duration::from_secs(8))).await;
         injector.phase.enter(Phase::Ending);
@@ -103,6 +116,31 @@ async fn remove_a_file(world: &Arc<World>, host: &Host, files: &[File]) {
         let removed =
             StoreClient::new(host, cluster.clone(), world.ledger(host)).remove(&name).await;
         tracing::info!("removing {name}: {removed:?}");
+    }
+}
+
+/// Sometimes goes back in files while the jobs run, which then use the numbers again.
+async fn go_back_in_files(world: &Arc<World>, host: &Host, files: &[File]) {
+    let World { rng, triggers, cluster, history, .. } = &**world;
+    for _ in 0..rng.pick(&[0, 0, 1, 3]) {
+        let success = triggers.wait_for(Trigger::Success, rng.skewed(3));
+        host.timeout(Duration::from_secs(5), success).await;
+        host.sleep(rng.time(Duration::from_millis(200))).await;
+        let file = rng.pick(files);
+        let before = history.kept(&file.name);
+        if before.is_empty() {
+            continue;
+        }
+        let number = rng.pick(&before).number;
+        history.may_go_back(&file, number);
+        let client = StoreClient::new(host, cluster.clone(), world.ledger(host));
+        let result = client.go_back(&file.key(), number).await;
+        tracing::info!("taking {} back to {number}: {result:?}", file.name);
+        let after = history.kept(&file.name);
+        let mut doomed = before.iter().filter(|image| image.number > number);
+        if result.is_ok() && doomed.any(|old| after.iter().any(|it| it.attempt == old.attempt)) {
+            world.violate(Promise::NoMixing, format!("{} has not gone back", file.name));
+        }
     }
 }
 

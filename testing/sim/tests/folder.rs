@@ -3,7 +3,7 @@
 mod common;
 
 use sheaf_net::{InjectedBug, Step};
-use sheaf_sim::Scenario::{self, Flat, Segments};
+use sheaf_sim::Scenario::{self, Flat, Rivals, Segments};
 use sheaf_sim::{Promise, simulate};
 
 const SEEDS: u64 = 4000;
@@ -16,9 +16,14 @@ const WORTH_REACHING: &str = "\
     fault Client(LostReplies), fault Client(Failing(1)), fault Client(Failing(4)), \
     fault Client(FailingSyncs), fault AllClients(Hung), injected at FileCall, injected at Success, \
     stale absences, stale names, stale listings, changes sent twice, \
-    changes made after they failed, calls of the dead, attempts of dead jobs, \
+    changes made after they failed, quotas reported late, calls of the dead, attempts of dead jobs, \
     status Ok, status Invalid, status NotCommitted, status Expired, status PeerLost, \
     status Unavailable, status NoSpace, status Conflict, deaths timed, revoked, \
+    fault Closed, rounds in a closed folder, status Denied, status Corrupt, overtaken changes, \
+    files removed, files gone back, numbers used again, checkpoints removed by hand, \
+    purged files, rotted files, purges of .sheaf, purges under saves, deletions of .sheaf, \
+    empty directories removed, copies, copies that are not whole, checkpoints copied alone, \
+    listings, verifications, exports, starts from another folder, \
     removed files, removed drafts, close Ok(()), close Err(Conflict)";
 
 fn holds(scenario: Scenario, listed: &str, unreached: &[Step]) {
@@ -42,16 +47,22 @@ fn every_injected_bug_is_caught_by_the_promise_that_it_breaks() {
     for bug in InjectedBug::IN_FOLDER {
         let (scenarios, promise): (&[_], _) = match bug {
             InjectedBug::UnsyncedRename => (&[Flat], Promise::Durable),
-            InjectedBug::LateRename => (&[Flat], Promise::NoMixing),
-            InjectedBug::UnsyncedEntry => (&[Segments], Promise::Durable),
-            InjectedBug::StaleOutcome => (&[Segments], Promise::Progress),
-            InjectedBug::ReusedLogNumber => (&[Segments], Promise::SameOutcome),
+            InjectedBug::UnsharedErrors => (&[Flat], Promise::NoMixing),
+            InjectedBug::StaleListing => (&[Segments, Flat], Promise::Progress),
+            InjectedBug::NoAbort => (&[Segments, Flat], Promise::SameOutcome),
+            InjectedBug::NoTurn => (&[Flat], Promise::NoMixing),
             _ => (&[Segments, Flat], Promise::Durable),
         };
         for &scenario in scenarios {
             common::catches(scenario, SEEDS, bug, promise);
         }
     }
+}
+
+#[test]
+fn of_two_rivals_over_one_base_only_one_commits() {
+    common::holds(Rivals, 200, "status Conflict, overtaken changes");
+    common::catches(Rivals, 200, InjectedBug::NoTurn, Promise::NoCollateralDamage);
 }
 
 #[test]

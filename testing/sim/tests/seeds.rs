@@ -6,13 +6,14 @@ use common::{catches, holds};
 use sheaf_net::{InjectedBug, Step};
 use sheaf_sim::Scenario::{
     self, DeadAggregators, DiskLosses, Drafts, Jobs, LostRebuild, LostServer, NoCatalog, NoQuorum,
-    OldDisk, Outages, Partition, PausedRank, Recovery, Retiring, SilentNode, StalledJobs, Wide,
+    OldDisk, OldRacks, Outages, Partition, PausedRank, Racks, Recovery, Retiring, SilentNode,
+    StalledJobs, TooFew, Wide,
 };
 use sheaf_sim::{Promise, simulate, sweep};
 
-/// Two thirds of them have separate aggregators, and seven in ten disk faults are not hangs. That
-/// leaves 10,000 seeds' worth of each other fault.
-const SEEDS: u64 = 21_500;
+/// Two thirds of them have separate aggregators, and seven in eleven disk faults are neither hangs
+/// nor failures of the whole disk. That leaves 10,000 seeds' worth of each other fault.
+const SEEDS: u64 = 23_700;
 
 /// What the seeds must reach between them, besides a fault at every step.
 const WORTH_REACHING: &str = "\
@@ -21,6 +22,7 @@ const WORTH_REACHING: &str = "\
     fault Pause, fault PowerLoss, fault Reset, fault Rollback, fault Slow, \
     fault Disk(FailingSyncs), fault Disk(FailingWrites), fault Disk(Full), fault Disk(Old), \
     fault Disk(Rot), fault Disk(Wiped), more lost than parity covers, swaps with unknown results, \
+    fault Disk(Failed), fault ManyDisks(Failed), \
     fault Disk(Hung), fault Disk(HungSyncs), fault Disk(HungReads), fault ManyDisks(Hung), \
     resets between nodes, injected at Frame, injected at Success, \
     status Ok, status Invalid, status NotCommitted, status Expired, status PeerLost, \
@@ -29,7 +31,9 @@ const WORTH_REACHING: &str = "\
     compacted, rebuilt, regrouped, repaired, revoked, replaced epochs, \
     memory mapped, memory not mapped, memory not shared, \
     aggregated in the job, replaced in the job, rebuilt without aggregators, \
-    deaths timed, second rounds, removed files, repeated layouts, trees of two levels";
+    losses repaired before a call, \
+    deaths timed, second rounds, removed files, files gone back, repeated layouts, \
+    trees of two levels";
 
 #[test]
 fn every_promise_holds() {
@@ -116,7 +120,8 @@ fn jobs_with_a_stopped_rank_hold_up_no_other() {
 fn every_promise_holds_while_the_catalog_is_lost_and_recovered() {
     let listed = "\
         lost catalogs, restored catalogs, recoveries, recoveries without a server, \
-        fault Disk(Wiped), removed files, status Ok, status PeerLost, status Unavailable";
+        fault Disk(Wiped), removed files, files gone back, status Ok, status PeerLost, \
+        status Unavailable";
     holds(Recovery, SEEDS / 4, listed);
 }
 
@@ -133,8 +138,52 @@ fn old_and_empty_disks_do_not_vouch_for_a_catalog_in_a_small_cluster() {
 }
 
 #[test]
+fn a_server_that_is_lost_stops_nothing_while_its_rack_has_another() {
+    holds(Racks, SEEDS / 8, "fault Disk(Wiped), repaired, status Ok");
+}
+
+#[test]
+fn racks_of_old_disks_do_not_vouch_for_a_catalog() {
+    let listed = "old disks, lost catalogs, restored catalogs, recoveries, status Ok";
+    holds(OldRacks, SEEDS / 16, listed);
+}
+
+#[test]
 fn a_death_has_an_outcome_without_a_quorum_whenever_one_can_be_known() {
     holds(NoQuorum, 500, "case Uncommitted, case Durable, status Ok, status PeerLost");
+}
+
+#[test]
+fn nobody_is_told_anything_that_rests_on_a_change_which_the_catalog_may_lose() {
+    let listed = "\
+        case Removal, case GoingBack, case Refusal, case Loss, case ShortFile, case Overruled";
+    holds(Scenario::LostChanges, 500, listed);
+    catches(Scenario::LostChanges, 500, InjectedBug::NoRollCall, Promise::SameOutcome);
+}
+
+#[test]
+fn every_call_ends_in_time_when_too_few_servers_are_left() {
+    let listed = "\
+        fault Dead, fault Dark, fault Hung(None), fault Rotted, fault RottedAtEnd, \
+        work Load, work SmallSave, work FullSave, work Draft, work DirectRead, work Listing, \
+        work Verify, work Remove, fallbacks, rests, status Unavailable, status Corrupt";
+    holds(TooFew, 2000, listed);
+}
+
+#[test]
+fn a_catalog_that_has_started_anew_holds_up_no_more_than_it_must() {
+    let listed = "\
+        case LostGeneration, case ReturningDisk, case SlowServer, case DeadCoordinator, \
+        case SecondRemoval, case RevivedAttempt";
+    holds(Scenario::Unverified, 400, listed);
+}
+
+#[test]
+fn a_call_that_is_only_slow_is_never_refused() {
+    let listed = "\
+        case NoFault, case DeadServer, case DeadAggregator, case AggregatorWithoutServers, \
+        a minute in which no task ended, aggregated in the job";
+    holds(Scenario::Crawling, 500, listed);
 }
 
 #[test]
@@ -152,6 +201,7 @@ fn every_injected_bug_is_caught_by_the_promise_that_it_breaks() {
             InjectedBug::RankGuesses => Promise::SameOutcome,
             InjectedBug::NoDataSync
             | InjectedBug::NoFolderSync
+            | InjectedBug::TrustsStat
             | InjectedBug::CommitBeforeSync
             | InjectedBug::NoRewrite => Promise::Durable,
             _ => unreachable!("only a folder shows {bug:?}"),

@@ -46,7 +46,8 @@ impl OwnFile {
         let file = self.files.open(&self.path, OpenMode::Read).await?;
         let reads =
             stream::iter(buffer.chunks_mut(REQUEST).enumerate()).map(async |(index, to)| {
-                let read = file.read(place(index, to.len()), Buffer::new(to.len())).await;
+                let buffer = Buffer::new(to.len())?;
+                let read = file.read(place(index, to.len()), buffer).await;
                 read.map(|bytes| to.copy_from_slice(&bytes))
             });
         Ok(reads.buffer_unordered(AT_ONCE).try_collect().await?)

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use sheaf::drafts::{DraftAccess, MemorySpan, PermitHolder, RunId, SpanBatch, TransferPermit};
 use sheaf::{Member, Piece, Rank, RankMemory, SheafError, Status};
-use xxhash_rust::xxh3::Xxh3;
+use sheaf_core::digest::Digest;
 
 use super::pending::PendingWrites;
 use crate::error::{Class, Error, Result};
@@ -137,9 +137,7 @@ impl Team {
     /// Whether a lower rank writes exactly the same pieces as this one. That is the usual kind of
     /// overlap, and then only the lowest of those ranks needs to write.
     fn repeats_a_lower_rank(&self, batch: &SpanBatch) -> bool {
-        let mut digest = Xxh3::new();
-        batch.spans().for_each(|(piece, _)| digest.update(bytemuck::bytes_of(&piece)));
-        let mine = digest.digest128();
+        let mine = Digest::of_items(batch.spans().map(|(piece, _)| (piece.offset, piece.length)));
         self.comm.gather(mine)[..self.comm.rank as usize].contains(&mine)
     }
 

@@ -4,9 +4,11 @@ use std::io::{self, ErrorKind};
 use std::sync::Once;
 use std::time::{Duration, Instant};
 
+use sheaf::drafts::FlatSave;
+
 use super::data::DataFile;
 use super::draft::{Base, Membership};
-use super::flat::{HeldAttempt, Segments, take_checksums};
+use super::flat::{IndexedSave, take_checksums};
 use super::location::FileLocation;
 use super::opening::{DraftWriter, OpenedPath};
 use super::state::Flag;
@@ -38,20 +40,19 @@ impl OpenedPath {
         if is_last == 0 {
             return Ok(());
         }
-        let segments = self.copy_rest(comm, location).and_then(|()| {
-            let Some(_) = location.flat else { return Ok(Segments::new()) };
-            take_checksums(
-                comm,
-                location,
-                writer.as_ref().and_then(DraftWriter::attempt),
-                &mut self.bytes.data,
-            )
+        let save = self.copy_rest(comm, location).and_then(|()| {
+            let Some(_) = location.flat else { return Ok(None) };
+            let begin = |draft: &DataFile| {
+                let writer = writer.as_ref().expect("rank zero has the writer");
+                writer.begin_save(draft).map_err(|why| writer.explain(location, why))
+            };
+            take_checksums(comm, location, begin, &mut self.bytes.data).map(Some)
         });
         comm.lead(|| {
             let Some(writer) = writer else { return Ok(()) };
-            let commit = |segments| writer.commit(location, &self.bytes.data, declared, segments);
-            let losers = match segments {
-                Ok(segments) => commit(segments).map_err(|why| writer.explain(location, why)),
+            let commit = |save| writer.commit(location, &self.bytes.data, declared, save);
+            let losers = match save {
+                Ok(save) => commit(save).map_err(|why| writer.explain(location, why)),
                 Err(error) => Err(error),
             };
             writer.membership.end(losers.clone().unwrap_or_default());
@@ -89,11 +90,11 @@ impl OpenedPath {
 }
 
 impl DraftWriter {
-    fn attempt(&self) -> Option<&HeldAttempt> {
-        match &self.base {
-            Base::Checkpoint(attempt) => Some(attempt),
-            Base::File(_) => None,
-        }
+    /// Begins the save of the finished `draft` of a flat file.
+    fn begin_save(&self, draft: &DataFile) -> io::Result<FlatSave> {
+        let Membership { dir, label, .. } = &self.membership;
+        let Base::Checkpoint(attempt) = &self.base else { unreachable!("the file is flat") };
+        attempt.begin_save(&dir.data(label.id), draft)
     }
 
     /// Makes the finished `draft` the file. Gives the other drafts, which can then never be
@@ -103,9 +104,8 @@ impl DraftWriter {
         location: &FileLocation,
         draft: &DataFile,
         declared: u64,
-        segments: Segments,
+        save: Option<IndexedSave>,
     ) -> io::Result<Vec<u64>> {
-        let Membership { dir, label, .. } = &self.membership;
         if let Base::File(Some(old)) = &self.base
             && self.state.inherits()?
         {
@@ -116,8 +116,8 @@ impl DraftWriter {
         match &self.base {
             Base::File(old) => self.membership.replace(location, old.as_ref(), &draft.file),
             Base::Checkpoint(attempt) => {
-                let losers = dir.drafts();
-                attempt.commit(&dir.data(label.id), draft, declared, segments).map(|()| losers)
+                let losers = self.membership.dir.drafts();
+                attempt.commit(save.expect("a flat file has a save"), declared).map(|()| losers)
             }
         }
     }

@@ -1,9 +1,9 @@
 //! Writing `sheaf:NAME` where that is a flat file in a store.
 //!
 //! The file's draft is hidden in the store's own directory, and is written like the draft of an
-//! ordinary path. Three things differ: the catalog says which version is the newest, inherited
+//! ordinary path. Three things differ: the store says which version is the newest, inherited
 //! bytes are verified against their checksums, and the close computes new checksums and commits
-//! through the catalog.
+//! as a save does.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -12,16 +12,17 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use sheaf::drafts::{CheckedImage, FileName, FlatAttempt, Session};
+use sheaf::drafts::{CheckedImage, FileName, FlatAttempt, FlatSave, Session};
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::folder::OPEN_DIR;
 use sheaf_core::image::{Root, Segment};
 use sheaf_core::records::KeptCheckpoint;
-use sheaf_core::{AttemptId, ByteRange, Call, RunId, SheafError};
+use sheaf_core::{ByteRange, SheafError};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::data::DataFile;
 use super::file_system::is_coherent;
+use super::hidden::{HiddenDir, is_missing};
 use super::location::FileLocation;
 use super::{is_being_written, share_of};
 use crate::error::{Class, Result};
@@ -72,10 +73,25 @@ pub fn flat_location(comm: Comm, name: &FileName, mode: Mode) -> Result<Option<F
             return Ok(0);
         };
         newest.inspect(|newest| Flat(name.clone()).warn_if_changed(newest));
+        if mode.writes {
+            session.wait(session.store().check_flat_target(name))?;
+        }
+        refuse_links(store, &location)?;
         // Where caches may be stale, writes are collected as segments, and copied at the close.
         Ok(u8::from(is_coherent(store) && (mode.writes || is_being_written(&location))))
     })?;
     Ok((is_hidden > 0).then_some(location))
+}
+
+/// Anybody who may write to the store could plant a link that leads this layer out of it.
+fn refuse_links(store: &Path, location: &FileLocation) -> Result<()> {
+    let hidden = HiddenDir::of(location);
+    let mut own_dirs = hidden.path().ancestors().take_while(|dir| *dir != store);
+    let Some(link) = own_dirs.find(|dir| dir.is_symlink()) else { return Ok(()) };
+    Err(Class::IO.because(format!(
+        "cannot open {location}: {} is a symbolic link, which Sheaf does not follow. Remove it",
+        link.display()
+    )))
 }
 
 impl Flat {
@@ -87,9 +103,9 @@ impl Flat {
     /// Warns if another program has replaced the visible file or changed its length. Checksums
     /// catch a change to the bytes within the file, but would not catch these.
     fn warn_if_changed(&self, newest: &KeptCheckpoint) {
-        let (shown, image) =
-            (store().join(self.0.as_str()), FlatAttempt::image_path(newest.attempt));
-        let (Ok(found), Ok(image)) = (fs::metadata(&shown), fs::metadata(store().join(image)))
+        let shown = store().join(self.0.as_str());
+        let image = store().join(FlatAttempt::image_path(newest));
+        let (Ok(found), Ok(image)) = (fs::symlink_metadata(&shown), fs::symlink_metadata(image))
         else {
             return;
         };
@@ -107,7 +123,7 @@ impl Flat {
         }
     }
 
-    /// Begins an attempt to write the file. The attempt holds the newest checkpoint, from which the
+    /// Begins an attempt to write the file. Its base is the newest checkpoint, from which the
     /// draft inherits.
     pub fn begin(&self) -> io::Result<HeldAttempt> {
         let attempt = session().wait(session().store().begin_flat(&self.0)).map_err(wrapped)?;
@@ -141,55 +157,55 @@ impl Drop for HeldAttempt {
 }
 
 impl HeldAttempt {
-    /// Commits the draft that is at `path`, unless that name has been revoked.
+    /// Begins the save of the finished `draft` that is at `path`, unless that name has been revoked.
+    pub fn begin_save(&self, path: &Path, draft: &DataFile) -> io::Result<FlatSave> {
+        draft.file.sync_all()?;
+        let within = path.strip_prefix(store()).ok().and_then(Path::to_str);
+        let within = within.expect("Sheaf has named the draft, in the store");
+        match session().wait(FlatAttempt::begin_save(self, within, draft.size()?)) {
+            Err(_) if is_missing(path) => Err(ErrorKind::NotFound.into()),
+            begun => begun.map_err(wrapped),
+        }
+    }
+
     pub fn commit(
         &self,
-        path: &Path,
-        draft: &DataFile,
+        IndexedSave { save, segments }: IndexedSave,
         declared: u64,
-        segments: Segments,
     ) -> io::Result<()> {
-        draft.file.sync_all()?;
-        let image = store().join(FlatAttempt::image_path(self.id()));
-        // A network file system may send the request twice, and then reports that the link exists
-        // although this call made it.
-        fs::hard_link(path, image).or_else(|error| match error.kind() {
-            ErrorKind::AlreadyExists => Ok(()),
-            _ => Err(error),
-        })?;
-        session()
-            .wait(FlatAttempt::commit(self, draft.size()?, declared, segments))
-            .map_err(wrapped)
+        session().wait(FlatAttempt::commit(self, save, declared, segments)).map_err(wrapped)
     }
 }
 
-pub type Segments = Vec<Arc<Segment>>;
+type Segments = Vec<Arc<Segment>>;
 
-/// Has every rank take the checksums of a share of the finished `draft`. Rank zero, which has the
-/// `attempt`, is given the segments.
+/// A save whose image has its checksums. Only rank zero has the segments.
+pub struct IndexedSave {
+    save: FlatSave,
+    segments: Segments,
+}
+
+/// Has rank zero `begin` the save, and every rank take the checksums of a share of the finished
+/// `draft`.
 pub fn take_checksums(
     comm: Comm,
     location: &FileLocation,
-    attempt: Option<&HeldAttempt>,
+    begin: impl FnOnce(&DataFile) -> Result<FlatSave>,
     draft: &mut DataFile,
-) -> Result<Segments> {
-    let [run, call, size] = comm.lead(|| {
-        let AttemptId { run, call } = attempt.expect("rank zero has the attempt").id();
-        Ok([run.0, call.0, draft.size().map_err(location.cannot("read"))?])
-    })?;
-    let (attempt, share) = (
-        AttemptId { run: RunId(run), call: Call(call) },
-        share_of(size.div_ceil(LEAST_SHARE), comm),
-    );
-    let range = share.start * LEAST_SHARE..size.min(share.end * LEAST_SHARE);
+) -> Result<IndexedSave> {
+    let save = comm.lead_with_bytes(|| Ok(encode(&begin(draft)?)))?;
+    let save: FlatSave = decode(&save).expect("rank zero encoded it");
+    let share = share_of(save.size.div_ceil(LEAST_SHARE), comm);
+    let range = share.start * LEAST_SHARE..save.size.min(share.end * LEAST_SHARE);
     let own =
-        comm.agree(index(attempt, comm.rank, draft, range).map_err(location.cannot("index")))?;
+        comm.agree(index(&save, comm.rank, draft, range).map_err(location.cannot("index")))?;
     let decoded = |message: Vec<u8>| decode::<Segments>(&message).expect("a rank encoded it");
-    Ok(comm.gather_bytes(&encode(&own), false).into_iter().flat_map(decoded).collect())
+    let segments = comm.gather_bytes(&encode(&own), false).into_iter().flat_map(decoded).collect();
+    Ok(IndexedSave { save, segments })
 }
 
 fn index(
-    attempt: AttemptId,
+    save: &FlatSave,
     rank: u32,
     draft: &mut DataFile,
     mut range: Range<u64>,
@@ -197,7 +213,7 @@ fn index(
     let (store, mut window) = (session().store(), MappedBuffer::default());
     let (mut segments, mut entries) = (Vec::new(), Vec::new());
     let mut finish = |entries: Vec<_>| {
-        let stored = store.flat_segment(attempt, (rank, segments.len() as u32), &entries);
+        let stored = store.flat_segment(save, (rank, segments.len() as u32), &entries);
         session().wait(stored).map(|segment| segments.push(segment)).map_err(wrapped)
     };
     while let Some(data) = draft.next_data(range.clone()) {
@@ -207,7 +223,7 @@ fn index(
             if draft.read(offset, &mut window)? < window.len() {
                 return Err(ErrorKind::UnexpectedEof.into());
             }
-            entries.push(store.flat_entry(attempt, offset, &window));
+            entries.push(store.flat_entry(save.attempt, offset, &window));
             if entries.len() == WINDOWS_A_SEGMENT {
                 finish(std::mem::take(&mut entries))?;
             }

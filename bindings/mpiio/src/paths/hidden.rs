@@ -48,6 +48,10 @@ impl HiddenDir {
         Self(location.dir().join(format!("{PREFIX}{hash:032x}")))
     }
 
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
     pub fn exists(&self) -> bool {
         !is_missing(&self.0)
     }

@@ -7,9 +7,9 @@ use parking_lot::Mutex;
 use sheaf_core::image::{LostParts, Segment};
 use sheaf_core::message::aggregator::{AggregatorError, Done, Introduce, RunTask, Task};
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
-use sheaf_core::{NodeId, Traffic};
+use sheaf_core::{NodeId, SheafError, Status, Traffic};
 use sheaf_net::{Incoming, Link, Permit, Step};
-use sheaf_store::{SegmentReader, SegmentWriter};
+use sheaf_store::{OthersWait, SegmentReader, SegmentWriter};
 
 use crate::local::HomeNode;
 use crate::meter::{ByteCounter, Meter};
@@ -71,12 +71,24 @@ impl Aggregator {
     ) -> Result<Done, AggregatorError> {
         let (nodes, metered) = (self.nodes_of(&link)?, self.meter.begin(&request));
         let done = self.run_task(&request, &nodes, metered.counter()).await;
+        let done = done.map_err(|error| self.explain_lack_of_memory(error));
         self.resources.host.step(Step::TaskDone).await;
         metered.end(done.is_ok());
         let (attempt, epoch) = (request.attempt, request.epoch.0);
         done.inspect_err(|reason| {
             tracing::warn!(event = "task_error", %attempt, epoch, %reason, "a task failed")
         })
+    }
+
+    /// Names this aggregator, if `error` is its own lack of memory. Outside a job, that is no
+    /// reason to fail the call: another aggregator can take the task, as if this one had died.
+    fn explain_lack_of_memory(&self, error: AggregatorError) -> AggregatorError {
+        let AggregatorError::Failed(SheafError { status: Status::NoMemory, message }) = error
+        else {
+            return error;
+        };
+        let status = if self.home.local.is_some() { Status::NoMemory } else { Status::Unavailable };
+        status.because(format!("the aggregator on node {}: {message}", self.home.name)).into()
     }
 
     async fn run_task(
@@ -88,17 +100,22 @@ impl Aggregator {
         let holders = nodes.holders(&request.task);
         let _admitted = self.admit(nodes, &holders).await?;
         let task = async {
-            let walker =
-                |cell| Walker::new(&self.resources, request, cell, nodes, holders, counter.clone());
+            let walker = |cell| {
+                let reader = self.resources.reader(request, self.others_have_tasks(nodes));
+                Walker::new(&self.resources, request, cell, reader, nodes, holders, counter.clone())
+            };
             match &*request.task {
                 Task::Save(cell) => save::save(walker(cell), request).await,
                 Task::Load(cell) => load::load(walker(cell)).await,
                 Task::Check(cell) => save::check(walker(cell)).await,
-                Task::Rebuild(segment, lost) => self.rebuild(request, segment, lost, counter).await,
+                Task::Rebuild(segment, lost) => {
+                    self.rebuild(request, nodes, segment, lost, counter).await
+                }
             }
         };
         let Resources { host, cluster, .. } = &*self.resources;
-        let others_wait = || self.others_need_memory(nodes);
+        let others_have_tasks = self.others_have_tasks(nodes);
+        let others_wait = || self.resources.memory.is_exhausted() && others_have_tasks();
         let preempted = nodes.stalls.until_preempted(host, cluster, others_wait);
         tokio::select! {
             biased;
@@ -126,12 +143,13 @@ impl Aggregator {
         }
     }
 
-    /// Whether memory has run out, and a run other than that of `nodes` wants some.
-    fn others_need_memory(&self, nodes: &Arc<Nodes>) -> bool {
+    /// Says whether a run other than that of `nodes` has memory, or wants some.
+    fn others_have_tasks(&self, nodes: &Arc<Nodes>) -> OthersWait {
+        let runs = self.runs.clone();
+        let own = nodes.clone();
         let is_waiting =
-            |other: &Arc<Nodes>| !Arc::ptr_eq(other, nodes) && other.stalls.wants_memory();
-        self.resources.memory.is_exhausted()
-            && self.runs.lock().iter().any(|(_, other)| is_waiting(other))
+            move |other: &Arc<Nodes>| !Arc::ptr_eq(other, &own) && other.stalls.wants_memory();
+        Arc::new(move || runs.lock().iter().any(|(_, other)| is_waiting(other)))
     }
 
     /// The nodes of the run whose coordinator is at the other end of `link`.
@@ -144,12 +162,13 @@ impl Aggregator {
     async fn rebuild(
         &self,
         request: &RunTask,
+        nodes: &Arc<Nodes>,
         segment: &Arc<Segment>,
         lost: &LostParts,
         counter: ByteCounter,
     ) -> Result<Done, AggregatorError> {
-        let (reader, writer) =
-            (self.resources.server_reader(request), self.resources.server_writer(request, 0));
+        let reader = self.resources.server_reader(request, self.others_have_tasks(nodes));
+        let writer = self.resources.server_writer(request, 0);
         let room = &self.resources.memory.windows;
         let rebuilt = sheaf_store::rebuild_segment(segment, lost, &reader, &writer, room).await?;
         counter.count(segment.bytes);

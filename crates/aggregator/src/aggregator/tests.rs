@@ -6,12 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use sheaf_core::extents::Extents;
+use sheaf_core::image::{Blob, Group, Index, Stripe};
 use sheaf_core::message::aggregator::Cell;
-use sheaf_core::message::job::{List, ListVersion, Listed, Listing, Node, Pull, Stale};
+use sheaf_core::message::job::{List, ListVersion, Listed, Listing, Node, NotMoved, Pull, Stale};
 use sheaf_core::message::watch::TaskKind;
 use sheaf_core::plan::NodeSet;
-use sheaf_core::testing::cluster;
-use sheaf_core::{AggregatorId, AttemptId, ByteRange, Call, Epoch, Rank, RunId, Status};
+use sheaf_core::testing::{cluster, object, segment};
+use sheaf_core::{AggregatorId, AttemptId, ByteRange, Call, Epoch, Rank, RunId, ServerId, Status};
 use sheaf_net::testing::TestMachine;
 use sheaf_net::{Address, Answer, Host, Peer, Router};
 
@@ -46,8 +47,8 @@ impl Leader {
         Ok(Listed::Changed(ListVersion(1), listing))
     }
 
-    async fn pull(self: Arc<Self>, _: Incoming<Pull>) -> Answer<Result<(), Stale>> {
-        let Self::Lists(start, end) = *self else { return Err(Stale).into() };
+    async fn pull(self: Arc<Self>, _: Incoming<Pull>) -> Answer<Result<(), NotMoved>> {
+        let Self::Lists(start, end) = *self else { return Err(NotMoved::from(Stale)).into() };
         Answer {
             reply: Ok(()),
             permit: None,
@@ -107,6 +108,8 @@ impl Run {
             parity: 1,
             may_narrow: false,
             format: Default::default(),
+            source: String::new(),
+            target: String::new(),
             task: Arc::new(kind(cell)),
             goal: CELL.len(),
         };
@@ -180,4 +183,44 @@ async fn a_paused_job_that_is_alone_keeps_its_tasks_until_they_are_withdrawn() {
     host.sleep(Duration::from_secs(1)).await;
     let totals = paused.link.call(&ProbeAggregator).await.unwrap().totals[TaskKind::Save as usize];
     assert_eq!((totals.running, totals.withdrawn, totals.failed), (0, 6, 0));
+}
+
+/// A task that must read from server 0, or else from server 1.
+fn read_from_servers(_: Cell) -> Task {
+    let stripe = |id| Stripe { server: ServerId(id), object: object(1, 1), slot: 0, checksum: 0 };
+    let group = Group { length: 2, stripe_length: 2, stripes: vec![stripe(0), stripe(1)] };
+    let index = Index::Stored(Blob::Groups(vec![group]));
+    let stored = Segment { index, ..Segment::clone(&segment(0, CELL, CELL.len())) };
+    Task::Rebuild(Arc::new(stored), LostParts::new())
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_need_a_paused_server_do_not_hold_up_another_job() {
+    let host = start_aggregator();
+    let _paused_server = host.listen(&Address::Network("s0:1".into())).unwrap();
+    let reader = Run::on(&host, &[]).await;
+    let other = Run::on(&host, &[Leader::Lists(0, 100)]).await;
+    let reads = join_all((0..120).map(|_| reader.task(1, read_from_servers)));
+    let later = async {
+        host.sleep(Duration::from_millis(1)).await;
+        other.task(1, Task::Check).await.unwrap();
+        host.now()
+    };
+    let (reads, done_at) = tokio::join!(reads, later);
+    for read in reads {
+        assert_eq!(read.unwrap_err().into_sheaf_error().status, Status::Unavailable);
+    }
+    // It takes 4 s to find that the server is silent.
+    assert!(done_at < Duration::from_secs(6), "{done_at:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_is_alone_gives_a_paused_server_its_full_time() {
+    let host = start_aggregator();
+    let _paused_server = host.listen(&Address::Network("s0:1".into())).unwrap();
+    let reader = Run::on(&host, &[]).await;
+    for _ in 0..3 {
+        reader.task(1, read_from_servers).await.unwrap_err();
+    }
+    assert!(host.now() >= Duration::from_secs(12), "{:?}", host.now());
 }

@@ -20,7 +20,7 @@ use sheaf_core::codec::{at_most, decode, encode};
 use sheaf_core::message::watch::{CatalogUsage, ProbeCatalog};
 use sheaf_core::requests;
 use sheaf_core::timeouts;
-use sheaf_net::{Address, Answer, Host, Incoming, LinkError, Peer, Router};
+use sheaf_net::{Address, Answer, Bulk, Host, Incoming, LinkError, Peer, Router};
 
 pub(crate) use self::disk::RedbCatalog;
 use crate::kv::{MAX_ANSWER, MAX_ITEMS, MAX_KEYS, in_time};
@@ -71,9 +71,18 @@ pub async fn serve(
     address: &str,
     catalog: Arc<dyn Catalog>,
 ) -> io::Result<Infallible> {
+    serve_as(host, address, catalog, host.random()).await
+}
+
+/// As [`serve`], for a caller that must know the `incarnation`. No two starts may have the same.
+pub async fn serve_as(
+    host: &Host,
+    address: &str,
+    catalog: Arc<dyn Catalog>,
+    incarnation: u64,
+) -> io::Result<Infallible> {
     let listener = host.listen(&Address::Network(address.to_owned()))?;
     let (unsent, usage) = Default::default();
-    let incarnation = host.random();
     let server =
         Arc::new(EmbeddedServer { host: host.clone(), catalog, incarnation, unsent, usage });
     let router = Router::new(server)
@@ -180,13 +189,15 @@ impl Client {
     }
 
     async fn read_pages(&self, read: ReadItems) -> Result<(Vec<Item>, u64), CatalogError> {
-        let (mut next, page) = self.peer.exchange(&read, Vec::new()).await?;
+        // A call that has run out of memory must still learn and record its outcome.
+        let vital = || Bulk { is_reply_vital: true, ..Bulk::default() };
+        let (mut next, page) = self.peer.exchange(&read, vital()).await?;
         let mut answer = page.to_vec();
         while let Some(ticket) = next? {
             if answer.len() >= MAX_ANSWER {
                 return Err(CatalogError::Unreachable("its answer is too long".into()));
             }
-            let (after, page) = self.peer.exchange(&ticket, Vec::new()).await?;
+            let (after, page) = self.peer.exchange(&ticket, vital()).await?;
             answer.extend_from_slice(&page);
             next = after;
         }

@@ -3,6 +3,8 @@
 //! A call has no time limit here: callers set their own, and then ask for a new connection. A dial
 //! outlives the call that began it, so that no handshake is thrown away half done when thousands
 //! of clients connect at once.
+//!
+//! A connection reaches one etcd process, whose certificate names the incarnation that it runs in.
 
 use std::io;
 use std::sync::Arc;
@@ -19,6 +21,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::{self, AlertDescription};
+use webpki::EndEntityCert;
 
 use super::messages::{Method, Transaction};
 
@@ -27,6 +30,20 @@ const WINDOW: u32 = 8 << 20;
 const MAX_HEADERS: u32 = 64 << 10;
 /// A message starts with a flag for compression, and its length.
 const PREFIX: usize = 5;
+const INCARNATION_SUFFIX: &str = ".incarnation.invalid";
+
+/// The name that only the certificates of this incarnation's members have.
+pub fn incarnation_name(incarnation: u64) -> String {
+    format!("{incarnation:016x}{INCARNATION_SUFFIX}")
+}
+
+fn incarnation_of(stream: &Stream) -> Option<u64> {
+    let (_, session) = stream.get_ref();
+    let certificate = EndEntityCert::try_from(session.peer_certificates()?.first()?).ok()?;
+    let digits =
+        certificate.valid_dns_names().find_map(|name| name.strip_suffix(INCARNATION_SUFFIX))?;
+    u64::from_str_radix(digits, 16).ok()
+}
 
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum EtcdError {
@@ -77,6 +94,7 @@ type Dial = Shared<JoinHandle<Result<Arc<Connection>, EtcdError>>>;
 
 struct Connection {
     requests: SendRequest<Bytes>,
+    incarnation: u64,
     _driver: JoinHandle<Result<(), h2::Error>>,
 }
 
@@ -93,21 +111,27 @@ impl Channel {
     }
 
     pub async fn call<M: Method>(&self, request: &M) -> Result<M::Reply, EtcdError> {
-        let exchange = self.connection().await?.exchange(request).await;
-        let (trailers, body) = exchange.inspect_err(|_| self.redial())?;
+        Ok(self.call_with_incarnation(request).await?.0)
+    }
+
+    /// As [`Self::call`], and gives the incarnation that answered.
+    pub async fn call_with_incarnation<M: Method>(
+        &self,
+        request: &M,
+    ) -> Result<(M::Reply, u64), EtcdError> {
+        let connection = self.connection().await?;
+        let (trailers, body) = connection.exchange(request).await.inspect_err(|_| self.redial())?;
         check_status(&trailers)?;
         let message = body.get(PREFIX..).ok_or_else(|| EtcdError::lost("an empty reply"))?;
-        M::reply(message).map_err(EtcdError::Lost)
+        let reply = M::reply(message).map_err(EtcdError::Lost)?;
+        Ok((reply, connection.incarnation))
     }
 
     /// Succeeds if the member is part of a quorum, and has applied all that was committed before.
-    pub async fn barrier(&self) -> Result<(), EtcdError> {
-        self.call(&Transaction::through_the_log(Vec::new())).await.map(drop)
-    }
-
-    /// Whether an etcd with the cluster's key is awake at this address, quorum or no quorum.
-    pub async fn connects(&self) -> bool {
-        self.host.task(self.handshake()).await.is_ok()
+    /// Gives that quorum's incarnation.
+    pub async fn barrier(&self) -> Result<u64, EtcdError> {
+        let nothing = Transaction::through_the_log(Vec::new());
+        Ok(self.call_with_incarnation(&nothing).await?.1)
     }
 
     /// Makes the next call dial afresh. Calls that are under way carry on.
@@ -143,11 +167,13 @@ impl Connection {
     ) -> Result<Arc<Self>, EtcdError> {
         let stream = host.timeout(timeouts::CATALOG_CONNECTION, handshake).await;
         let stream = stream.ok_or_else(|| EtcdError::lost("no connection"))??;
+        let incarnation = incarnation_of(&stream)
+            .ok_or_else(|| EtcdError::lost("its certificate names no incarnation"))?;
         let mut settings = h2::client::Builder::new();
         settings.initial_window_size(WINDOW).initial_connection_window_size(WINDOW);
         settings.max_header_list_size(MAX_HEADERS).enable_push(false);
         let (requests, driver) = settings.handshake(stream).await?;
-        Ok(Arc::new(Self { requests, _driver: host.task(driver) }))
+        Ok(Arc::new(Self { requests, incarnation, _driver: host.task(driver) }))
     }
 
     async fn exchange<M: Method>(&self, request: &M) -> Result<(HeaderMap, Vec<u8>), EtcdError> {

@@ -48,6 +48,8 @@ struct EtcdCall<'a> {
     backoff: Backoff,
     errors: usize,
     denials: BTreeSet<usize>,
+    /// The incarnation that gave the last answer.
+    incarnation: u64,
 }
 
 impl EtcdClient {
@@ -69,6 +71,7 @@ impl EtcdClient {
             backoff,
             errors: 0,
             denials: BTreeSet::new(),
+            incarnation: 0,
         }
     }
 
@@ -89,7 +92,7 @@ impl EtcdClient {
         loop {
             tokio::select! {
                 biased;
-                Some((member, result)) = barriers.next() => if let Ok(()) = result {
+                Some((member, result)) = barriers.next() => if let Ok(_incarnation) = result {
                     return member;
                 },
                 () = &mut pause => {
@@ -133,8 +136,7 @@ impl EtcdCall<'_> {
         });
         let transaction = Transaction::through_the_log(reads.chain([read_era()]).collect());
         let outcome = self.send_until_answered(&transaction).await?;
-        let term = outcome.term();
-        Ok((self.client.take_era(outcome).0, term))
+        Ok((self.client.take_era(outcome).0, self.incarnation))
     }
 
     async fn swap(mut self, swap: &Swap) -> Result<bool, CatalogError> {
@@ -173,8 +175,11 @@ impl EtcdCall<'_> {
         let (client, member) = (self.client, self.client.preferred.load(Relaxed));
         tokio::select! {
             biased;
-            answer = client.members[member].call(transaction) => match answer {
-                Ok(outcome) => return Ok(Some(outcome)),
+            answer = client.members[member].call_with_incarnation(transaction) => match answer {
+                Ok((outcome, incarnation)) => {
+                    self.incarnation = incarnation;
+                    return Ok(Some(outcome));
+                }
                 Err(error) => self.note_error(member, &error)?,
             },
             quicker = client.first_to_answer(member, self.head_start) => {
@@ -220,10 +225,8 @@ impl Catalog for EtcdClient {
         self.with_timeout(self.call().swap(swap)).await
     }
 
-    /// Members that start from their disks hold an election, in a term above any on those disks.
     async fn incarnation(&self) -> Result<u64, CatalogError> {
-        let nothing = Transaction::through_the_log(Vec::new());
-        Ok(self.with_timeout(self.call().send_until_answered(&nothing)).await?.term())
+        Ok(self.read_with_incarnation(&[]).await?.1)
     }
 }
 

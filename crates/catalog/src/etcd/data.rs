@@ -4,6 +4,7 @@
 //! stamp           whose folder this is
 //! etcd/           etcd's own data
 //! etcd/founder    the member was formatted, and may start a new cluster if it has no log
+//! etcd/last-start the incarnation in which etcd last ran, and how far its log went before
 //! discarded/      the etcd/ that was last given up, kept for a person to rescue
 //! ```
 
@@ -14,25 +15,27 @@ use std::path::PathBuf;
 
 use prost::Message;
 use serde::{Deserialize, Serialize};
+use sheaf_core::codec::{decode, encode};
+use sheaf_core::etcd_start::{MemberDisk, RaftPosition};
 
-use crate::member_folder::{MemberFolder, sync};
+use crate::member_folder::{MemberFolder, replace_file, sync};
 
-/// How far a member's log goes. The order is Raft's: the later term, and then the longer log.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum RaftPosition {
-    /// It has no log, and may have lost one.
-    Blank,
-    /// It was formatted and has never run.
-    Founder,
-    /// The last entry in its log.
-    Logged { term: u64, index: u64 },
+const LAST_START: &str = "last-start";
+
+/// How far a log that went to `before` goes with one more `segment`.
+pub fn position_after(before: RaftPosition, segment: &[u8]) -> RaftPosition {
+    records(segment).fold(before, WalRecord::advance)
 }
 
-impl RaftPosition {
-    /// How far the log goes with one more `segment`.
-    pub fn after(self, segment: &[u8]) -> Self {
-        records(segment).fold(self, WalRecord::advance)
-    }
+/// The incarnation of which all formatted disks are a state.
+const FORMATTED: u64 = 0;
+
+/// What the member knew when it last started etcd.
+#[derive(Serialize, Deserialize)]
+struct LastStart {
+    position: RaftPosition,
+    /// As in [`MemberDisk`]. The last is the one that it started in.
+    incarnations: Vec<u64>,
 }
 
 pub struct EtcdData<'a> {
@@ -47,18 +50,48 @@ impl<'a> EtcdData<'a> {
 
     /// Formats the folder, for a member of a new cluster.
     pub fn format(&self) -> io::Result<()> {
-        DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
+        self.create()?;
         File::create(self.path.join("founder"))?;
         sync(&self.path)?;
         self.folder.stamp()
     }
 
-    pub fn position(&self) -> io::Result<RaftPosition> {
+    fn create(&self) -> io::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.path)
+    }
+
+    pub fn describe(&self, member: u16) -> io::Result<MemberDisk> {
+        let position = self.position()?;
+        let mut last_start = match fs::read(self.path.join(LAST_START)) {
+            Ok(bytes) => decode(&bytes).map_err(io::Error::other)?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                LastStart { position, incarnations: vec![FORMATTED] }
+            }
+            Err(error) => return Err(error),
+        };
+        if position != last_start.position {
+            last_start.incarnations = Vec::from_iter(last_start.incarnations.pop());
+        }
+        Ok(MemberDisk { member, position, incarnations: last_start.incarnations })
+    }
+
+    /// Records that etcd is about to run in `incarnation`, before it can change the log of `disk`.
+    pub fn record_start(&self, disk: MemberDisk, incarnation: u64) -> io::Result<()> {
+        let MemberDisk { position, mut incarnations, .. } = disk;
+        if position == RaftPosition::Blank {
+            incarnations.clear();
+        }
+        incarnations.push(incarnation);
+        self.create()?;
+        replace_file(&self.path, LAST_START, &encode(&LastStart { position, incarnations }))
+    }
+
+    fn position(&self) -> io::Result<RaftPosition> {
         let founder = self.path.join("founder").try_exists()?;
         let mut position = if founder { RaftPosition::Founder } else { RaftPosition::Blank };
         // The newest segment may have no entries yet, but then the one before it is full.
         for segment in self.segments()?.iter().rev().take(2).rev() {
-            position = position.after(&fs::read(segment)?);
+            position = position_after(position, &fs::read(segment)?);
         }
         Ok(position)
     }

@@ -7,22 +7,23 @@
 
 use std::convert::Infallible;
 use std::fmt::Display;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::process::CommandExt;
-use std::process::{self, Command};
+use std::process::Command;
 
 use futures::future::join_all;
 use sheaf_core::cluster::CatalogMember;
+use sheaf_core::etcd_start::RaftPosition;
 use sheaf_core::message::Identity;
 use sheaf_core::{SheafError, Status, timeouts};
 use sheaf_net::os::{Keys, Site, listening_place};
 use sheaf_net::{Address, Backoff, Host};
 
-use super::channel::{Channel, EtcdError};
+use super::channel::{Channel, EtcdError, incarnation_name};
 use super::data::EtcdData;
 use super::messages::{AddMember, ListMembers, RemoveMember};
-use super::startup_check::{LogStatus, StartMode, StartupCheck, peer_address};
+use super::startup_check::{Others, StartMode, peer_address};
+use super::supervise::{Ending, supervise};
 use crate::error::cannot_listen;
 use crate::member_folder::MemberFolder;
 
@@ -50,7 +51,12 @@ const SETTINGS: &[&str] = &[
     "--log-level=warn",
 ];
 
-/// Waits until `member` may take part, and becomes its etcd.
+/// Takes a member's name and its entries for `--initial-cluster`, and becomes etcd. Only that
+/// process knows its id, which [`identify`] finds in the name.
+const EXEC_ETCD: &str = r#"name="$1-pid-$$" cluster="$2"; shift 2
+exec etcd --name="$name" --initial-cluster="$name=$cluster" "$@""#;
+
+/// Waits until `member` may take part, and runs its etcd. Starts over if that is left behind.
 pub async fn run(
     host: &Host,
     site: &Site,
@@ -58,18 +64,26 @@ pub async fn run(
     folder: &MemberFolder,
 ) -> Result<Infallible, SheafError> {
     // A missing etcd must be noticed before any data is discarded.
-    etcd().arg("--version").output().map_err(cannot_run)?;
-    let lock = lock_folder(folder)?;
-    let others =
-        site.cluster.catalog.members.iter().filter(|other| other.id != member.id).collect();
+    without_settings("etcd").arg("--version").output().map_err(cannot_run)?;
+    let lock = lock_folder(host, folder).await?;
+    let members = site.cluster.catalog.members.iter().filter(|other| other.id != member.id);
+    let others = Others { host, site, members: members.collect() };
     let launch = Launch { host, site, member, others, folder, data: EtcdData::new(folder) };
-    let mut command = launch.command().map_err(|error| folder.disk_error(error))?;
-    let state = match launch.prepare().await? {
-        StartMode::Anew => "--initial-cluster-state=existing",
-        StartMode::FromDisk => "--initial-cluster-state=new",
-    };
-    // As its standard input, the lock stays held for as long as etcd lives.
-    Err(cannot_run(command.arg(state).stdin(lock).exec()))
+    let mut patience = timeouts::ETCD_FIRST_LEADER;
+    loop {
+        let mut command = launch.prepare().await?;
+        // As its standard input, the lock stays held for as long as etcd lives.
+        command.stdin(lock.try_clone().map_err(cannot_run)?);
+        let ending = supervise(command, &member.address, &launch.others, patience).await;
+        patience = match ending.map_err(cannot_run)? {
+            Ending::Stranded { has_served: true } => timeouts::ETCD_FIRST_LEADER,
+            Ending::Stranded { has_served: false } => patience.saturating_mul(2),
+            Ending::Exited(status) => {
+                return Err(Status::Unavailable.because(format!("etcd has ended, with {status}")));
+            }
+        };
+        tracing::warn!("etcd has no leader, so this member starts again");
+    }
 }
 
 /// The process of the member at `address`, which is in the name that it took when it started.
@@ -82,12 +96,13 @@ pub async fn identify(host: &Host, site: &Site, address: &str) -> Option<Identit
 }
 
 /// Locks the folder, so that a second start cannot discard the data of a member that is running.
-fn lock_folder(folder: &MemberFolder) -> Result<File, SheafError> {
+async fn lock_folder(host: &Host, folder: &MemberFolder) -> Result<File, SheafError> {
     let disk_error = |error| folder.disk_error(error);
     let lock = folder.create().and_then(|()| File::open(&folder.path)).map_err(disk_error)?;
-    lock.try_lock().map_err(|error| match error {
-        TryLockError::WouldBlock => folder.unusable("is in use"),
-        TryLockError::Error(error) => disk_error(error),
+    let locked = once_released(host, || Ok(lock.try_lock()?)).await;
+    locked.map_err(|error| match error.kind() {
+        io::ErrorKind::WouldBlock => folder.unusable("is in use"),
+        _ => disk_error(error),
     })?;
     if !folder.is_stamped()? {
         EtcdData::new(folder).discard().and_then(|()| folder.stamp()).map_err(disk_error)?;
@@ -95,97 +110,122 @@ fn lock_folder(folder: &MemberFolder) -> Result<File, SheafError> {
     Ok(lock)
 }
 
+/// Takes a lock or a port, which the etcd of a member that was just killed may still hold.
+async fn once_released<T>(host: &Host, take: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    use io::ErrorKind::{AddrInUse, WouldBlock};
+    let deadline = host.now() + timeouts::ETCD_DYING;
+    loop {
+        match take() {
+            Err(error)
+                if matches!(error.kind(), AddrInUse | WouldBlock) && host.now() < deadline =>
+            {
+                host.sleep(timeouts::ETCD_EXIT_POLL).await;
+            }
+            taken => return taken,
+        }
+    }
+}
+
 struct Launch<'a> {
     host: &'a Host,
     site: &'a Site,
     member: &'a CatalogMember,
-    others: Vec<&'a CatalogMember>,
+    others: Others<'a>,
     folder: &'a MemberFolder,
     data: EtcdData<'a>,
 }
 
 impl Launch<'_> {
-    /// Readies the disk and the membership for etcd to start.
-    async fn prepare(&self) -> Result<StartMode, SheafError> {
-        let Self { host, site, member, others, folder, data } = self;
+    /// Readies the disk and the membership, and gives the command that starts etcd.
+    async fn prepare(&self) -> Result<Command, SheafError> {
+        let Self { host, member, others, folder, data, .. } = self;
         let disk_error = |error| folder.disk_error(error);
         let address = peer_address(member);
-        let listener = host.listen(&Address::Network(address.to_owned()));
+        let listener =
+            once_released(host, || host.listen(&Address::Network(address.to_owned()))).await;
         let listener = listener.map_err(|error| cannot_listen(address, &error))?;
-        let status =
-            LogStatus { position: data.position().map_err(disk_error)?, member: member.id };
-        let start = StartupCheck { host, site, others, status }.decide(listener).await;
-        tracing::info!(?start, ?status.position, "starting etcd");
-        if start == StartMode::Anew {
-            data.discard().map_err(disk_error)?;
-            self.rejoin().await;
-        }
-        Ok(start)
+        let mut disk = data.describe(member.id).map_err(disk_error)?;
+        let start = others.decide(disk.clone(), listener).await;
+        tracing::info!(?start, ?disk.position, "starting etcd");
+        let (incarnation, state) = match start {
+            StartMode::FromDisk { incarnation } => (incarnation, "--initial-cluster-state=new"),
+            StartMode::Anew => {
+                data.discard().map_err(disk_error)?;
+                disk.position = RaftPosition::Blank;
+                (self.rejoin().await, "--initial-cluster-state=existing")
+            }
+        };
+        data.record_start(disk, incarnation).map_err(disk_error)?;
+        let mut command = self.command().map_err(disk_error)?;
+        self.add_keys(&mut command, incarnation).map_err(disk_error)?;
+        command.arg(state);
+        Ok(command)
     }
 
-    async fn rejoin(&self) {
+    /// Gives the incarnation that has taken this member in.
+    async fn rejoin(&self) -> u64 {
+        let limit = timeouts::ETCD_MEMBERSHIP_CHANGE;
         let channel = |other: &&CatalogMember| Channel::new(self.host, self.site, &other.address);
-        let mut backoff = Backoff::up_to(timeouts::ETCD_MEMBERSHIP_CHANGE / 4);
-        for other in self.others.iter().cycle() {
-            match self
-                .host
-                .timeout(timeouts::ETCD_MEMBERSHIP_CHANGE, self.change_identity(&channel(other)))
-                .await
-            {
-                Some(Ok(())) => break,
+        let mut backoff = Backoff::up_to(limit / 4);
+        let mut in_turn = self.others.members.iter().cycle();
+        let incarnation = loop {
+            let other = channel(in_turn.next().expect("there are other members"));
+            match self.host.timeout(limit, self.change_identity(&other)).await {
+                Some(Ok(incarnation)) => break incarnation,
                 Some(Err(error)) => {
                     tracing::warn!("cannot rejoin through {}: {error}", other.address)
                 }
                 None => tracing::warn!("cannot rejoin through {}: no answer", other.address),
             }
             backoff.wait(self.host).await;
-        }
+        };
         // etcd asks either of the others who the members are, and exits if it is not among them.
-        let channels: Vec<_> = self.others.iter().map(channel).collect();
-        self.host
-            .timeout(
-                timeouts::ETCD_MEMBERSHIP_CHANGE,
-                join_all(channels.iter().map(Channel::barrier)),
-            )
-            .await;
+        let channels: Vec<_> = self.others.members.iter().map(channel).collect();
+        self.host.timeout(limit, join_all(channels.iter().map(Channel::barrier))).await;
+        incarnation
     }
 
-    async fn change_identity(&self, channel: &Channel) -> Result<(), EtcdError> {
+    async fn change_identity(&self, channel: &Channel) -> Result<u64, EtcdError> {
         let peer_url = url(peer_address(self.member));
         channel.barrier().await?;
         let members = channel.call(&ListMembers {}).await?.members;
         if let Some(former) = members.iter().find(|member| member.peer_urls.contains(&peer_url)) {
             channel.call(&RemoveMember { id: former.id }).await?;
         }
-        channel.call(&AddMember { peer_url }).await
+        let ((), incarnation) = channel.call_with_incarnation(&AddMember { peer_url }).await?;
+        Ok(incarnation)
     }
 
     fn command(&self) -> io::Result<Command> {
-        let name = format!("member-{}-pid-{}", self.member.id, process::id());
-        let (client, peer) = (&self.member.address, peer_address(self.member));
+        let client = &self.member.address;
+        let peer = peer_address(self.member);
         let entry =
             |other: &&CatalogMember| format!(",member-{}={}", other.id, url(peer_address(other)));
-        let others: String = self.others.iter().map(entry).collect();
-        let mut command = etcd();
+        let others: String = self.others.members.iter().map(entry).collect();
+        let mut command = without_settings("sh");
+        command.args(["-c", EXEC_ETCD, "sh"]);
+        command.args([format!("member-{}", self.member.id), format!("{}{others}", url(peer))]);
         command.args(SETTINGS).arg("--data-dir").arg(&self.data.path).args([
-            format!("--name={name}"),
-            format!("--initial-cluster={name}={}{others}", url(peer)),
             format!("--initial-cluster-token={}", self.site.cluster.id),
             format!("--advertise-client-urls={}", url(client)),
             format!("--initial-advertise-peer-urls={}", url(peer)),
             format!("--listen-client-urls={}", url(listening_place(client)?)),
             format!("--listen-peer-urls={}", url(listening_place(peer)?)),
         ]);
-        self.add_keys(&mut command)?;
         Ok(command)
     }
 
-    /// Members check that each other's certificates name the host in their peer address.
-    fn add_keys(&self, command: &mut Command) -> io::Result<()> {
-        let (secret, certificate) = (self.site.secret_dir(), self.folder.path.join("cert.pem"));
+    /// Members check that each other's certificates name the host in their peer address, and
+    /// their own `incarnation`. So one that the others have left behind can never reach them again.
+    fn add_keys(&self, command: &mut Command, incarnation: u64) -> io::Result<()> {
+        let secret = self.site.secret_dir();
+        let certificate = self.folder.path.join("cert.pem");
         let address = peer_address(self.member);
         let host = address.rsplit_once(':').map_or(address, |(host, _port)| host);
-        fs::write(&certificate, Keys::certify(&secret, host.trim_matches(['[', ']']))?)?;
+        let incarnation = incarnation_name(incarnation);
+        let names = [host.trim_matches(['[', ']']), &incarnation];
+        fs::write(&certificate, Keys::certify(&secret, &names)?)?;
+        command.arg("--peer-cert-allowed-hostname").arg(incarnation);
         for port in ["--", "--peer-"] {
             command.arg(format!("{port}cert-file")).arg(&certificate);
             command.arg(format!("{port}key-file")).arg(secret.join(Keys::KEY_FILE));
@@ -196,8 +236,8 @@ impl Launch<'_> {
 }
 
 /// etcd would take settings, and proxies, from the environment.
-fn etcd() -> Command {
-    let mut command = Command::new("etcd");
+fn without_settings(program: &str) -> Command {
+    let mut command = Command::new(program);
     command.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
     command
 }

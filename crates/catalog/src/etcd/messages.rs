@@ -125,8 +125,6 @@ struct Put {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct TransactionReply<E: Message + Default + Debug = KeyValue> {
-    #[prost(message, optional, tag = "1")]
-    header: Option<Header>,
     #[prost(bool, tag = "2")]
     pub conditions_held: bool,
     #[prost(message, optional, tag = "3")]
@@ -134,21 +132,10 @@ pub struct TransactionReply<E: Message + Default + Debug = KeyValue> {
 }
 
 impl<E: Message + Default + Debug> TransactionReply<E> {
-    /// Raft's term when the transaction was applied.
-    pub fn term(&self) -> u64 {
-        self.header.as_ref().map_or(0, |header| header.term)
-    }
-
     /// All that was read, in order.
     pub fn into_entries(self) -> Vec<E> {
         self.results.and_then(|results| results.reads).unwrap_or_default().entries
     }
-}
-
-#[derive(Clone, PartialEq, Message)]
-struct Header {
-    #[prost(uint64, tag = "4")]
-    term: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -221,6 +208,22 @@ impl Method for AddMember {
     type Reply = ();
 }
 
+/// Answered from what the member itself knows, with or without a quorum.
+#[derive(Clone, PartialEq, Message)]
+pub struct AskStatus {}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct EtcdStatus {
+    /// Zero if it knows of none.
+    #[prost(uint64, tag = "4")]
+    pub leader: u64,
+}
+
+impl Method for AskStatus {
+    const PATH: &str = "/etcdserverpb.Maintenance/Status";
+    type Reply = EtcdStatus;
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -228,8 +231,7 @@ mod tests {
     /// The result of one operation, that found `count` empty entries.
     fn result(count: usize) -> Vec<u8> {
         let reads = Some(Reads { entries: vec![(); count] });
-        TransactionReply { header: None, conditions_held: true, results: Some(Results { reads }) }
-            .encode_to_vec()
+        TransactionReply { conditions_held: true, results: Some(Results { reads }) }.encode_to_vec()
     }
 
     #[test]

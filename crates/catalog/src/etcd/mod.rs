@@ -2,7 +2,7 @@
 //!
 //! `client` implements the catalog, by sending `messages` over a `channel` to each member. `launch`
 //! starts a member. Before that, `startup_check` compares the `data` of all members, and decides
-//! whether this one may keep its own.
+//! whether this one may keep its own. Afterwards, `supervise` ends an etcd that is left behind.
 
 mod channel;
 mod client;
@@ -10,6 +10,7 @@ mod data;
 mod launch;
 mod messages;
 mod startup_check;
+mod supervise;
 
 pub(crate) use client::EtcdClient;
 pub(crate) use data::EtcdData;
@@ -19,5 +20,6 @@ pub(crate) use launch::{identify, run};
 /// and a segment of its log. The fuzzer calls this.
 pub fn decode_as_etcd(bytes: &[u8]) -> impl std::fmt::Debug {
     use messages::{ListMembers, Method, Transaction};
-    (Transaction::reply(bytes), ListMembers::reply(bytes), data::RaftPosition::Blank.after(bytes))
+    let position = data::position_after(sheaf_core::etcd_start::RaftPosition::Blank, bytes);
+    (Transaction::reply(bytes), ListMembers::reply(bytes), position)
 }

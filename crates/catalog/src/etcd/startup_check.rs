@@ -1,17 +1,15 @@
 //! Whether a member that is starting may use its disk.
 //!
-//! Raft trusts every disk. A member that votes with an old one can elect a member that lags, and
-//! the two will erase what the third had committed. A member cannot tell that its disk is old, so
-//! it waits, without voting, until one of these rules lets it go on:
+//! It waits, without voting, until one of these lets it go on:
 //!
-//! 1. **The other two have a quorum.** They hold all that was committed. It starts anew.
-//! 2. **All three are present, and one that is waiting has a shorter log.** It starts from its
-//!    disk. The member that is furthest behind stays out, so the longest log is in the first
-//!    election and wins it. While at most one disk is old or blank, that log holds all that was
-//!    committed.
+//! 1. **The other two have a quorum.** It starts anew, in their incarnation.
+//! 2. **It is ahead in the [best pair](sheaf_core::etcd_start) of the waiting members.** It draws an
+//!    incarnation, and invites the other. If the third is absent it first waits a while, which may
+//!    save a recovery. No safety rests on that wait.
+//! 3. **It is invited.**
 //!
-//! No timeout lets a member go on. A member with a blank disk goes on only by the first rule, so
-//! starting one is how an operator tells the others not to wait for a disk that is lost.
+//! A member goes on in only one of these ways. If its partner does not, it is left without a
+//! leader, and [comes back here](super::supervise).
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -20,107 +18,166 @@ use std::time::Duration;
 use futures::future::{join_all, select_all};
 use serde::{Deserialize, Serialize};
 use sheaf_core::cluster::CatalogMember;
+use sheaf_core::etcd_start::{MemberDisk, best_pair};
 use sheaf_core::requests;
 use sheaf_core::timeouts;
 use sheaf_net::os::Site;
-use sheaf_net::{Backoff, Host, Incoming, Listener, Peer, Router};
+use sheaf_net::{Backoff, Host, Incoming, Listener, Peer, Router, Watched};
 
-use self::MemberState::{Away, Running, Waiting};
 use super::channel::Channel;
-use super::data::RaftPosition;
 
-const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
+const EXPLAIN_EVERY: Duration = Duration::from_secs(15);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
-/// How far a waiting member's log goes. The member's number breaks ties.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LogStatus {
-    pub position: RaftPosition,
-    pub member: u16,
+/// A member that waits to start.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Waiting {
+    disk: MemberDisk,
+    /// Tells this wait from any other, in which the member may have another disk.
+    nonce: u64,
 }
 
 /// Asked at a member's peer address, where it listens until etcd takes over.
 #[derive(Serialize, Deserialize)]
-struct AskLogStatus;
+struct AskWaiting;
 
-requests! {
-    99: AskLogStatus => LogStatus;
+/// Has the member start from its disk, if it is still in the wait with this `nonce`.
+#[derive(Serialize, Deserialize)]
+struct Invite {
+    nonce: u64,
+    incarnation: u64,
 }
 
-#[derive(PartialEq)]
-enum MemberState {
-    Away,
-    Waiting(LogStatus),
-    Running,
+requests! {
+    99: AskWaiting => Waiting;
+    101: Invite => ();
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum StartMode {
     Anew,
-    FromDisk,
+    FromDisk { incarnation: u64 },
 }
 
-pub struct StartupCheck<'a> {
+/// The two other members, as one member reaches them.
+pub struct Others<'a> {
     pub host: &'a Host,
     pub site: &'a Site,
-    pub others: &'a [&'a CatalogMember],
-    pub status: LogStatus,
+    pub members: Vec<&'a CatalogMember>,
 }
 
-impl StartupCheck<'_> {
-    /// Waits until a rule applies, and meanwhile answers the other members' [`AskLogStatus`].
-    pub async fn decide(&self, listener: Box<dyn Listener>) -> StartMode {
-        let answer = |status: Arc<LogStatus>, _: Incoming<AskLogStatus>| async move { *status };
-        let service = Router::new(Arc::new(self.status)).on(answer).build();
-        let has_disk = self.status.position != RaftPosition::Blank;
-        let quorums =
-            self.others.iter().map(|other| Box::pin(self.until(|| self.has_quorum(other))));
+/// What a waiting member serves.
+struct Desk {
+    waiting: Waiting,
+    invitation: Watched<Option<u64>>,
+}
+
+impl Desk {
+    async fn describe(self: Arc<Self>, _: Incoming<AskWaiting>) -> Waiting {
+        self.waiting.clone()
+    }
+
+    async fn accept(self: Arc<Self>, invite: Incoming<Invite>) {
+        let Invite { nonce, incarnation } = invite.request;
+        if nonce == self.waiting.nonce {
+            self.invitation.update(|invitation| *invitation = Some(incarnation));
+        }
+    }
+}
+
+impl Others<'_> {
+    /// Waits until the member with this `disk` may start, and meanwhile answers the others.
+    pub async fn decide(&self, disk: MemberDisk, listener: Box<dyn Listener>) -> StartMode {
+        let waiting = Waiting { disk, nonce: self.host.random() };
+        let desk = Arc::new(Desk { waiting, invitation: Watched::new(None) });
+        let service = Router::new(desk.clone()).on(Desk::describe).on(Desk::accept).build();
+        let serve = sheaf_net::serve(self.host, listener, service, timeouts::CATALOG_MEMBER_PROBE);
+        let quorums = self.members.iter().map(|other| Box::pin(self.until_quorum(other)));
         tokio::select! {
             biased;
-            never = sheaf_net::serve(self.host, listener, service, timeouts::CATALOG_MEMBER_PROBE) => match never {},
+            never = serve => match never {},
             _ = select_all(quorums) => StartMode::Anew,
-            () = self.until(|| self.is_ahead_of_another()), if has_disk => StartMode::FromDisk,
+            incarnation = desk.invitation.wait_for(|invitation| *invitation) => {
+                StartMode::FromDisk { incarnation }
+            }
+            incarnation = self.invite_partner(&desk.waiting.disk) => {
+                StartMode::FromDisk { incarnation }
+            }
             never = self.explain_the_wait() => match never {},
         }
     }
 
+    /// Those that are waiting to start.
+    pub async fn waiting(&self) -> Vec<Waiting> {
+        let ask = async |other| {
+            let limit = timeouts::CATALOG_MEMBER_PROBE;
+            self.host.timeout(limit, self.peer(other).call(&AskWaiting)).await?.ok()
+        };
+        join_all(self.members.iter().copied().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    fn peer(&self, other: &CatalogMember) -> Peer {
+        Peer::new(self.host, peer_address(other), timeouts::CATALOG_MEMBER_PROBE)
+    }
+
     /// This member is not running, so any quorum is one without it.
-    async fn has_quorum(&self, other: &CatalogMember) -> bool {
-        Channel::new(self.host, self.site, &other.address).barrier().await.is_ok()
-    }
-
-    async fn is_ahead_of_another(&self) -> bool {
-        let states = join_all(self.others.iter().map(|other| self.state_of(other))).await;
-        let is_behind = |other: &_| matches!(other, Waiting(status) if *status < self.status);
-        !states.contains(&Away) && states.iter().any(is_behind)
-    }
-
-    async fn state_of(&self, other: &CatalogMember) -> MemberState {
-        let address = peer_address(other);
-        if Channel::new(self.host, self.site, address).connects().await {
-            return Running;
+    async fn until_quorum(&self, other: &CatalogMember) {
+        let mut backoff = Backoff::up_to(LONGEST_PAUSE);
+        loop {
+            let channel = Channel::new(self.host, self.site, &other.address);
+            let answer = self.host.timeout(timeouts::CATALOG_MEMBER_PROBE, channel.barrier()).await;
+            if let Some(Ok(_)) = answer {
+                return;
+            }
+            backoff.wait(self.host).await;
         }
-        Peer::new(self.host, address, timeouts::CATALOG_MEMBER_PROBE)
-            .call(&AskLogStatus)
-            .await
-            .map_or(Away, Waiting)
+    }
+
+    /// Gives the incarnation to which this member has invited another.
+    async fn invite_partner(&self, own: &MemberDisk) -> u64 {
+        let Waiting { disk, nonce } = self.find_partner(own).await;
+        let partner = self.members.iter().find(|other| other.id == disk.member);
+        let incarnation = self.host.random();
+        if let Some(partner) = partner {
+            let invite = Invite { nonce, incarnation };
+            // An error says nothing: a partner that accepts stops answering at once.
+            self.host
+                .timeout(timeouts::CATALOG_MEMBER_PROBE, self.peer(partner).call(&invite))
+                .await;
+        }
+        incarnation
+    }
+
+    async fn find_partner(&self, own: &MemberDisk) -> Waiting {
+        let mut backoff = Backoff::up_to(LONGEST_PAUSE);
+        let mut first_seen = None;
+        loop {
+            let asked = self.host.now();
+            let waiting = self.waiting().await;
+            let are_all_present = waiting.len() == self.members.len();
+            let disks = Vec::from_iter(waiting.iter().map(|other| &other.disk).chain([own]));
+            let pair = best_pair(&disks).filter(|pair| pair.ahead == own.member);
+            let is_partner = |other: &Waiting| pair.is_some_and(|p| p.behind == other.disk.member);
+            if let Some(partner) = waiting.into_iter().find(is_partner) {
+                let waited = asked - *first_seen.get_or_insert(asked);
+                if are_all_present || waited >= timeouts::ETCD_THIRD_MEMBER {
+                    return partner;
+                }
+            } else {
+                first_seen = None;
+            }
+            backoff.wait(self.host).await;
+        }
     }
 
     async fn explain_the_wait(&self) -> Infallible {
         loop {
             self.host.sleep(EXPLAIN_EVERY).await;
             tracing::warn!(
-                "the other members have no quorum, so this one waits until both are present. \
-                 If one is lost for good, start it with an empty folder. \
-                 If both are running, restart one of them"
+                "the other members have no quorum, and this one can start only with one that last \
+                 ran together with it. Start both. If no such two are left, start all three with \
+                 empty folders and --format, and run `sheaf recover`"
             );
-        }
-    }
-
-    async fn until<F: Future<Output = bool>>(&self, holds: impl Fn() -> F) {
-        let mut backoff = Backoff::up_to(LONGEST_PAUSE);
-        while self.host.timeout(timeouts::CATALOG_MEMBER_PROBE, holds()).await != Some(true) {
-            backoff.wait(self.host).await;
         }
     }
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sheaf_core::catalog_log::Policy;
-use sheaf_core::folder::FilePolicy;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{KeptCheckpoint, OpenAttempt, Purpose};
 use sheaf_core::{AttemptId, Epoch, FileName, SheafError, Status};
@@ -21,8 +20,6 @@ pub struct Opened {
     pub holds: Vec<KeptCheckpoint>,
     /// The cluster's policy, unless no server has started yet.
     pub policy: Option<Policy>,
-    /// The file's own policy, if it is in a folder and exists.
-    pub file_policy: Option<FilePolicy>,
 }
 
 impl Ledger {
@@ -38,30 +35,37 @@ impl Ledger {
         purpose: Purpose,
         lease: Duration,
     ) -> Result<Opened, SheafError> {
-        // A draft is being written meanwhile, so a stale record of it would give wrong bytes.
-        if matches!(purpose, Purpose::Save(_) | Purpose::Draft) || file.draft_owner().is_some() {
-            self.leave_memory(id.run).await?;
-        }
         let needs =
             if matches!(purpose, Purpose::Load(_)) { Copies::Quorum } else { Copies::Durable };
         let rule = |transaction: &mut Transaction| {
             transaction.needs = Some(Copies::Quorum);
-            if let Some(outcome) = transaction.run(id.run)?.outcomes.outcome(id.call) {
+            let run = transaction.run(id.run)?;
+            if let Some(outcome) = run.outcomes.outcome(id.call) {
                 let over = Status::Invalid.because(format!("attempt {id} is already over"));
                 return Ok(outcome.and(Err(over)));
             }
+            // Reclaiming takes an attempt that has ended to stay so.
+            if run.lapsed_in == Some(id.call) {
+                return Ok(Err(run.why_interrupted(id)));
+            }
             let record = transaction.get(&Key::file(file))?.unwrap_or_default();
-            let (policy, file_policy) = (transaction.head()?.policy, record.policy);
+            let policy = transaction.head()?.policy;
             if let Some(open) = transaction.attempt(id)? {
                 transaction.needs = Some(needs);
-                transaction.shown_commits.extend(open.holds.iter().map(|kept| kept.attempt));
-                return Ok(Ok(Opened { holds: open.holds, policy, file_policy }));
+                return Ok(Ok(Opened { holds: open.holds, policy }));
             }
             let holds = record.begin(file, purpose);
             if let Ok(holds) = holds.clone() {
-                transaction.shown_commits.extend(holds.iter().map(|kept| kept.attempt));
-                let (file, fenced) = (file.clone(), BTreeSet::new());
-                let open = OpenAttempt { id, purpose, file, holds, fenced, lease, renewals: 0 };
+                let open = OpenAttempt {
+                    id,
+                    purpose,
+                    file: file.clone(),
+                    holds,
+                    fenced: BTreeSet::new(),
+                    lease,
+                    renewals: 0,
+                    renewed_in: transaction.era()?,
+                };
                 transaction.put(&Key::open(id.run), &open);
                 transaction.needs = Some(needs);
                 // A catalog from before this moment would take the attempt's objects for garbage.
@@ -69,11 +73,11 @@ impl Ledger {
                     transaction.log();
                 }
             }
-            Ok(holds.map(|holds| Opened { holds, policy, file_policy }))
+            Ok(holds.map(|holds| Opened { holds, policy }))
         };
         let keys = keys_of(id.run, Some(file));
         self.retry_forever(|| async {
-            match self.try_change(&keys, &rule).await {
+            match self.try_change_promptly(&keys, &rule).await {
                 Err(CatalogError::NoQuorum) => Ok(Err(CatalogError::NoQuorum.into())),
                 answer => answer,
             }
@@ -93,15 +97,29 @@ impl Ledger {
         epochs: &BTreeSet<Epoch>,
     ) -> Result<bool, CatalogError> {
         self.try_change(&[Key::open(id.run).into()], |transaction| {
-            let Some(mut open) = transaction.attempt(id)? else { return Ok(false) };
+            let Some(mut open) = transaction.renew_lease(id)? else { return Ok(false) };
             open.fenced.extend(epochs);
             // A fence is logged, so that the servers notice a catalog which has lost it.
             if !epochs.is_empty() {
                 transaction.log();
             }
-            open.renewals = open.renewals.wrapping_add(1);
             transaction.put(&Key::open(id.run), &open);
             Ok(true)
+        })
+        .await
+    }
+
+    /// Ends an attempt whose lease has lapsed, if it is still open. Says why its run is then lost,
+    /// [if it is](sheaf_core::records::Run::note_lapse).
+    pub async fn end_lapsed(&self, id: AttemptId) -> Result<Option<String>, CatalogError> {
+        self.try_change(&keys_of(id.run, None), |transaction| {
+            let Some(open) = transaction.attempt(id)? else { return Ok(None) };
+            let mut run = transaction.run(id.run)?;
+            run.note_lapse(&open, transaction.era()?);
+            transaction.put(&Key::run(id.run), &run);
+            transaction.close_attempt(id.run)?;
+            transaction.needs = Some(Copies::Quorum);
+            Ok(run.outcomes.lost)
         })
         .await
     }

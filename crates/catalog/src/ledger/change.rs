@@ -2,14 +2,23 @@
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use sheaf_core::catalog_log::{Head, LogEntry};
 use sheaf_core::quorum::Copies;
-use sheaf_net::{Backoff, InjectedBug};
+use sheaf_core::{SheafError, timeouts};
+use sheaf_net::Backoff;
 
 use super::Ledger;
 use super::transaction::Transaction;
 use crate::keys::Key;
 use crate::{CatalogError, Selector};
+
+/// A state of the catalog that the servers must confirm before a rule's result is used.
+pub(super) struct Unconfirmed {
+    head: Head,
+    written: Vec<String>,
+    needs: Copies,
+}
 
 impl Ledger {
     /// Reads the head and the selected records, even from a catalog that is outdated.
@@ -33,55 +42,85 @@ impl Ledger {
     pub(super) async fn try_change<T>(
         &self,
         keys: &[Selector],
-        mut rule: impl FnMut(&mut Transaction) -> Result<T, CatalogError>,
+        rule: impl FnMut(&mut Transaction) -> Result<T, CatalogError>,
     ) -> Result<T, CatalogError> {
+        let (result, unconfirmed) = self.swap_by(keys, rule).await?;
+        if let Some(Unconfirmed { head, written, needs }) = unconfirmed {
+            self.confirm(&head, written, needs, keys).await?;
+        }
+        Ok(result)
+    }
+
+    /// As [`Self::try_change`], for a caller that must be refused in time. A server that crawls
+    /// could otherwise draw each try out to most of a minute.
+    pub(super) async fn try_change_promptly<T>(
+        &self,
+        keys: &[Selector],
+        rule: impl FnMut(&mut Transaction) -> Result<T, CatalogError>,
+    ) -> Result<T, CatalogError> {
+        let Some((_, replication)) = &self.replicas else {
+            return self.try_change(keys, rule).await;
+        };
+        let (result, unconfirmed) = self.swap_by(keys, rule).await?;
+        if let Some(Unconfirmed { head, written, needs }) = unconfirmed {
+            let confirmed = self.confirm(&head, written, needs, keys);
+            let in_time = self.host.timeout(timeouts::quorum_try(*replication), confirmed).await;
+            in_time.ok_or(CatalogError::NoQuorum)??;
+        }
+        Ok(result)
+    }
+
+    /// As [`Self::try_change`], but if the result `is_urgent`, a server that crawls is waited for no
+    /// longer than a silent one. Gives nothing if the change was then left unconfirmed.
+    pub(super) async fn try_change_or_leave<T>(
+        &self,
+        keys: &[Selector],
+        rule: impl FnMut(&mut Transaction) -> Result<T, CatalogError>,
+        is_urgent: impl Fn(&T) -> bool,
+    ) -> Option<Result<T, CatalogError>> {
+        let (result, Unconfirmed { head, written, needs }) = match self.swap_by(keys, rule).await {
+            Ok((result, Some(unconfirmed))) => (result, unconfirmed),
+            other => return Some(other.map(|(result, _)| result)),
+        };
+        let confirmed = self.confirm(&head, written, needs, keys);
+        let confirmed = match &self.replicas {
+            Some((_, limit)) if is_urgent(&result) => self.host.timeout(*limit, confirmed).await?,
+            _ => confirmed.await,
+        };
+        Some(confirmed.map(|()| result))
+    }
+
+    /// The part of [`Self::try_change`] that concerns only the catalog.
+    pub(super) async fn swap_by<T>(
+        &self,
+        keys: &[Selector],
+        mut rule: impl FnMut(&mut Transaction) -> Result<T, CatalogError>,
+    ) -> Result<(T, Option<Unconfirmed>), CatalogError> {
         let mut backoff = Backoff::up_to(Duration::from_millis(100));
         loop {
-            let mut transaction = self.read_if_current(keys).await?;
+            let durable = Some(*self.seen_durable.lock()).filter(|seen| seen.index > 0);
+            let selectors = [keys, &Key::log_at(durable.as_slice())].concat();
+            let mut transaction = self.read_if_current(&selectors).await?;
             let result = rule(&mut transaction)?;
             let needs = transaction.needs.max(transaction.misses_run.then_some(Copies::Quorum));
-            if self.catalog.is_in_folder() {
-                if self.swap_in_folder(transaction, keys, needs.is_some()).await? {
-                    return Ok(result);
-                }
-                continue;
-            }
             let mut head = transaction.head()?;
             let (mut guarded, mut written) = (keys.to_vec(), Vec::new());
             if let Some(entry) = transaction.entry.take() {
                 written.clone_from(&entry.keys);
+                // The head is written anyway, so it costs nothing to tell those without a quorum.
+                if let Some(durable) = durable
+                    && transaction.has_passed(durable)?
+                {
+                    head.copied = head.copied.max(durable.index);
+                }
                 self.append(&mut transaction, &mut head, entry);
                 guarded.push(Key::head().into());
             }
-            let shown = std::mem::take(&mut transaction.shown_commits);
             let swap = transaction.into_swap(&guarded);
             if swap.write.is_empty() || self.catalog.swap(&swap).await? {
-                if let Some(needs) = needs
-                    && self.replicate(&head, written, needs).await? < Copies::Quorum
-                {
-                    self.require_durable_commits(head.position, &shown).await?;
-                }
-                return Ok(result);
+                return Ok((result, needs.map(|needs| Unconfirmed { head, written, needs })));
             }
             backoff.wait(&self.host).await;
-        }
-    }
-
-    /// A folder has no servers to copy a change. Instead, a result that `is_reported` to anyone
-    /// must rest on a swap, even if there is nothing to write: a read alone may be stale.
-    async fn swap_in_folder(
-        &self,
-        mut transaction: Transaction,
-        keys: &[Selector],
-        is_reported: bool,
-    ) -> Result<bool, CatalogError> {
-        transaction.date_runs(self.host.date());
-        let is_final = transaction.is_final || self.host.has_bug(InjectedBug::StaleOutcome);
-        match (transaction.changed.is_empty(), is_reported, is_final) {
-            (true, false, _) => Ok(true),
-            // Thousands of ranks may ask for the same final outcome at once.
-            (true, true, true) => self.catalog.sync().await.map(|()| true),
-            _ => self.catalog.swap(&transaction.into_swap(keys)).await,
         }
     }
 
@@ -100,5 +139,36 @@ impl Ledger {
         rule: impl Fn(&mut Transaction) -> Result<T, CatalogError>,
     ) -> T {
         self.retry_forever(|| self.try_change(keys, &rule)).await
+    }
+
+    /// As [`Self::change`], for a rule that decides no outcome. It waits for the catalog for as long
+    /// as that takes, but gives up on a quorum of servers, unless the rule needs a commit to be durable.
+    pub(super) async fn change_or_refuse<T>(
+        &self,
+        keys: &[Selector],
+        rule: impl Fn(&mut Transaction) -> Result<Result<T, SheafError>, CatalogError>,
+    ) -> Result<T, SheafError> {
+        let replication = self.replicas.as_ref().map(|(_, limit)| *limit).unwrap_or_default();
+        let lacking_since = Mutex::new(None);
+        let try_once = || async {
+            let began = self.host.now();
+            let mut may_have_committed = false;
+            let noting = |transaction: &mut Transaction| {
+                let result = rule(transaction);
+                may_have_committed = transaction.needs == Some(Copies::Durable);
+                result
+            };
+            let answer = self.try_change(keys, noting).await;
+            let mut since = lacking_since.lock();
+            if !matches!(answer, Err(CatalogError::NoQuorum)) || may_have_committed {
+                *since = None;
+                return answer;
+            }
+            match began - *since.get_or_insert(began) >= timeouts::quorum_wait(replication) {
+                true => Ok(Err(CatalogError::NoQuorum.into())),
+                false => answer,
+            }
+        };
+        self.retry_forever(try_once).await
     }
 }

@@ -5,12 +5,14 @@ use std::collections::BTreeSet;
 use sheaf_core::AttemptId;
 use sheaf_core::catalog_log::{Changes, Head, History, KEPT_CHANGES, LogEntry, LogPosition};
 use sheaf_core::quorum::Copies;
+use sheaf_core::records::File;
 use sheaf_core::snapshot::{Snapshot, SnapshotUpdate};
+use sheaf_format::Stored;
 
 use super::Ledger;
 use super::transaction::Transaction;
 use crate::keys::{Key, file_of, is_replicated};
-use crate::{CatalogError, Selector, Swap};
+use crate::{CatalogError, Selector};
 
 /// How many entries past the known end of the log are asked for, in case it has grown.
 const READ_AHEAD: u64 = 4;
@@ -24,6 +26,14 @@ pub struct CopyUpdate {
     pub ended: Vec<AttemptId>,
     /// Whether the incarnation that was read had been verified. If not, it must not be followed.
     pub is_verified: bool,
+}
+
+/// The attempts whose checkpoints are kept in a whole `copy` of the catalog. Drafts are left out.
+pub fn checkpoints_in(copy: &Changes) -> BTreeSet<AttemptId> {
+    let is_real_file = |key: &str| file_of(key).is_some_and(|name| name.draft_owner().is_none());
+    let records = copy.records.iter().filter(|(key, _)| is_real_file(key));
+    let files = records.filter_map(|(_, value)| File::decode(value.as_ref()?).ok());
+    files.flat_map(|file| file.checkpoints).map(|kept| kept.attempt).collect()
 }
 
 /// One read of the catalog that has every record which changed after some position.
@@ -87,16 +97,12 @@ impl Ledger {
         Ok(self.read_whole(since, &[Key::all_files(), Key::all_runs()]).await?.into_changes(since))
     }
 
-    /// Every file and every open attempt, checked against the servers. In a folder it is as new as
-    /// the start of this call, and durable.
+    /// Every file and every open attempt, checked against the servers.
     pub async fn snapshot(&self) -> Result<Snapshot, CatalogError> {
-        if self.catalog.is_in_folder() {
-            self.catalog.swap(&Swap::default()).await?;
-        }
         let found = self.read_if_current(&[Key::all_open(), Key::all_files()]).await?;
-        self.catalog.sync().await?;
         let snapshot = Snapshot { head: found.head()?, files: found.files()?, open: found.open()? };
-        self.replicate(&snapshot.head, Vec::new(), Copies::Quorum).await.map(|_| snapshot)
+        self.confirm(&snapshot.head, Vec::new(), Copies::Quorum, &[Key::all_files()]).await?;
+        Ok(snapshot)
     }
 
     /// Brings `snapshot` up to date, at a cost that depends only on what has changed. The servers

@@ -1,8 +1,8 @@
-//! Reading and removing the records of files.
+//! Reading the records of files, and removing them or their newest checkpoints.
 
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::File;
-use sheaf_core::{AttemptId, FileName};
+use sheaf_core::{Checkpoint, FileName, SheafError};
 
 use super::Ledger;
 use crate::CatalogError;
@@ -18,17 +18,6 @@ impl Ledger {
         .await
     }
 
-    /// The file whose newest checkpoint `id` saved, if this process has seen one.
-    pub async fn file_with_newest(
-        &self,
-        id: AttemptId,
-    ) -> Result<Option<(FileName, File)>, CatalogError> {
-        let is_newest =
-            |file: &File| file.checkpoints.last().is_some_and(|kept| kept.attempt == id);
-        let mut files = self.read_if_current(&[Key::all_files()]).await?.files()?.into_iter();
-        Ok(files.find(|(name, file)| name.draft_owner().is_none() && is_newest(file)))
-    }
-
     /// Removes a file's record, if there is one.
     pub async fn remove(&self, file: &FileName) -> Result<(), CatalogError> {
         self.try_change(&[Key::file(file).into()], |transaction| {
@@ -39,21 +28,21 @@ impl Ledger {
         .await
     }
 
-    /// Removes a file's record if `newest` saved its newest checkpoint. Gives the record that is
-    /// left.
-    pub async fn remove_if_newest(
+    /// Applies [`File::go_back`], and gives its result.
+    pub async fn go_back(
         &self,
-        file: &FileName,
-        newest: AttemptId,
-    ) -> Result<File, CatalogError> {
-        self.try_change(&[Key::file(file).into()], |transaction| {
+        name: &FileName,
+        number: Checkpoint,
+        seen: &File,
+    ) -> Result<Result<(), SheafError>, CatalogError> {
+        self.try_change(&[Key::file(name).into()], |transaction| {
+            // Even if nothing changes now: an earlier try may have found no quorum, and a rollback
+            // would then undo what this one reports.
             transaction.needs = Some(Copies::Durable);
-            let found = transaction.get(&Key::file(file))?.unwrap_or_default();
-            if found.checkpoints.last().is_some_and(|kept| kept.attempt != newest) {
-                return Ok(found);
-            }
-            transaction.remove(&Key::file(file));
-            Ok(File::default())
+            let mut file = transaction.get(&Key::file(name))?.unwrap_or_default();
+            let result = file.go_back(name, number, seen);
+            transaction.put_file(name, &file);
+            Ok(result)
         })
         .await
     }

@@ -5,7 +5,6 @@
 //! | `jobs/<name>` | [`Rendezvous`], while a run gathers | |
 //! | `runs/<run>` | [`Run`] | yes |
 //! | `open/<run>` | [`OpenAttempt`], while it has one | |
-//! | `seen/<run>` | [`LastSeen`](sheaf_core::last_seen::LastSeen), in a folder | |
 //! | `files/<name>` | [`File`] | yes |
 //! | `head`, `log/<index>` | the [log of changes](sheaf_core::catalog_log) | its nonces |
 //! | `duty` | [`MaintenanceOwner`] | |
@@ -16,12 +15,11 @@
 
 mod attempts;
 mod change;
-mod dead_runs;
 mod draft;
 mod feed;
 mod files;
 mod outcomes;
-mod read_only;
+mod proposing;
 mod recovery;
 mod replication;
 mod retry;
@@ -33,21 +31,23 @@ mod verification;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use sheaf_core::catalog_log::LogPosition;
 #[cfg(doc)]
 use sheaf_core::records::{File, MaintenanceOwner, OpenAttempt, Rendezvous, Run};
 use sheaf_net::Host;
 
 pub use self::attempts::Opened;
-pub use self::dead_runs::RunActivity;
-pub use self::draft::{DraftStart, OpenFlags};
-pub use self::feed::CopyUpdate;
-pub use self::read_only::allows_reading;
+pub use self::feed::{CopyUpdate, checkpoints_in};
+pub use self::outcomes::Recollection;
+use self::proposing::Proposer;
+pub use self::proposing::Ranks;
 pub use self::recovery::Recovery;
 pub use self::replication::Replicas;
+pub use self::runs::RecordedIn;
 use crate::Catalog;
 #[cfg(doc)]
 use crate::CatalogError;
-use crate::read_only::ReadOnlyFallback;
 
 /// The catalog, in Sheaf's own terms.
 #[derive(Clone)]
@@ -56,13 +56,26 @@ pub struct Ledger {
     catalog: Arc<dyn Catalog>,
     /// The servers, and how long to wait for each.
     replicas: Option<(Arc<dyn Replicas>, Duration)>,
-    /// The same as `catalog`, if it may have to [only read](crate::read_only).
-    fallback: Option<Arc<ReadOnlyFallback>>,
+    /// The last position that this process has seen become durable.
+    seen_durable: Arc<Mutex<LogPosition>>,
+    /// Present if this process coordinates a job.
+    proposer: Option<Arc<Proposer>>,
 }
 
 impl Ledger {
     /// The records in `catalog`, unchecked until it is given its [replicas](Self::replicated_to).
     pub fn new(host: &Host, catalog: Arc<dyn Catalog>) -> Self {
-        Self { host: host.clone(), catalog, replicas: None, fallback: None }
+        Self {
+            host: host.clone(),
+            catalog,
+            replicas: None,
+            seen_durable: Arc::default(),
+            proposer: None,
+        }
+    }
+
+    /// The same records, without a wait for any server's copy.
+    pub fn unreplicated(&self) -> Self {
+        Self::new(&self.host, self.catalog.clone())
     }
 }

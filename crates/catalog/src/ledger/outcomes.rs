@@ -1,101 +1,135 @@
 //! Giving a call its one outcome: by a commit, by an error, or by declaring its run lost.
 
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use sheaf_core::catalog_log::Head;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, Run, RunOutcomes};
-use sheaf_core::{AttemptId, Call, FileName, Outcome, RunId, SheafError, Status};
+use sheaf_core::{AttemptId, Call, FileName, Outcome, RunId};
 
 use super::Ledger;
+use super::proposing::Proposal;
 use super::transaction::Transaction;
 use crate::CatalogError;
 use crate::keys::{Key, keys_of};
 
-/// The copies that must exist before anyone is told of `outcome`. A saved checkpoint must survive
-/// the catalog. Any other outcome must come from a catalog that has lost none, unless it is a
-/// join's.
-pub(super) fn copies_for(id: AttemptId, outcome: Option<&Outcome>) -> Copies {
-    match outcome {
-        Some(Ok(report)) if report.saved_by == Some(id) => Copies::Durable,
-        _ if id.call == Call(0) => Copies::Few,
-        _ => Copies::Quorum,
+/// The copies that must exist before anyone is told the outcome that `run` has for `call`.
+fn copies_for(run: &Run, call: Call, head: &Head) -> Copies {
+    match run.outcomes.has_decided(call) {
+        true if run.decided_at <= head.copied => Copies::Few,
+        true => Copies::Durable,
+        // That the run is lost counts only in a catalog that has lost no durable outcome.
+        false => Copies::Quorum,
     }
 }
 
 /// The outcome of an attempt that was opened and has no outcome, but is no longer on record.
-pub(super) fn interrupted(id: AttemptId) -> Outcome {
-    Err(Status::Unavailable.because(format!(
-        "the catalog was restored or recovered during attempt {id}; make the call again"
-    )))
+pub(super) fn interrupted(
+    transaction: &mut Transaction,
+    id: AttemptId,
+) -> Result<Outcome, CatalogError> {
+    Ok(Err(transaction.run(id.run)?.why_interrupted(id)))
+}
+
+/// What a rank or a leader knows of its run, which the catalog may have lost.
+#[derive(Debug, Clone, Default)]
+pub struct Recollection {
+    /// The last outcome that it was given.
+    pub decided: Option<(Call, Outcome)>,
+    /// See [`Attendance::warned_in`](sheaf_core::tree::Attendance::warned_in).
+    pub warned_in: Option<u64>,
+    /// See [`Attendance::only_proposed_in`](sheaf_core::tree::Attendance::only_proposed_in).
+    pub only_proposed_in: Option<u64>,
 }
 
 impl Ledger {
     /// Gives a call that was never opened its outcome, unless it has one, and returns what it has.
     pub async fn decide(&self, id: AttemptId, outcome: Outcome) -> Outcome {
-        self.change(&keys_of(id.run, None), |transaction| {
+        self.propose(id, &keys_of(id.run, None), Proposal::SavesNothing, |transaction| {
             // A run that is still joining has lost nothing with its record, except its name.
             if id.call == Call(0) && transaction.get(&Key::run(id.run))?.is_none() {
                 let record = Run::new(format!("run-{}", id.run));
                 transaction.put(&Key::run(id.run), &record);
             }
-            self.settle_as(transaction, id, &outcome, || outcome.clone())
+            Self::settle(transaction, id, || outcome.clone())
         })
         .await
     }
 
     /// As [`Self::decide`], for an attempt that was opened and changes no file.
     pub async fn close(&self, id: AttemptId, outcome: Outcome) -> Outcome {
-        self.change(&keys_of(id.run, None), |transaction| {
+        // A catalog that has gone back must be offered the same outcome as before.
+        let first = OnceLock::new();
+        self.propose(id, &keys_of(id.run, None), Proposal::SavesNothing, |transaction| {
             let is_open = transaction.attempt(id)?.is_some();
-            let given = || if is_open { outcome.clone() } else { interrupted(id) };
-            self.settle_as(transaction, id, &outcome, given)
+            let given = if is_open { outcome.clone() } else { interrupted(transaction, id)? };
+            Self::settle(transaction, id, || first.get_or_init(|| given).clone())
         })
         .await
     }
 
     /// Changes a file by `apply` and gives the attempt the outcome of that, in one step, unless it
     /// has an outcome. Returns the one that it has. `apply` is told how many checkpoints to keep.
+    ///
+    /// It waits for a quorum of servers without limit only once `apply` has succeeded.
     pub async fn commit(
         &self,
         id: AttemptId,
         file: &FileName,
         apply: impl Fn(&mut File, u32) -> Outcome + Sync,
     ) -> Outcome {
-        self.change(&keys_of(id.run, Some(file)), |transaction| {
-            let before = transaction.get(&Key::file(file))?.unwrap_or_default();
-            let (mut after, is_open) = (before.clone(), transaction.attempt(id)?.is_some());
+        let keys = keys_of(id.run, Some(file));
+        let applied = |transaction: &mut Transaction| -> Result<_, CatalogError> {
+            let mut record = transaction.get(&Key::file(file))?.unwrap_or_default();
             let keep = transaction.head()?.policy.map_or(u32::MAX, |policy| policy.keep);
-            let outcome = Self::settle(transaction, id, || {
-                if is_open { apply(&mut after, keep) } else { interrupted(id) }
-            })?;
-            if outcome.is_ok() {
-                transaction.needs = Some(Copies::Durable);
-                if after != before {
-                    transaction.put_file(file, &after);
-                }
+            let outcome = apply(&mut record, keep);
+            Ok((record, outcome))
+        };
+        let first_fitted_in = OnceLock::new();
+        let is_unrecorded = AtomicBool::new(false);
+        let commit = |transaction: &mut Transaction| {
+            let before = transaction.get(&Key::file(file))?.unwrap_or_default();
+            let is_settled = transaction.run(id.run)?.outcomes.outcome(id.call).is_some();
+            is_unrecorded.store(false, SeqCst);
+            if is_settled || transaction.attempt(id)?.is_none() {
+                let outcome = interrupted(transaction, id)?;
+                return Self::settle(transaction, id, || outcome);
             }
-            Ok(outcome)
-        })
-        .await
-    }
-
-    /// As [`Self::settle`], for a coordinator that has come to the outcome `proposed` and has never
-    /// tried to commit. If that is an error, no catalog can have had a success, so no quorum is
-    /// needed. This is what lets a call be refused for want of servers.
-    fn settle_as(
-        &self,
-        transaction: &mut Transaction,
-        id: AttemptId,
-        proposed: &Outcome,
-        outcome: impl FnOnce() -> Outcome,
-    ) -> Result<Outcome, CatalogError> {
-        let outcome = Self::settle(transaction, id, outcome)?;
-        if proposed.is_err() && outcome.is_err() {
-            transaction.needs = Some(Copies::Few);
-            let run = transaction.run(id.run)?;
-            if run.outcomes.lost.is_some() && !self.catalog.is_in_folder() {
-                transaction.put(&Key::run(id.run), &Run { ended_by_coordinator: true, ..run });
+            let (after, outcome) = applied(transaction)?;
+            let era = transaction.era()?;
+            // A swap that this incarnation was sent earlier has lost its race: it has left no
+            // outcome, and the records that it expects have changed. Another may have applied one.
+            let may_have_committed =
+                outcome.is_ok() || first_fitted_in.get().is_some_and(|it| *it != era);
+            // A conflict may rest on a commit that is not durable. Once it is recorded, the ranks
+            // can be given nothing else, and would have to wait until that commit is.
+            if !may_have_committed {
+                is_unrecorded.store(true, SeqCst);
+                return Ok(outcome);
+            }
+            first_fitted_in.get_or_init(|| era);
+            if outcome.is_ok() && after != before {
+                transaction.put_file(file, &after);
+            }
+            Self::settle(transaction, id, || outcome)
+        };
+        let confirm_refusal = |transaction: &mut Transaction| {
+            transaction.needs = Some(Copies::Quorum);
+            // Nothing else renews it during a commit, and a quorum may be awaited for longer.
+            transaction.renew_lease(id)?;
+            Ok(applied(transaction)?.1)
+        };
+        loop {
+            let outcome = self.propose(id, &keys, Proposal::Commit, &commit).await;
+            if !is_unrecorded.load(SeqCst) {
+                return outcome;
+            }
+            // This succeeds only if the file has changed again, and the commit now fits.
+            if let Err(refusal) = self.change_or_refuse(&keys, confirm_refusal).await {
+                return self.close(id, Err(refusal)).await;
             }
         }
-        Ok(outcome)
     }
 
     /// Gives the call what `outcome` returns and ends its attempt, unless the call has an outcome.
@@ -107,31 +141,52 @@ impl Ledger {
         let mut run = transaction.run(id.run)?;
         let is_settled = run.outcomes.outcome(id.call).is_some();
         let outcome = run.outcomes.decide(id.call, outcome);
+        let head = transaction.head()?;
         if !is_settled {
+            // The swap that appends to the log fails if the head has moved.
+            run.decided_at = head.position.index + 1;
             transaction.put(&Key::run(id.run), &run);
             transaction.close_attempt(id.run)?;
         }
-        transaction.needs = Some(copies_for(id, Some(&outcome)));
+        transaction.needs = Some(copies_for(&run, id.call, &head));
         Ok(outcome)
     }
 
     /// Declares a run lost, which aborts its open attempt if that has not won its commit. `id` is
     /// the call whose outcome the caller is going to take from the result.
     pub async fn give_up(&self, id: AttemptId, reason: &str) -> Result<RunOutcomes, CatalogError> {
-        // A commit that is durable already need not wait for copies of this change.
-        let most =
-            if self.has_durable_commit(id).await? { Copies::Quorum } else { Copies::Durable };
-        self.try_change(&keys_of(id.run, None), |transaction| {
+        self.learn_outcome(id, reason, &Recollection::default()).await
+    }
+
+    /// As [`Self::give_up`], for a rank or a leader, which may `recall` more than the catalog has.
+    pub async fn learn_outcome(
+        &self,
+        id: AttemptId,
+        reason: &str,
+        recall: &Recollection,
+    ) -> Result<RunOutcomes, CatalogError> {
+        let rule = |transaction: &mut Transaction| {
             let mut record = transaction.run(id.run)?;
-            transaction.is_final = record.outcomes.lost.is_some();
+            let call_of = |decided: &Option<(Call, Outcome)>| decided.as_ref().map(|it| it.0);
+            // A rank that is still in the call before may be waiting for this.
+            if call_of(&record.outcomes.decided) < call_of(&recall.decided) {
+                record.outcomes.decided.clone_from(&recall.decided);
+                record.decided_at = 0;
+            }
             record.outcomes.give_up(reason);
             transaction.put(&Key::run(id.run), &record);
             transaction.close_attempt(id.run)?;
-            transaction.needs =
-                Some(copies_for(id, record.outcomes.outcome(id.call).as_ref()).min(most));
-            Ok(record.outcomes)
-        })
-        .await
+            transaction.needs = Some(copies_for(&record, id.call, &transaction.head()?));
+            let era = transaction.era()?;
+            if recall.only_proposed_in == Some(era) && !record.outcomes.has_decided(id.call) {
+                // No other incarnation can have had an outcome, so there is none to have lost.
+                transaction.needs = Some(Copies::Few);
+            }
+            let has_restarted = recall.warned_in.is_some_and(|it| it != era);
+            let is_known = record.outcomes.has_decided(id.call) || record.ended_by_coordinator;
+            Ok((is_known || !has_restarted).then_some(record.outcomes))
+        };
+        self.try_change(&keys_of(id.run, None), rule).await?.ok_or(CatalogError::OutcomeInDoubt)
     }
 
     /// As [`Self::give_up`], for the run's own coordinator, which `knows` every outcome so far and
@@ -144,7 +199,9 @@ impl Ledger {
     ) -> Result<RunOutcomes, CatalogError> {
         self.try_change(&keys_of(run, None), |transaction| {
             let mut record = transaction.run(run)?;
-            (record.outcomes.decided, record.ended_by_coordinator) = (knows.decided.clone(), true);
+            record.outcomes.decided.clone_from(&knows.decided);
+            record.decided_at = 0;
+            record.ended_by_coordinator = true;
             record.outcomes.give_up(reason);
             transaction.put(&Key::run(run), &record);
             transaction.close_attempt(run)?;
@@ -159,21 +216,14 @@ impl Ledger {
         Ok(record.filter(|record| record.ended_by_coordinator).map(|record| record.outcomes))
     }
 
-    /// Makes another run's attempt fail, if it is still open. That run may go on to its next call.
-    pub async fn abort(&self, id: AttemptId, error: &SheafError) -> Result<(), CatalogError> {
-        self.try_change(&keys_of(id.run, None), |transaction| {
-            if transaction.attempt(id)?.is_some() {
-                Self::settle(transaction, id, || Err(error.clone()))?.ok();
-            }
-            Ok(())
-        })
-        .await
-    }
-
     /// Why a run is lost, if the catalog says that it is. This is only a hint, since no server has
     /// confirmed it: an outcome must come from [`Self::give_up`].
     pub async fn peek_loss(&self, run: RunId) -> Result<Option<String>, CatalogError> {
-        let record = self.read(&[Key::run(run).into()]).await?.get(&Key::run(run))?;
+        let found = self.read(&[Key::run(run).into()]).await?;
+        let head = found.head()?;
+        let is_verified = head.outdated.is_none() && head.verified == Some(found.incarnation);
+        // A record without a name only stands in for a missing one, which a recovery may bring back.
+        let record = found.get(&Key::run(run))?.filter(|run| is_verified || !run.job.is_empty());
         Ok(record.and_then(|record| record.outcomes.lost))
     }
 }

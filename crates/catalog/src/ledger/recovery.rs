@@ -3,12 +3,12 @@
 //! The catalog stays marked as outdated from the first step to the last, so nobody uses it half
 //! filled, and no server's copy moves. A recovery that stops halfway can simply be run again.
 
-use sheaf_core::catalog_log::{Head, History, LogEntry, LogPosition, Policy};
+use sheaf_core::catalog_log::{Head, History, LogEntry, LogPosition, Policy, generation_after};
 
 use super::Ledger;
 use super::transaction::Transaction;
 use crate::CatalogError;
-use crate::keys::{Key, is_replicated};
+use crate::keys::{FILES, Key, is_replicated};
 
 /// The most keys that are removed in one swap.
 const BATCH: usize = 4096;
@@ -111,15 +111,20 @@ impl Recovery<'_> {
         newest: u64,
         incarnation: u64,
     ) -> Result<(), CatalogError> {
-        let position = LogPosition { generation: newest + 1, ..history.position() };
+        let generation = generation_after(newest, self.ledger.host.date());
+        let position = LogPosition { generation, ..history.position() };
         let trimmed = history.index - history.nonces.len() as u64;
+        let recovery = self.ledger.host.random();
         self.step(|transaction| {
             for (index, nonce) in history.changes() {
                 transaction.put(&Key::log(index), &LogEntry { nonce, ..LogEntry::default() });
             }
             let (policy, verified) = (policy.clone(), Some(incarnation));
             let mut head = Head { position, trimmed, verified, policy, ..Head::default() };
-            self.ledger.append(transaction, &mut head, LogEntry::default());
+            head.recovery = recovery;
+            // The prefix stands for every file: none may be shown before this change is durable.
+            let entry = LogEntry { keys: vec![FILES.into()], ..LogEntry::default() };
+            self.ledger.append(transaction, &mut head, entry);
         })
         .await
     }

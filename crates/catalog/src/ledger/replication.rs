@@ -5,21 +5,24 @@
 //!
 //! A caller that cannot reach a quorum may go by what others have recorded in the catalog's head:
 //! that this incarnation has been verified, and how far the log is durable.
+//!
+//! A verified catalog has lost nothing, but may still. So every answer passes [`Ledger::confirm`],
+//! which lets none rest on a change to a file unless that change is durable.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use sheaf_core::AttemptId;
-use sheaf_core::catalog_log::{Head, KEPT_CHANGES, LogEntry, LogPosition};
+use sheaf_core::catalog_log::{Head, KEPT_CHANGES, LogEntry, LogPosition, Policy};
 use sheaf_core::message::server::Replicate;
 use sheaf_core::quorum::Copies;
+use sheaf_core::timeouts;
 use sheaf_net::InjectedBug;
 
 use super::Ledger;
-use super::outcomes::copies_for;
-use crate::CatalogError;
-use crate::keys::Key;
+use super::transaction::Transaction;
+use crate::keys::{FILES, Key, file_of};
+use crate::{CatalogError, Selector};
 
 /// How often a caller that reaches too few servers asks whether the catalog knows of more copies.
 const POLLS: u32 = 8;
@@ -33,11 +36,11 @@ pub trait Replicas: Send + Sync {
     /// Sends `request` to all of them, and waits until it is durable or all that can have answered.
     /// Once `limit` has passed, the `needed` copies will do. Also says where the copies are that
     /// have gone further and, if there is no quorum, those whose servers answer but did not
-    /// confirm.
+    /// confirm. Quorums are those of the catalog's `policy`, if it has one yet.
     async fn replicate(
         &self,
         request: Replicate,
-        parity: Option<u8>,
+        policy: Option<&Policy>,
         needed: Copies,
         limit: Duration,
     ) -> (Copies, Vec<LogPosition>);
@@ -46,8 +49,38 @@ pub trait Replicas: Send + Sync {
 impl Ledger {
     /// The same ledger, checked against `replicas`. It waits `limit` for those that are slow.
     pub fn replicated_to(&self, replicas: Arc<dyn Replicas>, limit: Duration) -> Self {
-        let replicas = (!self.catalog.is_in_folder()).then_some((replicas, limit));
+        let replicas = Some((replicas, limit));
         Self { replicas, ..self.clone() }
+    }
+
+    /// The same ledger, for a caller that has just waited for the slow servers in vain.
+    pub(super) fn hurried(&self) -> Self {
+        let Some((replicas, limit)) = &self.replicas else { return self.clone() };
+        self.replicated_to(replicas.clone(), timeouts::repeated_replication(*limit))
+    }
+
+    /// Succeeds if an answer may be given that rests on the records which were `read` in the state
+    /// that ends in `head`. The rule that made it has `written` some keys, and `needs` these copies.
+    pub(super) async fn confirm(
+        &self,
+        head: &Head,
+        written: Vec<String>,
+        needs: Copies,
+        read: &[Selector],
+    ) -> Result<(), CatalogError> {
+        let has_changed_file = written.iter().any(|key| file_of(key).is_some());
+        let copies = self.replicate(head, written, needs).await?;
+        let is_tiny = head.policy.as_ref().is_some_and(Policy::reads_with_fewer_than_it_commits);
+        match (needs, copies) {
+            // One lost server would leave a reader unable to tell that this was reported.
+            (_, Copies::Durable) if has_changed_file && is_tiny && self.replicas.is_some() => {
+                self.record_durable(head.position, 0).await
+            }
+            (Copies::Quorum, Copies::Few | Copies::Quorum) => {
+                self.require_durable_files(head.position, read).await
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Has the servers copy the state that ends in `head`, in which `keys` changed last. Fails if
@@ -62,11 +95,16 @@ impl Ledger {
             self.replicas.as_ref().filter(|_| !self.host.has_bug(InjectedBug::NoReplication));
         let Some((replicas, limit)) = replicas else { return Ok(Copies::Durable) };
         head.require_cluster(replicas.cluster()).map_err(CatalogError::Foreign)?;
-        let (position, parity) = (head.position, head.policy.as_ref().map(|policy| policy.parity));
-        let (is_own_change, request) = (!keys.is_empty(), Replicate { position, keys });
+        let position = head.position;
+        let is_own_change = !keys.is_empty();
+        let request = Replicate { position, keys };
         // A verified catalog is as good as a quorum, so only durability is worth a long wait.
         let awaited = if needed == Copies::Durable { needed } else { Copies::Few };
-        let (copies, others) = replicas.replicate(request, parity, awaited, *limit).await;
+        let (copies, others) =
+            replicas.replicate(request, head.policy.as_ref(), awaited, *limit).await;
+        if copies == Copies::Durable {
+            *self.seen_durable.lock() = position;
+        }
         if copies >= needed.max(Copies::Quorum) {
             // If a copy has taken this catalog's place, the servers have changes that it lacks.
             if !is_own_change && !others.is_empty() {
@@ -112,55 +150,31 @@ impl Ledger {
         found.head()
     }
 
-    /// Whether attempt `id` has committed, in the part of the log that is known to be durable.
-    pub(super) async fn has_durable_commit(&self, id: AttemptId) -> Result<bool, CatalogError> {
-        if self.replicas.is_none() || self.catalog.is_in_folder() {
-            return Ok(false);
-        }
-        let mut found = self.read_if_current(&[Key::run(id.run).into()]).await?;
-        let (head, outcome) = (found.head()?, found.run(id.run)?.outcomes.outcome(id.call));
-        // The entries that a recovery writes name no attempts, and it knows of no copies.
-        if copies_for(id, outcome.as_ref()) < Copies::Durable
-            || head.copied == 0
-            || head.position.index - head.copied > KEPT_CHANGES as u64
-        {
-            return Ok(false);
-        }
-        let later: Vec<_> = (head.copied + 1..=head.position.index).map(Key::log).collect();
-        let found = self
-            .read_if_current(&later.iter().cloned().map(Into::into).collect::<Vec<_>>())
-            .await?;
-        let is_other = |key| {
-            Ok::<_, CatalogError>(
-                found.get(key)?.is_some_and(|entry: LogEntry| entry.ended != Some(id)),
-            )
-        };
-        later.iter().try_fold(true, |so_far, key| Ok::<_, CatalogError>(so_far && is_other(key)?))
-    }
-
-    /// Fails unless the catalog shows that these `commits`, which it had at `ours`, are durable. A
-    /// verified catalog has lost nothing, but it can still lose a commit that too few servers have.
-    /// That attempt then fails, so nobody may have read its checkpoint.
-    pub(super) async fn require_durable_commits(
+    /// Fails unless the catalog shows that the files which were `read` at `ours` have not changed
+    /// since the last position that is known to be durable. The state at that position would not do
+    /// for an answer: a later change may be durable too, and may have been reported.
+    async fn require_durable_files(
         &self,
         ours: LogPosition,
-        commits: &[AttemptId],
+        read: &[Selector],
     ) -> Result<(), CatalogError> {
-        if commits.is_empty() {
+        let is_listing = read.contains(&Key::all_files());
+        let was_read = |key: &String| {
+            let Some(file) = file_of(key) else { return false };
+            read.contains(&Selector::Key(key.clone())) || is_listing && file.draft_owner().is_none()
+        };
+        let is_file = |one: &Selector| matches!(one, Selector::Key(key) if was_read(key));
+        if !is_listing && !read.iter().any(is_file) {
             return Ok(());
         }
-        let runs = commits.iter().map(|id| Key::run(id.run).into());
-        let found = self.read_if_current(&Vec::from_iter(runs.chain([Key::all_log()]))).await?;
-        if !found.includes(ours)? {
+        let found = self.read_if_current(&[Key::all_log()]).await?;
+        if !found.has_passed(ours)? {
             return Err(CatalogError::Unreachable("it was restored or recovered just now".into()));
         }
-        let head = found.head()?;
-        for index in head.copied.max(head.trimmed) + 1..=ours.index {
-            let ended = found.get(&Key::log(index))?.and_then(|entry| entry.ended);
-            let Some(id) = ended.filter(|id| commits.contains(id)) else { continue };
-            // A run goes on to another call, or leaves, only once it has seen its commit durable.
-            let decided = found.get(&Key::run(id.run))?.and_then(|run| run.outcomes.decided);
-            if decided.is_some_and(|(call, _)| call == id.call) {
+        let is_at_stake = |key: &String| key == FILES || was_read(key);
+        for index in found.head()?.copied + 1..=ours.index {
+            let entry = found.get(&Key::log(index))?;
+            if entry.is_none_or(|entry| entry.keys.iter().any(is_at_stake)) {
                 return Err(CatalogError::NoQuorum);
             }
         }
@@ -224,8 +238,17 @@ impl Ledger {
         if position.index >= seen.trimmed + 2 * checkpoint {
             trim_to = (position.index - checkpoint).min(seen.trimmed + BATCH);
         }
+        self.record_durable(position, trim_to).await
+    }
+
+    /// Records that the log is durable up to `position`, and removes its entries up to `trim_to`.
+    async fn record_durable(
+        &self,
+        position: LogPosition,
+        trim_to: u64,
+    ) -> Result<(), CatalogError> {
         let keys = [Key::head().into(), Key::log(position.index).into()];
-        self.try_change(&keys, |transaction| {
+        let rule = |transaction: &mut Transaction| {
             let (head, entry) = (transaction.head()?, transaction.get(&Key::log(position.index))?);
             if entry.is_some_and(|entry| entry.nonce == position.nonce) {
                 (head.trimmed + 1..=trim_to).for_each(|old| transaction.erase(&Key::log(old)));
@@ -234,7 +257,7 @@ impl Ledger {
                 transaction.put(&Key::head(), &Head { trimmed, copied, ..head });
             }
             Ok(())
-        })
-        .await
+        };
+        self.swap_by(&keys, rule).await.map(drop)
     }
 }

@@ -9,15 +9,21 @@ use super::transaction::Transaction;
 use crate::CatalogError;
 use crate::keys::Key;
 
+/// Which catalog a run was recorded in.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RecordedIn {
+    generation: u64,
+    incarnation: u64,
+}
+
 impl Ledger {
-    /// Records a new run, and where its ranks can find it if they need to. Gives the generation of
-    /// the catalog that has them.
+    /// Records a new run, and where its ranks can find it if they need to.
     pub async fn start_run(
         &self,
         job: &str,
         run: RunId,
         address: Option<&str>,
-    ) -> Result<u64, CatalogError> {
+    ) -> Result<RecordedIn, CatalogError> {
         let record = Run::new(job);
         self.try_change(&[Key::run(run).into(), Key::job(job).into()], |transaction| {
             let known = transaction.get(&Key::run(run))?;
@@ -31,20 +37,27 @@ impl Ledger {
                 transaction.put(&Key::job(job), &Rendezvous { run, address: address.to_owned() });
             }
             transaction.needs = Some(Copies::Few);
-            Ok(transaction.head()?.position.generation)
+            let generation = transaction.head()?.position.generation;
+            Ok(RecordedIn { generation, incarnation: transaction.incarnation })
         })
         .await
     }
 
-    /// Whether the catalog may have lost the rendezvous of a run that was started in `generation`.
+    /// Whether the catalog may have lost the rendezvous of a run since it was `recorded`.
     /// One that another run has replaced is not lost.
     pub async fn may_lack_rendezvous(
         &self,
+        job: &str,
         run: RunId,
-        generation: u64,
+        recorded: RecordedIn,
     ) -> Result<bool, CatalogError> {
-        let found = self.read_if_current(&[Key::run(run).into()]).await?;
-        Ok(found.head()?.position.generation != generation || found.get(&Key::run(run))?.is_none())
+        let found = self.read_if_current(&[Key::run(run).into(), Key::job(job).into()]).await?;
+        // A rendezvous that was written again is in no change of the log. So a restored catalog
+        // can lack it, although it has the run and needs no recovery.
+        let has_restarted = found.incarnation != recorded.incarnation;
+        Ok(found.head()?.position.generation != recorded.generation
+            || found.get(&Key::run(run))?.is_none()
+            || has_restarted && found.get(&Key::job(job))?.is_none())
     }
 
     /// Where the last run of `job` gathered.

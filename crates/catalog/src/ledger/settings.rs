@@ -1,15 +1,24 @@
 //! The records of the cluster as a whole: its policy, and its maintenance owner.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use sheaf_core::ServerId;
 use sheaf_core::catalog_log::{Head, Policy};
+use sheaf_core::message::server::CopyPosition;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::MaintenanceOwner;
+use sheaf_core::roster::Roster;
 
 use super::Ledger;
 use crate::CatalogError;
 use crate::keys::Key;
 
 impl Ledger {
+    /// The cluster's policy, if it has one yet. No server is asked, so this is only for display.
+    pub async fn peek_policy(&self) -> Result<Option<Policy>, CatalogError> {
+        Ok(self.read_if_current(&[]).await?.head()?.policy)
+    }
+
     /// Replaces the cluster's policy with what `change` makes of it, and gives the result.
     pub async fn change_policy(
         &self,
@@ -18,15 +27,62 @@ impl Ledger {
         self.try_change(&[], |transaction| {
             let head = transaction.head()?;
             let policy = change(head.policy.clone());
-            transaction.needs = Some(Copies::Quorum);
+            transaction.needs = Some(Copies::Durable);
             if policy != head.policy {
                 transaction.put(&Key::head(), &Head { policy: policy.clone(), ..head });
                 transaction.log();
-                transaction.needs = Some(Copies::Durable);
             }
             Ok(policy)
         })
         .await
+    }
+
+    /// Takes the cluster's [list of servers](sheaf_core::roster) to the one that is `wanted`, if
+    /// enough of those that `ask_servers` reaches have it in their files. Servers that are
+    /// `given_up` count as having it.
+    pub async fn follow_roster<F: Future<Output = BTreeMap<ServerId, CopyPosition>>>(
+        &self,
+        wanted: &Roster,
+        given_up: &BTreeSet<ServerId>,
+        ask_servers: impl FnOnce() -> F,
+    ) -> Result<(), CatalogError> {
+        let Some(policy) = self.read_if_current(&[]).await?.head()?.policy else { return Ok(()) };
+        self.finish_roster_change(&policy).await?;
+        if policy.roster == *wanted {
+            return Ok(());
+        }
+        let mut answers = ask_servers().await;
+        answers.retain(|_, answer| answer.listed == *wanted);
+        let in_favour = answers.keys().chain(given_up).copied().collect();
+        let begin =
+            |now: Option<Policy>| now.map(|now| now.changed_to(wanted, &in_favour).unwrap_or(now));
+        match self.change_policy(begin).await? {
+            Some(joint) => self.finish_roster_change(&joint).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Drops the former list from the `joint` policy, if it has one.
+    async fn finish_roster_change(&self, joint: &Policy) -> Result<(), CatalogError> {
+        if joint.former_roster.is_none() {
+            return Ok(());
+        }
+        let head = self.read_if_current(&[]).await?.head()?;
+        self.replicate(&head, Vec::new(), Copies::Durable).await?;
+        let keys = [Key::head().into(), Key::log(head.position.index).into()];
+        self.try_change(&keys, |transaction| {
+            let mut now = transaction.head()?;
+            // A catalog that has gone back may have the same policy from a change that nobody has.
+            if now.policy == head.policy && transaction.has_passed(head.position)? {
+                now.policy.iter_mut().for_each(|policy| policy.former_roster = None);
+                transaction.put(&Key::head(), &now);
+                transaction.log();
+            }
+            Ok(())
+        })
+        .await?;
+        tracing::info!(event = "servers_changed", "quorums now count in the new list of servers");
+        Ok(())
     }
 
     /// Makes `server` the maintenance owner, or renews its record. Another server is replaced only

@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 
 use sheaf_core::catalog_log::{Head, LogEntry, LogPosition};
-use sheaf_core::last_seen::LastSeen;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, KeptCheckpoint, OpenAttempt, Purpose, Run, RunOutcomes};
 use sheaf_core::{AttemptId, FileName, RunId};
 use sheaf_format::Stored;
 
-use crate::keys::{FILES, Key, OPEN, RUNS, SEEN, is_replicated};
+use crate::keys::{FILES, Key, OPEN, RUNS, is_replicated};
 use crate::{CatalogError, Item, Selector, Swap, Version};
 
 /// Records as they were read, with the changes that a rule has made to them.
@@ -23,10 +22,6 @@ pub(super) struct Transaction {
     pub entry: Option<LogEntry>,
     /// What the servers must have of the resulting state before the rule's result may be used.
     pub needs: Option<Copies>,
-    /// The attempts whose checkpoints the result lets a caller read. Their commits must be durable.
-    pub shown_commits: Vec<AttemptId>,
-    /// Whether no later change could alter the rule's result, so that a stale read will do.
-    pub is_final: bool,
     /// Whether the result rests on the absence of a run's record, which needs a quorum.
     pub misses_run: bool,
 }
@@ -49,8 +44,6 @@ impl Transaction {
             changed: BTreeMap::new(),
             entry: None,
             needs: None,
-            shown_commits: Vec::new(),
-            is_final: false,
             misses_run: false,
         }
     }
@@ -97,6 +90,12 @@ impl Transaction {
         Ok(self.get(&Key::head())?.unwrap_or_default())
     }
 
+    /// The incarnation, as roll calls count them. A recovery loses every outcome that has no copies,
+    /// although the catalog runs on, so it begins another.
+    pub fn era(&self) -> Result<u64, CatalogError> {
+        Ok(self.incarnation ^ self.head()?.recovery)
+    }
+
     /// See [`Head::continues`]. The log's entry at `position` must have been read.
     pub fn continues(&self, position: LogPosition) -> Result<bool, CatalogError> {
         Ok(self.head()?.continues(position, self.get(&Key::log(position.index))?.as_ref()))
@@ -105,6 +104,12 @@ impl Transaction {
     /// See [`Head::includes`]. The log's entry at `position` must have been read.
     pub fn includes(&self, position: LogPosition) -> Result<bool, CatalogError> {
         Ok(self.head()?.includes(position, self.get(&Key::log(position.index))?.as_ref()))
+    }
+
+    /// Whether the catalog is in the generation of `position`, and includes it. The log's entry at
+    /// `position` must have been read.
+    pub fn has_passed(&self, position: LogPosition) -> Result<bool, CatalogError> {
+        Ok(self.head()?.position.generation == position.generation && self.includes(position)?)
     }
 
     /// Ends the attempt that `run` has open, if it has one.
@@ -134,6 +139,15 @@ impl Transaction {
         Ok(self.get(&Key::open(id.run))?.filter(|open| open.id == id))
     }
 
+    /// Renews the lease of this very attempt, if it is open, and gives its record.
+    pub fn renew_lease(&mut self, id: AttemptId) -> Result<Option<OpenAttempt>, CatalogError> {
+        let Some(mut open) = self.attempt(id)? else { return Ok(None) };
+        open.renewals = open.renewals.wrapping_add(1);
+        open.renewed_in = self.era()?;
+        self.put(&Key::open(id.run), &open);
+        Ok(Some(open))
+    }
+
     /// A checkpoint that was `held`, with any repair since, if it is still kept.
     pub fn current_record(
         &self,
@@ -158,21 +172,6 @@ impl Transaction {
 
     pub fn runs(&self) -> Result<Vec<(RunId, Run)>, CatalogError> {
         self.under(RUNS, |run| run.parse().ok().map(RunId)).collect()
-    }
-
-    pub fn seen(&self) -> Result<BTreeMap<RunId, LastSeen>, CatalogError> {
-        self.under(SEEN, |run| run.parse().ok().map(RunId)).collect()
-    }
-
-    /// Records `date` as the last sign of life of each run whose records have been changed.
-    pub fn date_runs(&mut self, date: u64) {
-        let run_of = |key: &String| key.strip_prefix(RUNS).or(key.strip_prefix(OPEN))?.parse().ok();
-        for run in self.changed.keys().filter_map(run_of).map(RunId).collect::<Vec<_>>() {
-            match self.changed.get(&Key::run(run).0) {
-                Some(None) => self.erase(&Key::seen(run)),
-                _ => self.put(&Key::seen(run), &LastSeen { date, suspected: None }),
-            }
-        }
     }
 
     pub fn open(&self) -> Result<Vec<OpenAttempt>, CatalogError> {

@@ -8,8 +8,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use sheaf_core::catalog_log::{Policy, generation_after};
 use sheaf_core::message::server::CopyPosition;
-use sheaf_core::quorum::Quorums;
+use sheaf_core::roster::JointQuorums;
 use sheaf_core::{Cluster, ServerId};
 use sheaf_net::Backoff;
 
@@ -41,14 +42,18 @@ impl Ledger {
             answers = ask_servers() => answers,
             () = self.until_verified(incarnation) => return Ok(()),
         };
-        let parity = head.policy.map_or(cluster.parity, |policy| policy.parity);
-        let named = answers.values().flat_map(|answer| answer.in_service.iter().copied());
-        let unlisted = named.filter(|id| cluster.server(*id).is_none()).collect();
-        let quorums = Quorums::new(cluster, parity).with_unlisted(&unlisted);
+        let policy = head.policy.unwrap_or_else(|| Policy::of(cluster));
+        let mut quorums = policy.quorums();
+        // An empty catalog takes its list from one server's file, which may lack most servers.
+        if head.copied == 0 {
+            let named = answers.values().flat_map(|answer| answer.listed.servers());
+            let unlisted = &named.collect::<BTreeSet<_>>() - &quorums.servers();
+            quorums.0.push(policy.roster.quorums(policy.parity).with_unlisted(&unlisted));
+        }
         let positions = Vec::from_iter(answers.values().map(|answer| answer.position));
         let keys = [Key::log_at(&positions), vec![Key::head().into()]].concat();
         self.try_change(&keys, |transaction| {
-            verify_by(transaction, incarnation, &quorums, &answers)
+            verify_by(transaction, incarnation, &quorums, &answers, self.host.date())
         })
         .await
     }
@@ -68,7 +73,7 @@ impl Ledger {
     /// Verifies an `incarnation` for a recovery that has checked it, but has not heard all servers.
     pub async fn mark_verified(&self, incarnation: u64) -> Result<(), CatalogError> {
         self.try_change(&[Key::head().into()], |transaction| {
-            mark(transaction, incarnation, Some(0))
+            mark(transaction, incarnation, Some(0), self.host.date())
         })
         .await
     }
@@ -78,8 +83,9 @@ impl Ledger {
 fn verify_by(
     transaction: &mut Transaction,
     incarnation: u64,
-    quorums: &Quorums,
+    quorums: &JointQuorums,
     answers: &BTreeMap<ServerId, CopyPosition>,
+    date: u64,
 ) -> Result<(), CatalogError> {
     // The answers say nothing of a later incarnation, whose own mark must not be overwritten.
     if transaction.incarnation != incarnation {
@@ -92,18 +98,20 @@ fn verify_by(
         caught_up.extend(has_caught_up.then_some(server));
         has_objection |= !transaction.continues(position)?;
     }
-    let is_enough = match has_objection {
+    let heard = agreeing.keys().copied().collect();
+    let is_enough = quorums.all(|quorums| match has_objection {
         true => quorums.overrule(&agreeing),
-        false => quorums.have_heard_enough(&agreeing.keys().copied().collect(), &caught_up),
-    };
+        false => quorums.have_heard_enough(&heard, &caught_up),
+    });
     if !is_enough {
         return Err(CatalogError::NoQuorum);
     }
-    let is_unanimous = quorums.servers().all(|server| agreeing.contains_key(&server));
+    // A server that has not caught up may yet go back to another disk, which has more.
+    let is_unanimous = quorums.servers().is_subset(&(&heard & &caught_up));
     // If empty servers turn out not to be a new cluster, the others must still be able to object.
-    let must_outrank = !is_unanimous && !quorums.is_new_cluster(&agreeing);
+    let must_outrank = !is_unanimous && !quorums.all(|quorums| quorums.is_new_cluster(&agreeing));
     let newest = answers.values().map(|answer| answer.position.generation).max();
-    mark(transaction, incarnation, newest.filter(|_| must_outrank))
+    mark(transaction, incarnation, newest.filter(|_| must_outrank), date)
 }
 
 /// Marks the catalog as verified. If it must `outrank` a generation, the log goes on in a
@@ -112,11 +120,12 @@ fn mark(
     transaction: &mut Transaction,
     incarnation: u64,
     outrank: Option<u64>,
+    date: u64,
 ) -> Result<(), CatalogError> {
     let mut head = transaction.head()?;
     let is_first = head.verified.replace(incarnation) != Some(incarnation);
     if let Some(other) = outrank.filter(|_| is_first) {
-        head.position.generation = head.position.generation.max(other).saturating_add(1);
+        head.position.generation = generation_after(head.position.generation.max(other), date);
         transaction.log();
     }
     transaction.put(&Key::head(), &head);

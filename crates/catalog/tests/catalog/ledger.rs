@@ -5,12 +5,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use sheaf_catalog::{
-    Catalog, CatalogError, DraftStart, Item, Ledger, MemoryCatalog, OpenFlags, Replicas, Selector,
-    Swap,
-};
-use sheaf_core::catalog_log::LogPosition;
-use sheaf_core::draft::JobDraft;
+use sheaf_catalog::{Catalog, CatalogError, Item, Ledger, MemoryCatalog, Replicas, Selector, Swap};
+use sheaf_core::catalog_log::{LogPosition, Policy};
+use sheaf_core::draft::{DraftStart, JobDraft, OpenFlags};
 use sheaf_core::message::server::Replicate;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
@@ -53,7 +50,7 @@ impl Replicas for OutOfTouch {
     async fn replicate(
         &self,
         _: Replicate,
-        _: Option<u8>,
+        _: Option<&Policy>,
         _: Copies,
         _: Duration,
     ) -> (Copies, Vec<LogPosition>) {
@@ -111,7 +108,7 @@ impl Replicas for Unreachable {
     async fn replicate(
         &self,
         _: Replicate,
-        _: Option<u8>,
+        _: Option<&Policy>,
         _: Copies,
         _: Duration,
     ) -> (Copies, Vec<LogPosition>) {
@@ -150,6 +147,23 @@ pub async fn a_commit_that_may_not_be_durable_is_not_read_without_a_quorum(rig: 
     assert_eq!(read().await.unwrap().holds, [kept]);
 }
 
+pub async fn a_conflict_with_such_a_commit_does_not_wait_for_a_quorum(rig: &Rig) {
+    let ledger = with_the_first_call_open(rig).await;
+    let name = FileName::new("f").unwrap();
+    let [winner, loser] = [RUN, RunId(2)].map(|run| AttemptId { run, call: Call(1) });
+    ledger.start_run("loser", loser.run, None).await.unwrap();
+    ledger.open(loser, &name, Purpose::Save(Checkpoint(1)), Duration::from_secs(30)).await.unwrap();
+    let add = |id, file: &mut File| {
+        let kept = first_checkpoint(id);
+        file.commit(&name, None, kept.clone(), 1, |_| 0).map(|()| kept.report)
+    };
+    ledger.commit(winner, &name, |file, _| add(winner, file)).await.unwrap();
+
+    let cut_off = ledger.replicated_to(Arc::new(Unreachable), Duration::from_millis(8));
+    let outcome = cut_off.commit(loser, &name, |file, _| add(loser, file)).await;
+    assert_eq!(outcome, Err(CatalogError::NoQuorum.into()));
+}
+
 pub async fn nor_is_such_a_commit_read_through_a_draft(rig: &Rig) {
     let (ledger, id) = (with_the_first_call_open(rig).await, AttemptId { run: RUN, call: Call(1) });
     let (name, kept) = (FileName::new("f").unwrap(), first_checkpoint(id));
@@ -173,11 +187,10 @@ pub async fn nor_is_such_a_commit_read_through_a_draft(rig: &Rig) {
     let cut_off = ledger.replicated_to(Arc::new(Unreachable), Duration::from_millis(8));
     let follow = || cut_off.follow_draft(early, &name, job);
     let begin = || cut_off.start_draft(late, &start);
-    tokio::select! {
-        biased;
-        followed = follow() => panic!("a sync gave {followed:?}"),
-        begun = begin() => panic!("an open gave {begun:?}"),
-        () = rig.host.sleep(Duration::from_millis(500)) => {}
+    // The second try finds what the first has recorded.
+    for _ in 0..2 {
+        assert_eq!(follow().await.unwrap_err(), CatalogError::NoQuorum.into());
+        assert_eq!(begin().await.unwrap_err(), CatalogError::NoQuorum.into());
     }
     ledger.maintain_log().await.unwrap();
     for revision in [follow().await, begin().await] {

@@ -163,8 +163,20 @@ impl Rig {
         processes[usize::from(member)].as_mut().unwrap().try_wait().unwrap().is_some()
     }
 
-    fn pid(&self, member: u16) -> u32 {
+    /// Whether a member has started its etcd.
+    pub fn has_child(&self, member: u16) -> bool {
+        self.pid(member) != self.own_pid(member)
+    }
+
+    fn own_pid(&self, member: u16) -> u32 {
         self.processes.lock()[usize::from(member)].as_ref().unwrap().id()
+    }
+
+    /// The process that serves: the member's child if it has one, as an etcd member does.
+    fn pid(&self, member: u16) -> u32 {
+        let own = self.own_pid(member);
+        let children = fs::read_to_string(format!("/proc/{own}/task/{own}/children")).unwrap();
+        children.trim().parse().unwrap_or(own)
     }
 
     pub fn kill(&self, members: &[u16]) {

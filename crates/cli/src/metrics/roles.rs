@@ -56,6 +56,7 @@ impl ScrapedRole {
                 "catalog_outdated",
                 "damage",
                 "degraded",
+                "disk_failed",
                 "disk_hung",
                 "maintenance_owner",
                 "loss",

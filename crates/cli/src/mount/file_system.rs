@@ -17,7 +17,7 @@ use fuser::{
 };
 use nix::unistd::{getgid, getuid};
 use parking_lot::Mutex;
-use sheaf_core::{ByteRange, SheafError, Status};
+use sheaf_core::{ByteRange, Cluster, SheafError, Status};
 use sheaf_net::Host;
 
 use super::holes::{next_data, next_hole};
@@ -52,9 +52,9 @@ pub struct FileSystem {
 }
 
 impl FileSystem {
-    pub fn new(host: &Host, store: Store) -> Self {
+    pub fn new(host: &Host, cluster: &Cluster, store: Store) -> Self {
         let (store, inodes) = (Arc::new(store), Arc::new(Inodes::new()));
-        let open_files = Arc::new(OpenFiles::new(host, store.clone(), inodes.clone()));
+        let open_files = Arc::new(OpenFiles::new(host, cluster, store.clone(), inodes.clone()));
         let (listings, last_listing, next_log) = Default::default();
         Self {
             host: host.clone(),
@@ -100,6 +100,16 @@ impl FileSystem {
                 Errno::EIO
             }
         })
+    }
+
+    /// As [`Self::wait_for`], for a file that is open. No new lookup could help if that has expired.
+    async fn wait_for_read<T>(
+        &self,
+        request: &RequestContext,
+        read: impl Future<Output = std::result::Result<T, SheafError>>,
+    ) -> Result<T> {
+        let read = async { read.await.map_err(|error| Status::Unavailable.because(error.message)) };
+        self.wait_for(request, read).await
     }
 
     fn log_error(&self, request: &RequestContext, error: &SheafError) {
@@ -212,7 +222,7 @@ impl AsyncFilesystem for FileSystem {
         let Some(range) = asked.intersect(ByteRange::new(0, file.size())) else {
             return Ok(ReadResponse::new([]));
         };
-        self.wait_for(request, self.open_files.read(inode, &file, range))
+        self.wait_for_read(request, self.open_files.read(inode, &file, range))
             .await
             .map(ReadResponse::new)
     }
@@ -227,8 +237,8 @@ impl AsyncFilesystem for FileSystem {
     ) -> Result<u64> {
         let file = self.open_files.get(inode).ok_or(Errno::EBADF)?;
         let found = match whence {
-            Whence::Data => self.wait_for(request, next_data(&file, offset)).await,
-            Whence::Hole => self.wait_for(request, next_hole(&file, offset)).await,
+            Whence::Data => self.wait_for_read(request, next_data(&file, offset)).await,
+            Whence::Hole => self.wait_for_read(request, next_hole(&file, offset)).await,
         };
         found?.ok_or(Errno::ENXIO)
     }

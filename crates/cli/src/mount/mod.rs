@@ -9,8 +9,8 @@ mod holes;
 mod inodes;
 mod names;
 mod open_files;
-mod pace;
 mod read_ahead;
+mod refusals;
 mod store;
 
 use std::path::{Path, PathBuf};
@@ -52,11 +52,12 @@ impl Args {
         let cannot = || format!("cannot mount on {}", self.dir.display());
         let dir = mount_point(&self.dir, &client.site.path).with_context(cannot)?;
         let (runtime, host) = (&client.runtime, client.runtime.host());
-        runtime.block_on(async { client.store.or_read_only().await.files().await })?;
+        runtime.block_on(async { client.store.files().await })?;
 
         let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
         let threads = runtime.block_on(async { tokio::runtime::Handle::current() });
-        let files = FileSystem::new(&host, Store::new(&host, client.store.clone()));
+        let files =
+            FileSystem::new(&host, &client.site.cluster, Store::new(&host, client.store.clone()));
         let open_files = files.open_files();
         let mut session = Session::new(AsyncAdapter::with_runtime(files, threads), &dir, &config())
             .context("this needs /dev/fuse, and either root or fusermount3 (the package fuse3)")

@@ -12,11 +12,12 @@ use bytes::Bytes;
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use sheaf_coordinator::OpenCheckpoint;
-use sheaf_core::{ByteRange, SheafError, Status};
+use sheaf_core::{ByteRange, Cluster, SheafError, Status};
 use sheaf_net::Host;
 
 use super::inodes::{InodeTarget, Inodes, ShownCheckpoint};
 use super::read_ahead::ReadAhead;
+use super::refusals::Refusals;
 use super::store::Store;
 
 /// For how long a lookup keeps its hold. The open follows at once, and needs no catalog.
@@ -34,6 +35,7 @@ pub struct OpenFiles {
     store: Arc<Store>,
     inodes: Arc<Inodes>,
     read_ahead: ReadAhead,
+    refusals: Refusals,
     open: Mutex<HashMap<INodeNo, Open>>,
     /// The threads whose last open has lost the race, and when.
     races: Mutex<HashMap<u32, Duration>>,
@@ -42,9 +44,17 @@ pub struct OpenFiles {
 }
 
 impl OpenFiles {
-    pub fn new(host: &Host, store: Arc<Store>, inodes: Arc<Inodes>) -> Self {
-        let (read_ahead, (open, races, closing)) = (ReadAhead::new(host), Default::default());
-        Self { host: host.clone(), store, inodes, read_ahead, open, races, closing }
+    pub fn new(host: &Host, cluster: &Cluster, store: Arc<Store>, inodes: Arc<Inodes>) -> Self {
+        Self {
+            host: host.clone(),
+            store,
+            inodes,
+            read_ahead: ReadAhead::new(host),
+            refusals: Refusals::new(host, cluster),
+            open: Mutex::default(),
+            races: Mutex::default(),
+            closing: Arc::default(),
+        }
     }
 
     /// The checkpoint of an inode that is open.
@@ -121,7 +131,7 @@ impl OpenFiles {
         file: &Arc<OpenCheckpoint>,
         range: ByteRange,
     ) -> Result<Bytes, SheafError> {
-        self.read_ahead.read(inode, file, range).await
+        self.refusals.limit(inode, self.read_ahead.read(inode, file, range)).await
     }
 
     /// Counts one handle less, and closes the checkpoint after the last.
@@ -134,6 +144,7 @@ impl OpenFiles {
             files.remove(&inode);
             drop(files);
             self.read_ahead.forget(inode);
+            self.refusals.forget(inode);
         }
     }
 

@@ -91,7 +91,7 @@ impl ReadAhead {
         {
             return Ok(block.slice(within.indices()));
         }
-        let mut buffer = self.read_memory.buffer(range.len() as usize).await;
+        let mut buffer = self.read_memory.buffer(range.len() as usize).await?;
         file.read(range.start, &mut buffer, &self.read_transit).await?;
         Ok(buffer.freeze())
     }
@@ -149,7 +149,7 @@ impl ReadAhead {
         let permit = self.make_room(blocks, Buffer::footprint(length))?;
         let (file, transit) = (file.clone(), self.block_transit.clone());
         let fetch = async move {
-            let mut buffer = Buffer::new(length).holding(permit);
+            let mut buffer = Buffer::new(length).ok()?.holding(permit);
             file.try_read(number * BLOCK, &mut buffer, &transit).await.ok()?;
             Some(buffer.freeze())
         };

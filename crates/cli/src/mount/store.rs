@@ -13,22 +13,18 @@ use sheaf_net::{Backoff, Host};
 
 use super::inodes::{InodeTarget, ShownCheckpoint};
 use super::names::{Names, PathTarget};
-use super::pace::Pace;
 
 /// For how long the list of files is trusted to say that a path is a directory, or which file it is.
 pub const NAMES_LIFETIME: Duration = Duration::from_secs(1);
-/// How often the mount looks whether the cluster file has changed, or the folder has become full.
+/// How often the mount looks whether the cluster file has changed.
 const CLIENT_LIFETIME: Duration = Duration::from_secs(1);
 /// For how long a request waits for a catalog that does not answer. A job's call waits about as long.
 const TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Store {
     host: Host,
-    pace: Pace,
-    /// A client that has the cluster file as it last was.
-    client: Mutex<StoreClient>,
-    /// The client in use, and when it was chosen. It only reads if the folder could not be written.
-    chosen: Mutex<Option<(StoreClient, Duration)>>,
+    /// A client that has the cluster file as it last was, and when that was read.
+    client: Mutex<(StoreClient, Option<Duration>)>,
     /// The last list of files, and when it was asked for.
     names: Mutex<Option<(Arc<Names>, Duration)>>,
     /// Lets the requests that wait for a list share the next one.
@@ -37,46 +33,42 @@ pub struct Store {
 
 impl Store {
     pub fn new(host: &Host, client: StoreClient) -> Self {
-        let (chosen, names, listing) = Default::default();
-        Self {
-            host: host.clone(),
-            pace: Pace::new(host),
-            client: Mutex::new(client),
-            chosen,
-            names,
-            listing,
-        }
+        let client = Mutex::new((client, None));
+        Self { host: host.clone(), client, names: Mutex::default(), listing: Default::default() }
     }
 
     async fn client(&self) -> StoreClient {
-        let (now, chosen) = (self.host.now(), self.chosen.lock().clone());
-        if let Some((client, _)) = chosen.filter(|(_, at)| now < *at + CLIENT_LIFETIME) {
+        let now = self.host.now();
+        let (client, read_at) = self.client.lock().clone();
+        if read_at.is_some_and(|at| now < at + CLIENT_LIFETIME) {
             return client;
         }
-        let last = self.client.lock().clone();
-        let latest = last.up_to_date().await;
-        *self.client.lock() = latest.clone();
-        let client = latest.or_read_only().await;
-        self.chosen.lock().insert((client, now)).0.clone()
+        let latest = client.up_to_date().await;
+        *self.client.lock() = (latest.clone(), Some(now));
+        latest
     }
 
-    /// Any error gets a second try, with a client that is chosen afresh.
+    /// Any prompt error gets a second try, with a client that is chosen afresh.
     async fn ask<T, F: Future<Output = Result<T, SheafError>>>(
         &self,
         question: impl Fn(StoreClient) -> F,
     ) -> Result<T, SheafError> {
         let (mut backoff, mut deadline) = (Backoff::up_to(Duration::from_secs(1)), None);
+        let asked = self.host.now();
         loop {
-            let error = match self.pace.run(async { question(self.client().await).await }).await {
+            let began = self.host.now();
+            let error = match question(self.client().await).await {
                 Err(error) if error.status != Status::Expired => error,
                 result => return result,
             };
             let (now, may_pass) = (self.host.now(), error.status == Status::Unavailable);
-            if deadline.is_some_and(|deadline| !may_pass || now > deadline) {
+            // A try may itself have waited for servers, and another as long would end too late.
+            let is_too_late = now + (now - began) > asked + TIMEOUT * 2;
+            if is_too_late || deadline.is_some_and(|deadline| !may_pass || now > deadline) {
                 return Err(error);
             }
             deadline.get_or_insert(now + TIMEOUT);
-            self.chosen.lock().take();
+            self.client.lock().1 = None;
             backoff.wait(&self.host).await;
         }
     }
@@ -93,7 +85,7 @@ impl Store {
         }
         let asked = self.host.now();
         let mut files = self.ask(|client| async move { client.files().await }).await?;
-        files.retain(|_, file| !file.checkpoints.is_empty());
+        files.retain(|_, file| file.newest() != Ok(None));
         let names = Arc::new(Names::new(files.into_keys()));
         *self.names.lock() = Some((names.clone(), asked));
         Ok(names)
@@ -124,7 +116,7 @@ impl Store {
 
     async fn newest(&self, name: &FileName) -> Result<Option<ShownCheckpoint>, SheafError> {
         let file = self.ask(|client| async move { client.file(name).await }).await?;
-        Ok(file.checkpoints.last().map(|kept| ShownCheckpoint::new(name, kept)))
+        Ok(file.newest()?.map(|kept| ShownCheckpoint::new(name, kept)))
     }
 
     /// See [`StoreClient::open`].
@@ -137,6 +129,6 @@ impl Store {
     }
 
     pub async fn close(&self, checkpoint: &OpenCheckpoint) {
-        self.pace.run(checkpoint.close()).await;
+        checkpoint.close().await;
     }
 }

@@ -55,6 +55,9 @@ impl TopView {
         for ServerRow { id, .. } in self.servers.iter().filter(|one| one.disk_hung).take(FEW) {
             writeln!(out, "             the disk of server {id} has hung")?;
         }
+        for ServerRow { id, .. } in self.servers.iter().filter(|one| one.disk_failed).take(FEW) {
+            writeln!(out, "             the disk of server {id} has failed")?;
+        }
         match self.degraded_bytes {
             Some(0) => {
                 writeln!(out, "Repair       nothing was degraded when maintenance last counted")

@@ -64,6 +64,7 @@ pub struct ServerRow {
     pub id: ServerId,
     pub up: bool,
     pub disk_hung: bool,
+    pub disk_failed: bool,
     pub write_rate: u64,
     pub read_rate: u64,
 }
@@ -188,9 +189,12 @@ impl ServerRow {
         let readings = before.servers.iter().zip(&now.servers);
         let is_hung =
             |now: &Reading<Health>| now.as_ref().is_some_and(|now| now.0.is_hung(cluster));
+        let has_failed =
+            |now: &Reading<Health>| now.as_ref().is_some_and(|now| now.0.disk_failure.is_some());
         let each = cluster.servers.iter().zip(readings).map(|(server, (before, now))| Self {
             id: server.id,
-            up: now.is_some() && !is_hung(now),
+            up: now.is_some() && !is_hung(now) && !has_failed(now),
+            disk_failed: has_failed(now),
             disk_hung: is_hung(now),
             write_rate: rate(before, now, |health| health.counters.bytes_written),
             read_rate: rate(before, now, |health| health.counters.bytes_read),

@@ -7,6 +7,7 @@
 //! - Segments become part of the draft in a new revision: one manifest and one compare-and-swap.
 
 use std::collections::BTreeSet;
+use std::mem::replace;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -15,18 +16,17 @@ use serde::{Deserialize, Serialize};
 use sheaf_core::draft::{JobDraft, Revision};
 use sheaf_core::durable::FIRST_RANK_EPOCH;
 use sheaf_core::extents::Extents;
-use sheaf_core::folder::Format;
 use sheaf_core::image::{Entry, Manifest, Part, Root, Segment};
 use sheaf_core::layers::layers_of;
 use sheaf_core::records::KeptCheckpoint;
-use sheaf_core::{
-    AttemptId, Boot, ByteRange, Call, Checkpoint, Epoch, FileName, SheafError, timeouts,
-};
+use sheaf_core::retry::may_pass;
+use sheaf_core::{AttemptId, ByteRange, Call, Checkpoint, Epoch, FileName, SheafError, timeouts};
 use sheaf_core::{ObjectId, Rank, RunId, Status};
 use sheaf_net::Backoff;
-use sheaf_store::{Image, SegmentReader, SegmentWriter, Writer};
+use sheaf_store::{Image, SegmentReader, SegmentWriter, WriteOptions};
 
 use super::StoreClient;
+use crate::attempt::Attempt;
 
 /// What the ranks of an open must be told of it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -45,6 +45,8 @@ pub struct DraftAccess {
     client: StoreClient,
     owner: AttemptId,
     parity: u8,
+    /// In a folder, the directory that has all the objects of the draft.
+    dir: String,
     epoch: Epoch,
     serials: Arc<AtomicU32>,
 }
@@ -74,10 +76,23 @@ impl DraftChange {
 }
 
 impl StoreClient {
+    /// Whether a collective save to `draft` is in progress. This is only a hint.
+    pub async fn is_draft_busy(&self, draft: RunId) -> bool {
+        self.context.backend.is_draft_busy(&self.context, draft).await
+    }
+
     /// The access of one `rank` of the open that has this `ticket`.
     pub fn access(self, ticket: &DraftTicket, rank: Rank) -> DraftAccess {
         let (owner, epoch) = (ticket.owner, Epoch(FIRST_RANK_EPOCH.0 + rank.0));
-        DraftAccess { client: self, owner, parity: ticket.parity, epoch, serials: Arc::default() }
+        let dir = ticket.revision.checkpoint.root.dir.clone();
+        DraftAccess {
+            client: self,
+            owner,
+            dir,
+            parity: ticket.parity,
+            epoch,
+            serials: Arc::default(),
+        }
     }
 }
 
@@ -87,9 +102,13 @@ impl DraftAccess {
         self.client = self.client.up_to_date().await;
     }
 
+    fn attempt(&self) -> Attempt<'_> {
+        self.client.resume_attempt(self.owner)
+    }
+
     /// A reader of the draft's segments.
     pub fn reader(&self) -> Arc<dyn SegmentReader> {
-        self.client.context.reader()
+        self.client.context.storage.reader(&self.dir)
     }
 
     /// Whether some reads will have to be rebuilt from parity.
@@ -101,12 +120,9 @@ impl DraftAccess {
     pub fn writer(&self) -> Arc<dyn SegmentWriter> {
         let (context, serial) = (&self.client.context, self.serials.fetch_add(1, Relaxed));
         let object = ObjectId { attempt: self.owner, epoch: self.epoch, serial };
-        match &context.folder {
-            Some(folder) => folder.writer(object, Format::Segments),
-            None => Arc::new(
-                Writer::new(&context.servers, object, BTreeSet::new()).with_parity(self.parity),
-            ),
-        }
+        let options =
+            WriteOptions { dir: self.dir.clone(), parity: self.parity, ..Default::default() };
+        context.storage.writer(object, options)
     }
 
     /// Does `step`, and again for as long as its error may pass.
@@ -114,7 +130,7 @@ impl DraftAccess {
         &self,
         mut step: impl FnMut() -> F,
     ) -> Result<T, SheafError> {
-        let mut retries = self.client.resume_attempt(self.owner).retry.start(1);
+        let mut retries = self.attempt().retry.start(1);
         loop {
             let error = match step().await {
                 Ok(done) => return Ok(done),
@@ -155,10 +171,9 @@ impl DraftAccess {
         let (entries, parts): (Vec<_>, Vec<_>) = stored.into_iter().unzip();
         let mut segment = match writer.finish(&entries, &parts.concat()).await {
             Ok(segment) => segment,
-            // A sync that has failed may have dropped the bytes, and must not be tried again.
-            Err(error) if self.client.context.folder.is_some() => return Err(error),
-            Err(_) => {
-                let parts = [parts.concat(), writer.close().await?].concat();
+            Err(error) => {
+                let own = self.client.context.backend.salvage(writer, error).await?;
+                let parts = [parts.concat(), own].concat();
                 let apart = async || self.writer().finish(&entries, &parts).await;
                 self.retrying(&apart).await?
             }
@@ -167,23 +182,19 @@ impl DraftAccess {
         Ok(segment)
     }
 
-    /// Has the servers seal `parts`. In a folder, closing the writer has already synced them.
     async fn seal(&self, parts: &mut [Part]) {
-        if self.client.context.folder.is_none() {
-            let lacking = self.client.context.servers.seal(parts.iter().copied()).await;
-            let unsealed = |part: &&mut Part| lacking.contains_key(&(part.server, part.object));
-            parts.iter_mut().filter(unsealed).for_each(|part| part.boot = Boot(0));
-        }
+        let context = &self.client.context;
+        context.backend.seal(context, parts).await;
     }
 
     /// The newest revision of the `draft`.
     pub async fn newest(&self, draft: RunId, syncs: bool) -> Result<Revision, SheafError> {
-        self.client.context.ledger.draft(self.owner, draft, syncs).await
+        self.client.context.backend.newest_revision(&self.attempt(), draft, syncs).await
     }
 
     /// For a read-only open of `file`, takes in what has been synced or committed since.
     pub async fn follow(&self, file: &FileName, job: JobDraft) -> Result<Revision, SheafError> {
-        self.client.context.ledger.follow_draft(self.owner, file, job).await
+        self.client.context.backend.follow_draft(&self.attempt(), file, job).await
     }
 
     /// Applies as much of `change` as fits in one revision, on top of `known` or a newer revision.
@@ -195,6 +206,7 @@ impl DraftAccess {
     ) -> Result<(Revision, u64), SheafError> {
         let context = &self.client.context;
         let mut backoff = Backoff::up_to(timeouts::draft_retry_pause(&context.cluster));
+        let mut has_waited = false;
         loop {
             change.overlay.take_if(|(generation, ..)| *generation <= known.overlay);
             if change.is_done_on(&known) {
@@ -202,6 +214,10 @@ impl DraftAccess {
             }
             let (new, count, excess) = match self.next_revision(&known, change).await {
                 Ok(next) => next,
+                // Each such error has taken all the time that servers are waited for.
+                Err(error) if may_pass(&error) && replace(&mut has_waited, true) => {
+                    return Err(error);
+                }
                 // The revision may have been replaced, and then reclaimed.
                 Err(error) => match self.newest(known.draft, false).await? {
                     newest if newest.checkpoint == known.checkpoint => return Err(error),
@@ -211,7 +227,8 @@ impl DraftAccess {
                     }
                 },
             };
-            known = context.ledger.revise_draft(self.owner, &known, &new, change.syncs).await?;
+            known =
+                context.backend.revise_draft(&self.attempt(), &known, &new, change.syncs).await?;
             if known.checkpoint.root.parts == new.checkpoint.root.parts {
                 (change.overlay, change.size, change.least_size) = (None, None, 0);
                 change.segments.drain(..count);
@@ -233,7 +250,7 @@ impl DraftAccess {
         let (overlay, least_size, small) =
             change.overlay.clone().unwrap_or((old.overlay, 0, Vec::new()));
         let (new, count) = layers_of(&[&small[..], &change.segments].concat());
-        let ends = new.slices().map(|slice| slice.range.end);
+        let ends = new.bands().map(|band| band.hull().end);
         let sizes = ends.chain([least_size, change.least_size]);
         let size = change.size.unwrap_or(sizes.fold(old.checkpoint.size, u64::max));
         let hidden = self.hidden_by(&new, &image).await?;
@@ -255,7 +272,7 @@ impl DraftAccess {
 
     /// Reads a manifest, waiting a while for servers to return if that is what it takes.
     pub async fn manifest(&self, root: &Root) -> Result<Manifest, SheafError> {
-        self.client.resume_attempt(self.owner).manifest(root).await
+        self.attempt().manifest(root).await
     }
 
     /// The ranges of a stripe or more in which `new` has every byte. They are looked for only if
@@ -289,10 +306,6 @@ impl DraftAccess {
         let try_once = async || {
             let mut root = self.writer().root(manifest).await?;
             self.seal(&mut root.parts).await;
-            // Another member may commit these files, and it syncs only the names of its own.
-            if let Some(folder) = &self.client.context.folder {
-                folder.sync_names(self.owner).await?;
-            }
             Ok(root)
         };
         self.retrying(&try_once).await

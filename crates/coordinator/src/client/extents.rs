@@ -65,7 +65,10 @@ impl ExtentListing<'_> {
         let Self { attempt, image: last, rest } = self;
         let image = match last.take() {
             Some(image) => image,
-            None => Image::new(attempt.context.reader(), attempt.manifest(&checkpoint.root).await?),
+            None => Image::new(
+                attempt.context.reader(&checkpoint.root),
+                attempt.manifest(&checkpoint.root).await?,
+            ),
         };
         let (until, ranges) = image.list_all(*rest, BATCH).await?;
         (*last, rest.start) = (Some(image), until);

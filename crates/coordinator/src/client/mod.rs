@@ -18,18 +18,18 @@ use std::sync::Arc;
 
 pub use draft::Draft;
 pub use draft_access::{DraftAccess, DraftChange, DraftTicket};
-pub use flat_attempt::{CheckedImage, FlatAttempt};
+pub use flat_attempt::{CheckedImage, FlatAttempt, FlatSave};
 use futures::FutureExt;
 pub use open_checkpoint::OpenCheckpoint;
 pub use recover::RecoveryReport;
 pub(crate) use redundancy::DegradedFile;
 use sheaf_catalog::Ledger;
 use sheaf_core::catalog_log::Policy;
-use sheaf_core::folder::Format;
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
-use sheaf_core::{AttemptId, Call, Cluster, FileName, RunId, SheafError, Status, timeouts};
-use sheaf_net::{Host, Step};
-use sheaf_store::Folder;
+use sheaf_core::{
+    AttemptId, Call, Checkpoint, Cluster, FileName, RunId, SheafError, Status, timeouts,
+};
+use sheaf_net::Host;
 pub use verify::VerifyReport;
 
 use crate::Context;
@@ -38,7 +38,7 @@ use crate::pool::AggregatorPool;
 
 /// The job name under which a client's own attempts are recorded. Catalogs have stored it, so it
 /// keeps an earlier word for maintenance.
-const JOB_NAME: &str = "(keeper)";
+pub(crate) const JOB_NAME: &str = "(keeper)";
 
 /// A client of a cluster or of a folder. Clones share their links.
 #[derive(Clone)]
@@ -65,63 +65,28 @@ impl StoreClient {
 
     /// Every file, with its kept checkpoints. Drafts are left out.
     pub async fn files(&self) -> Result<BTreeMap<FileName, File>, SheafError> {
-        let mut files = self.context.snapshot().await?.files;
-        files.retain(|name, _| name.draft_owner().is_none());
-        Ok(files)
+        self.context.backend.files(&self.context).await
     }
 
     /// A file's record, which is empty if there is no such file.
     pub async fn file(&self, name: &FileName) -> Result<File, SheafError> {
-        self.context.retry_catalog(|| self.context.ledger.file(name)).await
+        self.context.backend.file(&self.context, name).await
     }
 
     /// Removes a file, and frees the space that no attempt in progress still needs.
     pub async fn remove(&self, name: &FileName) -> Result<(), SheafError> {
-        let file = self.file(name).await?;
-        if file.checkpoints.is_empty() {
-            // In a folder, a job may have died in the file's first save.
-            self.context.reclaim_folder([]).await.ok();
-            // An earlier removal may have found no quorum, and a rollback would then undo it.
-            self.context.retry_catalog(|| self.context.ledger.require_durable()).await?;
-            return Err(Status::NotCommitted.because(format!("there is no file {name}")));
-        }
-        if let Some(folder) = &self.context.folder {
-            return self.remove_from(folder, name, file).await;
-        }
-        let in_doubt = |SheafError { status, message }| {
-            status.because(format!(
-                "{message}. {name} may have been removed all the same, and then its space is freed \
-                 later: see `sheaf ls`"
-            ))
-        };
-        self.context.retry_catalog(|| self.context.ledger.remove(name)).await.map_err(in_doubt)?;
-        self.context.reclaim_removed(&file).await
+        self.context.backend.remove(&self.context, name, None).await
     }
 
-    /// Removes a file from a folder. A flat file's ordinary name goes before its record. If a save
-    /// commits in between, its checkpoint is removed as well.
-    async fn remove_from(
-        &self,
-        folder: &Folder,
-        name: &FileName,
-        mut file: File,
-    ) -> Result<(), SheafError> {
-        while let Some(newest) = file.checkpoints.last().map(|checkpoint| checkpoint.attempt) {
-            if file.format() == Format::Flat {
-                folder.unpublish(newest, name).await?;
-                self.context.host.step(Step::Unpublished).await;
-            }
-            file = self
-                .context
-                .retry_catalog(|| self.context.ledger.remove_if_newest(name, newest))
-                .await?;
-        }
-        self.context.reclaim_folder([]).await
+    /// Removes the checkpoints of a file that are above `number`, which must be kept. They then
+    /// count as never committed.
+    pub async fn go_back(&self, name: &FileName, number: Checkpoint) -> Result<(), SheafError> {
+        self.context.backend.remove(&self.context, name, Some(number)).await
     }
 
     /// Deletes every object that nothing needs any more.
     pub async fn reclaim(&self) -> Result<(), SheafError> {
-        self.context.reclaim_all().await
+        self.context.backend.reclaim(&self.context).await
     }
 
     /// The cluster's policy, after setting how many checkpoints to `keep` if that is given.
@@ -142,11 +107,8 @@ impl StoreClient {
         purpose: Purpose,
     ) -> Result<(Attempt<'_>, Vec<KeptCheckpoint>), SheafError> {
         let id = AttemptId { run: RunId(self.context.host.random()), call: Call(1) };
-        let (mut attempt, ledger) = (self.resume_attempt(id), &self.context.ledger);
-        // This takes the place of a job's joining, so it waits as long for the catalog.
-        let timeout = attempt.retry.timeout(Status::Unavailable);
-        ledger.retry_for(timeout, || ledger.start_run(JOB_NAME, id.run, None)).await?;
-        match attempt.open(file, purpose).await {
+        let mut attempt = self.resume_attempt(id);
+        match self.context.backend.open_alone(&mut attempt, file, purpose).await {
             Ok(holds) => Ok((attempt, holds)),
             Err(error) => self.end_attempt(id, Err(error)).await,
         }
@@ -177,8 +139,7 @@ impl StoreClient {
         id: AttemptId,
         result: Result<T, SheafError>,
     ) -> Result<T, SheafError> {
-        // If this fails, the attempt's lease will lapse instead.
-        self.context.ledger.forget_run(JOB_NAME, id.run).await.ok();
+        self.context.forget_run(JOB_NAME, id.run).await;
         result
     }
 }

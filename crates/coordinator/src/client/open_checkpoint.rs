@@ -1,16 +1,18 @@
 //! One checkpoint, open for reading in this process, with no job and no aggregator.
 //!
-//! An attempt in the catalog holds it, so that it is not reclaimed when it expires or its file is
-//! removed. Right answers do not depend on that hold: the names of objects never recur, and every
-//! byte is checked. Without the hold a read can only fail.
+//! It is held, so that it can be read after it expires or its file is removed: on servers by an
+//! attempt in the catalog, and in a folder by keeping its files open. Right answers do not depend on
+//! that hold: the names of objects never recur, and every byte is checked. Without the hold a read
+//! can only fail.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
+use sheaf_core::retry::may_pass;
 use sheaf_core::{AttemptId, ByteRange, Checkpoint, FileName, SheafError, Status, timeouts};
 use sheaf_net::{Budget, JoinHandle};
-use sheaf_store::Image;
+use sheaf_store::{Image, SegmentReader};
 use tokio::sync::OnceCell;
 
 use super::StoreClient;
@@ -29,6 +31,7 @@ struct HeldCheckpoint {
     holder: AttemptId,
     file: FileName,
     checkpoint: KeptCheckpoint,
+    reader: Arc<dyn SegmentReader>,
     image: OnceCell<Image>,
 }
 
@@ -47,19 +50,38 @@ impl StoreClient {
         Ok(OpenCheckpoint { current, lease: Mutex::new(Some(lease)) })
     }
 
-    /// The same client if the folder can be written now, and otherwise one that can still read it.
-    pub async fn or_read_only(&self) -> Self {
-        let ledger = self.context.ledger.or_read_only().await;
-        Self { context: Context { ledger, ..self.context.clone() }, ..self.clone() }
-    }
-
     async fn hold(
         &self,
         file: &FileName,
         wanted: Option<(Checkpoint, AttemptId)>,
     ) -> Result<HeldCheckpoint, SheafError> {
+        loop {
+            let held = self.find_held(file, wanted).await?;
+            let Err(error) = held.reader.keep_readable(&held.checkpoint.root).await else {
+                return Ok(held);
+            };
+            let error = held.explain(error).await;
+            if error.status != Status::Expired {
+                tracing::warn!(
+                    "{file} can be read only for as long as it is kept, because {error}"
+                );
+                return Ok(held);
+            }
+            self.end_attempt(held.holder, Ok(())).await?;
+            // Otherwise it has only just expired, so there is a newer one.
+            if wanted.is_some() {
+                return Err(error);
+            }
+        }
+    }
+
+    async fn find_held(
+        &self,
+        file: &FileName,
+        wanted: Option<(Checkpoint, AttemptId)>,
+    ) -> Result<HeldCheckpoint, SheafError> {
         let (number, saved_by) = wanted.unzip();
-        let gone = || Status::Expired.because(format!("the file {file} was removed"));
+        let gone = || Status::Expired.because(format!("that checkpoint of {file} was removed"));
         let (holder, checkpoint) = match self.begin_attempt(file, Purpose::Load(number)).await {
             Ok((attempt, mut holds)) => (attempt.id, holds.remove(0)),
             Err(error) if error.status == Status::NotCommitted => return Err(gone()),
@@ -72,6 +94,7 @@ impl StoreClient {
             client: self.clone(),
             holder,
             file: file.clone(),
+            reader: self.context.reader(&checkpoint.root),
             checkpoint,
             image: OnceCell::new(),
         })
@@ -101,9 +124,8 @@ async fn keep_holding(current: Arc<Mutex<Arc<HeldCheckpoint>>>) {
 impl HeldCheckpoint {
     async fn image(&self) -> Result<&Image, SheafError> {
         let read = async {
-            let reader = self.client.context.reader();
-            let manifest = reader.manifest(&self.checkpoint.root).await?;
-            Ok(Image::new(reader, manifest))
+            let manifest = self.reader.manifest(&self.checkpoint.root).await?;
+            Ok(Image::new(self.reader.clone(), manifest.without_parts()))
         };
         self.image.get_or_try_init(|| read).await
     }
@@ -119,6 +141,12 @@ impl HeldCheckpoint {
         limit: usize,
     ) -> Result<(u64, Vec<ByteRange>), SheafError> {
         self.image().await?.list_all(range, limit).await
+    }
+
+    /// What to report of an `error` in reading it.
+    async fn explain(&self, error: SheafError) -> SheafError {
+        let context = &self.client.context;
+        context.backend.explain(context, self.holder, &self.file, &self.checkpoint, error).await
     }
 
     /// The checkpoint as the catalog has it now, if it is still kept.
@@ -141,6 +169,7 @@ impl HeldCheckpoint {
         };
         let client = context.map_or_else(|| client.clone(), StoreClient::within);
         Some(Self {
+            reader: client.context.reader(&checkpoint.root),
             client,
             holder: *holder,
             file: file.clone(),
@@ -219,36 +248,30 @@ impl OpenCheckpoint {
         retries: &mut Retries<'_>,
     ) -> Result<(), SheafError> {
         let renewed = failed.renewed().await;
-        {
+        let is_renewed = {
             let mut current = self.current.lock();
             if let Some(renewed) = renewed.filter(|_| Arc::ptr_eq(&current, failed)) {
                 *current = Arc::new(renewed);
             }
-            if !Arc::ptr_eq(&current, failed) {
-                return Ok(());
-            }
+            !Arc::ptr_eq(&current, failed)
+        };
+        let SheafError { status, message } = failed.explain(error).await;
+        let name = format!("checkpoint {} of {}", failed.checkpoint.number, failed.file);
+        let message =
+            if message.starts_with(&name) { message } else { format!("{name}: {message}") };
+        let error = status.because(message);
+        // Lack of servers counts even if there is a new record, or repairs could keep a read going.
+        if is_renewed && !may_pass(&error) {
+            return Ok(());
         }
-        let HeldCheckpoint { client, file, checkpoint, .. } = &**failed;
-        let SheafError { status, message } = client.context.servers.explain(error);
-        retries
-            .wait_or_fail(
-                status.because(format!("checkpoint {} of {file}: {message}", checkpoint.number)),
-            )
-            .await
+        retries.wait_or_fail(error).await
     }
 
-    /// Ends the hold. In a folder, frees the checkpoint's space if nothing else needs it.
+    /// Ends the hold.
     pub async fn close(&self) {
         self.lease.lock().take();
         let held = self.held();
-        let context = &held.client.context;
         held.client.end_attempt(held.holder, Ok(())).await.ok();
-        if context.folder.is_some()
-            && context.ledger.read_only_reason().is_none()
-            && held.current_record().await == Ok(None)
-        {
-            context.reclaim_folder([held.file.clone()]).await.ok();
-        }
     }
 }
 

@@ -1,18 +1,21 @@
 //! Rebuilding a lost or outdated catalog from the servers' copies of it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use sheaf_catalog::Recovery;
 use sheaf_core::catalog_log::{History, Policy};
-use sheaf_core::message::server::{DescribeCopy, FetchCopy};
+use sheaf_core::message::server::{CopyDescription, DescribeCopy, FetchCopy};
 use sheaf_core::quorum::{Fork, Quorums};
-use sheaf_core::{ServerId, SheafError, Status};
+use sheaf_core::roster::{JointQuorums, Roster};
+use sheaf_core::{Cluster, ServerId, SheafError, Status, timeouts};
 use sheaf_net::Backoff;
 
 use super::StoreClient;
 use crate::Context;
+use crate::replicas::ServerReplicas;
 
 /// What a recovery did.
 #[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
@@ -25,7 +28,7 @@ pub struct RecoveryReport {
 
 /// The servers' copies of the catalog, as far as a recovery can see them.
 struct CopySurvey {
-    quorums: Quorums,
+    quorums: JointQuorums,
     /// The copies of the servers that answer, except for servers that the operator has given up.
     histories: BTreeMap<ServerId, History>,
     /// The servers whose copies cannot come from an old disk.
@@ -40,12 +43,14 @@ impl CopySurvey {
     /// Whether some copy is sure to have every reported commit, leaving aside servers `given_up`.
     fn is_complete(&self, given_up: &BTreeSet<ServerId>) -> bool {
         let answered = self.histories.keys().chain(given_up).copied().collect();
+        let reliable = &self.caught_up | given_up;
         !self.histories.is_empty()
-            && self.quorums.have_heard_enough(&answered, &(&self.caught_up | given_up))
+            && self.quorums.all(|quorums| quorums.have_heard_enough(&answered, &reliable))
     }
 
     fn best_copy(&self) -> Result<ServerId, SheafError> {
-        let best = self.quorums.best_copy(&self.histories, &self.absent, &self.caught_up);
+        // While the list changes, all that is durable is so in the former list, which comes first.
+        let best = self.quorums.0[0].best_copy(&self.histories, &self.absent, &self.caught_up);
         best.map_err(|Fork(one, other)| {
             Status::Unavailable.because(format!(
                 "servers {one} and {other} have different histories, and either may have been \
@@ -79,6 +84,7 @@ impl StoreClient {
             if !survey.absent.is_empty() || !given_up.is_empty() {
                 self.context.retry_catalog(|| ledger.mark_verified(incarnation)).await?;
             }
+            self.go_on_without(given_up).await?;
             return Ok(RecoveryReport { source: None, missing: survey.absent });
         }
         let recovery = self.context.retry_catalog(|| ledger.begin_recovery()).await?;
@@ -91,11 +97,28 @@ impl StoreClient {
         let finish = || recovery.finish(history, policy.clone(), survey.generation, incarnation);
         self.context.retry_catalog(finish).await?;
         tracing::warn!(event = "recovery", server = source.0, "rebuilt the catalog from a copy");
+        self.go_on_without(given_up).await?;
         // Reading the catalog makes the servers copy the new generation.
         self.context
             .snapshot()
             .await
             .map(|_| RecoveryReport { source: Some(source), missing: survey.absent })
+    }
+
+    /// Takes what the other servers have copied as durable, so that it can be read although the
+    /// servers that are `given_up` were needed for a quorum. Also lets those be retired.
+    async fn go_on_without(&self, given_up: &BTreeSet<ServerId>) -> Result<(), SheafError> {
+        if given_up.is_empty() {
+            return Ok(());
+        }
+        let Context { cluster, ledger, servers, .. } = &self.context;
+        let replicas = ServerReplicas { servers: servers.clone(), given_up: given_up.clone() };
+        let ledger = ledger.replicated_to(Arc::new(replicas), timeouts::replication(cluster));
+        let wanted = Roster::of(cluster);
+        let ask_servers = || servers.copy_positions(timeouts::copy_position_answer(cluster));
+        let follow = || ledger.follow_roster(&wanted, given_up, ask_servers);
+        self.context.retry_catalog(follow).await?;
+        self.context.retry_catalog(|| ledger.maintain_log()).await
     }
 
     /// Waits until the cluster could lose a server and see its catalog restart, and still go on.
@@ -130,18 +153,17 @@ impl StoreClient {
         let mut answers: BTreeMap<_, _> = answers.into_iter().flatten().collect();
         let generation = answers.values().fold(0, |last, one| one.history.generation.max(last));
         answers.retain(|id, _| !given_up.contains(id));
-        let named = answers.values().flat_map(|answer| answer.in_service.iter().copied());
-        let unlisted: BTreeSet<_> = named.filter(|id| cluster.server(*id).is_none()).collect();
         let marked = answers.values().filter(|answer| answer.outdated.as_deref() == mark).count();
-        let quorums = Quorums::new(cluster, cluster.parity).with_unlisted(&unlisted);
+        let quorums = quorums_in(&answers, cluster);
         let is_absent = |id: &ServerId| !answers.contains_key(id) && !given_up.contains(id);
-        let absent = quorums.servers().filter(is_absent).collect();
+        let absent: BTreeSet<_> = quorums.servers().into_iter().filter(is_absent).collect();
+        let unlisted = absent.iter().copied().find(|id| cluster.server(*id).is_none());
         let caught_up = answers.iter().filter(|(_, one)| one.has_caught_up).map(|(id, _)| *id);
         let caught_up = caught_up.collect();
         let histories = answers.into_iter().map(|(id, answer)| (id, answer.history)).collect();
         let survey = CopySurvey { quorums, histories, caught_up, absent, generation };
         if !survey.is_complete(given_up) {
-            return Err(servers.explain(too_few(&survey, unlisted.first())));
+            return Err(servers.explain(too_few(&survey, unlisted)));
         }
         if mark.is_some() && marked <= survey.histories.len() / 2 {
             return Err(Status::Unavailable.because(format!(
@@ -174,8 +196,20 @@ impl StoreClient {
     }
 }
 
+/// The quorums by the newest copy among the `answers`. If no server has a copy, only the cluster
+/// `file` and the servers' own can say who else there is.
+fn quorums_in(answers: &BTreeMap<ServerId, CopyDescription>, file: &Cluster) -> JointQuorums {
+    let newest = answers.values().max_by_key(|one| (one.history.generation, one.history.index));
+    if let Some(policy) = newest.and_then(|answer| answer.policy.as_ref()) {
+        return policy.quorums();
+    }
+    let named = answers.values().flat_map(|answer| answer.listed.servers());
+    let unlisted = named.filter(|id| file.server(*id).is_none()).collect();
+    JointQuorums(vec![Quorums::new(file, file.parity).with_unlisted(&unlisted)])
+}
+
 /// Says which servers a recovery needs. `unlisted` is one that the cluster file lacks.
-fn too_few(survey: &CopySurvey, unlisted: Option<&ServerId>) -> SheafError {
+fn too_few(survey: &CopySurvey, unlisted: Option<ServerId>) -> SheafError {
     let absent: Vec<_> = survey.absent.iter().map(ServerId::to_string).collect();
     let remedy = match unlisted {
         Some(id) => format!("This cluster file is out of date: it lacks server {id}"),

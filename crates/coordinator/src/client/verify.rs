@@ -1,16 +1,17 @@
 //! Checking every stored byte of checkpoints, under a hold that keeps them from being reclaimed.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt};
+use futures::StreamExt;
 use sheaf_core::image::{Blob, Index, LostParts, Manifest, Part, Segment};
 use sheaf_core::records::{KeptCheckpoint, Purpose};
+use sheaf_core::retry::may_pass;
 use sheaf_core::{ByteRange, Checkpoint, FileName, ServerId, SheafError};
 use sheaf_store::{Reader, SegmentReader};
 
 use super::StoreClient;
-use crate::hold::reclaimed_under_reader;
+use crate::backend::Progress;
+use crate::retry::Retries;
 
 /// Segments that are verified at a time.
 const AT_ONCE: usize = 16;
@@ -47,70 +48,54 @@ impl VerifyReport {
     }
 }
 
-/// Verifies a checkpoint that has no redundancy, by reading it.
-async fn read_through(
-    reader: &dyn SegmentReader,
-    checkpoint: &KeptCheckpoint,
-    progress: &mut impl FnMut(u64, u64),
-) -> VerifyReport {
-    let mut report = VerifyReport { checkpoint: checkpoint.number, ..VerifyReport::default() };
-    let manifest = reader.manifest(&checkpoint.root).await;
-    let segments = manifest.as_ref().map(Manifest::segments).unwrap_or_default();
-    report.unreadable = manifest.err();
-    let read = async |segment: &Arc<Segment>| {
-        for entry in reader.entries(segment).await? {
-            reader.read_entry(&entry, ByteRange::at(0, entry.data.length()), None).await?;
-        }
-        Ok(())
-    };
-    let reads = segments.values().map(|segment| read(segment).map(|read| (segment.bytes, read)));
-    let mut reads = futures::stream::iter(reads.collect::<Vec<_>>()).buffer_unordered(AT_ONCE);
-    let total = segments.values().map(|segment| segment.bytes).sum();
-    while let Some((bytes, read)) = reads.next().await {
-        report.stored_bytes += bytes;
-        if let Err(error) = read {
-            report.damaged_bytes += bytes;
-            report.unreadable.get_or_insert(error);
-        }
-        progress(report.stored_bytes, total);
-    }
-    report
-}
-
 impl StoreClient {
     /// Has every stripe of every kept checkpoint of `file` read against its checksums.
     /// `progress` is given the bytes done and the bytes in all, of the current checkpoint.
     pub async fn verify(
         &self,
         file: &FileName,
-        mut progress: impl FnMut(u64, u64),
+        mut progress: impl FnMut(u64, u64) + Send,
+    ) -> Result<Vec<VerifyReport>, SheafError> {
+        self.context.backend.verify(self, file, &mut progress).await
+    }
+
+    /// As [`Self::verify`], on servers.
+    pub(crate) async fn verify_on_servers(
+        &self,
+        file: &FileName,
+        progress: Progress<'_>,
     ) -> Result<Vec<VerifyReport>, SheafError> {
         let (attempt, holds) = self.begin_attempt(file, Purpose::Repair).await?;
         let verify_all = async {
             let mut reports = Vec::new();
+            let mut retries = attempt.retry.start(1);
             for checkpoint in holds {
-                let report = match &self.context.folder {
-                    Some(folder) => {
-                        read_through(&*folder.reader(), &checkpoint, &mut progress).await
-                    }
-                    None => self.verify_checkpoint(&checkpoint, &mut progress).await,
-                };
-                if !report.is_intact() && self.context.ledger.read_only_reason().is_some() {
-                    let now = self.context.ledger.refresh_hold(attempt.id, file, &checkpoint).await;
-                    now.ok_or_else(|| reclaimed_under_reader(file, &checkpoint))?;
-                }
-                reports.push(report);
+                reports.push(self.verify_checkpoint(&checkpoint, &mut retries, progress).await?);
             }
             Ok(reports)
         };
-        self.end_attempt(attempt.id, attempt.lease().throughout(verify_all).await).await
+        attempt.retry.need_all_servers();
+        let verify_in_time = async {
+            tokio::select! {
+                biased;
+                reports = verify_all => reports,
+                error = attempt.retry.until_hopeless(attempt.policy.parity) => Err(error),
+            }
+        };
+        self.end_attempt(attempt.id, attempt.lease().throughout(verify_in_time).await).await
     }
 
     async fn verify_checkpoint(
         &self,
         checkpoint: &KeptCheckpoint,
-        progress: &mut impl FnMut(u64, u64),
-    ) -> VerifyReport {
+        retries: &mut Retries<'_>,
+        progress: Progress<'_>,
+    ) -> Result<VerifyReport, SheafError> {
+        // Each read may take seconds to fail for lack of servers, and there may be millions.
+        let mut note = |error: Option<&SheafError>| match error.filter(|it| may_pass(it)) {
+            Some(error) => retries.note_or_fail(error.clone()),
+            None => Ok(()),
+        };
         let (reader, root) = (self.context.server_reader(), &checkpoint.root);
         let mut report = VerifyReport { checkpoint: checkpoint.number, ..VerifyReport::default() };
         let (bad, _) = self.check(&reader, &root.parts, &[&root.blob]).await;
@@ -119,6 +104,7 @@ impl StoreClient {
             report.unreadable = Some(error);
             Manifest::default()
         });
+        note(report.unreadable.as_ref())?;
         let total =
             report.stored_bytes + manifest.parts().iter().map(|part| part.bytes).sum::<u64>();
         let segments = manifest.segments();
@@ -128,11 +114,12 @@ impl StoreClient {
         let mut checks =
             futures::stream::iter(checks.collect::<Vec<_>>()).buffer_unordered(AT_ONCE);
         while let Some((parts, (bad, unreadable))) = checks.next().await {
+            note(unreadable.as_ref())?;
             report.add(parts, &bad);
             report.unreadable = report.unreadable.or(unreadable);
             progress(report.stored_bytes, total);
         }
-        report
+        Ok(report)
     }
 
     async fn check_segment(

@@ -60,9 +60,7 @@ impl Fencer {
         let (context, attempt) = (self.context.clone(), self.attempt);
         self.batch = Some(self.context.host.task(async move {
             let epochs: BTreeSet<_> = grants.iter().map(|grant| grant.epoch).collect();
-            if context.ledger.renew(attempt, &epochs).await {
-                context.servers.fence(attempt, epochs).await;
-            }
+            context.backend.fence(&context, attempt, epochs).await;
             grants
         }));
     }

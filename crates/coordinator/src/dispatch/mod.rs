@@ -6,15 +6,17 @@ mod fencer;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::{AbortHandle, abortable};
 use futures::stream::FuturesUnordered;
+use sheaf_core::durable::FIRST_RANK_EPOCH;
 use sheaf_core::message::aggregator::{AggregatorError, Done, RunTask, Task, TaskResult};
 use sheaf_core::plan::{Domains, Grant, Schedule};
-use sheaf_core::retry::{FailureStreak, may_pass};
+use sheaf_core::retry::{TaskTries, may_pass};
 use sheaf_core::{Epoch, SheafError, Status};
 
 use self::fencer::Fencer;
@@ -31,7 +33,10 @@ struct Dispatch<'d, 'a> {
     /// For each running grant, the handle that withdraws its request.
     withdrawals: BTreeMap<Epoch, AbortHandle>,
     fencer: Fencer,
-    failures: FailureStreak,
+    tries: TaskTries,
+    last_failed: Option<Arc<Task>>,
+    /// The result of every rebuild that has none yet, once rebuilds have failed for too long.
+    gave_up: Option<SheafError>,
     /// For each aggregator, the bytes that it has moved and when it last finished a task.
     output: BTreeMap<usize, (u64, Duration)>,
     started: Duration,
@@ -58,10 +63,24 @@ impl Attempt<'_> {
             tasks,
             results: vec![None; tasks.len()],
             withdrawals: BTreeMap::new(),
-            failures: FailureStreak::default(),
+            tries: TaskTries::default(),
+            last_failed: None,
+            gave_up: None,
             output: BTreeMap::new(),
         };
-        dispatch.run().await?;
+        let retry = dispatch.attempt.retry.clone();
+        let parity = dispatch.attempt.policy.parity;
+        // A repair mends what it can, however long the rest takes to fail.
+        let is_call = dispatch.attempt.yielding.is_none();
+        let result = tokio::select! {
+            biased;
+            result = dispatch.run() => result,
+            error = retry.until_hopeless(parity), if is_call => Err(error),
+        };
+        if result.as_ref().is_err_and(may_pass) {
+            retry.refuse(dispatch.last_failed.take());
+        }
+        result?;
         Ok(dispatch.finish())
     }
 
@@ -84,7 +103,7 @@ impl Dispatch<'_, '_> {
     async fn run(&mut self) -> Result<(), SheafError> {
         let (host, pool) = (&self.attempt.context.host, self.attempt.pool);
         let mut running = FuturesUnordered::new();
-        while !self.schedule.is_done() {
+        while !self.schedule.is_done() && self.gave_up.is_none() {
             while let Some(grant) = self.next_grant() {
                 let request = self.request(grant);
                 let (answer, withdrawal) = abortable(pool.run_task(grant.aggregator, request));
@@ -134,6 +153,8 @@ impl Dispatch<'_, '_> {
             parity: self.attempt.policy.parity,
             may_narrow: self.attempt.cleanup.has_run(),
             format: self.attempt.format(),
+            source: self.attempt.source.clone(),
+            target: self.attempt.target.clone(),
             task: self.tasks[grant.task].task.clone(),
             goal: self.goal,
         }
@@ -144,15 +165,24 @@ impl Dispatch<'_, '_> {
         grant: Grant,
         answer: Result<Done, AggregatorError>,
     ) -> Result<(), SheafError> {
-        let is_rebuild = matches!(*self.tasks[grant.task].task, Task::Rebuild(..));
         match answer {
             Ok(done) => self.finished(grant, Ok(done)),
-            // The caller has other ways to deal with a segment that cannot be rebuilt.
-            Err(AggregatorError::Failed(error)) if is_rebuild => self.finished(grant, Err(error)),
+            Err(error) if error.is_out_of_memory() => return Err(error.into_sheaf_error()),
+            Err(AggregatorError::Failed(error)) if self.may_do_without(grant) => {
+                self.rebuild_failed(grant, error)?
+            }
             Err(AggregatorError::Failed(error)) if !may_pass(&error) => return Err(error),
             Err(error) => return self.failed(grant, error),
         }
         Ok(())
+    }
+
+    /// Whether the task is a rebuild that the caller has other ways to deal with. A repair leaves the
+    /// segment as it is, and a save writes its own segments again. It cannot replace any other.
+    fn may_do_without(&self, grant: Grant) -> bool {
+        let Task::Rebuild(segment, _) = &*self.tasks[grant.task].task else { return false };
+        let is_own = segment.id.attempt == self.attempt.id && segment.id.epoch < FIRST_RANK_EPOCH;
+        is_own || self.attempt.yielding.is_some()
     }
 
     fn finished(&mut self, grant: Grant, result: TaskResult) {
@@ -164,10 +194,38 @@ impl Dispatch<'_, '_> {
             self.attempt.report.traffic += done.traffic;
             let (bytes, last) = self.output.entry(grant.aggregator).or_default();
             (*bytes, *last) = (*bytes + done.bytes, now);
+            self.attempt.retry.task_succeeded(&mut self.tries, grant);
         }
         self.results[grant.task] = Some(result);
-        self.failures.succeeded();
         self.revoke(rivals, None);
+    }
+
+    /// Each of thousands of rebuilds may take seconds to fail, and a call cannot wait for them all.
+    /// A repair does, since any of them may be one that can succeed.
+    fn rebuild_failed(&mut self, grant: Grant, error: SheafError) -> Result<(), SheafError> {
+        self.finished(grant, Err(error.clone()));
+        if self.attempt.yielding.is_some() || !may_pass(&error) {
+            return Ok(());
+        }
+        let may_go_on = self.may_go_on(grant, &error.clone().into());
+        self.tries.forget(grant.task);
+        // Saving again cannot replace an inherited segment, and would only restart the clock.
+        if self.tries.has_failing_task() {
+            return if may_go_on { Ok(()) } else { Err(error) };
+        }
+        // With too many servers out the others would fail too, and saving again needs the time.
+        if !may_go_on || self.attempt.context.servers.are_short(self.attempt.policy.parity) {
+            self.revoke(self.schedule.running().copied().collect(), None);
+            self.gave_up = Some(error);
+        }
+        Ok(())
+    }
+
+    /// Notes that `grant` has failed with `error`, and says whether there is time for more tries.
+    fn may_go_on(&mut self, grant: Grant, error: &AggregatorError) -> bool {
+        self.last_failed = Some(self.tasks[grant.task].task.clone());
+        let running = self.schedule.running().copied();
+        self.attempt.retry.task_failed(&mut self.tries, grant, error, running)
     }
 
     /// Has the task granted again, unless everything has been failing for too long.
@@ -187,16 +245,12 @@ impl Dispatch<'_, '_> {
         if error == AggregatorError::Preempted {
             return Ok(());
         }
-        let oldest = self.schedule.running().next().map(|grant| grant.since);
-        let failing_for = self.failures.failed(&self.attempt.context.cluster, oldest, now);
+        let may_go_on = self.may_go_on(grant, &error);
         let error = error.into_sheaf_error();
         if error.status == Status::NoSpace {
             self.attempt.cleanup.start();
         }
-        match self.attempt.retry.is_exhausted(failing_for, error.status) {
-            true => Err(error),
-            false => Ok(()),
-        }
+        if may_go_on { Ok(()) } else { Err(error) }
     }
 
     /// Withdraws `grants`, and has them fenced. Grants that only read need no fence.
@@ -225,6 +279,7 @@ impl Dispatch<'_, '_> {
             let node = self.attempt.context.cluster.aggregators[index].node.clone();
             self.attempt.report.slowest.get_or_insert((node, rate));
         }
-        self.results.into_iter().flatten().collect()
+        let unfinished = self.gave_up.map(Err);
+        self.results.into_iter().filter_map(|result| result.or(unfinished.clone())).collect()
     }
 }

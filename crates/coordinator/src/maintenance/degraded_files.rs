@@ -14,6 +14,17 @@ use crate::client::DegradedFile;
 /// Each server that is up, with its boot and how much damage it has found on its disk.
 pub type ServerStates = BTreeMap<ServerId, (Boot, u64)>;
 
+/// The longest that a file rests, in ticks. What kept it from being mended may pass unseen, as when
+/// a full disk gets room.
+const LONGEST_REST_TICKS: u32 = 60;
+
+/// The time for which a file is left alone, after a repair that mended nothing.
+#[derive(Default)]
+struct Rest {
+    ticks: u32,
+    until: Duration,
+}
+
 /// What repair remembers from round to round.
 #[derive(Default)]
 pub struct DegradedFiles {
@@ -22,6 +33,7 @@ pub struct DegradedFiles {
     /// The servers as they were when all files were last checked.
     servers: Option<ServerStates>,
     down_since: BTreeMap<ServerId, Duration>,
+    rests: BTreeMap<FileName, Rest>,
 }
 
 impl DegradedFiles {
@@ -41,6 +53,12 @@ impl DegradedFiles {
         retries: bool,
     ) -> BTreeSet<FileName> {
         let checks_all = update.is_whole || self.servers.as_ref() != Some(&servers);
+        // Any change to the servers or to a file may make a repair possible.
+        if self.servers.as_ref().is_some_and(|known| *known != servers) {
+            self.rests.clear();
+        }
+        self.rests
+            .retain(|name, _| self.files.contains_key(name) && !update.files.contains_key(name));
         self.servers = Some(servers);
         let mut names: BTreeSet<_> = update.files.into_keys().collect();
         if checks_all {
@@ -72,7 +90,15 @@ impl DegradedFiles {
         checked.retain(|name| {
             self.files.get(name).is_some_and(|file| !file.servers.iter().all(may_return))
         });
+        checked.retain(|name| self.rests.get(name).is_none_or(|rest| rest.until <= now));
         checked
+    }
+
+    /// Leaves a file alone whose repair has mended nothing, for twice as long as the last time.
+    pub fn rest(&mut self, name: FileName, tick: Duration, now: Duration) {
+        let rest = self.rests.entry(name).or_default();
+        rest.ticks = (2 * rest.ticks).clamp(1, LONGEST_REST_TICKS);
+        rest.until = now + tick * rest.ticks;
     }
 }
 
@@ -155,6 +181,25 @@ mod tests {
         assert!(is_due(&mut degraded, &[3], 160));
         assert!(is_due(&mut degraded, &[], 161), "it has returned without its parts");
         assert!(!is_due(&mut degraded, &[3], 162));
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_mended_rests_ever_longer_until_a_server_changes() {
+        let mut degraded = DegradedFiles::default();
+        to_check(&mut degraded, &[], (1, 0), false);
+        degrade(&mut degraded, &[3]);
+        let mut tries = Vec::new();
+        for second in 0..200 {
+            if is_due(&mut degraded, &[], second) {
+                let now = Duration::from_secs(second);
+                degraded.rest(FileName::new("a").unwrap(), Duration::from_secs(1), now);
+                tries.push(second);
+            }
+        }
+        assert_eq!(tries, [0, 1, 3, 7, 15, 31, 63, 123, 183]);
+        to_check(&mut degraded, &[], (2, 0), false);
+        degrade(&mut degraded, &[3]);
+        assert!(is_due(&mut degraded, &[], 200));
     }
 
     #[test]

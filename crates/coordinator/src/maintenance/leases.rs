@@ -37,7 +37,7 @@ impl LeaseAges {
     }
 }
 
-/// Declares lost any run whose lease has lapsed, and keeps `jobs_are_busy` up to date for repair.
+/// Ends any attempt whose lease has lapsed, and keeps `jobs_are_busy` up to date for repair.
 pub async fn end_abandoned_attempts(context: &Context, jobs_are_busy: &AtomicBool) -> Infallible {
     let Context { host, cluster, ledger, .. } = context;
     let (mut ages, tick) = (LeaseAges::default(), timeouts::maintenance_tick(cluster));
@@ -47,9 +47,8 @@ pub async fn end_abandoned_attempts(context: &Context, jobs_are_busy: &AtomicBoo
         let open = ledger.open_attempts().await.unwrap_or_default();
         ages.advance(&open, tick);
         jobs_are_busy.store(ages.are_jobs_busy(&open), Relaxed);
-        for OpenAttempt { id, lease, .. } in open.iter().filter(|open| ages.has_lapsed(open)) {
-            let reason = format!("the coordinator of attempt {id} was silent for {lease:?}");
-            if ledger.give_up(*id, &reason).await.is_ok() {
+        for OpenAttempt { id, .. } in open.iter().filter(|open| ages.has_lapsed(open)) {
+            if let Ok(Some(reason)) = ledger.end_lapsed(*id).await {
                 events::lost(id.run, &reason);
             }
         }
@@ -67,7 +66,7 @@ mod tests {
     fn attempt(purpose: Purpose, renewals: u64) -> [OpenAttempt; 1] {
         let (id, file) = (AttemptId { run: RunId(1), call: Call(1) }, FileName::new("f").unwrap());
         let (holds, fenced) = Default::default();
-        [OpenAttempt { id, purpose, file, holds, fenced, lease: TICK * 3, renewals }]
+        [OpenAttempt { id, purpose, file, holds, fenced, lease: TICK * 3, renewals, renewed_in: 0 }]
     }
 
     fn look(ages: &mut LeaseAges, open: &[OpenAttempt], times: u32) -> bool {

@@ -13,12 +13,14 @@ mod owner;
 mod repair;
 mod round_timer;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use sheaf_core::reclaim::Scope;
+use sheaf_core::roster::Roster;
 use sheaf_core::{ServerId, SheafError, timeouts};
 
 use self::repair::Repairer;
@@ -91,6 +93,8 @@ impl Maintenance {
             // Each server verifies the catalog too, but it may be cut off from some of the others.
             ledger.verify(cluster, || servers.copy_positions(self.tick())).await.ok();
             ledger.maintain_log().await.ok();
+            let ask_servers = || servers.copy_positions(self.tick());
+            ledger.follow_roster(&Roster::of(cluster), &BTreeSet::new(), ask_servers).await.ok();
         }
     }
 

@@ -2,14 +2,16 @@
 //!
 //! A repair is an attempt like any other, that declares nothing. It makes the manifests of a file's
 //! checkpoints durable, which rebuilds what they lack, and commits by pointing each checkpoint at
-//! its new manifest.
+//! its new manifest. A checkpoint of which nothing was mended keeps its old one, because whoever
+//! holds it takes a new manifest as a reason to try again.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
 
+use sheaf_core::image::Root;
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::snapshot::Snapshot;
-use sheaf_core::{FileName, ServerId, SheafError, Status};
+use sheaf_core::{FileName, ServerId, SheafError, Status, timeouts};
 
 use super::degraded_files::DegradedFiles;
 use super::round_timer::Round;
@@ -58,6 +60,8 @@ impl<'a> Repairer<'a> {
             degraded.check_all_again();
         }
         let up = servers.health().await.into_iter().filter(|(id, _)| !servers.is_down(*id));
+        // A server whose disk has failed holds nothing. It is not down, so it is not waited for.
+        let up = up.filter(|(_, health)| health.disk_failure.is_none());
         let states = up.map(|(id, health)| (id, (health.boot, health.damage_found))).collect();
         let update = ledger.update(snapshot).await?;
         let names = degraded.take_files_to_check(snapshot, update, states, round.retries);
@@ -72,12 +76,17 @@ impl<'a> Repairer<'a> {
         let (down, grace) = (servers.down(), cluster.repair_after);
         let mut result = Ok(self.degraded.files.is_empty());
         for name in self.degraded.due_for_repair(checked, down, grace, host.now()) {
-            result = self.repair_file(&name).await.and(result);
+            let has_mended = self.repair_file(&name).await;
+            if has_mended == Ok(false) {
+                self.degraded.rest(name, timeouts::maintenance_tick(cluster), host.now());
+            }
+            result = has_mended.and(result);
         }
         result
     }
 
-    async fn repair_file(&self, name: &FileName) -> Result<(), SheafError> {
+    /// Says whether anything was mended.
+    async fn repair_file(&self, name: &FileName) -> Result<bool, SheafError> {
         let servers = &self.degraded.files[name].servers;
         // A server that the cluster file lacks is not lost: that file may be out of date.
         if let Some(server) = self.unlisted(servers) {
@@ -95,17 +104,18 @@ impl<'a> Repairer<'a> {
 }
 
 /// A checkpoint whose manifest cannot be read is logged and left, and the others are repaired.
+/// Says whether anything was mended.
 async fn rebuild_and_commit(
     attempt: &mut Attempt<'_>,
     name: &FileName,
     holds: Vec<KeptCheckpoint>,
-) -> Result<(), SheafError> {
+) -> Result<bool, SheafError> {
     let began = attempt.context.host.now();
     let lease = attempt.lease();
     let (mut readable, mut manifests) = (Vec::new(), Vec::new());
     let rebuild = async {
         for held in holds {
-            match attempt.context.reader().manifest(&held.root).await {
+            match attempt.context.reader(&held.root).manifest(&held.root).await {
                 Ok(manifest) => {
                     readable.push(held);
                     manifests.push(manifest);
@@ -116,15 +126,31 @@ async fn rebuild_and_commit(
                 }
             }
         }
-        attempt.restore_redundancy(manifests).await
+        let restored = attempt.restore_redundancy(manifests).await?;
+        let mut mended = Vec::new();
+        for (held, new) in readable.into_iter().zip(restored) {
+            if new.has_new_segments || lacks_parts(attempt.context, &held.root).await {
+                mended.push((held, new.root));
+            }
+        }
+        Ok(mended)
     };
-    let roots = lease.during(rebuild).await?;
+    let mended = lease.during(rebuild).await?;
+    if mended.is_empty() {
+        return Ok(false);
+    }
     let use_new_roots = |file: &mut File, _keep| {
-        readable.iter().zip(&roots).for_each(|(before, root)| file.repair(before, root));
+        mended.iter().for_each(|(before, root)| file.repair(before, root));
         Ok(())
     };
     let rebuilt = attempt.commit(name, use_new_roots).await?.rebuilt;
     let (id, seconds) = (attempt.id, (attempt.context.host.now() - began).as_secs_f64());
     tracing::info!(event = "repair", attempt = %id, file = %name, rebuilt, seconds, "repaired");
-    Ok(())
+    Ok(true)
+}
+
+/// Whether the manifest at `root` has itself lost some of its redundancy.
+async fn lacks_parts(context: &Context, root: &Root) -> bool {
+    root.parts.iter().any(|part| context.is_retired(part.server))
+        || !context.servers.confirm(root.parts.iter().copied()).await.is_empty()
 }

@@ -1,9 +1,10 @@
 //! Turning a call into tasks for the aggregators: by gathering on each node, or by the exchange.
 
-use sheaf_core::fingerprint::Fingerprint;
+use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
 use sheaf_core::image::Manifest;
 use sheaf_core::layers::{Compaction, plan_compactions};
 use sheaf_core::message::aggregator::Task;
+use sheaf_core::message::job::TakeCensus;
 use sheaf_core::plan::gather::{self, Holdings};
 use sheaf_core::plan::{self, CellStats, Census, Domains, Sketch};
 use sheaf_core::{ByteRange, Cluster};
@@ -16,6 +17,8 @@ pub struct Planner<'a> {
     pub cluster: &'a Cluster,
     pub tree: &'a dyn JobTree,
     pub domains: Domains,
+    /// The run's own key for fingerprints.
+    pub key: FingerprintKey,
 }
 
 /// What a save does.
@@ -41,13 +44,14 @@ impl Planner<'_> {
         checked: Option<Fingerprint>,
     ) -> SavePlan {
         let (cells, holdings) = self.cut_and_count(sketch, &old, size).await;
+        let whole_file = self.key_for(&old).fingerprint([ByteRange::new(0, size)]);
         let fingerprint = gather::fingerprint(&holdings);
         let was_saved = fingerprint.is_some_and(|pieces| old.drop_layer_of(pieces));
         // Compaction merges old layers with the pieces of all nodes, which only the exchange does.
         if old.layers.is_empty()
             && let Some(gathered) = gather::gather(self.cluster, self.domains, &cells, &holdings)
         {
-            let tiles_the_file = fingerprint == Some(Fingerprint::of(ByteRange::new(0, size)));
+            let tiles_the_file = fingerprint == Some(whole_file);
             let checks = match tiles_the_file || was_saved || fingerprint == checked {
                 true => Vec::new(),
                 false => gather::checks(self.cluster, &cells),
@@ -59,13 +63,13 @@ impl Planner<'_> {
             let tasks = gathered.into_iter().map(save).chain(checks.into_iter().map(check));
             return SavePlan { tasks: tasks.collect(), old, compactions: Vec::new(), fingerprint };
         }
-        let compactions = plan_compactions(self.cluster, &old, &cells);
+        let compactions = plan_compactions(self.cluster, &old.clone().without_parts(), &cells);
         let save = |Compaction { range, mut stats, absorbed, .. }| {
             stats.bytes = stats.bytes.max(absorbed.estimated_bytes());
             PlannedTask::for_range(Task::Save, range, stats, absorbed)
         };
         SavePlan {
-            tasks: compactions.iter().cloned().map(save).collect(),
+            tasks: self.divided(compactions.iter().cloned().map(save)),
             old,
             compactions,
             fingerprint,
@@ -81,8 +85,9 @@ impl Planner<'_> {
         old: Manifest,
         stripe: u64,
     ) -> SavePlan {
+        let old = old.without_parts();
         let cells = plan::cut(self.cluster, sketch, &old, size);
-        let (cells, _) = self.count(plan::whole_stripes(stripe, &cells)).await;
+        let (cells, _) = self.count(plan::whole_stripes(stripe, &cells), self.key).await;
         let save = |(range, mut stats): (ByteRange, CellStats)| {
             let is_covered = stats.bytes == range.len();
             let inherited = if is_covered { Manifest::default() } else { old.cut_to(range) };
@@ -98,13 +103,8 @@ impl Planner<'_> {
     /// Plans a read of `image`, which has `size` bytes.
     pub async fn load(&self, sketch: Sketch, size: u64, image: Manifest) -> Vec<PlannedTask> {
         let image = image.without_parts();
-        let bands = gather::bands_of(&image, size);
-        if let (Some(bands), Domains::Local | Domains::Gather) = (&bands, self.domains)
-            && let Some(cells) =
-                gather::mirror(&image, bands, self.tree.census(bands.clone()).await)
-        {
-            let load = |(cell, image)| PlannedTask::for_node(Task::Load, cell, image);
-            return cells.into_iter().map(load).collect();
+        if let Some(tasks) = self.load_node_by_node(size, &image).await {
+            return tasks;
         }
         let (mut cells, _) = self.cut_and_count(sketch, &image, size).await;
         if image.is_interleaved() {
@@ -112,7 +112,30 @@ impl Planner<'_> {
         }
         let load =
             |(range, stats)| PlannedTask::for_range(Task::Load, range, stats, image.cut_to(range));
-        cells.into_iter().filter(|(_, stats)| stats.bytes > 0).map(load).collect()
+        cells.retain(|(_, stats)| stats.bytes > 0);
+        self.divided(cells.into_iter().map(load))
+    }
+
+    /// Plans a read in which each node asks for what one node saved, if this is such a read.
+    async fn load_node_by_node(&self, size: u64, image: &Manifest) -> Option<Vec<PlannedTask>> {
+        if !matches!(self.domains, Domains::Local | Domains::Gather) {
+            return None;
+        }
+        let bands = gather::bands_of(image, size)?;
+        let request = TakeCensus { cells: bands.clone(), key: self.key_for(image) };
+        let cells = gather::mirror(image, &bands, self.tree.census(request).await)?;
+        let load = |(cell, image)| PlannedTask::for_node(Task::Load, cell, image);
+        Some(self.divided(cells.into_iter().map(load)))
+    }
+
+    /// Joining cells, or choosing ranges to compact, may have made an image too large for a message.
+    fn divided(&self, tasks: impl Iterator<Item = PlannedTask>) -> Vec<PlannedTask> {
+        tasks.flat_map(|task| task.divided(self.cluster)).collect()
+    }
+
+    /// The key under which pieces can be compared with those that `image` was gathered from.
+    fn key_for(&self, image: &Manifest) -> FingerprintKey {
+        image.fingerprint_key().unwrap_or(self.key)
     }
 
     /// Cuts the file into cells, and finds out what the ranks hold of each, and each node in all.
@@ -122,19 +145,26 @@ impl Planner<'_> {
         old: &Manifest,
         size: u64,
     ) -> (Vec<(ByteRange, CellStats)>, Holdings) {
-        self.count(plan::cut(self.cluster, sketch, old, size)).await
+        self.count(plan::cut(self.cluster, sketch, old, size), self.key_for(old)).await
     }
 
-    async fn count(&self, cells: Vec<ByteRange>) -> (Vec<(ByteRange, CellStats)>, Holdings) {
+    async fn count(
+        &self,
+        cells: Vec<ByteRange>,
+        key: FingerprintKey,
+    ) -> (Vec<(ByteRange, CellStats)>, Holdings) {
         let stretches = match self.domains {
             Domains::Contiguous => cells.clone(),
             _ => plan::stretches(self.cluster, &cells),
         };
-        let mut census: Census = self.tree.census(stretches.clone()).await;
+        let mut census: Census =
+            self.tree.census(TakeCensus { cells: stretches.clone(), key }).await;
         let holdings = std::mem::take(&mut census.holdings);
         (plan::merge_stretches(self.cluster, &cells, &stretches, census), holdings)
     }
 }
 
+#[cfg(test)]
+mod history;
 #[cfg(test)]
 mod tests;

@@ -2,8 +2,9 @@
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use sheaf_core::layers::stack;
 use sheaf_core::message::aggregator::Done;
-use sheaf_core::testing::{cluster, segment};
+use sheaf_core::testing::{KEY, cluster, segment};
 use sheaf_core::{AttemptId, NodeId};
 
 use super::*;
@@ -17,19 +18,31 @@ struct Job {
     nodes: u64,
     bytes: u64,
     piece: u64,
+    key: FingerprintKey,
 }
 
-const LARGE: Job = Job { nodes: 4, bytes: 256 * MIB, piece: MIB };
+const LARGE: Job = Job { nodes: 4, bytes: 256 * MIB, piece: MIB, key: KEY };
 
-impl JobTree for Job {
-    fn census(&self, cells: Vec<ByteRange>) -> BoxFuture<'_, Census> {
+impl Counted for Job {
+    fn count(&self, TakeCensus { cells, key }: TakeCensus) -> Census {
         let mut census = Census::default();
         for node in 0..self.nodes {
             let pieces = (node..self.bytes / self.piece).step_by(self.nodes as usize);
             let pieces = pieces.map(|number| ByteRange::at(number * self.piece, self.piece));
-            census.merge(Census::of(NodeId(node as u32), [pieces].into_iter(), &cells, MIB));
+            census.merge(Census::of(NodeId(node as u32), [pieces].into_iter(), &cells, MIB, key));
         }
-        std::future::ready(census).boxed()
+        census
+    }
+}
+
+/// A job that does all that the planner asks of one, which is to count its pieces.
+pub trait Counted: Send + Sync {
+    fn count(&self, request: TakeCensus) -> Census;
+}
+
+impl<T: Counted> JobTree for T {
+    fn census(&self, request: TakeCensus) -> BoxFuture<'_, Census> {
+        std::future::ready(self.count(request)).boxed()
     }
 
     fn ping(&self) -> BoxFuture<'_, ()> {
@@ -44,7 +57,7 @@ impl JobTree for Job {
 impl Job {
     fn plan<T>(&self, domains: Domains, plan: impl AsyncFnOnce(Planner<'_>, Sketch) -> T) -> T {
         let sketch = Sketch::of([ByteRange::new(0, self.bytes)].into_iter(), self.bytes, MIB, 0);
-        let planner = Planner { cluster: &cluster(10, 4), tree: self, domains };
+        let planner = Planner { cluster: &cluster(10, 4), tree: self, domains, key: self.key };
         plan(planner, sketch).now_or_never().unwrap()
     }
 
@@ -83,12 +96,12 @@ fn checks(plan: &SavePlan) -> usize {
 
 /// The image that the tasks of `plan` would write, with one segment each.
 fn image(plan: &SavePlan) -> Manifest {
-    let slices = |(serial, task): (u32, &PlannedTask)| {
+    let bands = |(serial, task): (u32, &PlannedTask)| {
         let cell = task.cell()?;
         let segments = vec![segment(serial, cell.range, task.stats.bytes)];
-        Some(cell.slices(Done { segments, ..Done::default() }))
+        Some(cell.bands(Done { segments, ..Done::default() }))
     };
-    Manifest { layers: vec![(0..).zip(&plan.tasks).filter_map(slices).flatten().collect()] }
+    stack(&plan.old, &plan.compactions, (0..).zip(&plan.tasks).filter_map(bands).flatten())
 }
 
 #[test]
@@ -127,6 +140,15 @@ fn a_save_that_inherits_is_exchanged_unless_it_hides_all_that_it_inherits() {
     assert!(!gathers(&fewer_bytes.save(Domains::Local, size, old.clone(), None).tasks));
     let same_bytes = LARGE.save(Domains::Local, size, old, None);
     assert!(gathers(&same_bytes.tasks) && same_bytes.old.layers.is_empty());
+}
+
+#[test]
+fn a_later_run_compares_its_pieces_under_the_key_of_the_run_that_saved() {
+    let size = 2 * LARGE.bytes;
+    let old = image(&LARGE.save(Domains::Local, size, Manifest::default(), None));
+    let later = Job { key: FingerprintKey([1; 16]), ..LARGE };
+    assert!(gathers(&later.load(old.clone())));
+    assert!(later.save(Domains::Local, size, old, None).old.layers.is_empty());
 }
 
 #[test]

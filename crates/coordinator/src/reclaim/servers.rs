@@ -3,16 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use sheaf_core::catalog_log::LogPosition;
 use sheaf_core::message::server::{Delete, Inventory, MAX_BATCH};
 use sheaf_core::reclaim::{Deletion, Event};
-use sheaf_core::snapshot::{Snapshot, SnapshotUpdate};
+use sheaf_core::snapshot::Snapshot;
 use sheaf_core::{AttemptId, Boot, ObjectId, ServerId, SheafError};
 
-use super::round::Backend;
 use crate::Context;
 
 pub struct OnServers<'a> {
@@ -60,15 +58,8 @@ impl OnServers<'_> {
         }
         None
     }
-}
 
-#[async_trait]
-impl Backend for OnServers<'_> {
-    async fn read_catalog(&self, snapshot: &mut Snapshot) -> Result<SnapshotUpdate, SheafError> {
-        Ok(self.context.ledger.update(snapshot).await?)
-    }
-
-    async fn find_attempts(
+    pub async fn find_attempts(
         &self,
         skip: &BTreeMap<ServerId, Boot>,
     ) -> Result<Event<'static>, SheafError> {
@@ -91,7 +82,7 @@ impl Backend for OnServers<'_> {
         Ok(Event::AttemptsFound { attempts, servers })
     }
 
-    async fn list_objects(&self, attempts: &[AttemptId]) -> Result<Event<'static>, SheafError> {
+    pub async fn list_objects(&self, attempts: &[AttemptId]) -> Result<Event<'static>, SheafError> {
         let objects = Mutex::new(BTreeSet::new());
         let list = async |server| {
             let note = |object| _ = objects.lock().insert((server, object));
@@ -102,7 +93,7 @@ impl Backend for OnServers<'_> {
         Ok(Event::ObjectsListed { objects: objects.into_inner(), failed })
     }
 
-    async fn make_catalog_durable(
+    pub async fn make_catalog_durable(
         &self,
         snapshot: &Snapshot,
         with_new_entry: bool,
@@ -114,7 +105,8 @@ impl Backend for OnServers<'_> {
         }
     }
 
-    async fn delete(&self, deletion: Deletion<'_>) -> Result<BTreeSet<ServerId>, SheafError> {
+    /// Gives the servers that may not have deleted their parts.
+    pub async fn delete(&self, deletion: Deletion<'_>) -> Result<BTreeSet<ServerId>, SheafError> {
         let garbage = Vec::from_iter(deletion.objects.iter().copied());
         let gap = self.spread / self.context.cluster.servers.len() as u32;
         let by_server = (0..).zip(garbage.chunk_by(|a, b| a.0 == b.0));

@@ -11,8 +11,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use crate::band::{Band, Member, layer_of};
 use crate::fingerprint::Fingerprint;
-use crate::image::{LostParts, Manifest, Part, Root, Segment, Slice, any_lost, distinct_parts};
+use crate::image::{LostParts, Manifest, Part, Root, Segment, any_lost, distinct_parts};
 use crate::message::aggregator::{Done, Task, TaskResult};
 use crate::{AttemptId, ByteRange, ObjectId, SheafError, Status, invariant};
 
@@ -37,17 +38,16 @@ pub struct SavedCell {
 
 impl SavedCell {
     /// What the task adds to an image, once it is `done`. The cells of one band share its range.
-    pub fn slices(self, done: Done) -> impl Iterator<Item = Slice> {
+    pub fn bands(self, done: Done) -> impl Iterator<Item = Band> {
         let Self { range, owner } = self;
-        done.segments.into_iter().map(move |segment| Slice {
-            range: if owner.is_some() { range } else { segment.hull },
-            segment,
-            owner,
+        done.segments.into_iter().map(move |segment| match owner {
+            Some(_) => Band::new(vec![range], vec![Member { segment, owner }]),
+            None => Band::whole(segment),
         })
     }
 
-    fn has_written(&self, slice: &Slice) -> bool {
-        self.owner == slice.owner && self.range.intersect(slice.range).is_some()
+    fn has_written(&self, member: &Member) -> bool {
+        self.owner == member.owner && self.range.intersect(member.segment.hull).is_some()
     }
 }
 
@@ -187,8 +187,8 @@ impl Candidate {
     fn cell_that_wrote(&self, segment: &Segment) -> Option<SavedCell> {
         let Origin::Save(cells) = &self.origin else { return None };
         let top = self.manifests.first()?.layers.first()?;
-        let slice = top.iter().find(|slice| slice.segment.id == segment.id)?;
-        cells.iter().copied().find(|cell| cell.has_written(slice))
+        let member = top.iter().flat_map(Band::members).find(|it| it.segment.id == segment.id)?;
+        cells.iter().copied().find(|cell| cell.has_written(member))
     }
 
     /// Replaces all that each of the `cells` wrote before with what it has written now.
@@ -200,11 +200,10 @@ impl Candidate {
         invariant!(results.len() == cells.len(), "every cell is saved again");
         let top = self.manifests.first_mut().and_then(|manifest| manifest.layers.first_mut());
         let Some(top) = top else { return Ok(()) };
-        for (cell, done) in cells.iter().zip(results) {
-            top.retain(|slice| !cell.has_written(slice));
-            top.extend(cell.slices(done));
-        }
-        top.sort_by_key(|slice| slice.range);
+        let stays = |member: &Member| !cells.iter().any(|cell| cell.has_written(member));
+        let kept = top.iter().filter_map(|band| band.select(stays));
+        let redone = cells.iter().zip(results).flat_map(|(cell, done)| cell.bands(done));
+        *top = layer_of(kept.chain(redone));
         Ok(())
     }
 }

@@ -175,6 +175,11 @@ impl MakeDurable {
         }
     }
 
+    /// The manifests as they are now, with whatever has been rebuilt.
+    pub fn manifests(&self) -> &[Manifest] {
+        self.candidate.manifests()
+    }
+
     /// The servers that the current action must not write to.
     pub fn servers_to_avoid(&self) -> BTreeSet<ServerId> {
         self.servers.to_avoid()

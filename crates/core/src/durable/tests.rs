@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use super::*;
-use crate::image::{Segment, Slice};
+use crate::band::Band;
+use crate::image::Segment;
 use crate::testing::{cluster, segment};
 use crate::{Boot, ByteRange, Call, RunId};
 
@@ -60,7 +61,7 @@ impl Story {
     fn of(layers: &[Arc<Segment>], origin: Origin) -> Self {
         let mut cluster = cluster(10, 1);
         cluster.servers[9].retired = true;
-        let layers = layers.iter().map(|segment| vec![Slice::whole(segment.clone())]).collect();
+        let layers = layers.iter().map(|segment| vec![Band::whole(segment.clone())]).collect();
         Self(MakeDurable::new(THIS, &cluster, vec![Manifest { layers }], origin))
     }
 

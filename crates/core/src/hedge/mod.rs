@@ -5,8 +5,10 @@
 //! first counts. [`GroupRead`] decides this for reading, and [`GroupWrite`] for writing. The store
 //! crate only carries out their actions.
 
+mod last_resort;
 mod read;
 mod write;
 
+pub use self::last_resort::LastResort;
 pub use self::read::{FetchId, GroupRead, ReadAction, ReadEvent, StoreError, TimerId};
 pub use self::write::{GroupWrite, WriteAction};

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use super::without;
-use crate::image::{Manifest, Segment, Slice, bands, slices_within};
-use crate::{ByteRange, Cluster};
+use crate::band::{Band, bands_within};
+use crate::image::{Manifest, Segment};
+use crate::{ByteRange, Cluster, MAX_FILE_SIZE};
 
 /// An image that is deeper than this anywhere is compacted. A reader holds an index for each layer.
 pub const MAX_DEPTH: usize = 64;
@@ -15,7 +16,7 @@ const MAX_NEW_LAYERS: usize = 32;
 pub fn layers_of(segments: &[Arc<Segment>]) -> (Manifest, usize) {
     let (mut new, mut count) = (Manifest::default(), 0);
     while count < segments.len() && new.layers.len() < MAX_NEW_LAYERS {
-        new.put_on_top(Slice::whole(segments[count].clone()));
+        new.put_on_top(Band::whole(segments[count].clone()));
         count += 1;
     }
     (new, count)
@@ -24,40 +25,32 @@ pub fn layers_of(segments: &[Arc<Segment>]) -> (Manifest, usize) {
 impl Manifest {
     /// The image with `new` over it. `hidden` are sorted ranges of which `new` has every byte.
     pub fn under(&self, new: Self, hidden: &[ByteRange]) -> Self {
-        let shown = self.layers.iter().map(|layer| without(layer, hidden));
-        let mut image = Self { layers: shown.filter(|layer| !layer.is_empty()).collect() };
-        new.layers.into_iter().rev().flatten().for_each(|slice| image.put_on_top(slice));
+        let mut image = Self::of(self.layers.iter().map(|layer| without(layer, hidden)));
+        new.layers.into_iter().rev().flatten().for_each(|band| image.put_on_top(band));
         image
     }
 
-    /// Adds `slice` to the lowest layer that is above all that it meets. A gathered layer takes none.
-    fn put_on_top(&mut self, slice: Slice) {
-        let has_room = |layer: &&Vec<Slice>| {
-            let position = layer.partition_point(|it| it.range.end <= slice.range.start);
-            layer.first().is_none_or(|it| it.owner.is_none())
-                && layer.get(position).is_none_or(|next| slice.range.end <= next.range.start)
+    /// Adds `band` to the lowest layer that is above all that it meets. A gathered layer takes none.
+    fn put_on_top(&mut self, band: Band) {
+        let has_room = |layer: &&Vec<Band>| {
+            !layer.first().is_some_and(Band::is_gathered)
+                && bands_within(layer, band.hull()).next().is_none()
         };
         match self.layers.iter().take_while(has_room).count().checked_sub(1) {
-            None => self.layers.insert(0, vec![slice]),
-            Some(lowest) => {
-                let layer = &mut self.layers[lowest];
-                layer.insert(layer.partition_point(|it| it.range < slice.range), slice);
-            }
+            None => self.layers.insert(0, vec![band]),
+            Some(lowest) => insert(&mut self.layers[lowest], band),
         }
     }
 
     /// About how many of its bytes lie where `new` may have some.
     pub fn bytes_under(&self, new: &Self) -> u64 {
-        let under = |top: &Slice| -> u64 {
-            let slices = self.layers.iter().flat_map(|layer| slices_within(layer, top.range));
-            slices.map(|slice| slice.estimated_bytes()).sum()
-        };
-        new.slices().map(under).fold(0, u64::saturating_add)
+        let under = |top: &Band| self.cut_to(top.hull()).estimated_bytes();
+        new.bands().map(under).fold(0, u64::saturating_add)
     }
 
     /// The most layers that lie over each other anywhere.
     pub fn depth(&self) -> usize {
-        let ranges = self.layers.iter().flat_map(|layer| bands(layer)).map(|band| band[0].range);
+        let ranges = self.bands().flat_map(Band::ranges);
         let mut edges: Vec<_> = ranges.flat_map(|it| [(it.start, 1), (it.end, -1)]).collect();
         edges.sort_unstable();
         let depths = edges.into_iter().scan(0isize, |depth, (_, step)| {
@@ -72,6 +65,21 @@ impl Manifest {
     pub fn excess(&self, cluster: &Cluster, size: u64) -> u64 {
         let stale = self.estimated_bytes().saturating_sub(2 * (size + cluster.group_bytes()));
         stale.saturating_add(self.depth().saturating_sub(MAX_DEPTH) as u64)
+    }
+}
+
+/// Adds `band` to a `layer` in which nothing counts within its hull.
+fn insert(layer: &mut Vec<Band>, band: Band) {
+    let hull = band.hull();
+    let position = layer.partition_point(|other| other.hull().end <= hull.start);
+    match layer.get(position) {
+        // It lies in a hole of another band, which becomes two so that hulls stay disjoint.
+        Some(around) if around.hull().start < hull.end => {
+            let before = around.cut_to(ByteRange::new(0, hull.start));
+            let after = around.cut_to(ByteRange::new(hull.end, MAX_FILE_SIZE));
+            layer.splice(position..=position, [before, Some(band), after].into_iter().flatten());
+        }
+        _ => layer.insert(position, band),
     }
 }
 
@@ -105,7 +113,7 @@ mod tests {
             }
             prop_assert!(image.is_sound());
             for byte in (0..240).map(|offset| ByteRange::at(offset, 1)) {
-                let shown = image.cut_to(byte).slices().next().map(|slice| slice.segment.id);
+                let shown = image.cut_to(byte).layers.first().map(|top| top[0].members().next().unwrap().segment.id);
                 let last = segments.iter().rfind(|it| it.hull.intersect(byte).is_some());
                 prop_assert_eq!(shown, last.map(|it| it.id));
             }

@@ -6,14 +6,15 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use crate::image::{Manifest, Slice, bands};
+use crate::band::{Band, Member};
+use crate::image::Manifest;
 use crate::range::scale;
 use crate::{ByteRange, Cluster};
 
 /// A large image is divided into this many ranges for each aggregator. Compacting one of them then
 /// takes little time beside a full save.
 const RANGES_PER_AGGREGATOR: u64 = 32;
-/// The most spans in a range, which bounds the message that grants it.
+/// The most spans in a range, so that compacting it reads from few segments.
 const MAX_SPANS: usize = 24;
 
 /// A range, with bytes spread evenly over it.
@@ -25,12 +26,14 @@ struct Span {
 }
 
 impl Span {
-    fn of(band: &[Slice]) -> Self {
-        let density = match band {
-            [Slice { segment, owner: None, .. }] => (segment.bytes, segment.hull.len()),
-            _ => (band.iter().map(Slice::estimated_bytes).sum(), band[0].range.len()),
+    /// The span of a band that has one range.
+    fn of(fragment: &Band) -> Self {
+        let range = fragment.hull();
+        let (bytes, length) = match fragment.members().next() {
+            Some(Member { segment, owner: None }) => (segment.bytes, segment.hull.len()),
+            _ => (fragment.estimated_bytes(), range.len()),
         };
-        Self { range: band[0].range, density: (density.0.min(density.1), density.1) }
+        Self { range, density: (bytes.min(length), length) }
     }
 
     fn cut_to(&self, within: ByteRange) -> Option<Self> {
@@ -48,7 +51,7 @@ pub struct LiveBytes(Vec<Span>);
 impl LiveBytes {
     pub fn of(image: &Manifest) -> Self {
         let mut spans: Vec<_> =
-            image.layers.iter().flat_map(|layer| bands(layer)).map(Span::of).collect();
+            image.bands().flat_map(Band::fragments).map(|fragment| Span::of(&fragment)).collect();
         spans.sort_by_key(|&Span { density: (bytes, length), .. }| {
             Reverse((u128::from(bytes) << 64) / u128::from(length.max(1)))
         });
@@ -76,16 +79,20 @@ impl LiveBytes {
         let most = RANGES_PER_AGGREGATOR * cluster.aggregators.len().max(1) as u64;
         let groups = self.bytes_within(ByteRange::ALL) / most / cluster.group_bytes();
         let grain = groups.max(1) * cluster.group_bytes();
-        let (mut ranges, mut bytes, mut slices) = (Vec::<ByteRange>::new(), 0, 0);
+        let mut ranges = Vec::<ByteRange>::new();
+        let mut bytes = 0;
+        let mut spans = 0;
         for part in self.0.iter().flat_map(|span| divide(span, grain)) {
             match ranges.last_mut() {
-                Some(last) if bytes < grain / 2 && slices < MAX_SPANS => last.end = part.range.end,
+                Some(last) if bytes < grain / 2 && spans < MAX_SPANS => last.end = part.range.end,
                 _ => {
                     ranges.push(part.range);
-                    (bytes, slices) = (0, 0);
+                    bytes = 0;
+                    spans = 0;
                 }
             }
-            (bytes, slices) = (bytes + part.estimated_bytes(), slices + 1);
+            bytes += part.estimated_bytes();
+            spans += 1;
         }
         ranges
     }

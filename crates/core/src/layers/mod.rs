@@ -18,8 +18,9 @@ use std::collections::BTreeMap;
 
 pub use self::append::{MAX_DEPTH, layers_of};
 use self::live_bytes::LiveBytes;
+use crate::band::{Band, Member, bands_within, layer_of};
 use crate::codec::scramble;
-use crate::image::{Manifest, Slice, slices_within};
+use crate::image::Manifest;
 use crate::plan::CellStats;
 use crate::range::scale;
 use crate::{ByteRange, Cluster, ObjectId};
@@ -34,7 +35,7 @@ const URGENT: u64 = 45;
 /// Each range has its own limit on depth among these, so that ranges which grew
 /// together are not all due together.
 const DEPTHS: std::ops::Range<usize> = 12..17;
-/// The most cells that are written as one, which bounds the message that grants them.
+/// The most cells that are written as one.
 const MAX_JOINED: usize = 12;
 
 /// A range that a save writes, and what it does with the old layers there.
@@ -53,23 +54,36 @@ pub struct Compaction {
 /// The old layers of one range.
 struct RangeLayers {
     range: ByteRange,
-    /// The layer's number in the old image, and its slices. The newest is first.
-    layers: Vec<(usize, Vec<Slice>)>,
+    /// The newest is first.
+    layers: Vec<CutLayer>,
     /// How many layers to compact.
     depth: usize,
 }
 
+/// What one old layer has in a range.
+struct CutLayer {
+    /// The layer's number in the old image.
+    number: usize,
+    bands: Vec<Band>,
+    /// About how many bytes the bands hold.
+    bytes: u64,
+}
+
 impl RangeLayers {
     fn new(old: &Manifest, range: ByteRange) -> Self {
-        let layers = old.layers.iter().map(|layer| slices_within(layer, range).collect::<Vec<_>>());
-        let layers = layers.enumerate().filter(|(_, slices)| !slices.is_empty()).collect();
+        let cut = |(number, layer): (usize, &Vec<Band>)| {
+            let bands: Vec<_> = bands_within(layer, range).collect();
+            let bytes = bands.iter().map(Band::estimated_bytes).sum();
+            (!bands.is_empty()).then_some(CutLayer { number, bands, bytes })
+        };
+        let layers = old.layers.iter().enumerate().filter_map(cut).collect();
         Self { range, layers, depth: 0 }
     }
 
     /// For each layer, about how many bytes it and those above it hold.
     fn sums(&self) -> impl Iterator<Item = u64> {
-        self.layers.iter().scan(0, |sum, (_, slices)| {
-            *sum += slices.iter().map(Slice::estimated_bytes).sum::<u64>();
+        self.layers.iter().scan(0, |sum, layer| {
+            *sum += layer.bytes;
             Some(*sum)
         })
     }
@@ -96,7 +110,8 @@ impl RangeLayers {
 
     fn into_compaction(mut self, cells: &[(ByteRange, CellStats)]) -> Compaction {
         self.layers.truncate(self.depth);
-        let (dropped, mut layers): (_, Vec<_>) = self.layers.into_iter().unzip();
+        let dropped = self.layers.iter().map(|layer| layer.number).collect();
+        let mut layers: Vec<_> = self.layers.into_iter().map(|layer| layer.bands).collect();
         let is_whole = |(cell, stats): &(ByteRange, CellStats)| {
             *cell == self.range && stats.bytes == self.range.len()
         };
@@ -169,12 +184,12 @@ fn due_ranges(
 ) -> Vec<RangeLayers> {
     let (live_bytes, coverage) = (LiveBytes::of(old), Coverage::of(old));
     let with_staleness = |range| {
-        let (stack, live) = (RangeLayers::new(old, range), live_bytes.bytes_within(range));
+        let stack = RangeLayers::new(old, range);
+        let live = live_bytes.bytes_within(range);
         // `LiveBytes` spreads a band evenly, but its nodes' bytes may lie in different parts of it.
-        let bytes = |(_, slices): &(_, Vec<Slice>)| slices.iter().map(Slice::estimated_bytes).sum();
-        let live = stack.layers.iter().map(bytes).fold(live, u64::max);
-        let slices = stack.layers.iter().flat_map(|(_, slices)| slices);
-        let stale = slices.map(|slice| coverage.pinned_by(slice)).sum::<u64>().saturating_sub(live);
+        let live = stack.layers.iter().map(|layer| layer.bytes).fold(live, u64::max);
+        let bands = stack.layers.iter().flat_map(|layer| &layer.bands);
+        let stale = bands.map(|band| coverage.pinned_by(band)).sum::<u64>().saturating_sub(live);
         (stale.saturating_mul(100) / live.max(1), stack)
     };
     let ranges = live_bytes.ranges(cluster).into_iter().flat_map(|range| range.without(taken));
@@ -197,15 +212,20 @@ struct Coverage(BTreeMap<ObjectId, u64>);
 impl Coverage {
     fn of(image: &Manifest) -> Self {
         let mut used = BTreeMap::new();
-        for slice in image.slices() {
-            *used.entry(slice.segment.id).or_default() += slice.hull().len();
+        for band in image.bands() {
+            for Member { segment, .. } in band.members() {
+                *used.entry(segment.id).or_default() += band.length_within(segment);
+            }
         }
         Self(used)
     }
 
-    /// A segment is freed only as a whole, so all its bytes are charged to the slices that are left.
-    fn pinned_by(&self, slice: &Slice) -> u64 {
-        scale(slice.segment.bytes, slice.hull().len(), self.0[&slice.segment.id])
+    /// A segment is freed only as a whole, so all its bytes are charged to the ranges that are left.
+    fn pinned_by(&self, band: &Band) -> u64 {
+        let pinned = |Member { segment, .. }: &Member| {
+            scale(segment.bytes, band.length_within(segment), self.0[&segment.id])
+        };
+        band.members().map(pinned).sum()
     }
 }
 
@@ -213,13 +233,7 @@ impl Coverage {
 fn stats_of(cells: &[(ByteRange, CellStats)], range: ByteRange) -> CellStats {
     let mut sum = CellStats::default();
     for (cell, stats) in meeting(cells, range) {
-        let part = |all| scale(all, cell.intersect(range).map_or(0, ByteRange::len), cell.len());
-        sum.merge(CellStats {
-            bytes: part(stats.bytes),
-            pieces: part(stats.pieces),
-            nodes: stats.nodes.clone(),
-            top: stats.top.iter().map(|&(node, bytes)| (node, part(bytes))).collect(),
-        });
+        sum.merge(stats.share(*cell, range));
     }
     sum
 }
@@ -239,18 +253,17 @@ fn ranges_of(stacks: &[RangeLayers]) -> Vec<ByteRange> {
 pub fn stack(
     old: &Manifest,
     compactions: &[Compaction],
-    written: impl Iterator<Item = Slice>,
+    written: impl Iterator<Item = Band>,
 ) -> Manifest {
     let mut removed = vec![Vec::new(); old.layers.len()];
     for compaction in compactions {
         compaction.dropped.iter().for_each(|layer| removed[*layer].push(compaction.range));
     }
     let inherited = old.layers.iter().zip(removed).map(|(layer, removed)| without(layer, &removed));
-    let layers = [written.collect::<Vec<_>>()].into_iter().chain(inherited);
-    Manifest { layers: layers.filter(|layer| !layer.is_empty()).collect() }
+    Manifest::of([layer_of(written)].into_iter().chain(inherited))
 }
 
 /// What is left of a `layer` outside the sorted `holes`.
-fn without(layer: &[Slice], holes: &[ByteRange]) -> Vec<Slice> {
-    ByteRange::ALL.without(holes).flat_map(|kept| slices_within(layer, kept)).collect()
+fn without(layer: &[Band], holes: &[ByteRange]) -> Vec<Band> {
+    layer.iter().filter_map(|band| band.without(holes)).collect()
 }

@@ -4,6 +4,7 @@ use super::*;
 use crate::NodeId;
 use crate::fingerprint::Fingerprint;
 use crate::plan::NodeSet;
+use crate::testing::KEY;
 use crate::testing::{cluster, segment};
 
 const MIB: u64 = 1 << 20;
@@ -44,7 +45,7 @@ impl Series {
         let written = compactions.iter().map(|Compaction { range, stats, absorbed, .. }| {
             self.segments += 1;
             let bytes = (absorbed.estimated_bytes() + stats.bytes).min(range.len());
-            Slice::whole(segment(self.segments, *range, bytes))
+            Band::whole(segment(self.segments, *range, bytes))
         });
         self.image = stack(&self.image, &compactions, written);
         compactions.iter().map(|compaction| compaction.absorbed.estimated_bytes()).sum()
@@ -101,26 +102,26 @@ fn a_thin_layer_has_few_segments() {
 #[test]
 fn neighbours_in_different_layers_are_not_stale() {
     let half = |number| segment(number, ByteRange::at(u64::from(number) * MIB, MIB), MIB);
-    let image = Manifest { layers: [0, 1].map(|number| vec![Slice::whole(half(number))]).into() };
+    let image = Manifest { layers: [0, 1].map(|number| vec![Band::whole(half(number))]).into() };
     assert_eq!(plan_compactions(&cluster(10, 8), &image, &[]), []);
 }
 
 #[test]
 fn a_band_whose_nodes_lie_unevenly_is_not_stale() {
     let range = ByteRange::at(0, 64 * MIB);
-    let slice = |(number, length): (u32, u64)| Slice {
-        range,
+    let member = |(number, length): (u32, u64)| Member {
         segment: segment(number, ByteRange::at(0, length), 16 * MIB),
-        owner: Some(Fingerprint([number as u8; 16])),
+        owner: Some(Fingerprint { key: KEY, product: [number as u8; 16] }),
     };
-    let image = Manifest { layers: vec![[(0, 32 * MIB), (1, 64 * MIB)].map(slice).into()] };
+    let band = Band::new(vec![range], [(0, 32 * MIB), (1, 64 * MIB)].map(member).into());
+    let image = Manifest { layers: vec![vec![band]] };
     assert_eq!(plan_compactions(&cluster(10, 8), &image, &[]), []);
 }
 
 #[test]
 fn a_sliver_does_not_pin_a_segment() {
-    let mut sliver = Slice::whole(segment(0, ByteRange::at(0, MIB), MIB));
-    sliver.range.end = 100;
+    let whole = Band::whole(segment(0, ByteRange::at(0, MIB), MIB));
+    let sliver = whole.cut_to(ByteRange::at(0, 100)).unwrap();
     let compactions =
         plan_compactions(&cluster(10, 8), &Manifest { layers: vec![vec![sliver]] }, &[]);
     assert_eq!(compactions[0].absorbed.estimated_bytes(), 100);

@@ -12,6 +12,7 @@ use super::job::Node;
 use crate::codec::{at_most, checked};
 use crate::folder::Format;
 use crate::image::{LostParts, Manifest, Segment};
+use crate::memory::NoMemory;
 use crate::plan::NodeSet;
 use crate::table::MAX_BUFFER;
 use crate::{
@@ -43,6 +44,10 @@ pub struct RunTask {
     pub may_narrow: bool,
     /// How it writes, if it writes to a folder.
     pub format: Format,
+    /// In a folder, the directory of the checkpoint that it reads.
+    pub source: String,
+    /// In a folder, the directory in which it writes.
+    pub target: String,
     /// What to do.
     pub task: Arc<Task>,
     /// The bytes of all the attempt's tasks of this kind. This is used to show progress, and to tell
@@ -131,6 +136,9 @@ pub enum AggregatorError {
     /// The aggregator's link to this node failed. Its other tasks may still succeed.
     #[error("{1}")]
     Unreachable(NodeId, String),
+    /// A node had no memory for its bytes. No other aggregator would fare better.
+    #[error("{0}")]
+    NodeHasNoMemory(String),
     /// The coordinator's link failed before the task was sent, so there is nothing to fence. This
     /// is never sent itself: only the coordinator can know it.
     #[serde(skip)]
@@ -142,11 +150,26 @@ pub enum AggregatorError {
     NotAnswered(AggregatorId, String),
 }
 
+impl From<NoMemory> for AggregatorError {
+    fn from(error: NoMemory) -> Self {
+        Self::Failed(error.into())
+    }
+}
+
 impl AggregatorError {
+    /// Whether a process of the job has run out of memory, which fails the call at once.
+    pub fn is_out_of_memory(&self) -> bool {
+        matches!(
+            self,
+            Self::NodeHasNoMemory(_) | Self::Failed(SheafError { status: Status::NoMemory, .. })
+        )
+    }
+
     /// What the ranks are told if retrying does not help.
     pub fn into_sheaf_error(self) -> SheafError {
         match self {
             Self::Failed(error) => error,
+            Self::NodeHasNoMemory(why) => Status::NoMemory.because(why),
             other => Status::Unavailable.because(other.to_string()),
         }
     }

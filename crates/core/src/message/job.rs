@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{at_most, checked};
 use crate::extents::Extents;
+use crate::fingerprint::FingerprintKey;
+use crate::memory::NoMemory;
 use crate::plan::Census;
 use crate::records::RunOutcomes;
 use crate::summary::SummaryResult;
@@ -32,8 +34,6 @@ pub struct Greet(pub Rank);
 pub struct Welcome {
     /// The run.
     pub run: RunId,
-    /// Why the catalog could not record the run, if it could not. The run can then only read.
-    pub catalog_error: Option<SheafError>,
 }
 
 /// A node's leader asks the root for a place in the tree.
@@ -126,9 +126,14 @@ pub struct Enter {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct CallStarted(pub Call);
 
-/// Asks a leader for the census of these cells, over all the nodes below it.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct TakeCensus(pub Vec<ByteRange>);
+/// Asks a leader for a census over all the nodes below it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TakeCensus {
+    /// The cells to count.
+    pub cells: Vec<ByteRange>,
+    /// The key under which each node takes the fingerprint of its pieces.
+    pub key: FingerprintKey,
+}
 
 /// The run is lost, and this is the catalog's record of it. Each leader passes this on.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -320,17 +325,40 @@ pub enum CopyResult {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct PingRanks;
 
+/// Asks a leader to reply once every rank below it has, which only those do that have not given
+/// up. [`Attendance`](crate::tree::Attendance) has the rules.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RollCall {
+    /// The call that the coordinator is about to decide.
+    pub call: Call,
+    /// The incarnation of the catalog in which it will do so.
+    pub incarnation: u64,
+    /// Whether the outcome may be given before the servers have copied it.
+    pub is_warning: bool,
+}
+
 /// The node or rank is not in that call, or holds other bytes than it was asked for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("it is no longer in the call")]
 pub struct Stale;
+
+/// Why a node or a rank did not give or take bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum NotMoved {
+    /// The request does not fit the call.
+    #[error(transparent)]
+    Stale(#[from] Stale),
+    /// It has no buffer for them, which fails the call.
+    #[error(transparent)]
+    NoMemory(#[from] NoMemory),
+}
 
 requests! {
     32: Greet => Result<Welcome, SheafError>;
     33: JoinTree => Option<TreePosition>;
     34: Attach => bool;
     35: Arrive => bool;
-    36: Describe => ();
+    36: Describe => Result<(), NoMemory>;
     37: Enter => Outcome;
     38: CallStarted => ();
     39: TakeCensus => Result<Census, Stale>;
@@ -338,9 +366,10 @@ requests! {
     41: Leave => ();
     42: Reattach => bool;
     43: PingLeader => ();
+    45: RollCall => Result<(), Stale>;
     48: List => Result<Listed, Stale>;
-    49: Pull => Result<(), Stale>;
-    50: Deliver => Result<(), Stale>;
+    49: Pull => Result<(), NotMoved>;
+    50: Deliver => Result<(), NotMoved>;
     51: PingRanks => Result<(), Stale>;
     56: PullWindow => Result<CopyResult, Stale>;
     57: DeliverWindow => Result<CopyResult, Stale>;

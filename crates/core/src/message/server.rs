@@ -14,6 +14,7 @@ use crate::catalog_log::{History, LogPosition, Policy};
 use crate::cluster::{Cluster, ServerConfig};
 use crate::codec::at_most;
 use crate::image::Part;
+use crate::roster::Roster;
 use crate::{AttemptId, Boot, Epoch, ObjectId, ServerId, requests, timeouts};
 
 /// The most objects or parts that one message names.
@@ -113,8 +114,8 @@ pub struct CopyPosition {
     pub position: LogPosition,
     /// Whether it has copied a verified catalog since it started, so that its copy cannot be old.
     pub has_caught_up: bool,
-    /// The servers in service, by its own cluster file.
-    pub in_service: BTreeSet<ServerId>,
+    /// The servers in its own cluster file.
+    pub listed: Roster,
 }
 
 /// Asks for the history of the server's copy of the catalog, once any update of it has ended.
@@ -130,8 +131,10 @@ pub struct CopyDescription {
     pub has_caught_up: bool,
     /// Why the catalog that it follows must not be used, if it could read that there.
     pub outdated: Option<String>,
-    /// The servers in service, by its own cluster file.
-    pub in_service: BTreeSet<ServerId>,
+    /// The policy in its copy.
+    pub policy: Option<Policy>,
+    /// The servers in its own cluster file.
+    pub listed: Roster,
 }
 
 /// Asks for the next records in the server's copy of the catalog.
@@ -190,8 +193,12 @@ pub struct Health {
     pub damage_found: u64,
     /// How long its disk has failed to finish the oldest operation in progress.
     pub disk_stall: Duration,
+    /// Why its disk counts as failed, if it does. See [`ServerError::DiskFailed`].
+    pub disk_failure: Option<String>,
     /// The degraded bytes that it last counted, if it is the maintenance server. This is only for display.
     pub degraded_bytes: Option<u64>,
+    /// Whether it keeps checkpoints that the cluster has gone on without.
+    pub has_set_aside: bool,
     /// What it has done since it started.
     pub counters: Counters,
 }
@@ -240,7 +247,11 @@ pub enum ServerError {
     /// The bytes do not match their checksum.
     #[error("the bytes do not match their checksum")]
     Damaged,
-    /// The request makes no sense, or the disk failed.
+    /// The disk as a whole does not work. Until it does, the server takes and confirms nothing,
+    /// and does not speak for its copy of the catalog. What it holds may still be there.
+    #[error("its disk has failed: {0}")]
+    DiskFailed(String),
+    /// The request makes no sense, or one operation on the disk failed.
     #[error("{0}")]
     Failed(String),
 }
@@ -265,5 +276,5 @@ requests! {
     26: ExpectServer => Result<(), String>;
     27: DescribeCopy => Result<CopyDescription, ServerError>;
     28: FetchCopy => Result<CopyPage, ServerError>;
-    29: LocateCopy => CopyPosition;
+    29: LocateCopy => Result<CopyPosition, ServerError>;
 }

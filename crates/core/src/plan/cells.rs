@@ -5,24 +5,31 @@
 
 use super::cost::LEAST_GROUPS;
 use super::sketch::Sketch;
-use crate::image::{Manifest, Slice, bands};
+use crate::band::Band;
+use crate::image::{Manifest, Segment};
 use crate::{ByteRange, Cluster};
 
 /// Cells for each aggregator, in a large call. More cells balance better, and less is lost with an
 /// aggregator. Fewer cells mean fewer objects and a shorter manifest.
 const CELLS_PER_AGGREGATOR: u64 = 32;
 const MAX_CELLS: u64 = 1 << 14;
-/// The most old slices that may start in one cell, which bounds the message that grants it.
-const MAX_SLICES: u64 = 48;
+/// The most ranges of old bands that may start in one cell.
+const MAX_FRAGMENTS: u64 = 48;
+/// In the image of one task, a segment or a range may start for every so many bytes of a stripe:
+/// 2,048 of them with the largest stripe. At its first offset there are also up to 1,024 segments of
+/// a gathered band, and one of every other layer. A segment without its parts takes under 1.3 KB,
+/// so the message that grants a task has about 4 MB at most.
+const STRIPE_PER_START: u64 = 512;
+const LEAST_STARTS: u64 = 4;
 
 enum CutPoint {
     Cost(u64),
-    OldSlice { bytes: u64 },
+    OldFragment { bytes: u64 },
 }
 
 /// Cuts `0..file_size` into cells of about equal cost, and gives them in order.
 ///
-/// Cuts fall where slices of the `old` image start if that is near enough, so that a read takes
+/// Cuts fall where ranges of the `old` image start if that is near enough, so that a read takes
 /// whole segments and a save replaces whole segments. Otherwise they fall on group boundaries, or
 /// on stripe boundaries where pieces are so small that a cell is less than a group.
 pub fn cut(cluster: &Cluster, sketch: Sketch, old: &Manifest, file_size: u64) -> Vec<ByteRange> {
@@ -30,23 +37,22 @@ pub fn cut(cluster: &Cluster, sketch: Sketch, old: &Manifest, file_size: u64) ->
     let (target, old_target) = (fair_share(sketch.cost()), fair_share(old.estimated_bytes()));
     let forced = if old.layers.is_empty() { target } else { target + target / 2 };
 
-    let slices = old.layers.iter().flat_map(|layer| bands(layer)).map(|band| {
-        let bytes = band.iter().map(Slice::estimated_bytes).sum();
-        (band[0].range.start, CutPoint::OldSlice { bytes })
+    let fragments = old.bands().flat_map(Band::fragments).map(|fragment| {
+        (fragment.hull().start, CutPoint::OldFragment { bytes: fragment.estimated_bytes() })
     });
     let points = sketch.points().map(|(offset, cost)| (offset, CutPoint::Cost(cost)));
-    let mut points: Vec<_> = slices.chain(points).filter(|(at, _)| *at < file_size).collect();
+    let mut points: Vec<_> = fragments.chain(points).filter(|(at, _)| *at < file_size).collect();
     points.sort_by_key(|(offset, _)| *offset);
 
     let (mut cells, mut start) = (Vec::new(), 0);
-    let (mut cost, mut old_bytes, mut old_slices) = (0u64, 0u64, 0);
+    let (mut cost, mut old_bytes, mut old_fragments) = (0u64, 0u64, 0);
     for (offset, point) in points {
         let end = match point {
             CutPoint::Cost(_) if cost >= forced => align(cluster, start, offset),
-            CutPoint::OldSlice { .. }
+            CutPoint::OldFragment { .. }
                 if cost >= target / 2
                     || old_bytes >= old_target * 3 / 2
-                    || old_slices >= MAX_SLICES =>
+                    || old_fragments >= MAX_FRAGMENTS =>
             {
                 offset
             }
@@ -54,19 +60,38 @@ pub fn cut(cluster: &Cluster, sketch: Sketch, old: &Manifest, file_size: u64) ->
         };
         if start < end && end < file_size {
             cells.push(ByteRange::new(start, end));
-            (start, cost, old_bytes, old_slices) = (end, 0, 0, 0);
+            (start, cost, old_bytes, old_fragments) = (end, 0, 0, 0);
         }
         match point {
             // The cut may have been rounded up past this point.
             CutPoint::Cost(_) if offset < start => {}
             CutPoint::Cost(more) => cost = cost.saturating_add(more),
-            CutPoint::OldSlice { bytes } => {
-                (old_bytes, old_slices) = (old_bytes + bytes, old_slices + 1)
+            CutPoint::OldFragment { bytes } => {
+                (old_bytes, old_fragments) = (old_bytes + bytes, old_fragments + 1)
             }
         }
     }
     cells.extend((start < file_size).then_some(ByteRange::new(start, file_size)));
-    cells
+    cells.into_iter().flat_map(|cell| divide(cluster, cell, old)).collect()
+}
+
+/// Divides `range` so that what `image` has in each part fits in the message that grants a task,
+/// however many nodes and saves have written it. Nearly always there is one part.
+pub fn divide(cluster: &Cluster, range: ByteRange, image: &Manifest) -> Vec<ByteRange> {
+    let mut starts = Vec::new();
+    for band in image.cut_to(range).bands() {
+        let first_offset = |segment: &Segment| Some(band.ranges_within(segment.hull).next()?.start);
+        starts.extend(band.members().filter_map(|member| first_offset(&member.segment)));
+        starts.extend(band.ranges().iter().skip(1).map(|range| range.start));
+    }
+    // What is already there at the first offset is in the first part, wherever that ends.
+    starts.retain(|start| *start > range.start);
+    starts.sort_unstable();
+    let most = (cluster.stripe / STRIPE_PER_START).max(LEAST_STARTS);
+    let inner = starts.into_iter().step_by(most as usize).skip(1);
+    let mut cuts: Vec<_> = [range.start].into_iter().chain(inner).chain([range.end]).collect();
+    cuts.dedup();
+    cuts.windows(2).map(|pair| ByteRange::new(pair[0], pair[1])).collect()
 }
 
 /// The same cells, each moved back to start at a stripe, so that no two writers share one.

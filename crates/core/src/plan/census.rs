@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::cost::cost;
 use crate::codec::checked;
-use crate::fingerprint::Fingerprint;
+use crate::fingerprint::{Fingerprint, FingerprintKey};
+use crate::range::scale;
 use crate::{ByteRange, NodeId};
 
 /// How many of a cell's largest holders are remembered by name.
@@ -93,6 +94,17 @@ impl CellStats {
         self.top.first().filter(|(_, bytes)| *bytes == self.bytes).map(|(node, _)| *node)
     }
 
+    /// The share of `cell` that lies in `range`, if pieces were spread evenly. It has all the nodes.
+    pub fn share(&self, cell: ByteRange, range: ByteRange) -> Self {
+        let part = |all| scale(all, cell.intersect(range).map_or(0, ByteRange::len), cell.len());
+        Self {
+            bytes: part(self.bytes),
+            pieces: part(self.pieces),
+            nodes: self.nodes.clone(),
+            top: self.top.iter().map(|&(node, bytes)| (node, part(bytes))).collect(),
+        }
+    }
+
     /// Adds other nodes' bytes, or other bytes of the same nodes.
     pub(crate) fn merge(&mut self, other: Self) {
         self.bytes = self.bytes.saturating_add(other.bytes);
@@ -135,13 +147,14 @@ checked! {
 }
 
 impl Census {
-    /// Counts one node, given the sorted ranges of each of its ranks. It gets a fingerprint unless
-    /// its pieces are tiny beside a `stripe`.
+    /// Counts one node, given the sorted ranges of each of its ranks. It gets a fingerprint under
+    /// `key`, unless its pieces are tiny beside a `stripe`.
     pub fn of<I: Iterator<Item = ByteRange>>(
         node: NodeId,
         ranks: impl Iterator<Item = I> + Clone,
         cells: &[ByteRange],
         stripe: u64,
+        key: FingerprintKey,
     ) -> Self {
         let mut counts = vec![(0u64, 0u64); cells.len()];
         for ranges in ranks.clone() {
@@ -159,7 +172,7 @@ impl Census {
         }
         let (bytes, pieces) = counts.iter().fold((0, 0), |all, one| (all.0 + one.0, all.1 + one.1));
         let fingerprint = (bytes / pieces.max(1) >= stripe / STRIPE_TO_LEAST_GATHERED)
-            .then(|| ranks.flatten().map(Fingerprint::of).sum());
+            .then(|| key.fingerprint(ranks.flatten()));
         let holdings = (bytes > 0).then_some((node, Holding { bytes, fingerprint }));
         let held = (0..).zip(counts).filter(|(_, (bytes, _))| *bytes > 0);
         let stats = |(bytes, pieces)| CellStats {

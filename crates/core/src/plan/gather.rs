@@ -13,8 +13,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::census::{CellStats, Census, Holding, NodeSet};
 use super::cost::LEAST_GROUPS;
 use super::domains::Domains;
+use crate::band::{Band, Member};
 use crate::fingerprint::Fingerprint;
-use crate::image::{Manifest, Slice};
+use crate::image::Manifest;
 use crate::range::scale;
 use crate::{ByteRange, Cluster, NodeId};
 
@@ -27,6 +28,9 @@ const MAX_CELLS: u64 = 1 << 14;
 const MAX_INTERLEAVED: usize = 1024;
 /// A restart mirrors the save only if that reads at most one byte in this many in vain.
 const MAX_WASTE: u64 = 4;
+/// Each node's task in a band lists all that updates have done there. A restart mirrors the save
+/// only if those lists have this many ranges together at most, which bounds the coordinator's memory.
+const MAX_REPEATED: usize = 1 << 17;
 
 /// The nodes that have any pieces, and what each has in all.
 pub type Holdings = BTreeMap<NodeId, Holding>;
@@ -44,7 +48,8 @@ pub struct NodeCell {
 
 /// The fingerprint of all the nodes' pieces, unless some node's are too small to have been given one.
 pub fn fingerprint(holdings: &Holdings) -> Option<Fingerprint> {
-    holdings.values().map(|holding| holding.fingerprint).sum()
+    let of_nodes: Option<Vec<_>> = holdings.values().map(|holding| holding.fingerprint).collect();
+    Fingerprint::of_all(of_nodes?)
 }
 
 /// Whether gathering is worth its price, which is a slower restart on another grid. A save gains
@@ -87,17 +92,18 @@ pub fn checks(cluster: &Cluster, cells: &[(ByteRange, CellStats)]) -> Vec<(ByteR
 }
 
 /// The cells for reading a gathered image by ranges. Each opens an index for every node in its
-/// band, so they are larger than usual.
+/// band, so they are larger than usual. None spans a cell in which nothing is read.
 pub fn coarsen(cluster: &Cluster, cells: &[(ByteRange, CellStats)]) -> Vec<(ByteRange, CellStats)> {
     let cost: u64 = cells.iter().map(|(_, stats)| stats.cost()).sum();
     let share = cost / (cluster.aggregators.len().max(1) as u64 * CELLS_PER_NODE);
-    join(cells, |cell| cell.cost() >= share)
+    let runs = cells.split(|(_, stats)| stats.bytes == 0);
+    runs.flat_map(|run| join(run, |cell| cell.cost() >= share)).collect()
 }
 
 /// The whole file of `size` bytes, cut where the bands of `image` begin, if it has any.
 pub fn bands_of(image: &Manifest, size: u64) -> Option<Vec<ByteRange>> {
-    let gathered = image.slices().filter(|slice| slice.owner.is_some());
-    let mut starts: BTreeSet<_> = gathered.map(|slice| slice.range.start).collect();
+    let gathered = image.bands().filter(|band| band.is_gathered());
+    let mut starts: BTreeSet<_> = gathered.map(|band| band.hull().start).collect();
     starts.pop_first()?;
     let ends = starts.iter().copied().chain([size]);
     let starts = [0].into_iter().chain(starts.iter().copied());
@@ -111,13 +117,14 @@ pub fn mirror(
     bands: &[ByteRange],
     mut census: Census,
 ) -> Option<Vec<(NodeCell, Manifest)>> {
-    let is_gathered = |layer: &&Vec<Slice>| layer.iter().any(|slice| slice.owner.is_some());
+    let is_gathered = |layer: &&Vec<Band>| layer.iter().any(Band::is_gathered);
     let (gathered, updates): (Vec<_>, Vec<_>) = image.layers.iter().partition(is_gathered);
     let [gathered] = gathered[..] else { return None };
-    let owners: BTreeSet<_> = gathered.iter().filter_map(|slice| slice.owner).collect();
+    let owners: BTreeSet<_> =
+        gathered.iter().flat_map(Band::members).filter_map(|member| member.owner).collect();
     let is_known = |holding: &Holding| holding.fingerprint.is_some_and(|it| owners.contains(&it));
     // Updates are stored in file order, so every node reads nearly all of them.
-    let updated: u64 = updates.into_iter().flatten().map(Slice::estimated_bytes).sum();
+    let updated: u64 = updates.into_iter().flatten().map(Band::estimated_bytes).sum();
     let wasted = updated.saturating_mul(census.holdings.len().saturating_sub(1) as u64);
     let wanted: u64 = census.cells.values().map(|stats| stats.bytes).sum();
     if !census.holdings.values().all(is_known) || wasted > wanted / MAX_WASTE {
@@ -125,8 +132,15 @@ pub fn mirror(
     }
     let stats = |(number, band): (u32, &ByteRange)| Some((*band, census.cells.remove(&number)?));
     let bands: Vec<_> = (0..).zip(bands).filter_map(stats).collect();
+    let repeated = |(band, stats): &(ByteRange, CellStats)| {
+        let ranges: usize = image.cut_to(*band).bands().map(|it| it.ranges().len()).sum();
+        ranges.saturating_sub(1) * stats.nodes.iter().count()
+    };
+    if bands.iter().map(repeated).sum::<usize>() > MAX_REPEATED {
+        return None;
+    }
     let with_image = |cell: NodeCell| {
-        let is_needed = |slice: &Slice| slice.owner.is_none_or(|owner| owner == cell.owner);
+        let is_needed = |member: &Member| member.owner.is_none_or(|owner| owner == cell.owner);
         let image = image.select(cell.range, is_needed);
         (cell, image)
     };
@@ -179,7 +193,8 @@ fn by_node(bands: &[(ByteRange, CellStats)], holdings: &Holdings) -> Option<Vec<
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{cluster, segment};
+    use crate::band::layer_of;
+    use crate::testing::{KEY, cluster, segment};
 
     const MIB: u64 = 1 << 20;
 
@@ -189,7 +204,7 @@ mod tests {
         for node in 0..nodes {
             let pieces = (node..size / MIB).step_by(nodes as usize);
             let pieces = pieces.map(|number| ByteRange::at(number * MIB, MIB));
-            census.merge(Census::of(NodeId(node as u32), [pieces].into_iter(), cells, MIB));
+            census.merge(Census::of(NodeId(node as u32), [pieces].into_iter(), cells, MIB, KEY));
         }
         census
     }
@@ -200,12 +215,11 @@ mod tests {
         let cells: Vec<_> = ranges.into_iter().zip(cells.into_values()).collect();
         let cluster = cluster(10, nodes as u16);
         let cells = gather(&cluster, Domains::Local, &cells, &holdings).unwrap();
-        let slice = |(serial, cell): (u32, &NodeCell)| Slice {
-            range: cell.range,
-            segment: segment(serial, cell.range, cell.stats.bytes),
-            owner: Some(cell.owner),
+        let band = |(serial, cell): (u32, &NodeCell)| {
+            let segment = segment(serial, cell.range, cell.stats.bytes);
+            Band::new(vec![cell.range], vec![Member { segment, owner: Some(cell.owner) }])
         };
-        let image = Manifest { layers: vec![(0..).zip(&cells).map(slice).collect()] };
+        let image = Manifest { layers: vec![layer_of((0..).zip(&cells).map(band))] };
         (cells, image)
     }
 
@@ -224,7 +238,7 @@ mod tests {
         let (cells, images): (Vec<_>, Vec<_>) =
             mirror(&image, &bands, interleaved(4, &bands)).unwrap().into_iter().unzip();
         assert_eq!(cells, saved);
-        assert!(images.iter().all(|image| image.slices().count() == 1));
+        assert!(images.iter().all(|image| image.segments().len() == 1));
         assert_eq!(mirror(&image, &bands, interleaved(8, &bands)), None);
     }
 

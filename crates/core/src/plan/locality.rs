@@ -79,7 +79,7 @@ fn at_home((_, stats): &Counted) -> u64 {
 mod tests {
     use super::*;
     use crate::NodeId;
-    use crate::testing::cluster;
+    use crate::testing::{KEY, cluster};
 
     const MIB: u64 = 1 << 20;
 
@@ -89,7 +89,7 @@ mod tests {
         let (stretches, mut census) = (stretches(&cluster, &cells), Census::default());
         for node in 0..2 {
             let held = (node..128 * MIB / turn).step_by(2).map(|at| ByteRange::at(at * turn, turn));
-            census.merge(Census::of(NodeId(node as u32), [held].into_iter(), &stretches, 0));
+            census.merge(Census::of(NodeId(node as u32), [held].into_iter(), &stretches, 0, KEY));
         }
         let merged = merge_stretches(&cluster, &cells, &stretches, census);
         assert!(merged.iter().all(|(range, stats)| range.len() == stats.bytes));

@@ -19,7 +19,7 @@ mod schedule;
 mod sketch;
 mod unreachable;
 
-pub use cells::{cut, whole_stripes};
+pub use cells::{cut, divide, whole_stripes};
 pub use census::{CellStats, Census, Holding, NodeSet};
 pub use cost::cost;
 pub use domains::{Domains, assign_domains};

@@ -1,23 +1,35 @@
 //! Which sets of servers are enough to hold a change of the catalog, or to verify a catalog.
 //!
-//! There is one rule: **every set that may verify shares a server with every set that may hold.** A
-//! server follows only its own history, so that server exposes a catalog which has lost the change.
+//! A change is *durable* once a set of servers that may hold it has copied it. The needs are:
 //!
-//! - Failure domains are counted, and a domain counts if most of its servers do. So a rack that
-//!   fails costs one vote, however many servers it has.
-//! - A quorum is so large that two of them share more domains than parity covers. They then still
-//!   share a server if that many come back with an old or an empty disk.
-//! - But a quorum is never more than all but those domains, since work must go on without them. In
-//!   such a small cluster two quorums share less, and [`Quorums::have_heard_enough`] makes up for
-//!   it by not counting servers that have yet to catch up.
+//! 1. **Every set that may verify shares a reliable server with every set that may hold.** A server
+//!    follows only its own history, so that server exposes a catalog which has lost the change.
+//! 2. **Any two sets that may hold share a server**, so two histories cannot both be durable.
+//! 3. **A durable change outlives the loss of as many whole failure domains as parity covers.**
+//! 4. **Work goes on after any loss within one failure domain**, if enough domains have a server
+//!    left for need 3. With a domain to spare, it goes on after any loss that parity covers.
+//!
+//! So each failure domain has one vote, which its servers share equally. A rack that fails then
+//! costs one vote, however large it is, and a server that leaves a neighbour costs less than one.
+//!
+//! - A set may hold if it has more than half of the votes (need 2), and servers in more domains
+//!   than parity covers (need 3).
+//! - A set may verify if the other servers could not hold, even with those of its own that may
+//!   have forgotten (need 1).
+//! - A cluster has *slack* if need 4 leaves room to ask for more votes: so many that two such sets
+//!   share more domains than parity covers. Any set that may hold may then verify too.
 //!
 //! A server cannot tell whether the disk that it starts from is old, or was emptied. It has *caught
 //! up* once it has copied a verified catalog since it started.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::catalog_log::{History, LogPosition};
 use crate::{Cluster, ServerId};
+
+/// A failure domain's vote, in parts so small that each of its servers has some.
+const VOTE: u64 = 1 << 16;
 
 /// How safe a position of the catalog is, given the servers that have copied it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,8 +38,8 @@ pub enum Copies {
     Few,
     /// The servers include a holder of every durable change.
     Quorum,
-    /// A quorum, in more failure domains than parity covers. Only in a cluster without a domain to
-    /// spare for each parity stripe is that more than any quorum.
+    /// The servers may hold a change. That is more than any quorum only in a cluster without a
+    /// domain to spare for each parity stripe.
     Durable,
 }
 
@@ -66,38 +78,64 @@ impl Quorums {
         self.domains.len().saturating_sub(1).min(self.parity.into())
     }
 
-    /// How many failure domains make a quorum.
-    fn quorum(&self) -> usize {
-        let (all, losses) = (self.domains.len(), self.losses());
-        ((all + losses) / 2 + 1).min(all - losses).max(1)
+    /// Whether any quorum includes a holder of every durable change, even if some disks are old.
+    pub fn has_slack(&self) -> bool {
+        self.domains.len() > 3 * self.losses()
     }
 
-    /// How many failure domains make a change durable.
-    fn durable(&self) -> usize {
-        self.quorum().max(self.losses() + 1)
+    /// Each failure domain's votes for the servers that `count`.
+    fn votes(&self, count: impl Fn(ServerId) -> bool) -> Vec<u64> {
+        let votes_of = |domain: &Vec<ServerId>| {
+            let counted = domain.iter().filter(|server| count(**server)).count();
+            // Rounded down, so that two parts of a domain never have more than its vote.
+            VOTE * counted as u64 / domain.len() as u64
+        };
+        self.domains.iter().map(votes_of).collect()
     }
 
-    fn count(&self, counts: impl Fn(ServerId) -> bool) -> usize {
-        let members = |domain: &[ServerId]| domain.iter().filter(|one| counts(**one)).count();
-        self.domains.iter().filter(|domain| 2 * members(domain) > domain.len()).count()
+    /// Whether servers that have these `votes`, in so many `domains`, may hold a change.
+    fn suffice(&self, votes: u64, domains: usize) -> bool {
+        let overlap = if self.has_slack() { self.losses() } else { 0 };
+        2 * votes > VOTE * (self.domains.len() + overlap) as u64 && domains > self.losses()
+    }
+
+    /// Whether a change is durable on the servers that `hold` it.
+    fn is_durable(&self, hold: impl Fn(ServerId) -> bool) -> bool {
+        let votes = self.votes(hold);
+        self.suffice(votes.iter().sum(), count_nonzero(&votes))
+    }
+
+    /// Whether a change can have been durable on the servers that `may_hold` it, together with those
+    /// that `may_have_lost` it, in as many failure domains as parity covers.
+    fn can_have_been_durable(
+        &self,
+        may_hold: impl Fn(ServerId) -> bool,
+        may_have_lost: impl Fn(ServerId) -> bool,
+    ) -> bool {
+        let held = self.votes(&may_hold);
+        let ever_held = self.votes(|server| may_hold(server) || may_have_lost(server));
+        let mut lost = Vec::from_iter(ever_held.iter().zip(&held).map(|(ever, now)| ever - now));
+        // The worst case is that the domains with the most to lose have lost it.
+        lost.sort_unstable_by_key(|votes| Reverse(*votes));
+        lost.truncate(self.losses());
+        let votes = held.iter().chain(&lost).sum();
+        let domains = count_nonzero(&ever_held).min(count_nonzero(&held) + self.losses());
+        self.suffice(votes, domains)
     }
 
     /// How safe a position is that these `holders` have copied.
     pub fn copies(&self, holders: &BTreeSet<ServerId>) -> Copies {
         // This is asked after every reply, so the common answer is kept cheap.
-        if holders.len() < self.quorum() {
+        let fewest = self.domains.len().div_ceil(2).min(self.domains.len() - self.losses());
+        if holders.len() < fewest.max(1) {
             return Copies::Few;
         }
-        match self.count(|server| holders.contains(&server)) {
-            domains if domains >= self.durable() => Copies::Durable,
-            domains if domains >= self.quorum() => Copies::Quorum,
-            _ => Copies::Few,
+        if self.is_durable(|server| holders.contains(&server)) {
+            return Copies::Durable;
         }
-    }
-
-    /// Whether any quorum includes a holder of every durable change, even if some disks are old.
-    pub fn has_slack(&self) -> bool {
-        self.quorum() + self.durable() > self.domains.len() + self.losses()
+        // By need 3, no change is durable within so few domains.
+        let incomplete = count_nonzero(&self.votes(|server| !holders.contains(&server)));
+        if incomplete <= self.losses() { Copies::Quorum } else { Copies::Few }
     }
 
     /// Whether every durable change is on one of the servers that have `answered`. Those that have
@@ -108,25 +146,23 @@ impl Quorums {
         answered: &BTreeSet<ServerId>,
         caught_up: &BTreeSet<ServerId>,
     ) -> bool {
-        let current = self.count(|id| answered.contains(&id) && caught_up.contains(&id));
-        let answered = self.count(|id| answered.contains(&id));
-        let reliable = current.max(answered.saturating_sub(self.losses()));
-        answered >= self.quorum() && reliable + self.durable() > self.domains.len()
+        let is_silent = |server| !answered.contains(&server);
+        let is_unreliable = |server| !caught_up.contains(&server);
+        self.copies(answered) >= Copies::Quorum
+            && !self.can_have_been_durable(is_silent, is_unreliable)
     }
 
     /// Whether the copies at these `positions` have every durable change even if some disks are
     /// old. Only then may a server that has more be overruled.
     pub fn overrule(&self, positions: &BTreeMap<ServerId, LogPosition>) -> bool {
-        let with_copies =
-            self.count(|server| positions.get(&server).is_some_and(|at| at.index > 0));
-        with_copies + self.durable() > self.domains.len() + self.losses()
+        let is_no_witness = |server| positions.get(&server).is_none_or(|at| at.index == 0);
+        !self.domains.is_empty() && !self.can_have_been_durable(is_no_witness, |_| true)
     }
 
     /// Whether a quorum answers and has no copy. That is so in a new cluster, but also after
     /// many disks were lost.
     pub fn is_new_cluster(&self, positions: &BTreeMap<ServerId, LogPosition>) -> bool {
-        self.count(|server| positions.get(&server).is_some_and(|at| at.index == 0))
-            >= self.durable()
+        self.is_durable(|server| positions.get(&server).is_some_and(|at| at.index == 0))
     }
 
     /// A server whose history has forked from `best` in the same generation, with a change that may
@@ -149,8 +185,7 @@ impl Quorums {
             let may_hold = |id| histories.get(&id).map_or(absent.contains(&id), has_change);
             let may_have_lost =
                 |id| !caught_up.contains(&id) && histories.get(&id).is_some_and(is_behind);
-            let with_old_disks = self.count(|id| may_hold(id) || may_have_lost(id));
-            with_old_disks.min(self.count(may_hold) + self.losses()) >= self.durable()
+            self.can_have_been_durable(may_hold, may_have_lost)
         };
         let mut same_generation = histories.iter().filter(|(_, h)| h.generation == best.generation);
         same_generation.find(|(_, history)| is_rival(history)).map(|(id, _)| *id)
@@ -177,7 +212,7 @@ impl Quorums {
                 Some(history) => history.index == 0 || holds(history),
                 None => absent.contains(&server),
             };
-            self.count(may_hold) >= self.durable()
+            self.is_durable(may_hold)
         };
         // Each change, with its holder in the latest generation.
         let mut changes = BTreeMap::new();
@@ -209,6 +244,10 @@ impl Quorums {
         let side = sides.filter(|(_, history)| will_do(history)).max_by_key(|(_, h)| h.index);
         side.map(|(server, _)| *server).ok_or(Fork(best, other))
     }
+}
+
+fn count_nonzero(votes: &[u64]) -> usize {
+    votes.iter().filter(|votes| **votes > 0).count()
 }
 
 #[cfg(test)]

@@ -3,10 +3,10 @@ use crate::testing::cluster;
 
 type Set = BTreeSet<ServerId>;
 
-/// Every way to put up to seven servers in failure domains, with each parity.
+/// Every way to put up to eight servers in failure domains, with each parity.
 fn small_clusters() -> Vec<Quorums> {
     let mut all = Vec::new();
-    for (count, parity) in (1..=7_u16).flat_map(|count| [(count, 1), (count, 2)]) {
+    for (count, parity) in (1..=8_u16).flat_map(|count| [(count, 1), (count, 2)]) {
         // Each bit says whether a server begins a new domain.
         for starts in 0..1_u32 << (count - 1) {
             let mut cluster = cluster(count, 0);
@@ -30,12 +30,25 @@ fn with_copies(quorums: &Quorums, least: Copies) -> Vec<Set> {
     subsets(quorums).into_iter().filter(|set| quorums.copies(set) >= least).collect()
 }
 
+/// How many failure domains have a server in `set`.
+fn domains_of(quorums: &Quorums, set: &Set) -> usize {
+    quorums.domains.iter().filter(|domain| domain.iter().any(|id| set.contains(id))).count()
+}
+
 /// Every set of servers that the cluster must be able to lose.
 fn tolerable_losses(quorums: &Quorums) -> Vec<Set> {
-    let domains_of = |set: &Set| {
-        quorums.domains.iter().filter(|domain| domain.iter().any(|id| set.contains(id))).count()
-    };
-    subsets(quorums).into_iter().filter(|set| domains_of(set) <= quorums.losses()).collect()
+    let is_tolerable = |set: &Set| domains_of(quorums, set) <= quorums.losses();
+    subsets(quorums).into_iter().filter(is_tolerable).collect()
+}
+
+/// A cluster with racks of these sizes, whose servers are numbered rack by rack.
+fn racks(sizes: &[u16], parity: u8) -> Quorums {
+    let mut cluster = cluster(sizes.iter().sum(), 0);
+    let racks = sizes.iter().enumerate().flat_map(|(rack, size)| vec![rack; usize::from(*size)]);
+    for (server, rack) in cluster.servers.iter_mut().zip(racks) {
+        server.failure_domain = Some(format!("{rack:03}"));
+    }
+    Quorums::new(&cluster, parity)
 }
 
 fn positions(answering: &Set, emptied: &Set) -> BTreeMap<ServerId, LogPosition> {
@@ -87,24 +100,63 @@ fn only_a_cluster_without_slack_needs_more_than_a_quorum_after_all_servers_have_
 }
 
 #[test]
+fn a_durable_change_outlives_any_loss_that_parity_covers() {
+    for quorums in small_clusters() {
+        for holders in with_copies(&quorums, Copies::Durable) {
+            assert!(domains_of(&quorums, &holders) > quorums.losses(), "{holders:?}");
+        }
+    }
+}
+
+#[test]
 fn work_goes_on_after_any_loss_that_parity_covers() {
     for quorums in small_clusters() {
         let all: Set = quorums.servers().collect();
-        let has_spare = quorums.domains.len() > 2 * quorums.losses();
         assert!(quorums.have_heard_enough(&all, &Set::new()), "all have just started");
         for lost in tolerable_losses(&quorums) {
             let rest = &all - &lost;
-            let least = if has_spare { Copies::Durable } else { Copies::Quorum };
-            assert!(quorums.copies(&rest) >= least, "{lost:?} of {:?}", quorums.domains);
+            let has_room_for_a_group = domains_of(&quorums, &rest) > quorums.losses();
+            let due = if has_room_for_a_group { Copies::Durable } else { Copies::Quorum };
+            assert_eq!(quorums.copies(&rest), due, "{lost:?} of {:?}", quorums.domains);
             assert!(quorums.have_heard_enough(&rest, &rest));
             assert!(quorums.have_heard_enough(&all, &rest));
         }
     }
 }
 
+/// Every layout of two to five racks of these sizes, and every loss in one or two of its racks.
+#[test]
+fn saves_go_on_in_large_and_uneven_racks() {
+    const SIZES: [u16; 5] = [1, 2, 3, 4, 9];
+    let layouts_of = |count: u32| {
+        let size = |layout: usize, rack| SIZES[layout / SIZES.len().pow(rack) % SIZES.len()];
+        let sizes = move |layout| Vec::from_iter((0..count).map(|rack| size(layout, rack)));
+        (0..SIZES.len().pow(count)).map(sizes)
+    };
+    for (sizes, parity) in (2..=5).flat_map(layouts_of).flat_map(|s| [(s.clone(), 1), (s, 2)]) {
+        let quorums = racks(&sizes, parity);
+        let all: Set = quorums.servers().collect();
+        let has_spare = sizes.len() > usize::from(parity) + 1;
+        let most_in_second = if parity == 2 && has_spare { sizes[1] } else { 0 };
+        for in_first in 1..=sizes[0] {
+            for in_second in 0..=most_in_second {
+                let lost = (0..in_first).chain(sizes[0]..sizes[0] + in_second);
+                let rest = &all - &lost.map(ServerId).collect();
+                let can_save = quorums.copies(&rest) == Copies::Durable;
+                let has_room_for_a_group = domains_of(&quorums, &rest) > quorums.losses();
+                assert_eq!(can_save, has_room_for_a_group, "{rest:?} of {sizes:?}");
+            }
+        }
+    }
+}
+
 #[test]
 fn the_sizes_of_some_quorums() {
-    let size = |(servers, parity)| Quorums::new(&cluster(servers, 0), parity).durable();
+    let size = |(servers, parity)| {
+        let quorums = Quorums::new(&cluster(servers, 0), parity);
+        let is_enough = |count: &u16| quorums.is_durable(|server| server.0 < *count);
+        (1..=servers).find(is_enough).unwrap()
+    };
     assert_eq!([(3, 1), (4, 1), (10, 1), (11, 2), (256, 2)].map(size), [2, 3, 6, 7, 130]);
 }
 
@@ -192,6 +244,32 @@ fn recovery_never_drops_a_durable_change_that_an_old_disk_has_lost() {
                 match quorums.best_copy(&histories, &absent, &(&answering - &restored)) {
                     Ok(best) => assert_eq!(histories[&best], durable),
                     Err(_) => assert!(count == 3 || absent.len() + restored.len() > 1),
+                }
+            }
+        }
+    }
+}
+
+/// The same in racks, where a recovery may ask the operator, but must never choose wrongly.
+#[test]
+fn recovery_never_drops_a_durable_change_that_a_rack_has_lost() {
+    let durable = history(0, &[7, 8]);
+    let old = history(0, &[7]);
+    let others = [old.clone(), history(0, &[7, 1, 2])];
+    for quorums in small_clusters().into_iter().filter(|all| all.servers().count() <= 6) {
+        let situations = situations(&quorums, &others);
+        for holders in with_copies(&quorums, Copies::Durable) {
+            for (answering, restored, other) in &situations {
+                let copy = |id: &ServerId| match (restored.contains(id), holders.contains(id)) {
+                    (true, _) => (*id, old.clone()),
+                    (false, true) => (*id, durable.clone()),
+                    (false, false) => (*id, (*other).clone()),
+                };
+                let histories: BTreeMap<_, _> = answering.iter().map(copy).collect();
+                let absent = &quorums.servers().collect() - answering;
+                match quorums.best_copy(&histories, &absent, &(answering - restored)) {
+                    Ok(best) => assert_eq!(histories[&best], durable),
+                    Err(_) => assert_ne!(**other, old, "only a fork needs the operator"),
                 }
             }
         }

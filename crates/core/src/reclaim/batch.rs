@@ -4,14 +4,13 @@ use std::collections::{BTreeSet, VecDeque};
 
 use super::candidates::attempts_of;
 use crate::image::{Part, Root};
-use crate::snapshot::Snapshot;
-use crate::{AttemptId, FileName, ObjectId, ServerId, SheafError, invariant};
+use crate::{AttemptId, ObjectId, ServerId, SheafError, invariant};
 
 /// Manifests are read side by side until there are this many, or they have this many bytes.
 const MANIFESTS_AT_ONCE: usize = 64;
 const MANIFEST_BYTES_AT_ONCE: u64 = 1 << 20;
 
-/// Objects, each with a server that has a part of it. In a folder that is [`Part::IN_FOLDER`].
+/// Objects, each with a server that has a part of it.
 pub type Objects = BTreeSet<(ServerId, ObjectId)>;
 
 /// Groups items, each given with the size of its manifests, into those to read side by side.
@@ -38,8 +37,6 @@ pub fn manifest_batches<T>(items: impl Iterator<Item = (T, u64)>) -> Vec<Vec<T>>
 pub struct Batch {
     /// The attempts whose objects are looked at one by one, in order.
     pub attempts: Vec<AttemptId>,
-    /// The attempts in a folder that no manifest names.
-    pub whole_attempts: Vec<AttemptId>,
     /// The objects that were listed, less those that the manifests read so far have named.
     pub garbage: Objects,
     /// The attempts that a manifest names which cannot be read.
@@ -52,23 +49,6 @@ impl Batch {
     /// The `attempts` must be sorted.
     pub fn of(attempts: Vec<AttemptId>) -> Self {
         Self { attempts, ..Self::default() }
-    }
-
-    /// All the `ended` attempts in a folder. Those that some manifest names are left as they are,
-    /// unless it is a manifest of one of the `files`.
-    pub fn in_folder(
-        snapshot: &Snapshot,
-        ended: &BTreeSet<AttemptId>,
-        files: &BTreeSet<FileName>,
-    ) -> Self {
-        let named = snapshot.needed_checkpoints().flat_map(|it| attempts_of(&it.root)).collect();
-        let of_files = files.iter().filter_map(|name| snapshot.files.get(name));
-        let of_files = of_files.flat_map(|file| &file.checkpoints);
-        let of_files = of_files.flat_map(|it| attempts_of(&it.root)).collect();
-        Self {
-            whole_attempts: ended.difference(&named).copied().collect(),
-            ..Self::of(ended.intersection(&of_files).copied().collect())
-        }
     }
 
     fn has(&self, attempt: AttemptId) -> bool {
@@ -131,11 +111,6 @@ impl Batch {
         invariant!(
             own_parts.all(|part| !self.garbage.contains(&(part.server, part.object))),
             "no kept or held manifest is deleted"
-        );
-        let is_deleted = |attempt| self.whole_attempts.binary_search(&attempt).is_ok();
-        invariant!(
-            !manifests.iter().flat_map(attempts_of).any(is_deleted),
-            "an attempt is deleted whole only if no manifest names it"
         );
         Ok(())
     }

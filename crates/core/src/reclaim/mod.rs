@@ -1,8 +1,8 @@
 //! Reclaiming: which objects may be deleted, and the order of steps that makes deleting them safe.
 //!
-//! A round is the same on a cluster and in a folder. It finds *candidates*, which are attempts that
-//! may have left garbage. It reads the catalog, lists the candidates' objects, reads the manifests
-//! that name those attempts, and deletes what is left.
+//! A round finds *candidates*, which are attempts that may have left garbage on the servers. It reads
+//! the catalog, lists the candidates' objects, reads the manifests that name those attempts, and
+//! deletes what is left. A folder needs none of this: there, hard links do the counting.
 //!
 //! # Invariants
 //!
@@ -24,7 +24,6 @@
 
 mod batch;
 mod candidates;
-pub mod dead_jobs;
 #[cfg(test)]
 mod tests;
 
@@ -34,11 +33,10 @@ use self::batch::Batch;
 pub use self::batch::{Objects, manifest_batches};
 use self::candidates::{Candidates, attempts_of};
 use crate::catalog_log::LogPosition;
-use crate::folder::flat_image;
 use crate::image::{Part, Root};
 use crate::records::File;
 use crate::snapshot::{Snapshot, SnapshotUpdate};
-use crate::{AttemptId, Boot, Epoch, FileName, ServerId, SheafError, invariant};
+use crate::{AttemptId, Boot, Epoch, ServerId, SheafError, invariant};
 
 /// The most candidates on a cluster whose objects are in memory at a time.
 const ATTEMPTS_AT_ONCE: usize = 1024;
@@ -51,13 +49,8 @@ pub enum Scope {
     Cluster,
     /// Only these attempts on a cluster. No server is listed in full.
     Attempts(BTreeSet<AttemptId>),
-    /// Every attempt in a folder. One that no manifest names is deleted whole.
-    Folder {
-        /// The files whose attempts also lose single objects, which takes reading manifests.
-        files: BTreeSet<FileName>,
-    },
-    /// What the caller's own open attempt wrote under epochs that it has revoked. On a cluster this
-    /// must follow another round, whose position in the log it uses.
+    /// What the caller's own open attempt wrote under epochs that it has revoked. This must follow
+    /// another round, whose position in the log it uses.
     RevokedEpochs(AttemptId, BTreeSet<Epoch>),
 }
 
@@ -101,9 +94,7 @@ pub enum Action<'a> {
 /// What nothing can ever need again.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Deletion<'a> {
-    /// Attempts whose whole directory is to go. There are none on a cluster.
-    pub attempts: &'a [AttemptId],
-    /// Single objects.
+    /// The objects.
     pub objects: &'a Objects,
     /// What a server's copy of the catalog must include before the server obeys.
     pub position: LogPosition,
@@ -182,7 +173,6 @@ impl Reclaimer {
                 self.candidates.add(attempts.iter().copied());
                 Stage::ReadingCatalog
             }
-            Scope::Folder { .. } => Stage::FindingAttempts,
             Scope::RevokedEpochs(attempt, _) => {
                 self.batch.attempts = vec![*attempt];
                 Stage::ListingObjects
@@ -219,11 +209,9 @@ impl Reclaimer {
             Stage::MakingDurable => {
                 Action::MakeCatalogDurable { with_new_entry: candidates.some_were_found() }
             }
-            Stage::Deleting(position) => Action::Delete(Deletion {
-                attempts: &batch.whole_attempts,
-                objects: &batch.garbage,
-                position,
-            }),
+            Stage::Deleting(position) => {
+                Action::Delete(Deletion { objects: &batch.garbage, position })
+            }
         })
     }
 
@@ -245,7 +233,10 @@ impl Reclaimer {
             (Stage::FindingAttempts, Event::NothingToList) => Stage::RemovingDrafts,
             (Stage::ReadingCatalog, Event::CatalogRead(snapshot, update)) => {
                 self.note_read(snapshot, update);
-                self.after_last_read(snapshot)?
+                match self.scope {
+                    Scope::Cluster => Stage::RemovingDrafts,
+                    _ => self.next_batch()?,
+                }
             }
             (Stage::RemovingDrafts, Event::DraftsRemoved) => self.next_batch()?,
             (Stage::ListingObjects, Event::ObjectsListed { objects, failed }) => {
@@ -275,23 +266,7 @@ impl Reclaimer {
     fn note_read(&mut self, snapshot: &Snapshot, update: SnapshotUpdate) {
         self.candidates.note_read(snapshot, update);
         self.position = snapshot.head.position;
-        if !matches!(self.scope, Scope::Folder { .. }) {
-            self.manifests = manifests_naming(snapshot, self.candidates.ended());
-        }
-    }
-
-    fn after_last_read(&mut self, snapshot: &Snapshot) -> Result<Stage, SheafError> {
-        let files = match &self.scope {
-            Scope::Cluster => return Ok(Stage::RemovingDrafts),
-            Scope::Folder { files } => files,
-            _ => return self.next_batch(),
-        };
-        self.batch = Batch::in_folder(snapshot, self.candidates.ended(), files);
-        self.manifests = manifests_naming(snapshot, &self.batch.attempts.iter().copied().collect());
-        match self.batch.attempts.is_empty() {
-            true => self.read_manifests_or_delete(),
-            false => Ok(Stage::ListingObjects),
-        }
+        self.manifests = manifests_naming(snapshot, self.candidates.ended());
     }
 
     fn next_batch(&mut self) -> Result<Stage, SheafError> {
@@ -305,17 +280,10 @@ impl Reclaimer {
     }
 
     fn after_listing(&mut self, mut objects: Objects) -> Result<Stage, SheafError> {
-        match &self.scope {
-            Scope::RevokedEpochs(attempt, epochs) => {
-                objects.retain(|(_, it)| it.attempt == *attempt && epochs.contains(&it.epoch));
-                self.batch.garbage = objects;
-                return Ok(Stage::Deleting(self.position));
-            }
-            // A flat file's image that is all holes is needed, although no manifest names it.
-            Scope::Folder { .. } => {
-                objects.retain(|(_, it)| *it != flat_image(it.attempt));
-            }
-            Scope::Cluster | Scope::Attempts(_) => {}
+        if let Scope::RevokedEpochs(attempt, epochs) = &self.scope {
+            objects.retain(|(_, it)| it.attempt == *attempt && epochs.contains(&it.epoch));
+            self.batch.garbage = objects;
+            return Ok(Stage::Deleting(self.position));
         }
         self.batch.note_listed(objects, &self.manifests);
         self.read_manifests_or_delete()
@@ -324,7 +292,7 @@ impl Reclaimer {
     fn read_manifests_or_delete(&mut self) -> Result<Stage, SheafError> {
         if self.batch.has_unread_manifests() {
             Ok(Stage::ReadingManifests)
-        } else if self.batch.garbage.is_empty() && !matches!(self.scope, Scope::Folder { .. }) {
+        } else if self.batch.garbage.is_empty() {
             self.end_batch()
         } else {
             Ok(Stage::MakingDurable)
@@ -336,11 +304,6 @@ impl Reclaimer {
             Scope::Cluster | Scope::Attempts(_) => {
                 self.candidates.finish(&self.batch.attempts, &self.batch.spared);
                 self.next_batch()
-            }
-            // The next round lists the folder again, so it needs no candidates from this one.
-            Scope::Folder { .. } => {
-                self.candidates = Candidates::default();
-                Ok(self.end_round())
             }
             Scope::RevokedEpochs(..) => Ok(self.end_round()),
         }

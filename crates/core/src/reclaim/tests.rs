@@ -5,7 +5,7 @@
 
 use super::*;
 use crate::records::{KeptCheckpoint, OpenAttempt, Purpose};
-use crate::testing::{attempt, checkpoint, file_name, object, open_attempt, snapshot};
+use crate::testing::{attempt, checkpoint, object, open_attempt, snapshot};
 use crate::{Checkpoint, ObjectId};
 
 const SERVER: ServerId = Part::IN_FOLDER;
@@ -94,10 +94,8 @@ impl Rig {
             }
             Action::MakeCatalogDurable { with_new_entry: true } => Event::CatalogDurable(NEW_ENTRY),
             Action::MakeCatalogDurable { .. } => Event::CatalogDurable(self.catalog.head.position),
-            Action::Delete(Deletion { attempts, objects, position }) => {
-                let goes = |it: &ObjectId| {
-                    attempts.contains(&it.attempt) || objects.contains(&(SERVER, *it))
-                };
+            Action::Delete(Deletion { objects, position }) => {
+                let goes = |it: &ObjectId| objects.contains(&(SERVER, *it));
                 self.stored.retain(|object| self.is_server_down || !goes(object));
                 self.deleted_at = Some(position);
                 Event::Deleted { failed }
@@ -121,72 +119,53 @@ impl Rig {
     }
 }
 
-fn folder(files: &[FileName]) -> Scope {
-    Scope::Folder { files: files.iter().cloned().collect() }
-}
-
-fn both_backends() -> [Scope; 2] {
-    [Scope::Cluster, folder(&[file_name()])]
-}
-
 #[test]
 fn an_expired_checkpoint_goes_except_for_what_is_inherited() {
-    for scope in both_backends() {
-        let mut rig = Rig::after_a_partial_save();
-        rig.round(scope);
-        assert_eq!(rig.left(), [(1, 2), (2, 1), (2, 2)]);
-    }
+    let mut rig = Rig::after_a_partial_save();
+    rig.round(Scope::Cluster);
+    assert_eq!(rig.left(), [(1, 2), (2, 1), (2, 2)]);
 }
 
 #[test]
 fn storage_is_listed_before_the_last_read_and_the_catalog_is_durable_before_the_deletion() {
+    let mut rig = Rig::after_a_partial_save();
+    rig.round(Scope::Cluster);
+    let first = "ReadCatalog FindAttempts ReadCatalog RemoveAbandonedDrafts";
     let last = "ListObjects ReadManifests MakeCatalogDurable Delete";
-    let firsts =
-        ["ReadCatalog FindAttempts ReadCatalog RemoveAbandonedDrafts", "FindAttempts ReadCatalog"];
-    for (scope, first) in both_backends().into_iter().zip(firsts) {
-        let mut rig = Rig::after_a_partial_save();
-        rig.round(scope);
-        assert_eq!(rig.actions.join(" "), format!("{first} {last}"));
-    }
+    assert_eq!(rig.actions.join(" "), format!("{first} {last}"));
 }
 
 #[test]
 fn a_save_that_opens_just_before_the_listing_keeps_its_objects() {
-    for scope in both_backends() {
-        let mut rig = Rig::default();
-        rig.start(scope);
-        rig.run_until(|action| matches!(action, Action::FindAttempts { .. }));
-        rig.set_catalog(&[], &[open_attempt(1, SAVE, &[])]);
-        rig.stored.insert(object(1, 2));
-        rig.finish();
-        assert_eq!(rig.left(), [(1, 2)]);
-    }
+    let mut rig = Rig::default();
+    rig.start(Scope::Cluster);
+    rig.run_until(|action| matches!(action, Action::FindAttempts { .. }));
+    rig.set_catalog(&[], &[open_attempt(1, SAVE, &[])]);
+    rig.stored.insert(object(1, 2));
+    rig.finish();
+    assert_eq!(rig.left(), [(1, 2)]);
 }
 
 #[test]
 fn a_reader_holds_an_expired_checkpoint_until_it_ends() {
-    for scope in both_backends() {
-        let mut rig = Rig::default();
-        let (first, second) = (rig.save(1, &[object(1, 2)]), rig.save(2, &[]));
-        rig.set_catalog(&[&second], &[open_attempt(7, Purpose::Load(None), &[first])]);
-        rig.round(scope.clone());
-        assert_eq!(rig.left(), [(1, 1), (1, 2), (2, 1)]);
+    let mut rig = Rig::default();
+    let (first, second) = (rig.save(1, &[object(1, 2)]), rig.save(2, &[]));
+    rig.set_catalog(&[&second], &[open_attempt(7, Purpose::Load(None), &[first])]);
+    rig.round(Scope::Cluster);
+    assert_eq!(rig.left(), [(1, 1), (1, 2), (2, 1)]);
 
-        rig.set_catalog(&[&second], &[]);
-        rig.round(scope);
-        assert_eq!(rig.left(), [(2, 1)]);
-    }
+    rig.set_catalog(&[&second], &[]);
+    rig.round(Scope::Cluster);
+    assert_eq!(rig.left(), [(2, 1)]);
 }
 
 #[test]
 fn an_unreadable_manifest_spares_the_attempts_that_it_names_and_no_others() {
-    for scope in both_backends() {
-        let mut rig = Rig::after_a_partial_save();
-        rig.stored.insert(object(3, 2));
-        rig.manifests.clear();
-        rig.round(scope);
-        assert_eq!(rig.left(), [(1, 1), (1, 2), (1, 3), (2, 1), (2, 2)]);
-    }
+    let mut rig = Rig::after_a_partial_save();
+    rig.stored.insert(object(3, 2));
+    rig.manifests.clear();
+    rig.round(Scope::Cluster);
+    assert_eq!(rig.left(), [(1, 1), (1, 2), (1, 3), (2, 1), (2, 2)]);
 }
 
 #[test]
@@ -292,25 +271,6 @@ fn removing_a_file_looks_only_at_its_own_attempts() {
     rig.update = SnapshotUpdate::default();
     rig.round(Scope::of_removed_file(&File { checkpoints, ..File::default() }));
     assert_eq!(rig.left(), [(5, 2)]);
-}
-
-#[test]
-fn a_folder_reads_no_manifests_of_files_that_it_was_not_asked_about() {
-    let mut rig = Rig::after_a_partial_save();
-    rig.stored.insert(object(3, 2));
-    rig.round(folder(&[]));
-    assert_eq!(rig.actions, ["FindAttempts", "ReadCatalog", "MakeCatalogDurable", "Delete"]);
-    assert_eq!(rig.left(), [(1, 1), (1, 2), (1, 3), (2, 1), (2, 2)]);
-}
-
-#[test]
-fn a_flat_image_that_is_all_holes_stays_with_its_checkpoint() {
-    let mut rig = Rig::default();
-    let holes = rig.save(1, &[]);
-    rig.stored.insert(flat_image(attempt(1)));
-    rig.set_catalog(&[&holes], &[]);
-    rig.round(folder(&[file_name()]));
-    assert_eq!(rig.left(), [(1, 0), (1, 1)]);
 }
 
 #[test]

@@ -12,9 +12,9 @@ pub fn lease(silence: Duration) -> Duration {
 }
 
 /// Whether a job with this `silence` can lose its [`lease`] in a pause that a server or an
-/// aggregator is allowed. A folder has no cluster file, and there a lapse alone ends nothing.
+/// aggregator is allowed.
 pub fn is_lease_too_short(cluster: &Cluster, silence: Duration) -> bool {
-    cluster.folder.is_none() && lease(silence) < suspect_after(cluster)
+    cluster.traits.lapse_ends_run && lease(silence) < suspect_after(cluster)
 }
 
 /// The time between two renewals of a [`lease`]. Several in a row can fail before it lapses.
@@ -65,14 +65,20 @@ pub fn tree_ping(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 2
 }
 
-/// A task that has run for this long without failing is taken to be working, because a link to a
-/// silent process would have closed by then.
-pub fn task_proven_alive(cluster: &Cluster) -> Duration {
-    suspect_after(cluster) * 2
+/// An attempt that is stuck asks the servers how they are, gives them this long to answer, and
+/// rests for as long.
+pub fn stuck_attempt_tick(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 4
 }
 
-/// The most that the time between two failed tasks counts towards [`refuse_after`]. A longer gap
-/// means that the coordinator was paused, or waited for the catalog.
+/// The longest that one try takes to fail for lack of servers. A read may wait `suspect_after` for
+/// its turn, for a stripe, for the others to rebuild it from, and for that stripe once more.
+pub fn longest_failing_try(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) * 4
+}
+
+/// What a longer gap between two failures counts towards [`refuse_after`]. In such a gap a task has
+/// been working, or the coordinator was paused, or waited for the catalog.
 pub fn longest_failure_gap(cluster: &Cluster) -> Duration {
     suspect_after(cluster)
 }

@@ -23,9 +23,28 @@ pub const ETCD_MEMBERSHIP_CHANGE: Duration = Duration::from_secs(3);
 /// How long a catalog member has to say how it is. One that takes longer counts as away.
 pub const CATALOG_MEMBER_PROBE: Duration = Duration::from_secs(2);
 
-/// A folder's log that still seems to have a hole after this long is damaged. Until then the hole
-/// may be a stale cache, since NFS caches a directory for a minute.
-pub const FOLDER_LOG_STALE: Duration = Duration::from_secs(90);
+/// How long two etcd members that could start wait for the third, whose disk may be the only one
+/// with the newest changes. Going on without it can cost a recovery, but never a wrong answer. A
+/// job that is started together with them must still find a catalog in time.
+pub const ETCD_THIRD_MEMBER: Duration = Duration::from_secs(10);
+
+/// How often a member looks at its etcd, and at the other members. If both of those have restarted,
+/// it must join them well within [`ETCD_THIRD_MEMBER`].
+pub const ETCD_CHECK: Duration = Duration::from_millis(500);
+
+/// An etcd that has no leader for this long is started again, since the others may have gone on
+/// without it. That is time for many elections.
+pub const ETCD_LEADERLESS: Duration = Duration::from_secs(10);
+
+/// The same for an etcd that has yet to serve. It doubles with each try, in case the disk is slow.
+pub const ETCD_FIRST_LEADER: Duration = Duration::from_secs(20);
+
+/// How soon a member notices that its etcd has ended, and ends too.
+pub const ETCD_EXIT_POLL: Duration = Duration::from_millis(20);
+
+/// How long a member waits for its folder, or its port. The etcd of one that was killed holds them
+/// until it has finished dying, which may take a sync.
+pub const ETCD_DYING: Duration = Duration::from_secs(5);
 
 /// How long a change to the catalog waits for silent servers to copy it.
 pub fn replication(cluster: &Cluster) -> Duration {
@@ -36,6 +55,24 @@ pub fn replication(cluster: &Cluster) -> Duration {
 /// in which the other ranks are promised an outcome.
 pub fn replication_of_loss(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 2
+}
+
+/// The same, for an outcome that needs no copies, when the silent servers have just been waited for
+/// during a whole `replication`. A refusal has little of its 60 s left by then.
+pub fn repeated_replication(replication: Duration) -> Duration {
+    replication / 4
+}
+
+/// How long a change to a draft waits for a quorum of servers, if one try waits for `replication`.
+/// By default this is as long as an attempt waits for servers.
+pub fn quorum_wait(replication: Duration) -> Duration {
+    replication * 6
+}
+
+/// How long one try at opening an attempt waits for the servers, in all. They go on copying, so the
+/// next try has less to wait for. By default three tries fit in the 60 s of promise 7.
+pub fn quorum_try(replication: Duration) -> Duration {
+    replication * 4
 }
 
 /// While it declares a run lost, a leader looks this often whether the coordinator has ended it.
@@ -52,6 +89,12 @@ pub fn catalog_follow(cluster: &Cluster) -> Duration {
 /// How long a server waits for the others to say how far their copies have got.
 pub fn copy_position_answer(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 4
+}
+
+/// The same, if too few have answered in that time. Connecting to a server and asking it takes up to
+/// four round trips, and it is not suspected unless one of them takes [`suspect_after`].
+pub fn slow_copy_position_answer(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) * 4
 }
 
 /// How long a server waits for the catalog when it is asked to describe its copy. It must answer

@@ -35,16 +35,6 @@ pub fn silence_without_job(cluster: &Cluster) -> Duration {
     suspect_after(cluster) * 5
 }
 
-/// In a folder, an attempt with this `lease` is suspected after so long a silence, and is ended
-/// after as long again. A job whose file system client hangs is silent too, and must not be failed
-/// for that. By default this is ten minutes, as for a rank that is late.
-pub fn folder_attempt_silence(lease: Duration) -> Duration {
-    lease * 20
-}
-
-/// The same for a run between calls, which shows no sign of life. Few batch jobs run for so long.
-pub const FOLDER_IDLE_RUN: Duration = DAY.saturating_mul(30);
-
 /// On a cluster, a run whose record has not changed for this long is declared lost, and is
 /// forgotten after as long again. A rank that finds no record could never learn its outcome.
 pub const FORGET_RUN: Duration = DAY.saturating_mul(90);

@@ -14,6 +14,7 @@
 
 mod attempt;
 mod catalog;
+mod folder;
 mod job;
 mod maintenance;
 mod mpiio;
@@ -26,6 +27,7 @@ use std::time::Duration;
 
 pub use self::attempt::*;
 pub use self::catalog::*;
+pub use self::folder::*;
 pub use self::job::*;
 pub use self::maintenance::*;
 pub use self::mpiio::*;

@@ -38,7 +38,7 @@ pub fn request_deadline_ticks<R: Request>() -> u32 {
     let times_suspect_after = match R::KIND {
         // These need no disk, but may queue in the socket behind writes.
         Probe::KIND | Fence::KIND => 10,
-        // A commit waits for these. Beyond this it is quicker to rebuild the parts elsewhere.
+        // A commit waits for these, and may give them longer: see `commit_deadline_ticks`.
         Seal::KIND | Confirm::KIND => 10,
         // One request may read many gigabytes.
         Scrub::KIND => 1000,
@@ -46,6 +46,17 @@ pub fn request_deadline_ticks<R: Request>() -> u32 {
         _ => 30,
     };
     times_suspect_after * REQUEST_TICKS
+}
+
+/// The deadline of a seal or a confirmation, in a save that has `spent` so long on writing and
+/// on its rounds so far.
+///
+/// Giving up means rebuilding the server's parts on the same disks, which may take that long again.
+/// With a fixed deadline, disks that need longer would have their parts rebuilt round after round.
+/// A server that is silent, or whose disk has hung, is given up as soon as ever.
+pub fn commit_deadline_ticks<R: Request>(cluster: &Cluster, spent: Duration) -> u32 {
+    let ticks_spent = spent.div_duration_f64(request_tick(cluster)) as u32;
+    request_deadline_ticks::<R>().max(ticks_spent)
 }
 
 /// How long a question waits for a broken link to be dialled again. A server that has restarted
@@ -94,13 +105,40 @@ pub fn lone_stripe_hedge(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 4
 }
 
+/// How long reads wait for a server that is down, while another job needs their aggregator. That is
+/// time to dial a server that has come back, and to read a stripe.
+pub fn last_resort_wait(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 8
+}
+
+/// How often there is such a wait. In between, the aggregator works off its queue.
+pub fn last_resort_interval(cluster: &Cluster) -> Duration {
+    suspect_after(cluster)
+}
+
 /// What a writer has learned of a server's speed fades by half in this time, so that a server that
 /// was slow gets another try.
 pub const SERVER_PACE_HALF_LIFE: Duration = Duration::from_secs(15);
 
+/// For how long the mount remembers that a read of an open file was refused. The kernel's further
+/// tries, and those of a program that has got a short read, come within this time.
+pub fn refusal_memory(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) * 4
+}
+
+/// How long each of those tries may take. It leaves time for a [`lone_stripe_hedge`].
+pub fn read_after_refusal(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 2
+}
+
 /// How often a server checks that its data folder is still there. If it is not, the server stops.
 pub fn data_folder_check(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 4
+}
+
+/// How often a server that takes no writes probes its disk. Each probe costs one small sync.
+pub fn disk_probe(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 2
 }
 
 /// How long a server that has just started waits before it scrubs, so that it serves clients first.

@@ -46,7 +46,7 @@ fn a_lease_is_too_short_only_below_a_clusters_suspect_after() {
     let cluster = Cluster { suspect_after: 3.0, ..Cluster::default() };
     assert!(!is_lease_too_short(&cluster, Duration::from_secs(2)));
     assert!(is_lease_too_short(&cluster, Duration::from_millis(1999)));
-    let folder = Cluster { folder: Some(Default::default()), ..cluster };
+    let folder = Cluster { suspect_after: 3.0, ..Cluster::of_folder(Default::default()) };
     assert!(!is_lease_too_short(&folder, Duration::from_millis(1999)));
 }
 
@@ -70,8 +70,7 @@ fn a_cut_shorter_than_the_silence_only_delays_a_job() {
 fn failures_are_worked_around_before_an_attempt_is_refused() {
     for_all_settings(|cluster, silence| {
         let refusal = refuse_after(cluster, silence, Status::NoSpace);
-        shorter(task_proven_alive(cluster), refusal, "a slow task is taken for failure");
-        shorter(link_silence(cluster), task_proven_alive(cluster), "a dead task seems to work");
+        shorter(link_silence(cluster), longest_failing_try(cluster), "silence counts too little");
         shorter(longest_failure_gap(cluster) * 2, refusal, "a pause refuses the attempt");
         shorter(retry_pause(cluster) * 4, refusal, "there is time for too few tries");
         shorter(job_stall(cluster), link_silence(cluster), "a stalled job holds up others");
@@ -96,6 +95,14 @@ fn a_slow_server_is_hedged_then_avoided_then_given_up() {
 }
 
 #[test]
+fn a_slow_save_waits_for_a_seal_as_long_as_it_has_worked() {
+    let cluster = &Cluster::default();
+    let wait = |spent| request_tick(cluster) * commit_deadline_ticks::<Seal>(cluster, spent);
+    assert_eq!(wait(Duration::from_secs(1)), deadline::<Seal>(cluster));
+    assert_eq!(wait(Duration::from_secs(700)), Duration::from_secs(700));
+}
+
+#[test]
 fn the_defaults_keep_the_promised_times() {
     let (cluster, silence) = (&Cluster::default(), DEFAULT_SILENCE);
     let noticed = job_link_silence(silence) + NEIGHBOUR_TICK;
@@ -104,8 +111,12 @@ fn the_defaults_keep_the_promised_times() {
     let takeover = owner_renewal(cluster) + owner_takeover(cluster) + maintenance_tick(cluster);
     shorter(takeover, Duration::from_secs(10), "repair starts too late");
     assert_eq!(silence_without_job(cluster), silence);
-    assert_eq!(folder_attempt_silence(lease(silence)), DEFAULT_LATENESS);
+    assert_eq!(FOLDER_SAVE_SILENCE, DEFAULT_LATENESS);
     let refusal = refuse_after(cluster, silence, Status::Unavailable);
+    let refused = longest_failing_try(cluster) * 2 + refusal;
+    shorter(refused, Duration::from_secs(60), "a refusal comes too late (promise 7)");
+    let refused = longest_shared_stall(cluster) + longest_failing_try(cluster);
+    shorter(refused, Duration::from_secs(60), "many hung disks delay a refusal (promise 7)");
     shorter(LONGEST_AGGREGATOR_REST, refusal, "an aggregator that is back is never tried");
     shorter(REDIAL_PAUSE, server_reconnect(cluster), "a restarted server counts as down");
 }
@@ -114,11 +125,14 @@ fn the_defaults_keep_the_promised_times() {
 fn the_fixed_limits_nest() {
     let nfs_cache = Duration::from_secs(60);
     shorter(ETCD_HEAD_START * 3, CATALOG_CALL, "a call cannot try all three members");
+    let noticed = ETCD_CHECK + CATALOG_MEMBER_PROBE * 3;
+    shorter(noticed, ETCD_THIRD_MEMBER, "two members go on without one that is running");
+    shorter(ETCD_THIRD_MEMBER + CATALOG_CALL, DEFAULT_SILENCE, "a join gives up on two members");
     shorter(CATALOG_CALL, CATALOG_CONNECTION, "a slow connection starts over with each call");
     shorter(link_tick(Duration::MAX) * 2, NEIGHBOUR_QUIET, "a healthy neighbour seems quiet");
     shorter(NEIGHBOUR_TICK, OWN_OUTAGE, "every tick is taken for a pause");
     shorter(job_link_silence(DEFAULT_SILENCE), TCP_GIVE_UP, "the kernel judges silence");
-    shorter(nfs_cache, FOLDER_LOG_STALE, "a stale cache is taken for damage");
+    shorter(FOLDER_IDLE_RENEWAL, FOLDER_SAVE_SILENCE, "a save that has just begun is suspected");
     shorter(nfs_cache, PATH_CACHE_STALE, "a stale cache fails an open");
     shorter(DEFAULT_LATENESS, FOLDER_IDLE_RUN.min(FORGET_RUN), "a late run is forgotten");
 }

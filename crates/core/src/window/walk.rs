@@ -99,6 +99,15 @@ impl Walk {
         source.pages.push(ListingPage { range, listing, holders });
     }
 
+    /// The most memory that merging the lists that it has now can take.
+    pub fn merge_footprint(&self) -> usize {
+        let pages = self.sources.iter().flat_map(|source| &source.pages);
+        let lists = pages.flat_map(|page| &page.listing.ranks);
+        let pieces: usize = lists.map(|(_, extents)| extents.count()).sum();
+        // A vector that grows by doubling, and its sorted copy.
+        3 * pieces * size_of::<Fragment>()
+    }
+
     /// The next step. Fails if two ranks write the same byte.
     pub fn step(&mut self) -> Result<Next, SheafError> {
         if self.merged.is_empty() {

@@ -39,6 +39,8 @@ pub struct OpenAttemptSchema {
     lease_nanoseconds: u64,
     #[prost(uint64, tag = 8)]
     renewals: u64,
+    #[prost(uint64, tag = 9)]
+    renewed_in: u64,
 }
 
 impl Stored for OpenAttempt {
@@ -62,6 +64,7 @@ impl Stored for OpenAttempt {
             fenced_epochs: self.fenced.iter().map(|epoch| epoch.0).collect(),
             lease_nanoseconds: nanoseconds(self.lease),
             renewals: self.renewals,
+            renewed_in: self.renewed_in,
         }
     }
 
@@ -80,6 +83,7 @@ impl Stored for OpenAttempt {
             fenced: open.fenced_epochs.into_iter().map(Epoch).collect(),
             lease: Duration::from_nanos(open.lease_nanoseconds),
             renewals: open.renewals,
+            renewed_in: open.renewed_in,
         })
     }
 }

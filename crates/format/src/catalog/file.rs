@@ -150,6 +150,7 @@ impl Stored for File {
             expired: decode_list(&file.expired, MAX_SERIES, series)?,
             policy: optional(file.policy, "policy")?,
             draft: optional(file.draft, "draft")?,
+            damaged: Vec::new(),
         })
     }
 }

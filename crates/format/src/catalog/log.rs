@@ -1,10 +1,12 @@
 //! The catalog's log of changes, and the servers' copies of the catalog.
 
 use prost::Message;
+use sheaf_core::ServerId;
 use sheaf_core::catalog_log::{
     Changes, Head, History, KEPT_CHANGES, LogEntry, LogPosition, Policy,
 };
 use sheaf_core::codec::Malformed;
+use sheaf_core::roster::Roster;
 
 use crate::Stored;
 use crate::fields::{UNLIMITED, checked, decode_list, encode_list, optional};
@@ -45,19 +47,72 @@ pub struct PolicySchema {
     keep: u32,
     #[prost(uint32, tag = 3)]
     parity: u32,
+    #[prost(message, optional, tag = 4)]
+    roster: Option<RosterSchema>,
+    #[prost(message, optional, tag = 5)]
+    former_roster: Option<RosterSchema>,
 }
 
 impl From<&Policy> for PolicySchema {
     fn from(policy: &Policy) -> Self {
-        Self { cluster: policy.cluster.clone(), keep: policy.keep, parity: policy.parity.into() }
+        Self {
+            cluster: policy.cluster.clone(),
+            keep: policy.keep,
+            parity: policy.parity.into(),
+            roster: Some((&policy.roster).into()),
+            former_roster: policy.former_roster.as_ref().map(Into::into),
+        }
     }
 }
 
 impl TryFrom<PolicySchema> for Policy {
     type Error = Malformed;
 
-    fn try_from(PolicySchema { cluster, keep, parity }: PolicySchema) -> Result<Self, Malformed> {
-        checked(Self { cluster, keep, parity: parity.try_into().map_err(|_| Malformed("parity"))? })
+    fn try_from(policy: PolicySchema) -> Result<Self, Malformed> {
+        checked(Self {
+            cluster: policy.cluster,
+            keep: policy.keep,
+            parity: policy.parity.try_into().map_err(|_| Malformed("parity"))?,
+            roster: crate::fields::required(policy.roster, "list of servers")?,
+            former_roster: optional(policy.former_roster, "former list of servers")?,
+        })
+    }
+}
+
+#[derive(Message)]
+pub struct RosterSchema {
+    /// The servers, one failure domain after another.
+    #[prost(uint32, repeated, tag = 1)]
+    servers: Vec<u32>,
+    /// How many servers each failure domain has.
+    #[prost(uint32, repeated, tag = 2)]
+    domain_sizes: Vec<u32>,
+}
+
+impl From<&Roster> for RosterSchema {
+    fn from(roster: &Roster) -> Self {
+        Self {
+            servers: roster.servers().map(|id| id.0.into()).collect(),
+            domain_sizes: roster.0.iter().map(|domain| domain.len() as u32).collect(),
+        }
+    }
+}
+
+impl TryFrom<RosterSchema> for Roster {
+    type Error = Malformed;
+
+    fn try_from(schema: RosterSchema) -> Result<Self, Malformed> {
+        let malformed = || Malformed("list of servers");
+        let id = |number: &u32| u16::try_from(*number).map(ServerId).map_err(|_| malformed());
+        let mut roster = Self::default();
+        let mut rest = &schema.servers[..];
+        for size in schema.domain_sizes {
+            let domain = rest.split_off(..size as usize).filter(|domain| !domain.is_empty());
+            roster
+                .0
+                .insert(domain.ok_or_else(malformed)?.iter().map(id).collect::<Result<_, _>>()?);
+        }
+        rest.is_empty().then_some(roster).ok_or_else(malformed)
     }
 }
 
@@ -75,6 +130,8 @@ pub struct HeadSchema {
     copied: u64,
     #[prost(fixed64, optional, tag = 6)]
     verified: Option<u64>,
+    #[prost(fixed64, tag = 7)]
+    recovery: u64,
 }
 
 impl Stored for Head {
@@ -88,6 +145,7 @@ impl Stored for Head {
             trimmed: self.trimmed,
             copied: self.copied,
             verified: self.verified,
+            recovery: self.recovery,
             policy: self.policy.as_ref().map(Into::into),
             outdated_because: self.outdated.clone(),
         }
@@ -104,6 +162,7 @@ impl Stored for Head {
             trimmed: head.trimmed,
             copied: head.copied,
             verified: head.verified,
+            recovery: head.recovery,
             policy,
             outdated,
         })

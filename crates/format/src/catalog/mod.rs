@@ -5,10 +5,11 @@ mod file;
 mod log;
 
 use prost::Message;
-use sheaf_core::RunId;
 use sheaf_core::codec::Malformed;
 use sheaf_core::records::{MaintenanceOwner, Rendezvous, Run, RunOutcomes};
+use sheaf_core::{Call, RunId};
 
+pub(crate) use self::file::FileSchema;
 use crate::Stored;
 use crate::fields::optional;
 use crate::ids::server_id;
@@ -46,6 +47,10 @@ pub struct RunSchema {
     lost_because: Option<String>,
     #[prost(bool, tag = 4)]
     ended_by_coordinator: bool,
+    #[prost(uint64, tag = 5)]
+    decided_at: u64,
+    #[prost(uint64, optional, tag = 6)]
+    lapsed_in_call: Option<u64>,
 }
 
 impl Stored for Run {
@@ -59,13 +64,17 @@ impl Stored for Run {
             decided: self.outcomes.decided.as_ref().map(Into::into),
             lost_because: self.outcomes.lost.clone(),
             ended_by_coordinator: self.ended_by_coordinator,
+            decided_at: self.decided_at,
+            lapsed_in_call: self.lapsed_in.map(|call| call.0),
         }
     }
 
     fn from_schema(run: RunSchema) -> Result<Self, Malformed> {
         let outcomes =
             RunOutcomes { decided: optional(run.decided, "outcome")?, lost: run.lost_because };
-        Ok(Self { job: run.job, outcomes, ended_by_coordinator: run.ended_by_coordinator })
+        let lapsed_in = run.lapsed_in_call.map(Call);
+        let RunSchema { job, ended_by_coordinator, decided_at, .. } = run;
+        Ok(Self { job, outcomes, ended_by_coordinator, decided_at, lapsed_in })
     }
 }
 

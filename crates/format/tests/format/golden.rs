@@ -9,10 +9,10 @@ use std::{env, fs};
 
 use sheaf_core::catalog_log::{Changes, Head, History, LogEntry, LogPosition, Policy};
 use sheaf_core::folder::Format;
-use sheaf_core::last_seen::LastSeen;
 use sheaf_core::records::{MaintenanceOwner, Purpose, Rendezvous};
+use sheaf_core::roster::Roster;
 use sheaf_core::{Checkpoint, Report, RunId, ServerId, Status};
-use sheaf_format::folder::FolderLogEntry;
+use sheaf_format::folder::{from_file, to_file};
 use sheaf_format::server::{CopyRecord, Stamp, Trailer, record};
 use sheaf_format::{FormatError, Stored};
 
@@ -58,8 +58,16 @@ impl Golden {
     fn check_runs(&mut self) {
         use Status::*;
         self.check("run-new", samples::run(None, None));
+        let lapsed_in = Some(sheaf_core::Call(300));
+        self.check(
+            "run-lapsed",
+            sheaf_core::records::Run { lapsed_in, ..samples::run(None, None) },
+        );
         let lost = samples::run(None, Some("rank 3 died"));
-        self.check("run-ended", sheaf_core::records::Run { ended_by_coordinator: true, ..lost });
+        self.check(
+            "run-ended",
+            sheaf_core::records::Run { ended_by_coordinator: true, decided_at: 70_000, ..lost },
+        );
         self.check("run-succeeded", samples::run(Some(Ok(samples::report())), Some("rank 3 died")));
         let report = Report { arrays: samples::described_arrays(), ..samples::report() };
         self.check("run-with-metadata", samples::run(Some(Ok(report)), None));
@@ -73,6 +81,7 @@ impl Golden {
             Corrupt,
             Conflict,
             Denied,
+            NoMemory,
         ] {
             let run = samples::run(Some(Err(status.because("why"))), None);
             self.check(&format!("run-failed-{}", status as u8), run);
@@ -93,11 +102,19 @@ impl Golden {
 
     fn check_log(&mut self) {
         let position = LogPosition { generation: 2, index: 70_000, nonce: u64::MAX - 5 };
-        let policy = Some(Policy { cluster: "c0ffee".into(), keep: 10, parity: 2 });
+        let domain = |ids: &[u16]| ids.iter().copied().map(ServerId).collect();
+        let policy = Some(Policy {
+            cluster: "c0ffee".into(),
+            keep: 10,
+            parity: 2,
+            roster: Roster([domain(&[0, 2]), domain(&[1]), domain(&[300])].into()),
+            former_roster: Some(Roster([domain(&[0, 2]), domain(&[1])].into())),
+        });
         let outdated = Some("why".into());
         self.check(
             "head",
             Head {
+                recovery: 0,
                 position,
                 trimmed: 69_000,
                 copied: 69_999,
@@ -125,11 +142,10 @@ impl Golden {
         self.check("file-segments", samples::folder_file(Format::Segments));
         self.check("file-draft", samples::draft_file());
         self.check("file-flat", samples::folder_file(Format::Flat));
-        let entry = samples::folder_log_entry();
-        let stored = self.read("folder-log-file", &entry.to_file());
-        assert_eq!(FolderLogEntry::from_file(&stored).as_ref(), Ok(&entry));
-        self.check("folder-log-entry", entry);
-        self.check("last-seen", LastSeen { date: 1_800_000_000, suspected: Some(1 << 33) });
+        let description = samples::description();
+        let stored = self.read("description-file", &to_file(&description));
+        assert_eq!(from_file(&stored).as_ref(), Ok(&description));
+        self.check("description", description);
     }
 
     fn check_server_files(&mut self) {

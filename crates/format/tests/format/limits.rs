@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use prost::Message;
+use sheaf_core::band::{Band, Member};
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Blob, Entry, Group, Index, Manifest, Segment};
 use sheaf_core::records::{File, MAX_RECORD, OpenAttempt, Purpose, Run};
@@ -19,8 +20,19 @@ fn assert_refused<T: Stored>(mut value: T, spoil: fn(&mut T)) {
     assert!(T::decode(&value.encode()).is_err());
 }
 
-fn top_segment(manifest: &mut Manifest) -> &mut Segment {
-    Arc::make_mut(&mut manifest.layers[0][0].segment)
+fn change_top_segment(manifest: &mut Manifest, change: fn(&mut Segment)) {
+    manifest.layers[0][0] = manifest.layers[0][0].map_segments(|segment| {
+        let mut segment = Segment::clone(segment);
+        change(&mut segment);
+        Arc::new(segment)
+    });
+}
+
+fn change_band(band: &mut Band, change: fn(&mut Vec<ByteRange>, &mut Vec<Member>)) {
+    let mut ranges = band.ranges().to_vec();
+    let mut members = band.members().cloned().collect();
+    change(&mut ranges, &mut members);
+    *band = Band::new(ranges, members);
 }
 
 fn first_group(blob: &mut Blob) -> &mut Group {
@@ -30,13 +42,30 @@ fn first_group(blob: &mut Blob) -> &mut Group {
 
 #[test]
 fn a_value_that_breaks_its_rule_does_not_decode() {
-    assert_refused(samples::manifest(), |manifest| manifest.layers[1].reverse());
-    assert_refused(samples::manifest(), |manifest| manifest.layers[0][0].range.end += 1);
-    assert_refused(samples::manifest(), |manifest| top_segment(manifest).hull.end = u64::MAX);
-    assert_refused(samples::manifest(), |manifest| top_segment(manifest).bytes = 1 << 20);
     assert_refused(samples::manifest(), |manifest| {
-        let Index::Stored(blob) = &mut top_segment(manifest).index else { panic!() };
-        first_group(blob).stripes.pop();
+        manifest.layers[1] = manifest.layers[1][0].fragments().collect();
+        manifest.layers[1].reverse();
+    });
+    assert_refused(samples::manifest(), |manifest| {
+        change_band(&mut manifest.layers[1][0], |ranges, _| ranges.swap(0, 1));
+    });
+    assert_refused(samples::manifest(), |manifest| {
+        change_band(&mut manifest.layers[0][0], |ranges, _| ranges[0].end += 1);
+    });
+    assert_refused(samples::gathered_manifest(), |manifest| {
+        change_band(&mut manifest.layers[0][0], |_, members| members[1].owner = None);
+    });
+    assert_refused(samples::manifest(), |manifest| {
+        change_top_segment(manifest, |segment| segment.hull.end = u64::MAX);
+    });
+    assert_refused(samples::manifest(), |manifest| {
+        change_top_segment(manifest, |segment| segment.bytes = 1 << 20);
+    });
+    assert_refused(samples::manifest(), |manifest| {
+        change_top_segment(manifest, |segment| {
+            let Index::Stored(blob) = &mut segment.index else { panic!() };
+            first_group(blob).stripes.pop();
+        });
     });
     assert_refused(samples::index(), |entries| entries.clear());
     assert_refused(samples::index(), |entries| entries.reverse());

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_core::arrays::{Array, Contents, Element, Metadata, Order, Value};
+use sheaf_core::band::{Band, Member};
 use sheaf_core::draft::{DraftMember, DraftRecord};
-use sheaf_core::fingerprint::Fingerprint;
-use sheaf_core::folder::{FilePolicy, Format};
+use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
+use sheaf_core::folder::{Description, FilePolicy, Format};
 use sheaf_core::image::{
-    Blob, Entry, FileSpan, Group, Index, Manifest, Part, Root, Segment, Slice, Stripe,
+    Blob, Entry, FileSpan, Group, Index, Manifest, Part, Root, Segment, Stripe,
 };
 use sheaf_core::records::{
     ExpiredSeries, File, KeptCheckpoint, OpenAttempt, Purpose, Run, RunOutcomes,
@@ -20,7 +21,6 @@ use sheaf_core::{
     Outcome, Phases, Report, RunId, ServerId, Traffic,
 };
 use sheaf_format::Stored;
-use sheaf_format::folder::{FolderLogEntry, KeyWrite};
 use sheaf_format::server::{Checksums, Geometry, Stamp, Trailer};
 
 pub const GEOMETRY: Geometry = Geometry { alignment: 16, block: 32, stripe: 512 };
@@ -70,9 +70,8 @@ pub fn manifest() -> Manifest {
     };
     let new = segment(3, ByteRange::at(4096, 8192), Index::Stored(blob(3, 777)));
     let old = segment(1, ByteRange::ALL, Index::Inline(index().encode().into()));
-    let cut = |range| Slice { range, segment: old.clone(), owner: None };
-    let under = vec![cut(ByteRange::at(0, 4096)), cut(ByteRange::new(1 << 14, MAX_FILE_SIZE))];
-    Manifest { layers: vec![vec![Slice::whole(new)], under] }
+    let under = Band::whole(old).without(&[ByteRange::new(4096, 1 << 14)]).unwrap();
+    Manifest { layers: vec![vec![Band::whole(new)], vec![under]] }
 }
 
 /// One array of each type.
@@ -144,6 +143,7 @@ pub fn kept(number: u64) -> KeptCheckpoint {
             blob: blob(4, 900),
             parts: parts(4),
             attempts: [attempt(2), attempt(7)].into(),
+            dir: String::new(),
         },
         arrays: Contents::default(),
     }
@@ -158,6 +158,7 @@ pub fn file() -> File {
             ExpiredSeries { first: 31, last: 33, step: 2 },
         ],
         policy: None,
+        damaged: Vec::new(),
     }
 }
 
@@ -173,6 +174,7 @@ pub fn open_attempt(purpose: Purpose) -> OpenAttempt {
         fenced: [Epoch(3), Epoch(400)].into(),
         lease: Duration::new(20, 500),
         renewals: 9,
+        renewed_in: u64::MAX - 2,
     }
 }
 
@@ -193,11 +195,11 @@ pub fn trailer() -> Trailer {
 
 /// Two nodes' segments in one band.
 pub fn gathered_manifest() -> Manifest {
-    let Slice { range, segment, .. } = manifest().layers.remove(0).remove(0);
-    let range = ByteRange::new(range.start, range.end + 9);
-    let slice =
-        |byte| Slice { range, segment: segment.clone(), owner: Some(Fingerprint([byte; 16])) };
-    Manifest { layers: vec![vec![slice(1), slice(0xfe)]] }
+    let segment = manifest().layers[0][0].members().next().unwrap().segment.clone();
+    let ranges = vec![ByteRange::at(4096, 100), ByteRange::new(5000, segment.hull.end + 9)];
+    let owner = |byte| Fingerprint { key: FingerprintKey([7; 16]), product: [byte; 16] };
+    let member = |byte| Member { segment: segment.clone(), owner: Some(owner(byte)) };
+    Manifest { layers: vec![vec![Band::new(ranges, vec![member(1), member(0xfe)])]] }
 }
 
 fn span(serial: u32, offset: Option<u64>, length: u64) -> Blob {
@@ -214,13 +216,14 @@ pub fn folder_index() -> Vec<Entry> {
 
 pub fn folder_file(format: Format) -> File {
     let (blob, parts) = (span(4, Some(0), 900), vec![Part::in_folder(object(4), 900)]);
-    let root = Root { blob, parts, attempts: [attempt(7)].into() };
+    let root = Root { blob, parts, attempts: [attempt(7)].into(), dir: String::new() };
     let policy = Some(FilePolicy { format, keep: 300.try_into().unwrap() });
     File {
         checkpoints: vec![KeptCheckpoint { root, ..kept(50) }],
         expired: Vec::new(),
         policy,
         draft: None,
+        damaged: Vec::new(),
     }
 }
 
@@ -233,8 +236,15 @@ pub fn draft_file() -> File {
     File { draft, ..folder_file(Format::Segments) }
 }
 
-pub fn folder_log_entry() -> FolderLogEntry {
-    let write = |key: &str, value, version| KeyWrite { key: key.into(), value, version };
-    let writes = vec![write("files/f", Some(vec![1, 2, 3]), 70), write("runs/7", None, 97)];
-    FolderLogEntry { number: 96, staging: vec![u64::MAX - 3, 1 << 40], writes }
+pub fn description() -> Description {
+    let checkpoint = folder_file(Format::Flat).checkpoints.remove(0);
+    let inherited = ObjectId { attempt: attempt(2), ..object(1) };
+    Description {
+        checkpoint: KeptCheckpoint { arrays: arrays(), ..checkpoint },
+        policy: FilePolicy { format: Format::Flat, keep: 300.try_into().unwrap() },
+        earlier: file().expired,
+        objects: [(inherited, 1 << 33), (object(0), 0), (object(4), 70)].into(),
+        origin: None,
+        keep_lost_with: None,
+    }
 }

@@ -5,11 +5,22 @@ use sheaf_core::codec::Malformed;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Label {
-    Request { id: u64, kind: u8 },
-    Reply { id: u64 },
-    Cancel { id: u64 },
+    Request {
+        id: u64,
+        kind: u8,
+    },
+    Reply {
+        id: u64,
+    },
+    Cancel {
+        id: u64,
+    },
     Ping,
     Pong,
+    /// In place of a reply: there was no memory for the request's bulk data.
+    NoMemory {
+        id: u64,
+    },
 }
 
 impl Label {
@@ -24,6 +35,7 @@ impl Label {
             Self::Cancel { id } => (2, 0, id),
             Self::Ping => (3, 0, 0),
             Self::Pong => (4, 0, 0),
+            Self::NoMemory { id } => (5, 0, id),
         };
         head.extend([tag, kind].into_iter().chain(id.to_le_bytes()));
     }
@@ -38,6 +50,7 @@ impl Label {
             Self::Cancel { id },
             Self::Ping,
             Self::Pong,
+            Self::NoMemory { id },
         ];
         labels.get(usize::from(tag)).copied().ok_or(Malformed("frame"))
     }

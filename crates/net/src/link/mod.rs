@@ -2,6 +2,8 @@
 //!
 //! - A request gets its reply, or an error after which the link is closed. It never waits for ever
 //!   on a process that has died, stopped or panicked.
+//! - The exception is bulk data for which one end has no memory. That fails only its own request,
+//!   because a rank whose link closes is lost to its job.
 //! - A caller that stops waiting withdraws its request, and the other end stops working on it.
 //! - A closed link stays closed. A [`crate::Peer`] dials a new one.
 //!
@@ -26,6 +28,7 @@ use futures::FutureExt;
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
 use sheaf_core::codec::{Malformed, decode, encode};
+use sheaf_core::memory::NoMemory;
 use sheaf_core::message::Request;
 use tokio::sync::{Notify, oneshot};
 
@@ -53,6 +56,12 @@ pub enum LinkError {
     /// The connection could not be made, or broke.
     #[error("{0}")]
     Broken(String),
+    /// This end had no memory for the reply's bulk data. The link stays open.
+    #[error(transparent)]
+    NoMemory(NoMemory),
+    /// The other end had none for the request's, and has not acted on it. The link stays open.
+    #[error("the other end {0}")]
+    PeerHasNoMemory(NoMemory),
 }
 
 impl From<io::Error> for LinkError {
@@ -71,12 +80,16 @@ impl From<Malformed> for LinkError {
 }
 
 /// The head of a reply, and its bulk.
-type Reply = (Vec<u8>, Bytes);
+type Reply = Result<(Vec<u8>, Bytes), LinkError>;
 
 struct PendingRequest {
     sender: oneshot::Sender<Reply>,
     /// See [`Bulk::reply_into`].
     reply_into: Option<Buffer>,
+    /// See [`Bulk::is_reply_vital`].
+    is_reply_vital: bool,
+    /// The length of the request's own bulk data.
+    sent_bytes: usize,
 }
 
 #[derive(Default)]
@@ -161,27 +174,34 @@ impl Link {
     ) -> Result<(R::Reply, Bytes), LinkError> {
         let _keep_alive = self.keep_alive();
         let mut bulk: Bulk = bulk.into();
-        let (id, receiver) = self.expect_reply(bulk.reply_into.take());
+        let (id, receiver) = self.expect_reply(&mut bulk);
         let _withdraw = Withdraw { link: self, id };
         self.post(Label::Request { id, kind: R::KIND }, Frame::new(encode(request), bulk), None);
         match receiver.await {
             // A reply that does not decode closes the link, because callers take any error to mean
             // that it is closed.
-            Ok((head, bulk)) => {
+            Ok(Ok((head, bulk))) => {
                 let reply = decode(&head).map_err(LinkError::from);
                 Ok((reply.inspect_err(|error| self.fail(error.clone()))?, bulk))
             }
+            Ok(Err(no_memory)) => Err(no_memory),
             Err(_) => Err(self.closed().await),
         }
     }
 
     /// Numbers a request. If the link is closed, or once it is, the receiver fails.
-    fn expect_reply(&self, reply_into: Option<Buffer>) -> (u64, oneshot::Receiver<Reply>) {
+    fn expect_reply(&self, bulk: &mut Bulk) -> (u64, oneshot::Receiver<Reply>) {
         let (sender, receiver) = oneshot::channel();
+        let pending = PendingRequest {
+            sender,
+            reply_into: bulk.reply_into.take(),
+            is_reply_vital: bulk.is_reply_vital,
+            sent_bytes: bulk.parts.iter().map(Bytes::len).sum(),
+        };
         let state = &mut *self.0.state.lock();
         state.next_id += 1;
         if !state.closed {
-            state.asking.insert(state.next_id, PendingRequest { sender, reply_into });
+            state.asking.insert(state.next_id, pending);
         }
         (state.next_id, receiver)
     }

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{AbortHandle, AbortRegistration, Abortable, OptionFuture};
 use sheaf_core::codec::Malformed;
+use sheaf_core::memory::NoMemory;
 
 use super::service::Answering;
 use super::{Label, Link, LinkError, unless_it_panics};
@@ -36,7 +37,11 @@ impl Link {
             let mut bulk = Bytes::new();
             if length > 0 {
                 let _keep_alive = self.keep_alive();
-                let mut buffer = self.admit(label, length, &service).await;
+                let Ok(mut buffer) = self.admit(label, length, &service).await else {
+                    receiver.skip_bulk().await?;
+                    self.fail_for_lack_of_memory(label, length);
+                    continue;
+                };
                 receiver.bulk(&mut buffer).await?;
                 bulk = buffer.freeze();
             }
@@ -63,12 +68,21 @@ impl Link {
     }
 
     /// A buffer for bulk data. Whoever asked for a reply has already made room for it.
-    async fn admit(&self, label: Label, length: usize, service: &Service) -> Buffer {
+    async fn admit(
+        &self,
+        label: Label,
+        length: usize,
+        service: &Service,
+    ) -> Result<Buffer, NoMemory> {
         if let Label::Reply { id } = label
             && let Some(pending) = self.0.state.lock().asking.get_mut(&id)
-            && let Some(buffer) = pending.reply_into.take_if(|buffer| buffer.len() == length)
         {
-            return buffer;
+            if let Some(buffer) = pending.reply_into.take_if(|buffer| buffer.len() == length) {
+                return Ok(buffer);
+            }
+            if pending.is_reply_vital {
+                return Buffer::from_allocator(length);
+            }
         }
         let (Label::Request { kind, .. }, Some(budget)) = (label, &service.admission) else {
             return Buffer::new(length);
@@ -77,11 +91,24 @@ impl Link {
         let arena = service.arena.as_ref().filter(|(wanted, _)| *wanted == kind);
         let shared = OptionFuture::from(arena.map(|(_, arena)| arena.buffer(length))).await;
         let buffer = match shared.flatten() {
-            Some(buffer) => buffer,
+            Some(buffer) => Ok(buffer),
             None => budget.buffer(length).await,
         };
         self.0.admitting.store(false, Relaxed);
         buffer
+    }
+
+    /// Fails the request to which a frame with `bytes` of bulk data belonged.
+    fn fail_for_lack_of_memory(&self, label: Label, bytes: usize) {
+        match label {
+            Label::Request { id, .. } => self.signal(Label::NoMemory { id }),
+            Label::Reply { id } => {
+                let pending = self.0.state.lock().asking.remove(&id);
+                let error = LinkError::NoMemory(NoMemory { bytes });
+                pending.map(|pending| pending.sender.send(Err(error)));
+            }
+            _ => {}
+        }
     }
 
     fn act_on(
@@ -98,7 +125,16 @@ impl Link {
             }
             Label::Reply { id } => {
                 let pending = self.0.state.lock().asking.remove(&id);
-                pending.map(|pending| pending.sender.send((head, bulk)));
+                pending.map(|pending| pending.sender.send(Ok((head, bulk))));
+            }
+            Label::NoMemory { id } => {
+                let Some(pending) = self.0.state.lock().asking.remove(&id) else { return Ok(()) };
+                // Those who send no bulk data take any error to mean that the link is closed.
+                if pending.sent_bytes == 0 {
+                    return Err(Malformed("refusal"));
+                }
+                let error = LinkError::PeerHasNoMemory(NoMemory { bytes: pending.sent_bytes });
+                pending.sender.send(Err(error)).ok();
             }
             Label::Cancel { id } => {
                 let answer = self.0.state.lock().answering.remove(&id);

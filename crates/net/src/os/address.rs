@@ -49,7 +49,7 @@ pub fn as_bound(asked: &Address, bound: &SockAddr) -> io::Result<Address> {
 /// This machine's address on `interface`. Without one, the address that suits those who will dial
 /// it: the cluster's aggregators if it has any, and otherwise the job's other nodes.
 pub fn own_ip(cluster: &Cluster, interface: Option<&Interface>) -> io::Result<IpAddr> {
-    if interface.is_some() || cluster.folder.is_some() {
+    if interface.is_some() || !cluster.traits.has_machines {
         return ip_for_job(interface);
     }
     let routed = towards_cluster(cluster)?;

@@ -38,9 +38,15 @@ impl ClusterFile {
 
 /// Every other setting stays as it was when the process started.
 fn revise(first: &Cluster, text: &str) -> Result<Cluster, SheafError> {
-    let Cluster { id, servers, aggregators, .. } = Cluster::parse(text)?;
+    let Cluster { id, servers, aggregators, keep, parity, .. } = Cluster::parse(text)?;
     if id != first.id {
         return Err(Status::Invalid.because(format!("it now describes another cluster, {id}")));
+    }
+    if (keep, parity) != (first.keep, first.parity) {
+        tracing::warn!(
+            "an edit of `parity` or `keep` in the cluster file changes nothing, since the catalog \
+             has both. `sheaf status` says what to do"
+        );
     }
     Ok(Cluster { servers, aggregators, ..first.clone() })
 }

@@ -14,9 +14,11 @@ use std::path::Path;
 use nix::errno::Errno;
 use nix::sys::statfs::{EXT4_SUPER_MAGIC, FsType, XFS_SUPER_MAGIC, fstatfs, statfs};
 use nix::sys::uio::pwritev;
+use rustix::fs::OFlags;
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 
+use super::beneath::{Dir, FILE_MODE};
 use super::sys;
 use crate::{Buffer, OpenMode};
 
@@ -25,7 +27,7 @@ const PAGE: usize = 4096;
 /// A shorter transfer goes through the page cache, which gathers it with its neighbours.
 const LEAST_DIRECT: usize = 256 << 10;
 const PREFER_DIRECT: [FsType; 2] = [EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC];
-const LUSTRE: FsType = FsType(0x0BD0_0BD0);
+pub const LUSTRE: FsType = FsType(0x0BD0_0BD0);
 /// The stripe that is asked of Lustre, which is also the largest request that it sends by default.
 const LUSTRE_STRIPE: u32 = 4 << 20;
 /// A hole of this size stays a hole, even if the file system reports larger blocks. Distributed
@@ -49,13 +51,23 @@ pub struct FileIo {
 /// Creates a file that many nodes will write. Lustre's default may be to put it on one target.
 pub fn create_shared(path: &Path) -> io::Result<()> {
     let is_lustre = |dir| statfs(dir).is_ok_and(|found| found.filesystem_type() == LUSTRE);
-    let mut options = File::options();
-    options.write(true).create_new(true);
-    if !path.parent().is_some_and(is_lustre) {
-        return options.open(path).map(drop);
+    create_striped(path.parent().is_some_and(is_lustre), |flags| {
+        File::options().write(true).create_new(true).custom_flags(flags).open(path)
+    })
+}
+
+fn create_shared_in(dir: &Dir, path: &str) -> io::Result<()> {
+    let is_lustre = fstatfs(dir).is_ok_and(|found| found.filesystem_type() == LUSTRE);
+    create_striped(is_lustre, |flags| {
+        dir.create(path, OFlags::from_bits_retain(flags.cast_unsigned()), FILE_MODE)
+    })
+}
+
+fn create_striped(is_lustre: bool, create: impl FnOnce(i32) -> io::Result<File>) -> io::Result<()> {
+    if !is_lustre {
+        return create(0).map(drop);
     }
-    let file = options.custom_flags(sys::LUSTRE_DELAY_LAYOUT).open(path)?;
-    sys::stripe_widely(&file, LUSTRE_STRIPE);
+    sys::stripe_widely(&create(sys::LUSTRE_DELAY_LAYOUT)?, LUSTRE_STRIPE);
     Ok(())
 }
 
@@ -85,18 +97,28 @@ fn bytes_in(run: &[ByteRange]) -> usize {
 }
 
 impl FileIo {
-    pub fn open(path: &Path, mode: OpenMode) -> io::Result<Self> {
+    pub fn open(dir: &Dir, path: &str, mode: OpenMode) -> io::Result<Self> {
         if mode == OpenMode::CreateShared {
-            create_shared(path)?;
+            create_shared_in(dir, path)?;
         }
-        let mut options = File::options();
-        options.read(mode == OpenMode::Read).write(mode != OpenMode::Read);
-        let cached = options.clone().create_new(mode == OpenMode::Create).open(path)?;
+        let access = if mode == OpenMode::Read { OFlags::RDONLY } else { OFlags::WRONLY };
+        let (cached, found) = if mode == OpenMode::Create {
+            let file = dir.create(path, OFlags::empty(), FILE_MODE)?;
+            let found = file.metadata()?;
+            (file, found)
+        } else {
+            dir.open_file(path, access)?
+        };
         let prefers_direct =
             fstatfs(&cached).is_ok_and(|found| PREFER_DIRECT.contains(&found.filesystem_type()));
-        let direct = prefers_direct.then(|| options.custom_flags(libc::O_DIRECT).open(path).ok());
-        let block = cached.metadata()?.blksize().clamp(1, LARGEST_BLOCK);
-        Ok(Self { cached, direct: direct.flatten(), block })
+        let open_direct = || {
+            let (direct, again) = dir.open_file(path, access | OFlags::DIRECT).ok()?;
+            // The name may have been given to another file between the two calls.
+            (again.ino() == found.ino()).then_some(direct)
+        };
+        let direct = prefers_direct.then(open_direct).flatten();
+        let block = found.blksize().clamp(1, LARGEST_BLOCK);
+        Ok(Self { cached, direct, block })
     }
 
     /// The descriptor for the start of a transfer of `bytes` at `offset`, and how many it takes.
@@ -171,7 +193,7 @@ impl FileIo {
 
     fn read_with_gaps(&self, run: &[ByteRange], mut buffer: &mut [u8]) -> io::Result<()> {
         let hull = hull(run);
-        let mut whole = Buffer::new(hull.len() as usize);
+        let mut whole = Buffer::new(hull.len() as usize)?;
         self.cached.read_exact_at(&mut whole, hull.start)?;
         for place in run {
             let (own, rest) = buffer.split_at_mut(place.len() as usize);
@@ -188,6 +210,11 @@ impl FileIo {
     pub fn sync(&self) -> io::Result<()> {
         self.cached.sync_all()
     }
+
+    pub fn close(self) -> io::Result<()> {
+        let direct = self.direct.map_or(Ok(()), nix::unistd::close);
+        Ok(nix::unistd::close(self.cached).and(direct)?)
+    }
 }
 
 #[cfg(test)]
@@ -202,7 +229,8 @@ mod tests {
         let place = |index| ByteRange::at(7 + index * (length + gap), length);
         let places: Extents = (0..count).map(place).collect();
         let bytes: Vec<_> = (0..places.bytes()).map(|at| (at % 251) as u8 + 1).collect();
-        let open = |mode| FileIo { block: 4096, ..FileIo::open(&path, mode).unwrap() };
+        let root = Dir::open(dir.path()).unwrap();
+        let open = |mode| FileIo { block: 4096, ..FileIo::open(&root, "file", mode).unwrap() };
         open(OpenMode::Write).write(&places, &bytes).unwrap();
 
         let mut read = vec![0; bytes.len()];

@@ -83,10 +83,11 @@ impl Keys {
         derive().expect("any 32 bytes are an Ed25519 key")
     }
 
-    /// A certificate, as PEM, that is also good for `host`, which is a name or an IP address.
-    pub fn certify(secret_dir: &Path, host: &str) -> io::Result<String> {
+    /// A certificate, as PEM, that is also good for `hosts`, which are names or IP addresses.
+    pub fn certify(secret_dir: &Path, hosts: &[&str]) -> io::Result<String> {
         let key = fs::read_to_string(secret_dir.join(Self::KEY_FILE))?;
-        let issued = KeyPair::from_pem(&key).and_then(|key| certificate(&key, &[Self::NAME, host]));
+        let names = [&[Self::NAME], hosts].concat();
+        let issued = KeyPair::from_pem(&key).and_then(|key| certificate(&key, &names));
         issued.map_err(io::Error::other)
     }
 

@@ -13,8 +13,9 @@ use sheaf_core::{SheafError, Status};
 pub enum Location {
     /// A cluster file.
     Cluster(PathBuf),
-    /// A folder that all the job's nodes see, and how to save new files to it.
-    Folder(PathBuf, FolderOptions),
+    /// A folder that all the job's nodes see, and how to save new files to it. Last comes the
+    /// folder that `SHEAF_FROM` names, from which a file is read that has no checkpoint in the first.
+    Folder(PathBuf, FolderOptions, Option<PathBuf>),
 }
 
 impl<P: AsRef<Path>> From<P> for Location {
@@ -43,7 +44,7 @@ impl Location {
         let advice = "set SHEAF_STORE to a shared folder, or SHEAF_CLUSTER to a cluster file";
         match (variable("SHEAF_STORE"), variable("SHEAF_CLUSTER")) {
             (Some(folder), None) => Self::folder(folder.into(), variable),
-            (None, Some(cluster_file)) => Ok(cluster_file.into()),
+            (None, Some(cluster_file)) => Self::cluster(cluster_file.into(), variable),
             (None, None) => Err(Status::Invalid.because(format!("nowhere to save: {advice}"))),
             (Some(_), Some(_)) => Err(Status::Invalid.because(format!("{advice}, but not both"))),
         }
@@ -53,9 +54,22 @@ impl Location {
     pub fn at_or_from_env(path: Option<PathBuf>) -> Result<Self, SheafError> {
         match path {
             Some(folder) if folder.is_dir() => Self::folder(folder, &environment),
-            Some(cluster_file) => Ok(cluster_file.into()),
+            Some(cluster_file) => Self::cluster(cluster_file, &environment),
             None => Self::from_variables(&environment),
         }
+    }
+
+    /// The cluster file at `path`, unless the variables ask for what only a folder can do.
+    pub fn cluster(
+        path: PathBuf,
+        variable: &dyn Fn(&str) -> Option<String>,
+    ) -> Result<Self, SheafError> {
+        if variable("SHEAF_FROM").is_some() {
+            let why =
+                "SHEAF_FROM needs a folder to save to, not servers: unset it, or use SHEAF_STORE";
+            return Err(Status::Invalid.because(why));
+        }
+        Ok(Self::Cluster(path))
     }
 
     /// The folder at `path`, with the options that the variables give.
@@ -65,16 +79,30 @@ impl Location {
     ) -> Result<Self, SheafError> {
         let format = parse_variable(variable, "SHEAF_FORMAT")?.unwrap_or_default();
         let keep = parse_variable(variable, "SHEAF_KEEP")?;
-        Ok(Self::Folder(path, FolderOptions { format, keep }))
+        let from = variable("SHEAF_FROM").map(PathBuf::from);
+        Ok(Self::Folder(path, FolderOptions { format, keep, ..Default::default() }, from))
+    }
+
+    /// The same location, with a `change` to its options if it has any.
+    pub fn with_options(mut self, change: impl FnOnce(&mut FolderOptions)) -> Self {
+        if let Self::Folder(_, options, _) = &mut self {
+            change(options);
+        }
+        self
     }
 
     /// The variables that name it to another process. One that must not be set is empty.
     pub fn to_variables(&self) -> Vec<(&'static str, OsString)> {
         match self {
-            Self::Cluster(path) => vec![("SHEAF_CLUSTER", path.into()), ("SHEAF_STORE", "".into())],
-            Self::Folder(path, FolderOptions { format, keep }) => vec![
+            Self::Cluster(path) => vec![
+                ("SHEAF_CLUSTER", path.into()),
+                ("SHEAF_STORE", "".into()),
+                ("SHEAF_FROM", "".into()),
+            ],
+            Self::Folder(path, FolderOptions { format, keep, .. }, from) => vec![
                 ("SHEAF_CLUSTER", "".into()),
                 ("SHEAF_STORE", path.into()),
+                ("SHEAF_FROM", from.clone().unwrap_or_default().into()),
                 ("SHEAF_FORMAT", format.to_string().into()),
                 ("SHEAF_KEEP", keep.map(|keep| keep.to_string()).unwrap_or_default().into()),
             ],

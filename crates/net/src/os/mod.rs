@@ -4,6 +4,8 @@
 //! handler, prints nothing, and leaves no descriptor open across `exec`.
 
 mod address;
+mod beneath;
+mod client_cache;
 mod cluster_file;
 mod credentials;
 mod descriptors;
@@ -11,6 +13,8 @@ mod file_io;
 mod flush;
 mod folder;
 mod frame;
+mod frugal_threads;
+mod guest;
 mod handshake;
 mod keys;
 mod listener;
@@ -18,6 +22,7 @@ mod location;
 mod mount_check;
 mod private_file;
 mod reader;
+mod replace;
 mod runtime;
 mod signals;
 mod site;
@@ -27,6 +32,7 @@ mod tls;
 #[cfg(debug_assertions)]
 mod traps;
 mod usage;
+mod write_turn;
 mod writer;
 
 pub use address::{ip_for_job, listening_place};
@@ -38,6 +44,7 @@ pub use location::{Location, environment, parse_variable};
 pub use reader::{Decrypt, FrameReader};
 pub use runtime::Runtime;
 pub use signals::{GuestStderr, block_signals};
-pub use site::Site;
+pub use site::{Site, check_from};
 pub use socket::traffic;
+pub(crate) use usage::memory_figure;
 pub use usage::processor_time;

@@ -5,14 +5,19 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::OnceLock;
 
 use sheaf_core::folder::OWN_DIR;
 
-/// Whether this process has ever found anything in Sheaf's own directory, which is never removed.
+/// The device and inode of the folder, once this process has found Sheaf's own directory in it.
 #[derive(Default)]
-pub struct MountCheck(AtomicBool);
+pub struct MountCheck(OnceLock<(u64, u64)>);
+
+fn identify(root: &Path) -> Option<(u64, u64)> {
+    fs::metadata(root).ok().map(|found| (found.dev(), found.ino()))
+}
 
 impl MountCheck {
     /// Passes on the `result` of a call on `path`, unless it is an absence that proves nothing.
@@ -24,9 +29,14 @@ impl MountCheck {
     ) -> io::Result<T> {
         let own_dir = root.join(OWN_DIR);
         match result.as_ref().map_err(io::Error::kind) {
-            Ok(_) if path.starts_with(&own_dir) => self.0.store(true, Relaxed),
+            // A refresh succeeds even if there is no such directory.
+            Ok(_) if path.starts_with(&own_dir) && self.0.get().is_none() => {
+                if let Some(folder) = identify(root).filter(|_| own_dir.exists()) {
+                    self.0.get_or_init(|| folder);
+                }
+            }
             Err(ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle)
-                if self.0.load(Relaxed) && fs::metadata(&own_dir).is_err() =>
+                if self.has_gone(root, &own_dir) =>
             {
                 let why = "the folder has gone; its file system may be unmounted";
                 return Err(io::Error::new(ErrorKind::NotConnected, why));
@@ -34,5 +44,12 @@ impl MountCheck {
             _ => {}
         }
         result
+    }
+
+    /// Neither sign is enough alone. Sheaf's own directory may be tidied away while it is empty, and a
+    /// file system that is mounted again may get another device.
+    fn has_gone(&self, root: &Path, own_dir: &Path) -> bool {
+        let Some(&known) = self.0.get() else { return false };
+        !own_dir.exists() && identify(root) != Some(known)
     }
 }

@@ -2,28 +2,30 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
 
 use nix::unistd::geteuid;
+use rustix::fs::{Mode, OFlags};
+
+use super::beneath::Dir;
 
 /// The owner of root's files, on a file system that does not trust root.
 const NOBODY: u32 = 65534;
 const MAX_LENGTH: u64 = 64 << 10;
 
 /// Creates a file that only this user can read, and syncs it.
-pub fn write(path: &Path, contents: &[u8]) -> io::Result<()> {
-    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+pub fn write(dir: &Dir, path: &str, contents: &[u8]) -> io::Result<()> {
+    let mut file = dir.create(path, OFlags::empty(), Mode::RUSR | Mode::WUSR)?;
     check(&file)?;
     file.write_all(contents)?;
     file.sync_all()
 }
 
 /// Reads a file, unless another user could have made it or could read it.
-pub fn read(path: &Path) -> io::Result<Vec<u8>> {
-    let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
-    let (file, mut contents) = (File::options().read(true).custom_flags(flags).open(path)?, vec![]);
+pub fn read(dir: &Dir, path: &str) -> io::Result<Vec<u8>> {
+    let (file, _) = dir.open_file(path, OFlags::RDONLY)?;
     check(&file)?;
+    let mut contents = Vec::new();
     file.take(MAX_LENGTH).read_to_end(&mut contents).map(|_| contents)
 }
 

@@ -80,11 +80,16 @@ impl<S: AsyncRead + Unpin + Send, U: Decrypt> FrameReader<S, U> {
         Ok(())
     }
 
-    async fn read_clear(&mut self, into: &mut [u8]) -> io::Result<()> {
+    async fn pass_clear_mark(&mut self) -> io::Result<()> {
         while self.intake.peek(1).await? != [CLEAR_MARK] {
             self.open_record(MAX_RECORD).await?;
         }
         self.intake.unread.start += 1;
+        Ok(())
+    }
+
+    async fn read_clear(&mut self, into: &mut [u8]) -> io::Result<()> {
+        self.pass_clear_mark().await?;
         self.intake.read_exact(into).await?;
         if self.protection == Protection::Checksummed && checksum(into) != self.preamble.checksum {
             return Err(invalid("bulk data was damaged on the way"));
@@ -116,6 +121,24 @@ impl<S: AsyncRead + Unpin + Send, U: Decrypt> Receiver for FrameReader<S, U> {
         } else {
             self.read_clear(into).await
         }
+    }
+
+    async fn skip_bulk(&mut self) -> io::Result<()> {
+        let mut left = self.preamble.bulk_length;
+        let is_clear = self.protection != Protection::Encrypted;
+        if is_clear && left > 0 {
+            self.pass_clear_mark().await?;
+        }
+        let mut scratch = [0; MAX_RECORD];
+        while left > 0 {
+            let part = &mut scratch[..left.min(MAX_RECORD)];
+            match is_clear {
+                true => self.intake.read_exact(part).await?,
+                false => self.read_encrypted(part).await?,
+            }
+            left -= part.len();
+        }
+        Ok(())
     }
 }
 

@@ -16,16 +16,22 @@ use sheaf_core::message::Identity;
 use sheaf_core::message::job::SharedName;
 use sheaf_core::{Cluster, timeouts};
 use tokio::runtime::{Builder, Handle, Runtime as Threads};
+use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::client_cache::ClientCache;
 use super::cluster_file::ClusterFile;
 use super::credentials::Credentials;
 use super::folder::OsFolder;
+use super::frugal_threads::FrugalThreads;
 use super::listener::OsListener;
 use super::mount_check::MountCheck;
 use super::socket::Priority;
 use super::usage::memory_figure;
 use super::{Site, block_signals, handshake, processor_time};
+use crate::headroom::{
+    STACK, THREAD, has_ample_room, has_limit, has_room_for_thread, leaves_headroom,
+};
 use crate::{Address, FileSystem, Host, Interface, Listener, Machine, Pipe, Secret, SharedMemory};
 
 const MAX_BLOCKING_THREADS: usize = 64;
@@ -44,10 +50,12 @@ struct RuntimeState {
     site: Site,
     cluster_file: ClusterFile,
     mount_check: Arc<MountCheck>,
+    client_cache: Arc<ClientCache>,
     started: Instant,
     /// Held for reading while a timer is polled, since tokio panics if its threads are gone.
     stopped: RwLock<bool>,
     wide: Mutex<Option<Threads>>,
+    frugal: Arc<FrugalThreads>,
 }
 
 impl Runtime {
@@ -57,9 +65,11 @@ impl Runtime {
             site: site.clone(),
             cluster_file: ClusterFile::new(site),
             mount_check: Arc::default(),
+            client_cache: Arc::default(),
             started: Instant::now(),
             stopped: RwLock::new(false),
             wide: Mutex::new(None),
+            frugal: Arc::default(),
         };
         Ok(Self { threads: start_threads(threads.max(1))?, shared: Arc::new(shared) })
     }
@@ -91,10 +101,13 @@ impl Drop for Runtime {
         *self.shared.stopped.write() = true;
         let wide = self.shared.wide.lock().take();
         drop(wide);
+        self.shared.frugal.stop();
     }
 }
 
 fn start_threads(workers: usize) -> io::Result<Threads> {
+    // A thread that gets its stack, and nothing more, aborts the process as it starts.
+    leaves_headroom(workers * STACK)?;
     let mut builder = Builder::new_multi_thread();
     builder
         .worker_threads(workers)
@@ -124,7 +137,7 @@ impl Os {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
         let workers = if cores > 1 { WIDE_THREADS } else { 1 };
         let (stopped, mut wide) = (self.shared.stopped.read(), self.shared.wide.lock());
-        if wide.is_none() && workers > 1 && !*stopped {
+        if wide.is_none() && workers > 1 && !*stopped && has_ample_room(workers * THREAD) {
             let warn = |error: &_| tracing::warn!("carrying on with few threads: {error}");
             *wide = start_threads(workers).inspect_err(warn).ok();
         }
@@ -162,7 +175,13 @@ impl Machine for Os {
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        self.handle.spawn_blocking(work);
+        let left = match has_limit() {
+            true => self.shared.frugal.run(work, MAX_BLOCKING_THREADS),
+            false => Err(work),
+        };
+        if let Err(work) = left {
+            self.handle.spawn_blocking(work);
+        }
     }
 
     fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Pipe>> {
@@ -208,9 +227,16 @@ impl Machine for Os {
         if self.shared.site.cluster.folder.is_some() {
             return std::future::ready(None).boxed();
         }
-        // The file may be on a shared file system, and a call must not hang because that does.
+        // The file may be on a shared file system, and a call must not hang because that does. So
+        // it is read by another thread, or not at all.
+        if !has_room_for_thread() {
+            return std::future::ready(None).boxed();
+        }
         let (shared, too_long) = (self.shared.clone(), self.sleep(timeouts::CLUSTER_FILE_READ));
-        let read = self.handle.spawn_blocking(move || shared.cluster_file.read(&shared.site));
+        let (sender, read) = oneshot::channel();
+        self.spawn_blocking(Box::new(move || {
+            _ = sender.send(shared.cluster_file.read(&shared.site))
+        }));
         Box::pin(async {
             tokio::select! {
                 biased;
@@ -221,11 +247,13 @@ impl Machine for Os {
     }
 
     fn file_system(&self) -> Option<Arc<dyn FileSystem>> {
-        let Site { path, cluster, .. } = &self.shared.site;
+        let Site { path, from, cluster, .. } = &self.shared.site;
         let folder = || OsFolder {
             host: Host::new(Arc::new(self.clone())),
             root: path.clone(),
+            from: from.clone(),
             mount_check: self.shared.mount_check.clone(),
+            cache: self.shared.client_cache.clone(),
         };
         cluster.folder.map(|_| Arc::new(folder()) as _)
     }

@@ -10,15 +10,23 @@ use sheaf_core::folder::FolderOptions;
 use sheaf_core::{Cluster, SheafError, Status};
 
 use super::{Keys, Location};
-use crate::{Secret, folder_error};
+use crate::{Secret, file_error, folder_error};
 
 const SECRET_DIR: &str = "secret";
+
+/// Fails unless `from`, which `SHEAF_FROM` names, is a directory.
+pub fn check_from(from: &Path) -> Result<(), SheafError> {
+    let unusable = |error| file_error("start from", &from.display().to_string(), &error);
+    super::folder::open_from(from).map(drop).map_err(unusable)
+}
 
 /// A cluster or a folder, as this machine's files describe it.
 #[derive(Clone)]
 pub struct Site {
     /// The cluster file, or the folder.
     pub path: PathBuf,
+    /// The folder that `SHEAF_FROM` names.
+    pub from: Option<PathBuf>,
     /// The contents of that file. For a folder, the default settings.
     pub cluster: Arc<Cluster>,
     /// The cluster's key. For a folder, one that everybody has and that opens nothing by itself.
@@ -34,6 +42,9 @@ impl Site {
             let dir = site.path.join("");
             fs::metadata(&dir).map_err(|why| folder_error(&dir.display().to_string(), &why))?;
         }
+        if let Some(from) = &site.from {
+            check_from(from)?;
+        }
         Ok(site)
     }
 
@@ -41,7 +52,9 @@ impl Site {
     pub fn for_rank(location: &Location) -> Result<Self, SheafError> {
         match location {
             Location::Cluster(path) => Self::load(path),
-            Location::Folder(path, options) => Self::in_folder(path, *options),
+            Location::Folder(path, options, from) => {
+                Self::in_folder(path, *options, from.as_deref())
+            }
         }
     }
 
@@ -56,17 +69,22 @@ impl Site {
     /// Where it is.
     pub fn location(&self) -> Location {
         match self.cluster.folder {
-            Some(options) => Location::Folder(self.path.clone(), options),
+            Some(options) => Location::Folder(self.path.clone(), options, self.from.clone()),
             None => Location::Cluster(self.path.clone()),
         }
     }
 
-    fn in_folder(path: &Path, options: FolderOptions) -> Result<Self, SheafError> {
+    fn in_folder(
+        path: &Path,
+        options: FolderOptions,
+        from: Option<&Path>,
+    ) -> Result<Self, SheafError> {
         let unusable = |error| folder_error(&path.display().to_string(), &error);
         let path = std::path::absolute(path).map_err(unusable)?.components().collect();
+        let from = from.map(std::path::absolute).transpose().map_err(unusable)?;
         let keys = Keys::from_secret(&Secret([0; 4]));
-        let cluster = Arc::new(Cluster { folder: Some(options), ..Cluster::default() });
-        Ok(Self { path, cluster, keys })
+        let cluster = Arc::new(Cluster::of_folder(options));
+        Ok(Self { path, from, cluster, keys })
     }
 
     /// Fails with `Invalid` if the cluster file is bad, and with `Denied` if the key is.
@@ -80,7 +98,7 @@ impl Site {
         let keys = Keys::load(&path.with_file_name(SECRET_DIR)).map_err(|error| {
             Status::Denied.because(format!("cannot load the cluster's key: {error}"))
         })?;
-        Ok(Self { path, cluster: Arc::new(cluster), keys })
+        Ok(Self { path, from: None, cluster: Arc::new(cluster), keys })
     }
 
     /// The folder that holds the key.

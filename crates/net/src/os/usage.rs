@@ -1,4 +1,4 @@
-//! What this process has used, according to the kernel. Only ever shown.
+//! What this process has used, according to the kernel.
 
 use std::fs;
 use std::time::Duration;

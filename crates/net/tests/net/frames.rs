@@ -35,6 +35,23 @@ fn frames_of_every_size_arrive_intact_in_both_directions() {
 }
 
 #[test]
+fn the_frame_after_skipped_bulk_arrives_intact() {
+    for (rig, address) in every_transport() {
+        rig.run(async {
+            let (mut near, mut far) = rig.pipes(&address).await;
+            for length in [1, 2048, 65_537, MAX_BULK] {
+                let skip = async {
+                    assert_eq!(far.receiver.head().await.unwrap().1, length);
+                    far.receiver.skip_bulk().await
+                };
+                tokio::try_join!(near.sender.send(vec![frame(10, length)]), skip).unwrap();
+                pass(&mut near, &mut far, vec![frame(10, 5000)]).await;
+            }
+        });
+    }
+}
+
+#[test]
 fn an_oversized_frame_is_not_sent() {
     let rig = Rig::new("");
     for oversized in [frame(MAX_HEAD + 1, 0), frame(0, MAX_BULK + 1)] {

@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use nix::sys::resource::{RLIM_INFINITY, Resource, setrlimit};
 use serde::{Deserialize, Serialize};
 use sheaf_core::message::Identify;
 use sheaf_net::{
-    Address, Answer, Budget, Frame, Host, Incoming, JoinHandle, Link, LinkError, MAX_BULK, Peer,
-    Router, Service, Watched, serve,
+    Address, Answer, Budget, Bulk, Frame, Host, Incoming, JoinHandle, Link, LinkError, MAX_BULK,
+    Peer, Router, Service, Watched, serve,
 };
 
+use crate::process::in_own_process;
 use crate::relay::relay;
 use crate::rig::{FOR_EVER, Rig, every_transport, loopback, noise, receive};
 
@@ -26,6 +28,10 @@ struct Echo(Bytes);
 /// Has the other end ask who we are.
 #[derive(Serialize, Deserialize)]
 struct CallBack;
+/// Returns [`FETCHED`] as bulk.
+#[derive(Serialize, Deserialize)]
+struct Fetch;
+static FETCHED: [u8; 100_000] = [7; _];
 /// Is never answered.
 #[derive(Serialize, Deserialize)]
 struct Hang;
@@ -40,6 +46,7 @@ sheaf_core::requests! {
     201: CallBack => u32;
     202: Hang => ();
     203: Panic => ();
+    204: Fetch => ();
 }
 
 /// How many handlers of [`Hang`] there are.
@@ -69,7 +76,10 @@ fn router(hanging: &Hanging) -> Router<Watched<usize>> {
         assert!(!incoming.request.early, "on purpose");
         async { panic!("on purpose") }
     }
-    Router::new(hanging.clone()).on(echo).on(call_back).on(hang).on(panic)
+    async fn fetch(_: Hanging, _: Incoming<Fetch>) -> Answer<()> {
+        Answer::with_bulk((), Bytes::from_static(&FETCHED))
+    }
+    Router::new(hanging.clone()).on(fetch).on(echo).on(call_back).on(hang).on(panic)
 }
 
 struct Server {
@@ -250,4 +260,27 @@ fn a_peer_with_another_key_is_denied() {
     let server = Server::plain(&theirs);
     let peer = Peer::new(&ours.host, &server.address.to_string(), FOR_EVER);
     assert_eq!(ours.run(peer.call(&Hang)), Err(LinkError::Denied));
+}
+
+#[test]
+fn bulk_data_without_memory_fails_its_request_and_not_the_link() {
+    in_own_process(|| {
+        let rig = Rig::new("");
+        let server = Server::plain(&rig);
+        rig.run(async {
+            let link = Link::dial(&rig.host, &server.address, Service::default(), FOR_EVER);
+            let link = link.await.unwrap();
+            let status = std::fs::read_to_string("/proc/self/status").unwrap();
+            let kib = status.split_once("VmSize:").unwrap().1.split_whitespace().next().unwrap();
+            let within_headroom = (kib.parse::<u64>().unwrap() << 10) + (20 << 20);
+            setrlimit(Resource::RLIMIT_AS, within_headroom, RLIM_INFINITY).unwrap();
+
+            let sent = link.exchange(&Echo(Bytes::new()), vec![noise(1, 100_000)]).await;
+            assert!(matches!(sent, Err(LinkError::PeerHasNoMemory(_))), "{sent:?}");
+            let fetched = link.exchange(&Fetch, Bulk::default()).await;
+            assert!(matches!(fetched, Err(LinkError::NoMemory(_))), "{fetched:?}");
+            let vital = Bulk { is_reply_vital: true, ..Bulk::default() };
+            assert_eq!(link.exchange(&Fetch, vital).await.unwrap().1, FETCHED[..]);
+        });
+    });
 }

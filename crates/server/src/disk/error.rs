@@ -20,6 +20,12 @@ pub fn server_error(error: &io::Error) -> ServerError {
     }
 }
 
+/// Whether the process has run out of descriptors or memory, which is no fault of the disk.
+pub fn is_exhaustion(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::OutOfMemory
+        || matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
+}
+
 /// Turns the error for a missing file into `None`. Unlike [`sheaf_net::if_present`], this does not
 /// take a stale NFS handle for absence, because a server must not mistake that for an empty disk.
 pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {

@@ -11,7 +11,8 @@ use parking_lot::{Mutex, MutexGuard};
 use sheaf_core::ByteRange;
 use sheaf_core::codec::scramble;
 
-use super::{Disk, Sharing, Space, Stat};
+use super::{Disk, Sharing, Space, Stat, damage};
+use crate::format::Kind;
 
 /// The hardware, as a test sees it. A server gets its [`Disk`] from [`Self::mount`].
 #[derive(Clone, Default)]
@@ -20,6 +21,22 @@ pub struct MemoryDisk(Arc<Mutex<Device>>);
 /// All that a [`MemoryDisk`] held at one moment.
 #[derive(Clone, Default)]
 pub struct DiskSnapshot(Folder);
+
+/// A way in which a [`MemoryDisk`] fails for a while. It keeps what it has, and goes on answering
+/// `stat` and `list`, as the kernel's cache would.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum DiskFailure {
+    /// Every read, change and sync fails.
+    Dead,
+    /// Every read fails.
+    Unreadable,
+    /// Every read of a sealed object fails.
+    UnreadableObjects,
+    /// Every read gives other bytes than were written.
+    WrongBytes,
+    /// Every change and sync fails.
+    ReadOnly,
+}
 
 #[derive(Default)]
 struct Device {
@@ -32,6 +49,7 @@ struct Device {
     capacity: Option<u64>,
     failing_syncs: u32,
     failing_writes: u32,
+    failure: Option<DiskFailure>,
 }
 
 type Inode = u64;
@@ -106,9 +124,25 @@ impl MemoryDisk {
         self.0.lock().failing_writes = count;
     }
 
+    /// Fails in this way from now on, or works again.
+    pub fn fail(&self, failure: Option<DiskFailure>) {
+        self.0.lock().failure = failure;
+    }
+
     /// Silently flips one durable bit, if there is one, and names the file that it is in.
     pub fn rot(&self, seed: u64) -> Option<String> {
         self.0.lock().folder.rot(&mut Rng(seed))
+    }
+
+    /// Silently flips a bit in every durable write of the file `name`, if there is such a file.
+    pub fn rot_file(&self, name: &str) {
+        let mut device = self.0.lock();
+        let Ok(file) = device.folder.file(name) else { return };
+        for write in file.durable.values_mut() {
+            let mut rotten = write.to_vec();
+            rotten[0] ^= 1;
+            *write = rotten.into();
+        }
     }
 
     /// What it holds now.
@@ -295,6 +329,16 @@ impl Mount {
         device.operations += 1;
         Ok(device)
     }
+
+    /// Begins a change or a sync.
+    fn writable_device(&self) -> io::Result<MutexGuard<'_, Device>> {
+        let device = self.device()?;
+        match device.failure {
+            Some(DiskFailure::Dead) => Err(io::Error::other("input/output error")),
+            Some(DiskFailure::ReadOnly) => Err(ErrorKind::ReadOnlyFilesystem.into()),
+            _ => Ok(device),
+        }
+    }
 }
 
 impl Disk for Mount {
@@ -316,14 +360,14 @@ impl Disk for Mount {
     }
 
     fn create(&self, name: &str) -> io::Result<()> {
-        let device = &mut *self.device()?;
+        let device = &mut *self.writable_device()?;
         let unused = device.folder.files.keys().last().map_or(0, |inode| inode + 1);
         device.folder.bind(name, Some(unused));
         device.folder.file(name).map(drop)
     }
 
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let device = &mut *self.device()?;
+        let device = &mut *self.writable_device()?;
         let room = device.capacity.map(|capacity| capacity.saturating_sub(device.folder.used()));
         let file = device.folder.file(name)?;
         if room.is_some_and(|room| file.growth(ByteRange::at(offset, bytes.len() as u64)) > room) {
@@ -336,7 +380,17 @@ impl Disk for Mount {
     }
 
     fn read(&self, name: &str, offset: u64, length: u64) -> io::Result<Bytes> {
-        self.device()?.folder.file(name)?.read(ByteRange::at(offset, length))
+        let mut device = self.device()?;
+        let bytes = device.folder.file(name)?.read(ByteRange::at(offset, length))?;
+        let is_sealed = || matches!(Kind::parse(name), Some((_, Kind::Sealed)));
+        match device.failure {
+            Some(DiskFailure::Dead | DiskFailure::Unreadable) => Err(damage("input/output error")),
+            Some(DiskFailure::UnreadableObjects) if is_sealed() => {
+                Err(damage("input/output error"))
+            }
+            Some(DiskFailure::WrongBytes) => Ok(bytes.iter().map(|byte| !byte).collect()),
+            _ => Ok(bytes),
+        }
     }
 
     fn stat(&self, name: &str) -> io::Result<Stat> {
@@ -346,7 +400,7 @@ impl Disk for Mount {
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {
-        let device = &mut *self.device()?;
+        let device = &mut *self.writable_device()?;
         let file = device.folder.file(name)?;
         let outcome = fail_if_due(&mut device.failing_syncs);
         for (offset, bytes) in std::mem::take(&mut file.dirty) {
@@ -359,7 +413,7 @@ impl Disk for Mount {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        let folder = &mut self.device()?.folder;
+        let folder = &mut self.writable_device()?.folder;
         let inode = folder.inode(from)?;
         folder.bind(from, None);
         folder.bind(to, Some(inode));
@@ -367,12 +421,12 @@ impl Disk for Mount {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.device()?.folder.bind(name, None);
+        self.writable_device()?.folder.bind(name, None);
         Ok(())
     }
 
     fn sync_folder(&self) -> io::Result<()> {
-        let mut device = self.device()?;
+        let mut device = self.writable_device()?;
         let outcome = fail_if_due(&mut device.failing_syncs);
         device.folder.settle(|| outcome.is_ok());
         outcome

@@ -9,8 +9,8 @@ use std::io;
 
 use bytes::Bytes;
 
-pub(crate) use error::{damage, if_present, server_error};
-pub use memory::{DiskSnapshot, MemoryDisk};
+pub(crate) use error::{damage, if_present, is_exhaustion, server_error};
+pub use memory::{DiskFailure, DiskSnapshot, MemoryDisk};
 pub use os::OsDisk;
 pub use sharing::Sharing;
 
@@ -43,10 +43,10 @@ pub trait Disk: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Exactly `length` bytes, or `UnexpectedEof`. Bad media gives `InvalidData`.
+    /// Exactly `length` bytes, or `UnexpectedEof`. Bad media gives `InvalidData`. No cache answers.
     fn read(&self, name: &str, offset: u64, length: u64) -> io::Result<Bytes>;
 
-    /// What the file is like now.
+    /// What the file is like now. A cache may answer, also for a disk that has died.
     fn stat(&self, name: &str) -> io::Result<Stat>;
 
     /// Makes the file's bytes and length durable, but not its name.

@@ -12,6 +12,8 @@
 //! | name | effect |
 //! | --- | --- |
 //! | `fault.full` | creating or growing a file fails for lack of space |
+//! | `fault.dead` | every read, write and sync fails, while `stat` still answers |
+//! | `fault.read` | every read fails |
 //! | `fault.write` | every write fails |
 //! | `fault.fsync` | every sync of a file fails |
 //! | `fault.slow` | every read, write and sync of a file takes 100 ms longer |
@@ -27,6 +29,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::sys::statvfs::fstatvfs;
 use sheaf_core::codec::scramble;
 use sheaf_net::Buffer;
@@ -143,6 +146,7 @@ impl Disk for OsDisk {
 
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let file = self.file(name, File::options().write(true))?;
+        self.fail_on("fault.dead", libc::EIO)?;
         self.fail_on("fault.write", libc::EIO)?;
         if cfg!(debug_assertions) && offset >= file.metadata()?.len() {
             self.fail_on("fault.full", libc::ENOSPC)?;
@@ -150,7 +154,7 @@ impl Disk for OsDisk {
         if bytes.as_ptr().addr().is_multiple_of(PAGE) && bytes.len().is_multiple_of(PAGE) {
             return file.write_all_at(bytes, offset);
         }
-        let (mut buffer, padded) = pages(bytes.len());
+        let (mut buffer, padded) = pages(bytes.len())?;
         buffer[..bytes.len()].copy_from_slice(bytes);
         buffer[bytes.len()..padded].fill(0);
         file.write_all_at(&buffer[..padded], offset)
@@ -164,8 +168,17 @@ impl Disk for OsDisk {
     fn read(&self, name: &str, offset: u64, length: u64) -> io::Result<Bytes> {
         self.hang_on("fault.hang-read");
         let file = self.file(name, File::options().read(true))?;
-        let (mut buffer, padded) = pages(length as usize);
-        match file.read_exact_at(&mut buffer[..padded], offset) {
+        if self.open_flags != libc::O_DIRECT {
+            // The cache would answer for a disk that has died. Its pages are clean, so they all go.
+            posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
+        }
+        let (mut buffer, padded) = pages(length as usize)?;
+        let mut read = || {
+            self.fail_on("fault.dead", libc::EIO)?;
+            self.fail_on("fault.read", libc::EIO)?;
+            file.read_exact_at(&mut buffer[..padded], offset)
+        };
+        match read() {
             Ok(()) => Ok(buffer.freeze().slice(..length as usize)),
             Err(error) => Err(match error.raw_os_error() {
                 Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN | libc::ENODATA) => {
@@ -185,6 +198,7 @@ impl Disk for OsDisk {
 
     fn sync(&self, name: &str) -> io::Result<()> {
         self.hang_on("fault.hang-sync");
+        self.fail_on("fault.dead", libc::EIO)?;
         self.fail_on("fault.fsync", libc::EIO)?;
         self.file(name, File::options().write(true))?.sync_data()
     }
@@ -200,6 +214,7 @@ impl Disk for OsDisk {
 
     fn sync_folder(&self) -> io::Result<()> {
         self.hang_on("fault.hang-sync");
+        self.fail_on("fault.dead", libc::EIO)?;
         File::open(self.folder()?)?.sync_all()
     }
 }
@@ -220,7 +235,7 @@ fn inode(file: &fs::Metadata) -> (u64, u64) {
 }
 
 /// A buffer fit for direct I/O, and `length` in whole pages.
-fn pages(length: usize) -> (Buffer, usize) {
+fn pages(length: usize) -> io::Result<(Buffer, usize)> {
     let padded = length.next_multiple_of(PAGE);
-    (Buffer::new(padded.max(Buffer::LARGE)), padded)
+    Ok((Buffer::new(padded.max(Buffer::LARGE))?, padded))
 }

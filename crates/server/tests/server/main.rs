@@ -6,6 +6,7 @@ mod capacity;
 mod copy;
 mod crashes;
 mod damage;
+mod failed_disks;
 mod fences;
 mod folder;
 mod format;

@@ -37,7 +37,7 @@ impl Machine {
         let catalog = CatalogConfig { members, ..CatalogConfig::default() };
         let cluster = Cluster { catalog, suspect_after: 20.0, ..cluster_of_one() };
         let (path, keys) = (root.path().join("cluster.toml"), Keys::load(&secret).unwrap());
-        let site = Site { path, cluster: Arc::new(cluster), keys };
+        let site = Site { path, from: None, cluster: Arc::new(cluster), keys };
         Self { site, dir: root.path().join("servers/0"), catalog: Default::default(), _root: root }
     }
 

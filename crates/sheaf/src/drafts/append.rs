@@ -104,7 +104,10 @@ impl Appender {
                 if let Some(full) = filling.take_if(|window| !window.can_take(rest.start)) {
                     self.store(full)?;
                 }
-                let window = filling.get_or_insert_with(|| self.window(length));
+                let window = match &mut filling {
+                    Some(window) => window,
+                    None => filling.insert(self.window(length)?),
+                };
                 let taken = window.take(rest, memory, position);
                 (rest.start, position, length) =
                     (rest.start + taken, position + taken, length - taken);
@@ -113,12 +116,12 @@ impl Appender {
         filling.map_or(Ok(()), |last| self.store(last))
     }
 
-    fn window(&self, wanted: u64) -> WriteWindow {
+    fn window(&self, wanted: u64) -> Result<WriteWindow, SheafError> {
         let allowance = &self.session.allowance;
         let length = wanted.min(allowance.window as u64) as usize;
         self.session.make_way_for(length);
-        let buffer = self.session.wait(allowance.windows.buffer(length));
-        WriteWindow { ranges: JoinedRanges::default(), buffer, filled: 0 }
+        let buffer = self.session.wait(allowance.windows.buffer(length))?;
+        Ok(WriteWindow { ranges: JoinedRanges::default(), buffer, filled: 0 })
     }
 
     fn store(

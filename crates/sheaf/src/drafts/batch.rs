@@ -4,7 +4,7 @@
 //! so there is no room for a second list. MPI-IO's file views are mostly made of evenly spaced
 //! spans, and those are kept as one series.
 
-use xxhash_rust::xxh3::xxh3_128;
+use sheaf_core::digest::Digest;
 
 use crate::Piece;
 
@@ -89,8 +89,8 @@ impl SpanBatch {
     }
 
     /// Equal digests show that a call has the same spans as the last one.
-    pub(super) fn digest(&self) -> u128 {
-        xxh3_128(bytemuck::cast_slice(&self.series))
+    pub(super) fn digest(&self) -> Digest {
+        Digest::of_bytes(bytemuck::cast_slice(&self.series))
     }
 }
 

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use sheaf_coordinator::DraftAccess;
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
-use sheaf_core::image::{Index, Manifest, Slice, bands};
+use sheaf_core::image::{Index, Manifest};
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_store::Image;
 
@@ -55,12 +55,10 @@ struct ReadWindow {
 
 /// The most bytes of indexes that a read at any one offset needs.
 fn index_bytes(manifest: &Manifest) -> u64 {
-    let of_slice = |slice: &Slice| match &slice.segment.index {
+    manifest.most_at_one_offset(|segment| match &segment.index {
         Index::Inline(_) => 0,
         Index::Stored(blob) => blob.length(),
-    };
-    let of_layer = |layer: &Vec<Slice>| bands(layer).map(|it| it.iter().map(of_slice).sum()).max();
-    manifest.layers.iter().filter_map(of_layer).fold(0, u64::saturating_add)
+    })
 }
 
 impl DirectReader {

@@ -16,7 +16,7 @@ pub async fn fetch(image: &Image, wanted: &Extents) -> Result<Vec<Bytes>, SheafE
     if let Some((chunks, _)) = image.read_runs(wanted, None, &budget).await? {
         return Ok(chunks);
     }
-    let mut assembled = Buffer::new(wanted.bytes() as usize);
+    let mut assembled = Buffer::new(wanted.bytes() as usize)?;
     image.read(wanted, &mut assembled, &budget).await?;
     Ok(vec![assembled.freeze()])
 }

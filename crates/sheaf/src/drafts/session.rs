@@ -8,6 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sheaf_coordinator::{Context, StoreClient};
 use sheaf_core::codec::encode;
+use sheaf_core::digest::Digest;
 use sheaf_core::draft::JobDraft;
 use sheaf_core::summary::Intent;
 use sheaf_core::table::Table;
@@ -143,7 +144,7 @@ impl Session {
         let settings = Settings { job: format!("{job:016x}"), rank, size, ..self.settings.clone() };
         // Every rank of a node may lead a job of one, and a leader's threads take a megabyte.
         let host = if size == 1 { self.runtime.narrow_host() } else { self.runtime.host() };
-        let context = Context { host, ..self.context.clone() };
+        let context = self.context.on(host);
         self.wait(Member::join(context, &settings, &self.site.scope()))
     }
 
@@ -167,7 +168,7 @@ impl Session {
     /// Waits until nobody seems to be writing to a draft, which makes a conflict unlikely.
     pub fn await_turn(&self, draft: RunId) {
         let mut backoff = Backoff::up_to(Duration::from_millis(250));
-        while self.wait(self.context.ledger.is_draft_busy(draft)) {
+        while self.wait(self.store.is_draft_busy(draft)) {
             self.wait(backoff.wait(&self.context.host));
         }
     }
@@ -185,7 +186,14 @@ impl Session {
         let arrays = Default::default();
         self.call(
             member,
-            &Intent::Save { file, number, size, inherit: true, arrays, replicated: 0 },
+            &Intent::Save {
+                file,
+                number,
+                size,
+                inherit: true,
+                arrays,
+                replicated: Digest::default(),
+            },
             batch,
             memory,
         )
@@ -211,7 +219,8 @@ impl Session {
         memory: Arc<dyn RankMemory>,
     ) -> Outcome {
         let build = |size, overlaps| Table::new(batch.spans(), batch.count, size, overlaps);
-        let call = member.call_with(CallArguments::Draft(intent), batch.digest(), build, memory);
+        let arguments = CallArguments::Draft(intent);
+        let call = member.call_with(arguments, batch.digest(), batch.count, build, memory);
         self.permits.calls.update(|calls| *calls += 1);
         let outcome = self.wait(call);
         self.permits.calls.update(|calls| *calls -= 1);

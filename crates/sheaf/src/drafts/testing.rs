@@ -5,8 +5,9 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use sheaf_core::band::Band;
 use sheaf_core::extents::Extents;
-use sheaf_core::image::{Blob, Entry, FileSpan, Index, Manifest, Segment, Slice};
+use sheaf_core::image::{Blob, Entry, FileSpan, Index, Manifest, Segment};
 use sheaf_core::{AttemptId, ByteRange, Call, Epoch, ObjectId, RunId, SheafError};
 use sheaf_net::Buffer;
 use sheaf_store::{Image, SegmentReader};
@@ -48,7 +49,7 @@ impl RecordingReader {
     pub fn image(self: &Arc<Self>) -> Arc<Image> {
         let (hull, index) = (ByteRange::new(0, SIZE), Index::Inline(Bytes::new()));
         let segment = Segment { id: object(0), hull, bytes: SIZE, index, parts: Vec::new() };
-        let layers = vec![vec![Slice::whole(Arc::new(segment))]];
+        let layers = vec![vec![Band::whole(Arc::new(segment))]];
         Arc::new(Image::new(self.clone(), Manifest { layers }))
     }
 }

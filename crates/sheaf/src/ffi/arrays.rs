@@ -10,6 +10,7 @@ use sheaf_core::{Checkpoint, Piece, SheafError, Status};
 
 use super::convert::{element, guarded, list, text, the_job};
 use super::metadata::{CMetadata, copy_metadata};
+use crate::blocks::{ensure_room_for_blocks, invalid};
 use crate::log::log_error;
 use crate::{Buffers, Job, Saving, View, ViewMut};
 
@@ -68,14 +69,15 @@ impl ArrayArguments<'_> {
         file: *const c_char,
         arrays: *const CArray,
         count: usize,
-    ) -> Result<Self, String> {
+    ) -> Result<Self, SheafError> {
         // SAFETY: the header requires a terminated string and `count` arrays, if anything.
         unsafe {
-            let blocks =
-                list(arrays, count, "arrays")?.iter().map(|array| Ok((array.block()?, array.data)));
+            let arrays = list(arrays, count, "arrays").map_err(invalid)?;
+            ensure_room_for_blocks(count)?;
+            let blocks = arrays.iter().map(|array| Ok((array.block()?, array.data)));
             Ok(Self {
-                file: text(file, "file name")?,
-                blocks: blocks.collect::<Result<_, String>>()?,
+                file: text(file, "file name").map_err(invalid)?,
+                blocks: blocks.collect::<Result<_, String>>().map_err(invalid)?,
             })
         }
     }
@@ -91,9 +93,10 @@ impl ArrayArguments<'_> {
     }
 }
 
-fn buffers(mode: c_int) -> Result<Buffers, String> {
+fn buffers(mode: c_int) -> Result<Buffers, SheafError> {
     let known = [Buffers::Lent, Buffers::Snapshot].get(mode as usize).copied();
-    known.ok_or_else(|| format!("its mode {mode} is neither SHEAF_LEND nor SHEAF_SNAPSHOT"))
+    known
+        .ok_or_else(|| invalid(format!("its mode {mode} is neither SHEAF_LEND nor SHEAF_SNAPSHOT")))
 }
 
 #[unsafe(no_mangle)]
@@ -126,7 +129,8 @@ unsafe extern "C" fn sheaf_save_with(
             (Ok(arguments), Ok(metadata)) => {
                 job.save_with(arguments.file, Checkpoint(checkpoint), &arguments.views(), &metadata)
             }
-            (Err(why), _) | (_, Err(why)) => job.refuse(why),
+            (Err(error), _) => job.refuse_with(error),
+            (_, Err(why)) => job.refuse(why),
         };
         log_error(job.rank(), &outcome);
         outcome.map(drop)
@@ -148,7 +152,7 @@ unsafe extern "C" fn sheaf_load(
         };
         job.loaded = None;
         let outcome = match (arguments, checkpoint) {
-            (Err(why), _) => job.refuse(why),
+            (Err(error), _) => job.refuse_with(error),
             (_, None) => job.refuse("its checkpoint pointer is null"),
             (Ok(arguments), Some(number)) => {
                 // SAFETY: the header requires memory that can be written, and is left alone.
@@ -165,11 +169,14 @@ unsafe extern "C" fn sheaf_load(
 
 /// Begins a save by calling `begin`. If that finds a bad argument, begins a call that fails on all
 /// ranks instead. Either way the job keeps the outcome for `sheaf_wait`.
-unsafe fn begin(job: *mut Job, begin: impl FnOnce(&mut Job) -> Result<Saving, String>) -> c_int {
+unsafe fn begin(
+    job: *mut Job,
+    begin: impl FnOnce(&mut Job) -> Result<Saving, SheafError>,
+) -> c_int {
     guarded(|| {
         // SAFETY: the header's requirements are passed on.
         let job = unsafe { the_job(job) }?;
-        _ = begin(job).unwrap_or_else(|why| job.begin_refusal(why));
+        _ = begin(job).unwrap_or_else(|error| job.begin_refusal_with(error));
         Ok(())
     })
 }
@@ -201,8 +208,9 @@ unsafe extern "C" fn sheaf_begin_save_with(
     unsafe {
         begin(job, |job| {
             let arguments = ArrayArguments::new(file, arrays, count)?;
-            let (file, views, metadata) =
-                (arguments.file, arguments.views(), copy_metadata(metadata)?);
+            let file = arguments.file;
+            let views = arguments.views();
+            let metadata = copy_metadata(metadata).map_err(invalid)?;
             Ok(job.begin_save_from(buffers(mode)?, file, Checkpoint(checkpoint), &views, metadata))
         })
     }
@@ -222,7 +230,8 @@ unsafe extern "C" fn sheaf_begin_write(
     // SAFETY: the header's requirements are passed on, and it says how long lent memory must last.
     unsafe {
         begin(job, |job| {
-            let (file, pieces) = (text(file, "file name")?, list(pieces, count, "pieces")?);
+            let file = text(file, "file name").map_err(invalid)?;
+            let pieces = list(pieces, count, "pieces").map_err(invalid)?;
             // A piece that the save is going to refuse may have any length. Counting it would make
             // a snapshot read past the end of the buffer.
             let fits = |piece: &Piece| {
@@ -231,7 +240,8 @@ unsafe extern "C" fn sheaf_begin_write(
             let bytes = pieces.iter().filter(|piece| fits(piece)).map(|piece| piece.length);
             let bytes =
                 Some(bytes.fold(0, u64::saturating_add)).filter(|bytes| *bytes <= MAX_BUFFER);
-            let buffer = list(buffer.cast(), bytes.unwrap_or(0) as usize, "bytes")?;
+            let buffer =
+                list(buffer.cast(), bytes.unwrap_or(0) as usize, "bytes").map_err(invalid)?;
             Ok(job.begin_write_from(
                 buffers(mode)?,
                 file,

@@ -4,11 +4,12 @@
 
 use std::ffi::{c_char, c_int, c_void};
 
+use sheaf_core::SheafError;
 use sheaf_core::arrays::{ArrayMetadata, Element, MAX_AXES, Metadata, Value};
-use sheaf_core::{SheafError, Status};
 
 use super::convert::{element, guarded, list, text, the_job};
 use crate::Job;
+use crate::blocks::invalid;
 
 /// `SHEAF_TEXT`.
 const TEXT: c_int = 100;
@@ -98,10 +99,6 @@ pub(super) unsafe fn copy_metadata(described: *const CMetadata) -> Result<Metada
         }
     }
     Ok(metadata)
-}
-
-fn invalid(why: impl Into<String>) -> SheafError {
-    Status::Invalid.because(why)
 }
 
 /// The metadata of the checkpoint that was loaded last.

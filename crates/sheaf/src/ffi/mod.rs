@@ -10,14 +10,19 @@ mod convert;
 mod metadata;
 
 use std::ffi::{CStr, c_char, c_int, c_void};
+use std::hint::black_box;
 
+use sheaf_core::memory::try_vec;
 use sheaf_core::{Checkpoint, Outcome, Piece, Rank, SheafError, Status};
 
 use self::convert::{guarded, list, text, the_job};
 use crate::log::{log_error, log_to_stderr};
 use crate::{CallArguments, Job, Settings};
 
-const DESCRIPTIONS: [&CStr; 10] = [
+/// Enough to read the settings and the keys, and then to say that there is no room for a thread.
+const MEMORY_TO_REFUSE_A_JOIN: usize = 100 << 10;
+
+const DESCRIPTIONS: [&CStr; 11] = [
     c"success",
     c"invalid argument or setting",
     c"no such checkpoint was committed",
@@ -28,6 +33,7 @@ const DESCRIPTIONS: [&CStr; 10] = [
     c"damaged beyond what redundancy can rebuild",
     c"the number is not above the newest, or another job committed first",
     c"wrong or missing key, or no permission for the folder",
+    c"no memory for a list of pieces or a buffer",
 ];
 
 /// Makes a collective call with arguments from C. `arguments` is given the file's name.
@@ -57,6 +63,15 @@ unsafe fn join(
     job: *mut *mut Job,
     settings: impl FnOnce() -> Result<Settings, SheafError>,
 ) -> c_int {
+    // A program that has only just fitted under its limit has no memory even for the logger, or
+    // for a message.
+    if black_box(try_vec::<u8>(MEMORY_TO_REFUSE_A_JOIN)).is_err() {
+        // SAFETY: the header requires a place for the job, if anything.
+        if let Some(place) = unsafe { job.as_mut() } {
+            *place = std::ptr::null_mut();
+        }
+        return Status::NoMemory as c_int;
+    }
     guarded(|| {
         log_to_stderr();
         // SAFETY: the header requires a place for the job, if anything.

@@ -1,6 +1,6 @@
 //! Beginning a save in the [background](crate::background).
 
-use sheaf_core::{Checkpoint, Outcome, Piece, Status};
+use sheaf_core::{Checkpoint, Outcome, Piece, SheafError, Status};
 
 use super::{Job, call_with_buffer};
 use crate::background::{Buffers, Saving};
@@ -44,8 +44,8 @@ impl Job {
         let (rank, file, mut blocks) =
             (self.rank(), file.to_owned(), RankBlocks::new(views.iter().copied()));
         // SAFETY: the views are borrowed.
-        if let Err(why) = unsafe { self.background.prepare(&mut blocks.regions, buffers) } {
-            return self.begin_refusal(why);
+        if let Err(error) = unsafe { self.background.prepare(&mut blocks.regions, buffers) } {
+            return self.begin_refusal_with(error);
         }
         // SAFETY: the job keeps its snapshot until the save has ended, and the caller keeps what it
         // has lent.
@@ -70,8 +70,8 @@ impl Job {
     ) -> Saving {
         let (file, mut regions) = (file.to_owned(), [Region::of(pieces), Region::of(buffer)]);
         // SAFETY: both are borrowed.
-        if let Err(why) = unsafe { self.background.prepare(&mut regions, buffers) } {
-            return self.begin_refusal(why);
+        if let Err(error) = unsafe { self.background.prepare(&mut regions, buffers) } {
+            return self.begin_refusal_with(error);
         }
         let ([pieces, buffer], count) = (regions, pieces.len());
         self.begin(async move |member| {
@@ -91,14 +91,22 @@ impl Job {
 
     /// Begins to [`refuse`](Self::refuse), for a rank that cannot begin its part of a save.
     pub fn begin_refusal(&mut self, why: String) -> Saving {
-        self.begin(async move |member| member.refuse(Status::Invalid.because(&why)).await)
+        self.begin_refusal_with(Status::Invalid.because(why))
+    }
+
+    /// Begins to [`refuse_with`](Self::refuse_with).
+    pub fn begin_refusal_with(&mut self, error: SheafError) -> Saving {
+        self.begin(async move |member| member.refuse(error.clone()).await)
     }
 
     fn begin(
         &mut self,
         call: impl AsyncFn(&mut Member) -> Outcome + Send + Sync + 'static,
     ) -> Saving {
-        let (rank, member, runtime) = (self.rank(), self.member.clone(), self.runtime.clone());
-        self.background.begin(rank, move || block_on(&runtime, call(&mut member.lock())))
+        let member = self.member.clone();
+        let runtime = self.runtime.clone();
+        let spare = self.spare.clone();
+        let save = move || spare.free_during(|| block_on(&runtime, call(&mut member.lock())));
+        self.background.begin(self.rank(), save)
     }
 }

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use sheaf_core::arrays::Contents;
 use sheaf_core::table::MAX_BUFFER;
 use sheaf_core::{Checkpoint, Outcome, Piece, Rank, SheafError, Status};
+use sheaf_net::SpareMemory;
 use sheaf_net::os::Runtime;
 
 use crate::background::Background;
@@ -31,6 +32,7 @@ pub struct Job {
     /// The arrays and metadata of the checkpoint that was loaded last, if that load succeeded.
     pub(crate) loaded: Option<Contents>,
     settings: Settings,
+    spare: Arc<SpareMemory>,
     _buffers: ReleaseBuffers,
 }
 
@@ -52,10 +54,19 @@ impl Job {
     /// Joins the job that `settings` describe, and waits for all its other ranks.
     pub fn join_with(settings: &Settings) -> Result<Self, SheafError> {
         let (site, runtime, context) = connect(&settings.location)?;
-        let member = block_on(&runtime, Member::join(context, settings, &site.scope()))?;
-        let (member, runtime) = (Arc::new(Mutex::new(member)), Arc::new(runtime));
-        let (background, settings) = (Background::default(), settings.clone());
-        Ok(Self { background, member, runtime, loaded: None, settings, _buffers: ReleaseBuffers })
+        let scope = site.scope();
+        let spare = SpareMemory::default();
+        let member =
+            spare.free_during(|| block_on(&runtime, Member::join(context, settings, &scope)))?;
+        Ok(Self {
+            background: Background::default(),
+            member: Arc::new(Mutex::new(member)),
+            runtime: Arc::new(runtime),
+            loaded: None,
+            settings: settings.clone(),
+            spare: Arc::new(spare),
+            _buffers: ReleaseBuffers,
+        })
     }
 
     /// This rank.
@@ -136,19 +147,25 @@ impl Job {
     /// Has this rank do `work`, once any save in the background has ended.
     fn run<T>(&mut self, work: impl AsyncFnOnce(&mut Member) -> T) -> T {
         self.background.finish();
-        block_on(&self.runtime, work(&mut self.member.lock()))
+        self.spare.free_during(|| block_on(&self.runtime, work(&mut self.member.lock())))
     }
 
     /// Takes part in a collective call and makes it fail on all ranks, as invalid. This is for a
     /// rank that cannot make the call properly, and must not leave the others waiting.
     pub fn refuse(&mut self, why: impl Into<String>) -> Outcome {
-        self.run(async |member| member.refuse(Status::Invalid.because(why)).await)
+        self.refuse_with(Status::Invalid.because(why))
+    }
+
+    /// As [`Self::refuse`], with another status, such as [`Status::NoMemory`].
+    pub fn refuse_with(&mut self, error: SheafError) -> Outcome {
+        self.run(async |member| member.refuse(error).await)
     }
 
     /// Leaves the job, once any save in the background has ended. A node's leader waits a few
     /// seconds at most for the ranks that depend on it.
     pub fn leave(mut self) {
         self.background.finish();
+        drop(self.spare);
         if let Some(member) = Arc::into_inner(self.member) {
             block_on(&self.runtime, member.into_inner().leave());
         }

@@ -8,13 +8,14 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Fuse, join_all};
 use futures::lock::Mutex;
+use sheaf_catalog::{Ledger, Recollection};
 use sheaf_coordinator::{Context, Coordinator};
 use sheaf_core::message::Request;
 use sheaf_core::message::job::{CallStarted, Enter, Leave, RunLost};
 use sheaf_core::records::RunOutcomes;
 use sheaf_core::summary::SummaryResult;
 use sheaf_core::tree::{LeaderAction, LeaderEvent, SignOff, describe_late};
-use sheaf_core::{AttemptId, Call, Outcome, Report, RunId, timeouts};
+use sheaf_core::{AttemptId, Call, Outcome, Report, RunId, Status, timeouts};
 use sheaf_net::{Incoming, Link, Step};
 
 use super::neighbour::{Neighbour, or_wait_forever};
@@ -36,7 +37,8 @@ fn running<'a>(action: impl Future<Output = ()> + Send + 'a) -> Running<'a> {
 
 impl Leader {
     /// Carries out the protocol's actions, and returns once the leader has signed off.
-    pub(super) async fn follow_protocol(&self, run: RunId) {
+    pub(super) async fn follow_protocol(self: &Arc<Self>, run: RunId) {
+        let ledger = &self.context.ledger.coordinating(self.clone());
         let (coordinator, id) = (&CoordinatorSlot::default(), |call| AttemptId { run, call });
         // At most one action of each kind runs at a time.
         let [mut stopping, mut request, mut timer] = std::array::from_fn(|_| Running::terminated());
@@ -55,10 +57,10 @@ impl Leader {
                     request = running(self.enter_at_parent(call, summary));
                 }
                 LeaderAction::Decide(call, summary) => {
-                    request = running(self.decide(id(call), summary, coordinator));
+                    request = running(self.decide(id(call), summary, coordinator, ledger));
                 }
                 LeaderAction::GiveUp(call, reason) => {
-                    request = running(self.give_up(id(call), reason, coordinator));
+                    request = running(self.give_up(id(call), reason, coordinator, ledger));
                     timer = Running::terminated();
                 }
                 LeaderAction::SpreadLoss(outcomes) => {
@@ -94,7 +96,7 @@ impl Leader {
             state.arrivals.as_ref().filter(|_| call == Call(0)).map(|it| it.missing_ranks())
         });
         self.report(match missing.and_then(|names| describe_late(&names, lateness)) {
-            Some(late) => LeaderEvent::CannotContinue(late + &self.advice()),
+            Some(late) => LeaderEvent::CannotContinue(late + &self.meeting.advice(self)),
             None => LeaderEvent::LatenessExpired(call, lateness),
         });
         std::future::pending().await
@@ -106,35 +108,58 @@ impl Leader {
         self.report_outcome(call, outcome).await;
     }
 
-    async fn decide(&self, id: AttemptId, summary: Option<SummaryResult>, slot: &CoordinatorSlot) {
+    async fn decide(
+        &self,
+        id: AttemptId,
+        summary: Option<SummaryResult>,
+        slot: &CoordinatorSlot,
+        ledger: &Ledger,
+    ) {
         let mut slot = slot.lock().await;
         let outcome = if let (Some(coordinator), Some(summary)) = (slot.as_mut(), summary) {
             coordinator.run_call(id, summary, self).await
         } else {
+            let context = self.context.with_ledger(ledger.clone());
             let joined = self.wait_for_all_ranks(id.run).await.map(|nodes| {
                 let (silence, domains) = (self.settings.silence, self.settings.domains);
-                *slot = Some(Coordinator::new(self.context.clone(), nodes, silence, domains));
+                *slot = Some(Coordinator::new(context.clone(), nodes, silence, domains));
                 Report::default()
             });
-            self.context.ledger.decide(id, joined).await
+            context.decide_joining(id, joined).await
         };
         self.report_outcome(id.call, outcome).await;
     }
 
     async fn report_outcome(&self, call: Call, outcome: Outcome) {
         self.context.host.step(Step::LeaderAnnouncing).await;
+        // The ranks drop their tables on this outcome too. It is done before any of them learns
+        // the outcome, so a smaller call finds the room, and its new lists are not lost.
+        if outcome.as_ref().is_err_and(|error| error.status == Status::NoMemory) {
+            self.state.update(|state| state.lists.clear());
+        }
         self.report(LeaderEvent::Decided(call, outcome));
     }
 
-    async fn give_up(&self, id: AttemptId, reason: String, slot: &CoordinatorSlot) {
+    async fn give_up(
+        &self,
+        id: AttemptId,
+        reason: String,
+        slot: &CoordinatorSlot,
+        ledger: &Ledger,
+    ) {
         let Context { host, cluster, .. } = &self.context;
-        // If the root's coordinator has proposed no outcome, no catalog can have one for this call.
-        let is_undecided = slot.lock().await.take().is_some_and(|it| !it.has_proposed(id.call));
+        let warned_in = self.state.update(|state| state.attendance.give_up(id.call));
+        let only_proposed_in = self.state.read(|state| state.attendance.only_proposed_in(id.call));
+        *slot.lock().await = None;
+        // If the root has proposed no outcome, no catalog can have one for this call.
+        let is_root = self.state.read(|state| state.parent.is_none());
+        let is_undecided = is_root && !ledger.has_proposed(id.call);
         let known = self.state.read(|state| state.protocol.outcomes().clone());
+        let recall = Recollection { decided: known.decided.clone(), warned_in, only_proposed_in };
         let ask_catalog = async {
             match is_undecided {
                 true => self.context.end_run(id, &known, &reason).await,
-                false => self.context.give_up(id, &reason).await,
+                false => self.context.give_up(id, &reason, &recall).await,
             }
         };
         // Other nodes may reach a catalog that this one cannot. Dropping them makes them try.
@@ -163,13 +188,11 @@ impl Leader {
     }
 
     async fn sign_off(&self, run: RunId, how: SignOff) {
-        self.withdraw_job_file().await;
+        self.meeting.withdraw().await;
         self.context.finish_reclaiming().await;
         match (how, self.state.read(|state| state.parent.clone())) {
             (SignOff::TellParent, Some(parent)) => _ = parent.call(&Leave).await,
-            (SignOff::ForgetRun, _) => {
-                _ = self.context.ledger.forget_run(&self.settings.job, run).await;
-            }
+            (SignOff::ForgetRun, _) => self.context.forget_run(&self.settings.job, run).await,
             _ => {}
         }
     }

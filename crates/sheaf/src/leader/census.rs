@@ -4,7 +4,6 @@
 //! The cells go down the tree and the counts come up, merged at each leader. So no process handles
 //! more than its children's counts, and a node whose lists and cells are unchanged counts nothing.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -14,15 +13,15 @@ use sheaf_coordinator::{JobTree, Proxy};
 use sheaf_core::message::Renew;
 use sheaf_core::message::job::{PingRanks, Stale, TakeCensus};
 use sheaf_core::plan::Census;
-use sheaf_core::{AttemptId, ByteRange, NodeId};
+use sheaf_core::{AttemptId, NodeId};
 use sheaf_net::{Incoming, JoinHandle, Link};
 
 use super::neighbour::{Neighbour, or_wait_forever};
 use super::state::{Leader, LeaderState, NodeCensus};
 
 impl JobTree for Leader {
-    fn census(&self, cells: Vec<ByteRange>) -> BoxFuture<'_, Census> {
-        self.count(TakeCensus(cells)).then(or_wait_forever).boxed()
+    fn census(&self, request: TakeCensus) -> BoxFuture<'_, Census> {
+        self.count(request).then(or_wait_forever).boxed()
     }
 
     fn ping(&self) -> BoxFuture<'_, ()> {
@@ -41,7 +40,7 @@ impl JobTree for Leader {
 
 impl Leader {
     pub(super) async fn on_renew(self: Arc<Self>, asked: Incoming<Renew>) -> bool {
-        self.context.ledger.try_renew(asked.request.0, &BTreeSet::new()).await.is_ok()
+        self.context.renew_for_another(asked.request.0).await
     }
 
     pub(super) async fn on_ping_ranks(
@@ -91,10 +90,10 @@ impl Leader {
         self.context.host.task(async move {
             let version = lists.version();
             match last {
-                Some(last) if last.version == version && last.request.0 == request.0 => last,
+                Some(last) if last.version == version && last.request == request => last,
                 _ => Arc::new(NodeCensus {
                     version,
-                    census: lists.census(node, &request.0, stripe),
+                    census: lists.census(node, &request.cells, stripe, request.key),
                     request,
                 }),
             }

@@ -11,12 +11,15 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use sheaf_aggregator::{LocalNode, Size};
 use sheaf_coordinator::Context;
+use sheaf_core::memory::NoMemory;
 use sheaf_core::message::job::{
-    CopyResult, Deliver, DeliverWindow, Describe, Direction, List, Listed, PingRanks, Pull,
-    RankRanges, Stale, WindowMap,
+    CopyResult, Deliver, DeliverWindow, Describe, Direction, List, Listed, NotMoved, PingRanks,
+    Pull, RankRanges, Stale, WindowMap,
 };
 use sheaf_core::timeouts;
-use sheaf_net::{Answer, Buffer, Incoming, Link, Permit, Router, Service, SlotGuard};
+use sheaf_net::{
+    Answer, Buffer, Incoming, Link, LinkError, Permit, Router, Service, SlotGuard, ensure_room,
+};
 
 use super::arenas::ReleaseSlots;
 use super::census::ping_all;
@@ -55,15 +58,20 @@ impl Leader {
     pub(super) async fn on_describe(
         self: Arc<Self>,
         Incoming { request, link, .. }: Incoming<Describe>,
-    ) {
+    ) -> Result<(), NoMemory> {
+        // The batch has arrived in the headroom, and may stay only if it leaves as much again.
+        let room = ensure_room(request.extents.footprint());
         self.state.update(|state| {
             let Some((rank, _)) = state.ranks.iter().find(|(_, known)| **known == link) else {
                 return;
             };
-            if !state.lists.describe(*rank, request.first, request.extents) {
+            if room.is_err() {
+                state.lists.forget(*rank);
+            } else if !state.lists.describe(*rank, request.first, request.extents) {
                 link.close();
             }
         });
+        room
     }
 
     /// The request for each of the ranks that `request` names, and the link to it.
@@ -82,12 +90,12 @@ impl Leader {
     }
 
     /// Each rank's bytes, and the permit for the memory that they take.
-    async fn pull_from_ranks(&self, request: &Pull) -> Result<(Vec<Bytes>, Permit), Stale> {
+    async fn pull_from_ranks(&self, request: &Pull) -> Result<(Vec<Bytes>, Permit), NotMoved> {
         let pulls = self.split(request)?;
         let room = request.ranks.iter().map(|rank| Buffer::footprint(rank.bytes as usize)).sum();
         let permit = self.budget.reserve(room).await;
-        let pull = async |(link, pull): &(Link, Pull)| -> Result<Bytes, Stale> {
-            let (reply, bytes) = link.exchange(pull, Vec::new()).await.map_err(|_| Stale)?;
+        let pull = async |(link, pull): &(Link, Pull)| -> Result<Bytes, NotMoved> {
+            let (reply, bytes) = link.exchange(pull, Vec::new()).await.map_err(not_moved)?;
             reply.map(|()| bytes)
         };
         Ok((try_join_all(pulls.iter().map(pull)).await?, permit))
@@ -96,11 +104,19 @@ impl Leader {
     async fn on_pull(
         self: Arc<Self>,
         Incoming { request, .. }: Incoming<Pull>,
-    ) -> Answer<Result<(), Stale>> {
+    ) -> Answer<Result<(), NotMoved>> {
         match self.pull_from_ranks(&request).await {
             Ok((bulk, permit)) => Answer { reply: Ok(()), bulk, permit: Some(permit) },
-            Err(stale) => Err(stale).into(),
+            Err(refusal) => Err(refusal).into(),
         }
+    }
+}
+
+/// What it means for an aggregator that a request to a rank got no reply.
+fn not_moved(error: LinkError) -> NotMoved {
+    match error {
+        LinkError::NoMemory(error) | LinkError::PeerHasNoMemory(error) => error.into(),
+        _ => Stale.into(),
     }
 }
 
@@ -117,12 +133,12 @@ impl LocalNode for Leader {
         Ok(Listed::Changed(lists.version(), listing))
     }
 
-    async fn pull(&self, request: Pull) -> Result<Bytes, Stale> {
+    async fn pull(&self, request: Pull) -> Result<Bytes, NotMoved> {
         let (parts, _room) = self.pull_from_ranks(&request).await?;
         if let [only] = &parts[..] {
             return Ok(only.clone());
         }
-        let mut parcel = Buffer::new(parts.iter().map(Bytes::len).sum());
+        let mut parcel = Buffer::new(parts.iter().map(Bytes::len).sum())?;
         parts.iter().fold(0, |start, part| {
             parcel[start..][..part.len()].copy_from_slice(part);
             start + part.len()
@@ -130,13 +146,13 @@ impl LocalNode for Leader {
         Ok(parcel.freeze())
     }
 
-    async fn deliver(&self, Deliver(request): Deliver, mut bytes: Bytes) -> Result<(), Stale> {
+    async fn deliver(&self, Deliver(request): Deliver, mut bytes: Bytes) -> Result<(), NotMoved> {
         if request.length()? != bytes.len() {
-            return Err(Stale);
+            return Err(Stale.into());
         }
         let deliveries = self.split(&request)?.into_iter().map(|(link, pull)| {
             let bytes = bytes.split_to(pull.ranks[0].bytes as usize);
-            async move { link.exchange(&Deliver(pull), vec![bytes]).await.map_err(|_| Stale)?.0 }
+            async move { link.exchange(&Deliver(pull), vec![bytes]).await.map_err(not_moved)?.0 }
         });
         try_join_all(deliveries).await.map(drop)
     }

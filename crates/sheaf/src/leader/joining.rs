@@ -1,23 +1,16 @@
 //! How a job's tree comes together.
 //!
-//! The leader of rank zero's node becomes the root, and leaves its address in the catalog under the
-//! job's name. The other leaders read it there, and ask the root for a position in the tree. What
-//! they read may be left over from an earlier run, so they keep reading until a live root takes
-//! them. From then on everything is named by the run, which is new every time, so runs cannot mix.
-//!
-//! The servers keep no copy of the root's address, so the root writes it again if the catalog loses
-//! it. In a [folder](super::folder) the address is in a file of its own.
+//! The leader of rank zero's node becomes the root, and leaves its address at the job's
+//! [meeting](super::meeting). The other leaders read it there, and ask the root for a position in the
+//! tree. What they read may be left over from an earlier run, so they keep reading until a live root
+//! takes them. From then on everything is named by the run, which is new every time, so runs cannot mix.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use sheaf_catalog::CatalogError;
-use sheaf_coordinator::Context;
 use sheaf_core::message::job::{Arrive, Greet, JoinTree, Node, TreePosition, Welcome};
-use sheaf_core::records::Rendezvous;
 use sheaf_core::tree::Arrivals;
 use sheaf_core::{Rank, RunId, SheafError, Status, timeouts};
-use sheaf_net::{Backoff, Incoming, MAX_HEAD, Peer};
+use sheaf_net::{Incoming, MAX_HEAD};
 
 use super::state::{Leader, LeaderState};
 
@@ -27,15 +20,17 @@ const MAX_NAMES: usize = MAX_HEAD - 1024;
 impl Leader {
     /// Becomes the root, or gets a position in the tree from the root. The root has no position.
     pub(super) async fn find_position(&self) -> Result<(RunId, Option<TreePosition>), SheafError> {
-        if let Some(files) = &self.job_files {
-            // A leader that failed before any rank could greet it would only be started again.
-            self.state.wait_until(|state| !state.ranks.is_empty()).await;
-            files.check_folder().await?;
-        }
+        self.meeting.check_store(self).await?;
         let has_rank_zero = |state: &LeaderState| state.ranks.contains_key(&Rank(0));
-        let joined = self.context.host.timeout(self.settings.lateness, self.join_tree());
-        let late =
-            || format!("rank 0 of job {} did not arrive{}", self.settings.job, self.advice());
+        let joined =
+            self.context.host.timeout(self.settings.lateness, self.meeting.join_tree(self));
+        let late = || {
+            format!(
+                "rank 0 of job {} did not arrive{}",
+                self.settings.job,
+                self.meeting.advice(self)
+            )
+        };
         tokio::select! {
             biased;
             () = self.state.wait_until(has_rank_zero) => Ok((self.start_run().await?, None)),
@@ -54,80 +49,8 @@ impl Leader {
         let arrivals =
             Arrivals::new(self.settings.size, self.node.clone(), self.tree_address.clone());
         self.state.update(|state| state.arrivals = Some(arrivals));
-        match &self.job_files {
-            Some(files) => self.start_run_in(files, run).await,
-            None => self.ask_catalog(|| self.publish(run)).await?,
-        }
+        self.meeting.start_run(self, run).await?;
         Ok(run)
-    }
-
-    /// Records the run, with the root's address.
-    async fn publish(&self, run: RunId) -> Result<(), CatalogError> {
-        // This context has its own links to the servers, which close when it is dropped. That
-        // leaves the file descriptors free for the other nodes' connections.
-        let Context { host, cluster, ledger, .. } = &self.context;
-        let Context { ledger, .. } = Context::new(host, cluster.clone(), ledger.clone());
-        let generation =
-            ledger.start_run(&self.settings.job, run, Some(&self.tree_address)).await?;
-        self.state.update(|state| state.published_generation = generation);
-        Ok(())
-    }
-
-    async fn publish_if_lost(&self, run: RunId) -> Result<(), CatalogError> {
-        let generation = self.state.read(|state| state.published_generation);
-        if self.context.ledger.may_lack_rendezvous(run, generation).await? {
-            self.publish(run).await?;
-        }
-        Ok(())
-    }
-
-    /// Keeps the root's address in the catalog. Ends if the catalog was away for so long that other
-    /// nodes may have given up on it, and gives the error that their ranks got.
-    async fn stay_published(&self, run: RunId) -> SheafError {
-        if let Some(files) = &self.job_files {
-            return self.stay_published_in(files).await;
-        }
-        let Context { host, ledger, .. } = &self.context;
-        let longest_outage = timeouts::rendezvous_outage(self.settings.silence);
-        loop {
-            let last_answer = host.now();
-            host.sleep(timeouts::RENDEZVOUS_CHECK).await;
-            let Err(error) = self.publish_if_lost(run).await else { continue };
-            // Nodes that have not given up may still complete the job.
-            ledger.retry_forever(|| self.publish_if_lost(run)).await;
-            // All of the outage counts, since the root may have been slower than others to see it.
-            let error = SheafError::from(error);
-            if error.status != Status::Unavailable || host.now() - last_answer >= longest_outage {
-                return error;
-            }
-        }
-    }
-
-    async fn join_tree(&self) -> Result<(RunId, TreePosition), SheafError> {
-        if let Some(files) = &self.job_files {
-            return self.join_tree_in(files).await;
-        }
-        let Context { host, cluster, ledger, .. } = &self.context;
-        // The larger the job, the more leaders are asking the catalog.
-        let pause = Duration::from_micros(50) * self.settings.size;
-        let mut backoff = Backoff::up_to(pause.max(Duration::from_millis(250)));
-        loop {
-            if let Some(Rendezvous { run, address }) =
-                self.ask_catalog(|| ledger.rendezvous(&self.settings.job)).await?
-            {
-                let request = JoinTree {
-                    run,
-                    node: self.node.clone(),
-                    tree_address: self.tree_address.clone(),
-                };
-                if let Ok(Some(position)) =
-                    Peer::new(host, &address, timeouts::link_silence(cluster)).call(&request).await
-                {
-                    return Ok((run, position));
-                }
-            }
-            backoff.wait(host).await;
-        }
     }
 
     /// As the root, waits for every rank. Gives the run's nodes, or what is wrong with its ranks.
@@ -138,13 +61,13 @@ impl Leader {
         let outage = tokio::select! {
             biased;
             () = until(Arrivals::is_settled) => None,
-            error = self.stay_published(run) => Some(error),
+            error = self.meeting.stay_published(self, run) => Some(error),
         };
         let (host, linger) = (&self.context.host, timeouts::FAILED_JOIN_LINGER);
         let is_complete = host.timeout(linger, until(Arrivals::is_complete)).await.is_some();
         outage.filter(|_| !is_complete).map_or(Ok(()), Err)?;
-        self.withdraw_job_file().await;
-        self.check_usable().await?;
+        self.meeting.withdraw().await;
+        self.meeting.check_run(self).await?;
         self.state.wait_for(|state| Some(state.arrivals.as_ref()?.nodes(MAX_NAMES))).await
     }
 
@@ -156,9 +79,7 @@ impl Leader {
             link.close();
         }
         let run = self.own_run().await?;
-        let catalog_error =
-            self.context.ledger.read_only_reason().filter(|why| !self.may_save_after(why));
-        Ok(Welcome { run, catalog_error })
+        Ok(Welcome { run })
     }
 
     pub(super) async fn on_join_tree(

@@ -8,20 +8,22 @@
 //!
 //! - [`tasks`]: starting the leader, accepting connections, and routing requests.
 //! - [`calls`]: carrying out the protocol for each call.
-//! - [`joining`] and [`folder`]: finding a position in the tree, by the catalog or by a folder.
+//! - [`joining`] and [`meeting`]: finding a position in the tree, by the catalog or by a folder.
 //! - [`reconnect`] and [`silence`]: staying in touch with the neighbouring leaders.
 //! - [`exchange`] and [`windows`]: serving piece lists and bytes to aggregators.
 //! - [`census`]: counting who holds how much of each cell.
+//! - [`roll_call`]: asking every rank whether it is still waiting for the coordinator.
 //! - [`state`], [`neighbour`] and [`arenas`]: what all of those share.
 
 mod arenas;
 mod calls;
 mod census;
 mod exchange;
-mod folder;
 mod joining;
+mod meeting;
 mod neighbour;
 mod reconnect;
+mod roll_call;
 mod silence;
 mod state;
 mod tasks;

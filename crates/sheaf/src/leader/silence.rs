@@ -65,7 +65,7 @@ impl Leader {
 
     /// If others have declared the run lost meanwhile, there is no need to wait any longer.
     async fn probe_catalog(&self, run: RunId) -> bool {
-        let answer = self.context.ledger.peek_loss(run).await;
+        let answer = self.context.peek_loss(run).await;
         if let Ok(Some(reason)) = &answer {
             self.report(LeaderEvent::CannotContinue(reason.clone()));
         }

@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use sheaf_catalog::{CatalogError, JobFile, JobFiles};
 use sheaf_coordinator::Context;
 use sheaf_core::listing::NodeLists;
 use sheaf_core::message::job::{EdgeId, ListVersion, Node, TakeCensus};
 use sheaf_core::plan::Census;
-use sheaf_core::tree::{Arrivals, ChildId, ChildKind, LeaderEvent, LeaderProtocol};
+use sheaf_core::tree::{Arrivals, Attendance, ChildId, ChildKind, LeaderEvent, LeaderProtocol};
 use sheaf_core::{AttemptId, NodeId, Rank, RunId, SheafError};
 use sheaf_net::{Budget, Link, Watched};
 
 use super::arenas::Arenas;
+use super::meeting::Meeting;
 use super::neighbour::Neighbour;
 use crate::settings::Settings;
 
@@ -22,8 +22,8 @@ pub struct Leader {
     pub(super) node: Node,
     /// Where other leaders reach this one.
     pub(super) tree_address: String,
-    /// Where leaders find the root, if the job saves to a folder.
-    pub(super) job_files: Option<JobFiles>,
+    /// Where leaders find the root.
+    pub(super) meeting: Box<dyn Meeting>,
     /// Limits the bytes that are passing through the leader at a time.
     pub(super) budget: Budget,
     pub(super) arenas: Arc<Arenas>,
@@ -33,6 +33,7 @@ pub struct Leader {
 #[derive(Default)]
 pub(super) struct LeaderState {
     pub protocol: LeaderProtocol,
+    pub attendance: Attendance,
     /// The run and this node's number in it, once the leader has found them or has failed to.
     pub position: Option<Result<(RunId, NodeId), SheafError>>,
     pub parent: Option<Neighbour>,
@@ -45,9 +46,6 @@ pub(super) struct LeaderState {
     pub last_census: Option<Arc<NodeCensus>>,
     /// Who has arrived, if this is the root.
     pub arrivals: Option<Arrivals>,
-    /// The generation of the catalog in which the root last left its address.
-    pub published_generation: u64,
-    pub job_file: JobFileState,
     /// Why joining must fail, if this leader has had to turn ranks or nodes away for good.
     pub shut_out: Option<String>,
 }
@@ -63,17 +61,6 @@ pub(super) struct NodeCensus {
     pub version: ListVersion,
     pub request: Arc<TakeCensus>,
     pub census: Census,
-}
-
-/// What one leader knows of the file by which the leaders in a folder find the root.
-#[derive(Clone, Default)]
-pub(super) struct JobFileState {
-    /// What the root has to tell the other nodes, if the job has more than one rank.
-    pub contents: Option<JobFile>,
-    /// The name of the file that the root has written, and has yet to remove.
-    pub published: Option<String>,
-    /// Why another leader could not reach the root whose file it last found.
-    pub dial_error: Option<String>,
 }
 
 impl LeaderState {
@@ -157,14 +144,5 @@ impl Leader {
     /// Waits until the leader has found its run, or has failed to.
     pub(super) async fn own_run(&self) -> Result<RunId, SheafError> {
         self.state.wait_for(|state| state.position.clone()).await.map(|(run, _)| run)
-    }
-
-    /// Asks the catalog, with a time limit. This is only for joining: until a rank is part of a run
-    /// it has no outcome to wait for, so it may fail if the catalog does not answer.
-    pub(super) async fn ask_catalog<T, F: Future<Output = Result<T, CatalogError>>>(
-        &self,
-        ask: impl Fn() -> F,
-    ) -> Result<T, SheafError> {
-        self.context.ledger.retry_through_recovery(self.settings.link_silence(), ask).await
     }
 }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use sheaf_catalog::JobFiles;
 use sheaf_coordinator::Context;
 use sheaf_core::message::job::{EdgeId, Node, PingLeader};
 use sheaf_core::tree::LeaderEvent;
@@ -16,6 +15,7 @@ use sheaf_net::{
 };
 
 use super::arenas::Arenas;
+use super::meeting;
 use super::neighbour::Neighbour;
 use super::reconnect::{Dialler, NO_SILENCE_LIMIT};
 use super::state::{Leader, LeaderState};
@@ -32,7 +32,9 @@ impl Leader {
         local: Box<dyn Listener>,
     ) -> Result<JoinHandle<()>, SheafError> {
         let host = context.host.widened();
-        let is_alone = settings.size == 1 && context.folder.is_some();
+        // An aggregator on another machine may have to reach even a job of one rank, unless the
+        // store has no such machines.
+        let is_alone = settings.size == 1 && !context.cluster.traits.has_machines;
         let interface = settings.interface.clone().or(is_alone.then(Interface::loopback));
         let host = host.for_leader(interface).unwrap_or(host);
         let listen = || host.listen_anywhere().map_err(|error| cannot_listen(settings, &error));
@@ -40,14 +42,14 @@ impl Leader {
         let room = STRIPES_IN_TRANSIT * context.cluster.stripe as usize;
         sheaf_net::retain_buffers(room);
         let leader = Arc::new(Self {
-            context: Context::new(&host, context.cluster.clone(), context.ledger.with_fallback()),
+            context: Context::new(&host, context.cluster.clone(), context.ledger.clone()),
             settings: settings.clone(),
             node: Node {
                 name: settings.node.clone(),
                 address: for_aggregators.address().to_string(),
             },
             tree_address: for_leaders.address().to_string(),
-            job_files: JobFiles::of(&host, &settings.job),
+            meeting: meeting::open(&host, context.cluster.stripe, &settings.job),
             budget: Budget::new(room),
             arenas: Arc::new(Arenas::new(&host, &context.cluster, settings)),
             state: Watched::default(),
@@ -89,13 +91,14 @@ impl Leader {
             .on(Self::on_leave)
             .on(Self::on_take_census)
             .on(Self::on_ping_ranks)
+            .on(Self::on_roll_call)
             .on(Self::on_renew)
             .on(|_, _: Incoming<PingLeader>| std::future::ready(()))
             .build()
     }
 
     /// Finds a position in the tree, and takes part in the run until every child is gone.
-    async fn lead(&self, service: &Service) {
+    async fn lead(self: &Arc<Self>, service: &Service) {
         let (run, position) = match self.find_position().await {
             Ok(found) => found,
             Err(error) => {

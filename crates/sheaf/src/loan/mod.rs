@@ -6,12 +6,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use sheaf_core::message::job::{
-    CopyResult, CopyShared, Deliver, Direction, PingRanks, Pull, RankPlaces, RankRanges,
-    SharedName, Stale,
+    CopyResult, CopyShared, Deliver, Direction, NotMoved, PingRanks, Pull, RankPlaces, RankRanges,
+    RollCall, SharedName, Stale,
 };
 use sheaf_core::table::Table;
+use sheaf_core::tree::Attendance;
 use sheaf_core::{AttemptId, ByteRange};
 use sheaf_net::{Answer, Budget, Host, Incoming, Router, Service, SharedMemory, Step};
 
@@ -42,6 +44,7 @@ pub struct Lender {
     budget: Budget,
     /// The leader's slots that this rank has mapped so far.
     slots: Mutex<Vec<SharedMemory>>,
+    pub attendance: Mutex<Attendance>,
 }
 
 /// Ends a loan when it is dropped.
@@ -57,8 +60,13 @@ impl Lender {
     /// A lender that has at most `room` bytes on their way at a time.
     pub fn new(host: &Host, room: usize) -> Arc<Self> {
         sheaf_net::retain_buffers(room);
-        let (loan, slots) = Default::default();
-        Arc::new(Self { host: host.clone(), loan, budget: Budget::new(room), slots })
+        Arc::new(Self {
+            host: host.clone(),
+            loan: Mutex::default(),
+            budget: Budget::new(room),
+            slots: Mutex::default(),
+            attendance: Mutex::default(),
+        })
     }
 
     pub fn service(self: &Arc<Self>) -> Service {
@@ -67,6 +75,7 @@ impl Lender {
             .on(Self::deliver)
             .on(Self::copy_shared)
             .on(Self::ping)
+            .on(Self::answer_roll_call)
             .admitting(self.budget.clone())
             .build()
     }
@@ -85,30 +94,28 @@ impl Lender {
     async fn pull(
         self: Arc<Self>,
         Incoming { request, .. }: Incoming<Pull>,
-    ) -> Answer<Result<(), Stale>> {
-        let Ok(length) = request.length() else { return Err(Stale).into() };
-        let mut bytes = self.budget.buffer(length).await;
-        self.host.step(Step::RankCopying).await;
-        let copied = self.copy(
-            request.attempt,
-            &request.ranks,
-            LoanAccess::Read,
-            |memory, position, range| {
-                memory.read(position, &mut bytes[range]);
-            },
-        );
-        match copied {
-            Ok(()) => Answer::with_bulk(Ok(()), bytes.freeze()),
-            Err(stale) => Err(stale).into(),
+    ) -> Answer<Result<(), NotMoved>> {
+        match self.pack(&request).await {
+            Ok(bytes) => Answer::with_bulk(Ok(()), bytes),
+            Err(refusal) => Err(refusal).into(),
         }
+    }
+
+    async fn pack(&self, request: &Pull) -> Result<Bytes, NotMoved> {
+        let mut bytes = self.budget.buffer(request.length()?).await?;
+        self.host.step(Step::RankCopying).await;
+        self.copy(request.attempt, &request.ranks, LoanAccess::Read, |memory, position, range| {
+            memory.read(position, &mut bytes[range]);
+        })?;
+        Ok(bytes.freeze())
     }
 
     async fn deliver(
         self: Arc<Self>,
         Incoming { request, bulk, .. }: Incoming<Deliver>,
-    ) -> Result<(), Stale> {
+    ) -> Result<(), NotMoved> {
         if request.0.length()? != bulk.len() {
-            return Err(Stale);
+            return Err(Stale.into());
         }
         self.host.step(Step::RankCopying).await;
         self.copy(
@@ -116,7 +123,8 @@ impl Lender {
             &request.0.ranks,
             LoanAccess::Write,
             |memory, position, range| memory.write(position, &bulk[range]),
-        )
+        )?;
+        Ok(())
     }
 
     async fn copy_shared(
@@ -159,6 +167,10 @@ impl Lender {
 
     async fn ping(self: Arc<Self>, _: Incoming<PingRanks>) -> Result<(), Stale> {
         Ok(())
+    }
+
+    async fn answer_roll_call(self: Arc<Self>, asked: Incoming<RollCall>) -> Result<(), Stale> {
+        self.attendance.lock().answer(asked.request)
     }
 
     /// Gives `copy` each position in memory, and the range of the message that goes with it.

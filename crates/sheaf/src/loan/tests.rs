@@ -44,12 +44,12 @@ impl Rig {
         self.lender.lend(ATTEMPT, Arc::new(table(&[(10, 4), (0, 2)])), self.memory.clone(), access)
     }
 
-    async fn pull(&self, request: Pull) -> Result<Bytes, Stale> {
+    async fn pull(&self, request: Pull) -> Result<Bytes, NotMoved> {
         let (reply, bytes) = self.link.exchange(&request, Vec::new()).await.unwrap();
         reply.map(|()| bytes)
     }
 
-    async fn deliver(&self, request: Pull, bytes: &'static str) -> Result<(), Stale> {
+    async fn deliver(&self, request: Pull, bytes: &'static str) -> Result<(), NotMoved> {
         self.link.exchange(&Deliver(request), vec![Bytes::from(bytes)]).await.unwrap().0
     }
 }
@@ -59,7 +59,7 @@ async fn a_save_gives_its_bytes_in_file_order_and_cannot_be_written_to() {
     let rig = Rig::new().await;
     let _loan = rig.lend(LoanAccess::Read);
     assert_eq!(rig.pull(wanted(ATTEMPT, 1..12, 3)).await.unwrap(), "bkl");
-    assert_eq!(rig.deliver(wanted(ATTEMPT, 1..12, 3), "XYZ").await, Err(Stale));
+    assert_eq!(rig.deliver(wanted(ATTEMPT, 1..12, 3), "XYZ").await, Err(Stale.into()));
     assert_eq!(*rig.memory.lock(), b"klmnab");
 }
 
@@ -69,7 +69,7 @@ async fn a_load_puts_each_byte_in_its_place_and_cannot_be_read() {
     let _loan = rig.lend(LoanAccess::Write);
     assert_eq!(rig.deliver(wanted(ATTEMPT, 1..12, 3), "XYZ").await, Ok(()));
     assert_eq!(*rig.memory.lock(), b"YZmnaX");
-    assert_eq!(rig.pull(wanted(ATTEMPT, 1..12, 3)).await, Err(Stale));
+    assert_eq!(rig.pull(wanted(ATTEMPT, 1..12, 3)).await, Err(Stale.into()));
 }
 
 #[tokio::test(start_paused = true)]
@@ -78,7 +78,7 @@ async fn a_request_for_another_attempt_or_with_the_wrong_length_is_stale() {
     let _loan = rig.lend(LoanAccess::Read);
     let earlier = AttemptId { call: Call(0), ..ATTEMPT };
     for request in [wanted(earlier, 0..2, 2), wanted(ATTEMPT, 0..2, 1), wanted(ATTEMPT, 0..2, 3)] {
-        assert_eq!(rig.pull(request).await, Err(Stale));
+        assert_eq!(rig.pull(request).await, Err(Stale.into()));
     }
 }
 
@@ -96,7 +96,7 @@ async fn a_copy_that_was_paused_until_its_call_had_returned_touches_nothing() {
     };
     let (delivered, ()) =
         tokio::join!(rig.deliver(wanted(ATTEMPT, 0..2, 2), "XY"), return_from_the_call);
-    assert_eq!(delivered, Err(Stale));
+    assert_eq!(delivered, Err(Stale.into()));
     assert_eq!(*rig.memory.lock(), b"klmnab");
 }
 

@@ -1,5 +1,18 @@
 //! Checkpoints in a shared folder. [`sheaf_core::folder`] says what lies where.
 //!
+//! A checkpoint is a directory, and nothing else records it. So the folder can be copied, mirrored
+//! and purged like any other, and what is left of it still means what it seems to.
+//!
+//! | to learn how | read |
+//! | --- | --- |
+//! | checkpoints are found, without writing | [`checkpoints`] |
+//! | a checkpoint is built, and committed by one rename | [`save`] |
+//! | one process at a time changes a file, although any may die or pause | [`change`] |
+//! | all ranks get one outcome | [`runs`] |
+//! | a flat checkpoint becomes an ordinary file | [`flat`] |
+//! | the opens of a job write one file together | [`draft`] |
+//! | what dead jobs have left is freed | [`sweep`] |
+//!
 //! A file system cannot refuse a writer that has been replaced, so such a writer is made harmless:
 //!
 //! - Every attempt writes only in a directory of its own, which only its coordinator makes.
@@ -10,98 +23,92 @@
 //!   its writer stays between those ends. So a gap there is a hole, and the writer may fill a short
 //!   one with zeros.
 
-mod description;
+mod afresh;
+mod arrays;
+mod change;
+mod checkpoints;
+mod draft;
 mod flat;
+mod job_files;
+mod objects;
 mod reader;
+mod remove;
+mod reserve;
+mod runs;
+mod save;
+mod sweep;
 #[cfg(test)]
 mod tests;
 mod writer;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::sync::Arc;
 
-use sheaf_core::folder::{DATA_DIR, attempt_dir, object_path, parse_attempt, parse_object};
-use sheaf_core::{AttemptId, ObjectId, SheafError};
-use sheaf_net::{FileSystem, Host, InjectedBug, if_present};
+use sheaf_core::folder::OLD_CATALOG_DIR;
+use sheaf_core::{SheafError, Status};
+use sheaf_net::{FileSystem, Host, Watched, folder_error};
+use tokio::sync::Semaphore;
 
-/// The data in a folder. It keeps no state, and clones are cheap.
+pub use self::checkpoints::Checkpoints;
+pub use self::draft::StoredDraft;
+pub use self::job_files::{JobFile, JobFiles};
+pub use self::save::Save;
+
+/// One process's access to a folder. Clones share their work in the background.
 #[derive(Clone)]
 pub struct Folder {
     host: Host,
     files: Arc<dyn FileSystem>,
     stripe: u64,
+    /// How many tasks are tidying up in the background.
+    chores: Arc<Watched<usize>>,
+    /// How many more files its readers may keep open for good.
+    keepable: Arc<Semaphore>,
 }
 
 impl Folder {
     /// The folder that `host` saves to, if it saves to one.
     pub fn of(host: &Host, stripe: u64) -> Option<Self> {
-        host.file_system().map(|files| Self { host: host.clone(), files, stripe })
+        let files = host.file_system()?;
+        // The rest is left for the files that are opened as they are needed.
+        let keepable = Arc::new(Semaphore::new(files.most_open_files() / 2));
+        Some(Self { host: host.clone(), files, stripe, chores: Arc::default(), keepable })
     }
 
-    /// Makes the directory of an attempt, which the catalog must already have as open.
-    pub async fn begin(&self, attempt: AttemptId) -> Result<(), SheafError> {
-        let dir = attempt_dir(attempt);
-        self.files.ensure_dir(&dir).await.map_err(self.files.error("make", &dir))
+    /// Refuses a folder that is missing, or that this version would misread.
+    pub async fn check(&self) -> Result<(), SheafError> {
+        let shown = self.files.show("");
+        self.files.kind("").await.map_err(|error| folder_error(&shown, &error))?;
+        self.check_layout("").await
     }
 
-    /// Makes the names of all that `attempt` has written durable.
-    pub async fn sync_names(&self, attempt: AttemptId) -> Result<(), SheafError> {
-        if self.host.has_bug(InjectedBug::UnsyncedNames) {
+    /// `prefix` is the path of the folder, with a slash at its end, unless it is the store itself.
+    async fn check_layout(&self, prefix: &str) -> Result<(), SheafError> {
+        if self.files.kind(&format!("{prefix}{OLD_CATALOG_DIR}")).await.is_err() {
             return Ok(());
         }
-        let sync =
-            async |dir: &str| self.files.sync_dir(dir).await.map_err(self.files.error("sync", dir));
-        futures::future::try_join(sync(&attempt_dir(attempt)), sync(DATA_DIR)).await.map(drop)
+        Err(Status::Invalid.because(format!(
+            "{} was written by an unreleased version of Sheaf, whose layout this one cannot read. \
+             Nothing was changed: `sheaf export` its files with that version, and `sheaf import` \
+             them into a new folder",
+            self.files.show(prefix)
+        )))
     }
 
-    /// Checks that all `objects` are still there. Sites purge old files, and people make mistakes.
-    pub async fn confirm(&self, objects: BTreeSet<ObjectId>) -> Result<(), SheafError> {
-        let mut by_attempt = BTreeMap::<_, Vec<_>>::new();
-        objects.into_iter().for_each(|it| by_attempt.entry(it.attempt).or_default().push(it));
-        for (attempt, wanted) in by_attempt {
-            let listed = self.objects(attempt).await?;
-            // The listing may be stale, so it can show only that a file is there.
-            for path in wanted.into_iter().filter(|it| !listed.contains(it)).map(object_path) {
-                self.files.kind(&path).await.map_err(self.files.error("find", &path))?;
+    /// Does `chore` in the background. If it fails or the process ends, a later job does it.
+    fn in_background(&self, chore: impl Future<Output = Result<(), SheafError>> + Send + 'static) {
+        let chores = self.chores.clone();
+        chores.update(|count| *count += 1);
+        let run = async move {
+            if let Err(why) = chore.await {
+                tracing::warn!("cannot tidy up, which is left to a later job: {why}");
             }
-        }
-        Ok(())
+            chores.update(|count| *count -= 1);
+        };
+        self.host.task(run).detach();
     }
 
-    async fn list(&self, dir: &str) -> Result<Vec<String>, SheafError> {
-        let names = if_present(self.files.list(dir).await);
-        Ok(names.map_err(self.files.error("list", dir))?.unwrap_or_default())
-    }
-
-    /// The attempts that have a directory. Recent changes may not show.
-    pub async fn attempts(&self) -> Result<BTreeSet<AttemptId>, SheafError> {
-        Ok(self.list(DATA_DIR).await?.iter().filter_map(|name| parse_attempt(name)).collect())
-    }
-
-    /// The objects of one attempt. Recent changes may not show.
-    pub async fn objects(&self, attempt: AttemptId) -> Result<BTreeSet<ObjectId>, SheafError> {
-        let names = self.list(&attempt_dir(attempt)).await?;
-        Ok(names.iter().filter_map(|name| parse_object(attempt, name)).collect())
-    }
-
-    /// Deletes one object, if it is there.
-    pub async fn delete(&self, object: ObjectId) -> Result<(), SheafError> {
-        self.remove(&object_path(object)).await
-    }
-
-    /// Deletes an attempt's directory. Its writers can create nothing afterwards.
-    pub async fn delete_attempt(&self, attempt: AttemptId) -> Result<(), SheafError> {
-        let dir = attempt_dir(attempt);
-        match self.files.remove_with_files(&dir).await {
-            // The listing was stale, or a writer has just created a file. A later round gets that.
-            Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(()),
-            removed => removed.map_err(self.files.error("remove", &dir)),
-        }
-    }
-
-    async fn remove(&self, path: &str) -> Result<(), SheafError> {
-        let removed = if_present(self.files.remove(path).await);
-        removed.map(drop).map_err(self.files.error("remove", path))
+    /// Waits until nothing is being tidied up in the background.
+    pub async fn finish_chores(&self) {
+        self.chores.wait_until(|count| *count == 0).await;
     }
 }

@@ -1,19 +1,26 @@
 //! Reading from a folder. Whole blocks are read, and each is compared with its checksum.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use sheaf_core::codec::checksum;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::object_path;
-use sheaf_core::image::{Blob, Entry, FileSpan};
+use sheaf_core::image::{Blob, Entry, FileSpan, Manifest, Root};
 use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
-use sheaf_net::{Buffer, OpenFile, OpenMode};
+use sheaf_net::{Buffer, OpenFile, OpenMode, parent_dir};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::Folder;
+use super::afresh::may_be_stale;
+use super::objects::for_all;
 use crate::SegmentReader;
+use crate::backend::decode_manifest;
 use crate::recently_used::RecentlyUsed;
 
 /// The files that one reader keeps open. Each may take two descriptors.
@@ -21,8 +28,18 @@ const OPEN_FILES: usize = 16;
 
 struct FolderReader {
     folder: Folder,
+    dir: String,
     open: RecentlyUsed<Arc<dyn OpenFile>>,
+    /// The files that stay open for as long as the reader lives, and so outlive their names.
+    kept: Mutex<BTreeMap<ObjectId, KeptFile>>,
+    /// Whether it keeps no other file open. Many such readers would use up all descriptors.
+    is_long_lived: AtomicBool,
     traffic: AtomicU64,
+}
+
+struct KeptFile {
+    file: Arc<dyn OpenFile>,
+    _permit: OwnedSemaphorePermit,
 }
 
 /// The whole blocks that `span` of `stored` lies in.
@@ -33,10 +50,16 @@ fn blocks_around(stored: &FileSpan, span: ByteRange) -> ByteRange {
 }
 
 impl Folder {
-    /// A reader of either format.
-    pub fn reader(&self) -> Arc<dyn SegmentReader> {
-        let (open, traffic) = (RecentlyUsed::new(OPEN_FILES), AtomicU64::new(0));
-        Arc::new(FolderReader { folder: self.clone(), open, traffic })
+    /// A reader of the objects in `dir`, in either format.
+    pub fn reader(&self, dir: &str) -> Arc<dyn SegmentReader> {
+        Arc::new(FolderReader {
+            folder: self.clone(),
+            dir: dir.into(),
+            open: RecentlyUsed::new(OPEN_FILES),
+            kept: Mutex::default(),
+            is_long_lived: AtomicBool::new(false),
+            traffic: AtomicU64::new(0),
+        })
     }
 }
 
@@ -62,7 +85,7 @@ impl FolderReader {
             (None, None) => return Err(not_in_folder()),
         };
         let place = place.filter(|_| blocks == span);
-        let buffer = place.unwrap_or_else(|| Buffer::new(blocks.len() as usize));
+        let buffer = place.map_or_else(|| Buffer::new(blocks.len() as usize), Ok)?;
         let bytes = self.fetch(stored.object, places, buffer).await?;
         self.check(stored, blocks.start, &bytes)?;
         Ok(bytes.slice(span.relative_to(blocks.start).indices()))
@@ -74,14 +97,50 @@ impl FolderReader {
         places: Extents,
         buffer: Buffer,
     ) -> Result<Bytes, SheafError> {
-        let (files, path) = (&self.folder.files, object_path(object));
+        let path = object_path(&self.dir, object);
+        let kept = self.kept.lock().get(&object).map(|kept| kept.file.clone());
         let read = async {
-            let file = self.open.get_or_open(object, || files.open(&path, OpenMode::Read)).await?;
+            let file = match kept {
+                Some(file) => file,
+                None if self.is_long_lived.load(Relaxed) => self.open_file(&path).await?,
+                None => self.open.get_or_open(object, || self.open_file(&path)).await?,
+            };
             file.read(places, buffer).await
         };
-        let buffer = read.await.map_err(files.error("read", &path))?;
+        let buffer = read.await.map_err(self.folder.files.error("read", &path))?;
         self.traffic.fetch_add(buffer.len() as u64, Relaxed);
         Ok(buffer.freeze())
+    }
+
+    async fn open_file(&self, path: &str) -> io::Result<Arc<dyn OpenFile>> {
+        let files = &self.folder.files;
+        match files.open(path, OpenMode::Read).await {
+            // This client may remember an earlier checkpoint that had the same number.
+            Err(error) if may_be_stale(&error) => files.refresh(parent_dir(path)).await?,
+            opened => return opened,
+        }
+        files.open(path, OpenMode::Read).await
+    }
+
+    /// Keeps all the `objects` open, or none if that is more than this process can spare.
+    async fn keep_open(&self, objects: BTreeSet<ObjectId>) -> Result<(), SheafError> {
+        let permit =
+            |&object| Some((object, self.folder.keepable.clone().try_acquire_owned().ok()?));
+        let Some(permits) = objects.iter().map(permit).collect::<Option<Vec<_>>>() else {
+            return Err(Status::Unavailable.because(format!(
+                "there are too few descriptors to keep its {} files open: raise `ulimit -Hn`",
+                objects.len()
+            )));
+        };
+        let open = async |(object, permit)| {
+            let path = object_path(&self.dir, object);
+            let file =
+                self.open_file(&path).await.map_err(self.folder.files.error("open", &path))?;
+            Ok((object, KeptFile { file, _permit: permit }))
+        };
+        let opened = for_all(permits, open).await?;
+        self.kept.lock().extend(opened);
+        Ok(())
     }
 
     /// Compares the blocks of `stored` from `start` on with their checksums.
@@ -90,7 +149,7 @@ impl FolderReader {
         if bytes.chunks(stored.block as usize).zip(expected).all(|(it, sum)| checksum(it) == *sum) {
             return Ok(());
         }
-        let path = self.folder.files.show(&object_path(stored.object));
+        let path = self.folder.files.show(&object_path(&self.dir, stored.object));
         Err(Status::Corrupt.because(format!(
             "{path} does not match its checksums: it is damaged, or another program has changed it"
         )))
@@ -116,6 +175,21 @@ impl SegmentReader for FolderReader {
                 .extend_from_slice(&self.read(blob, None, ByteRange::at(start, step), None).await?);
         }
         Ok(whole)
+    }
+
+    async fn manifest(&self, root: &Root) -> Result<Manifest, SheafError> {
+        // A draft that starts blank has no stored manifest.
+        if root.blob == Blob::default() {
+            return Ok(Manifest::default());
+        }
+        decode_manifest(&self.read_whole(&root.blob).await?)
+    }
+
+    async fn keep_readable(&self, root: &Root) -> Result<(), SheafError> {
+        self.is_long_lived.store(true, Relaxed);
+        let parts = self.manifest(root).await?.parts();
+        let objects = parts.iter().chain(&root.parts).map(|part| part.object).collect();
+        self.keep_open(objects).await
     }
 
     fn footprint(&self, blob: &Blob, span: ByteRange) -> usize {

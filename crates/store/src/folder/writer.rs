@@ -15,6 +15,7 @@ use sheaf_net::{InjectedBug, OpenFile, OpenMode};
 use tokio::sync::OnceCell;
 
 use super::Folder;
+use super::afresh::may_be_stale;
 use crate::SegmentWriter;
 
 /// Checksums in a stripe. A small read fetches one block, and a block takes four bytes of index.
@@ -24,6 +25,7 @@ const PAGES_PER_STRIPE: u64 = 256;
 
 struct FolderWriter {
     folder: Folder,
+    dir: String,
     /// The file that no other writer has. In a flat checkpoint it holds only the index.
     own: LazyFile,
     /// Where the next blob starts in that file.
@@ -55,11 +57,12 @@ fn as_write_error(error: SheafError) -> SheafError {
 }
 
 impl Folder {
-    /// A writer of `object`, whose attempt has [begun](Self::begin).
-    pub fn writer(&self, object: ObjectId, format: Format) -> Arc<dyn SegmentWriter> {
+    /// A writer of `object`, in the directory of a save that has [begun](Self::begin_save).
+    pub fn writer(&self, dir: &str, object: ObjectId, format: Format) -> Arc<dyn SegmentWriter> {
         let image = LazyFile::new(flat_image(object.attempt), OpenMode::Write);
         Arc::new(FolderWriter {
             folder: self.clone(),
+            dir: dir.into(),
             own: LazyFile::new(object, OpenMode::Create),
             end: AtomicU64::new(0),
             image: (format == Format::Flat).then_some(image),
@@ -75,6 +78,16 @@ impl Folder {
 }
 
 impl FolderWriter {
+    async fn open(&self, target: &LazyFile, path: &str) -> Result<Arc<dyn OpenFile>, SheafError> {
+        let files = &self.folder.files;
+        let mut opened = files.open(path, target.mode).await;
+        if opened.as_ref().is_err_and(may_be_stale) {
+            self.folder.make_way_for(&self.dir, target.object).await?;
+            opened = files.open(path, target.mode).await;
+        }
+        opened.map_err(files.error("write", path)).map_err(as_write_error)
+    }
+
     async fn write(
         &self,
         target: &LazyFile,
@@ -82,13 +95,13 @@ impl FolderWriter {
         offset: Option<u64>,
         bytes: Bytes,
     ) -> Result<Blob, SheafError> {
-        let (files, path) = (&self.folder.files, object_path(target.object));
+        let (files, path) = (&self.folder.files, object_path(&self.dir, target.object));
         let blob = self.folder.blob(target.object, offset, &bytes);
-        let write = async {
-            let file = target.file.get_or_try_init(|| files.open(&path, target.mode)).await?;
-            file.write(places, bytes).await
-        };
-        write.await.map_err(files.error("write", &path)).map_err(as_write_error)?;
+        let file = target.file.get_or_try_init(|| self.open(target, &path)).await?;
+        file.write(places, bytes)
+            .await
+            .map_err(files.error("write", &path))
+            .map_err(as_write_error)?;
         target.written.fetch_add(blob.length(), Relaxed);
         Ok(blob)
     }
@@ -97,7 +110,7 @@ impl FolderWriter {
         let Some((target, file)) = target.and_then(|it| Some((it, it.file.get()?))) else {
             return Ok(None);
         };
-        let path = object_path(target.object);
+        let path = object_path(&self.dir, target.object);
         if !self.folder.host.has_bug(InjectedBug::UnsyncedFiles) {
             let synced = file.sync().await.map_err(self.folder.files.error("sync", &path));
             synced.map_err(as_write_error)?;

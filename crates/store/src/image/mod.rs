@@ -3,6 +3,7 @@
 //! To fill a window, each layer in turn, the oldest first, copies its bytes over what is there.
 //! So nothing is built that grows with the number of pieces.
 
+mod indexes;
 mod runs;
 #[cfg(test)]
 mod tests;
@@ -12,34 +13,36 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::stream::FuturesOrdered;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::stream::{FuturesOrdered, FuturesUnordered};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use sheaf_core::band::{self, Band};
 use sheaf_core::extents::Extents;
-use sheaf_core::image::{Entry, Manifest, Segment, Slice, bands, slices_within};
+use sheaf_core::image::{Manifest, Segment};
 use sheaf_core::{ByteRange, SheafError, Status};
 use sheaf_net::{Budget, Permit};
 
+use self::indexes::{EntryRange, Indexes, Stretch};
 use crate::SegmentReader;
-use crate::recently_used::RecentlyUsed;
 
-type Entries = Arc<Vec<Entry>>;
+/// The stripes' worth of memory for the indexes of an image, unless its user has less to spare.
+const INDEX_STRIPES: u64 = 64;
+/// An entry of an index is no smaller where stripes are tiny, so its memory is not scaled below this.
+const LEAST_STRIPE: u64 = 2 << 10;
+/// How many indexes are read side by side, which would otherwise take a round trip each.
+const AT_ONCE: usize = 32;
 
 /// A checkpoint, or some layers of some range of one, open for reading.
 pub struct Image {
     /// What it reads with.
     pub reader: Arc<dyn SegmentReader>,
     manifest: Manifest,
-    /// From the image's first byte to its last. Entries outside this are not kept.
-    hull: ByteRange,
-    /// The indexes that were last used: about two for each segment that can meet one window.
-    indexes: RecentlyUsed<Entries>,
+    indexes: Indexes,
 }
 
-/// One entry of an index, within the range of the slice that names it.
-struct EntryRange {
-    entries: Entries,
-    index: usize,
-    /// The range of the file in which it counts.
+/// A segment, and a range in which it counts.
+#[derive(Clone, Copy)]
+struct Slice<'a> {
+    segment: &'a Segment,
     range: ByteRange,
 }
 
@@ -63,16 +66,18 @@ impl Output<'_> {
 impl Image {
     /// The image that `manifest` describes.
     pub fn new(reader: Arc<dyn SegmentReader>, manifest: Manifest) -> Self {
-        let ranges = manifest.slices().map(|slice| slice.range);
-        let hull = ranges.reduce(|a, b| ByteRange::new(a.start.min(b.start), a.end.max(b.end)));
-        let widest = |layer: &Vec<Slice>| bands(layer).map(<[_]>::len).max().unwrap_or(0);
-        let capacity = 2 * manifest.layers.iter().map(widest).sum::<usize>() + 1;
-        Self {
-            reader,
-            manifest,
-            hull: hull.unwrap_or_default(),
-            indexes: RecentlyUsed::new(capacity),
-        }
+        Self::with_index_memory(reader, manifest, INDEX_STRIPES)
+    }
+
+    /// As [`Self::new`], with only so many `stripes`' worth of memory for its indexes.
+    pub fn with_index_memory(
+        reader: Arc<dyn SegmentReader>,
+        manifest: Manifest,
+        stripes: u64,
+    ) -> Self {
+        let memory = stripes * reader.stripe().max(LEAST_STRIPE);
+        let indexes = Indexes::new(&manifest, memory as usize);
+        Self { reader, manifest, indexes }
     }
 
     /// How many layers it has.
@@ -80,12 +85,9 @@ impl Image {
         self.manifest.layers.len()
     }
 
-    async fn entries(&self, segment: &Segment) -> Result<Entries, SheafError> {
-        let read = async || {
-            let mut entries = self.reader.entries(segment).await?;
-            Ok(Arc::new(Vec::from_iter(entries.drain(meeting(&entries, self.hull)))))
-        };
-        self.indexes.get_or_open(segment.id, read).await
+    /// The index of `slice`. It must be dropped before another is asked for.
+    async fn stretch(&self, slice: Slice<'_>) -> Result<Arc<Stretch>, SheafError> {
+        self.indexes.stretch(&*self.reader, slice.segment, slice.range).await
     }
 
     /// About the first `limit` extents that a layer has in `range`, and the offset up to which that
@@ -97,13 +99,16 @@ impl Image {
         limit: usize,
     ) -> Result<(u64, Extents), SheafError> {
         let mut listed = Extents::default();
-        for band in bands_within(&self.manifest.layers[layer], range) {
-            if listed.count() >= limit {
-                return Ok((band[0].range.start, listed));
-            }
-            let until = self.list_band(&band, limit - listed.count(), &mut listed).await?;
-            if until < band[0].range.end {
-                return Ok((until, listed));
+        for band in band::meeting(&self.manifest.layers[layer], range) {
+            for range in band.ranges_within(range) {
+                if listed.count() >= limit {
+                    return Ok((range.start, listed));
+                }
+                let until =
+                    self.list_band(band, range, limit - listed.count(), &mut listed).await?;
+                if until < range.end {
+                    return Ok((until, listed));
+                }
             }
         }
         Ok((range.end, listed))
@@ -131,22 +136,38 @@ impl Image {
         Ok((range.end, held))
     }
 
-    /// Adds about the first `limit` extents of a band to `listed`, and says where they end.
+    /// Adds about the first `limit` extents that `band` has in `range` to `listed`, and says where
+    /// they end.
     async fn list_band(
         &self,
-        band: &[Slice],
+        band: &Band,
+        range: ByteRange,
         limit: usize,
         listed: &mut Extents,
     ) -> Result<u64, SheafError> {
-        self.open_indexes(band.to_vec()).await?;
-        let (mut known, quota, mut extents) =
-            (band[0].range, limit.div_ceil(band.len()), Vec::new());
-        for slice in band {
-            let entries = self.entries(&slice.segment).await?;
-            let (meeting, range) = (&entries[meeting(&entries, known)], known);
-            let mut own = meeting.iter().flat_map(|entry| entry.extents.within(range));
-            extents.extend(own.by_ref().take(quota));
-            known.end = own.next().map_or(known.end, |surplus| surplus.start);
+        // Only the first byte of each is asked for, and its stretch says how far that goes.
+        let mut firsts: Vec<_> = slices_of(band, range).map(Slice::first_byte).collect();
+        firsts.sort_by_key(|first| first.range);
+        let quota = limit.div_ceil(firsts.len().max(1));
+        let mut known = range;
+        let mut extents = Vec::new();
+        for batch in firsts.chunks(AT_ONCE) {
+            // The indexes of segments that start after the list has ended are not read.
+            let batch = &batch[..batch.partition_point(|first| first.range.start < known.end)];
+            self.open_indexes(batch).await?;
+            for &first in batch {
+                let stretch = self.stretch(first).await?;
+                known.end = known.end.min(stretch.range.end);
+                let mut room = quota;
+                for EntryRange { entry, range } in stretch.entries_within(known) {
+                    let mut own = entry.extents.within(range);
+                    extents.extend(own.by_ref().take(room).inspect(|_| room -= 1));
+                    if let Some(surplus) = own.next() {
+                        known.end = surplus.start;
+                        break;
+                    }
+                }
+            }
         }
         extents.sort_unstable();
         if !extents.is_sorted_by(|a, b| a.end <= b.start) {
@@ -191,27 +212,22 @@ impl Image {
         layout: &Extents,
         memory: &Budget,
     ) -> Result<(), SheafError> {
-        let first_band = |layer| bands_within(layer, wanted.hull()).next().unwrap_or_default();
-        let firsts = self.manifest.layers.iter().flat_map(|layer| first_band(layer));
-        self.open_indexes(firsts.filter(|slice| has_any(slice, wanted)).collect()).await?;
         let mut fetching = FuturesOrdered::new();
         let mut apply = |(part, mut chunks): (EntryRange, Chunks)| {
             for (length, from, to) in part.copies(wanted, layout) {
                 chunks.copy(from, target.claim(ByteRange::at(to, length)));
             }
         };
-        for layer in self.manifest.layers.iter().rev() {
-            for slice in slices_meeting(layer, wanted) {
-                // Fetches hold memory, so they are kept moving through every wait.
-                let entries =
-                    meanwhile(self.entries(&slice.segment), &mut fetching, &mut apply).await??;
-                for index in meeting(&entries, slice.range) {
-                    let range =
-                        entries[index].extents.hull().intersect(slice.range).unwrap_or_default();
-                    let part = EntryRange { entries: entries.clone(), index, range };
+        let layers = self.manifest.layers.iter().rev();
+        let mut slices: Slices<'_> = Box::new(layers.flat_map(|it| slices_meeting(it, wanted)));
+        while let batch @ [_, ..] = &Vec::from_iter(slices.by_ref().take(AT_ONCE))[..] {
+            // Fetches hold memory, so they are kept moving through every wait.
+            meanwhile(self.open_indexes(batch), &mut fetching, &mut apply).await??;
+            for &slice in batch {
+                let stretch = meanwhile(self.stretch(slice), &mut fetching, &mut apply).await??;
+                for part in stretch.entries_within(slice.range) {
                     let Some(span) = part.span(wanted, layout) else { continue };
-                    let room = self.reader.footprint(&entries[index].data, span);
-                    let room = memory.reserve(room.max(self.reader.stripe() as usize / 4));
+                    let room = memory.reserve(self.room_for(&part, span));
                     let permit = meanwhile(room, &mut fetching, &mut apply).await?;
                     fetching.push_back(self.fetch(part, span, permit));
                 }
@@ -223,11 +239,16 @@ impl Image {
         Ok(())
     }
 
-    /// Gets the indexes of `slices` side by side, which would otherwise take a round trip each.
-    async fn open_indexes(&self, slices: Vec<Slice>) -> Result<(), SheafError> {
-        const AT_ONCE: usize = 32;
-        let open = |slice: Slice| async move { self.entries(&slice.segment).await.map(drop) };
-        stream::iter(slices).map(open).buffer_unordered(AT_ONCE).try_collect().await
+    /// Gets the indexes of a few `slices` side by side.
+    async fn open_indexes(&self, slices: &[Slice<'_>]) -> Result<(), SheafError> {
+        let open = |&slice| self.stretch(slice).map_ok(drop);
+        slices.iter().map(open).collect::<FuturesUnordered<_>>().try_collect().await
+    }
+
+    /// The memory that fetching `span` takes. The fetch keeps its entry, perhaps longer than the index does.
+    fn room_for(&self, part: &EntryRange, span: ByteRange) -> usize {
+        let room = self.reader.footprint(&part.entry.data, span) + indexes::footprint(&part.entry);
+        room.max(self.reader.stripe() as usize / 4)
     }
 
     async fn fetch(
@@ -236,7 +257,7 @@ impl Image {
         span: ByteRange,
         permit: Permit,
     ) -> Result<(EntryRange, Chunks), SheafError> {
-        let chunks = self.reader.read_entry(part.entry(), span, None).await?;
+        let chunks = self.reader.read_entry(&part.entry, span, None).await?;
         Ok((part, Chunks { chunks: chunks.into(), start: span.start, _permit: permit }))
     }
 }
@@ -257,35 +278,34 @@ async fn meanwhile<T, U, F: Future<Output = Result<U, SheafError>>>(
     }
 }
 
-/// The slices of `layer` in whose range some of the `wanted` bytes are.
-fn slices_meeting(layer: &[Slice], wanted: &Extents) -> impl Iterator<Item = Slice> {
-    slices_within(layer, wanted.hull()).filter(|slice| has_any(slice, wanted))
+type Slices<'a> = Box<dyn Iterator<Item = Slice<'a>> + Send + 'a>;
+
+/// The slices of `layer` in whose range some of the `wanted` bytes are, within the hull of those.
+fn slices_meeting<'a>(layer: &'a [Band], wanted: &'a Extents) -> Slices<'a> {
+    let hull = wanted.hull();
+    let has_any = |range| wanted.within(range).next().is_some();
+    let of_band = move |band: &'a Band| {
+        let ranges = band.ranges_within(hull).filter(move |range| has_any(*range));
+        ranges.flat_map(|range| slices_of(band, range))
+    };
+    let slices = band::meeting(layer, hull).iter().flat_map(of_band);
+    Box::new(slices.filter(move |slice| has_any(slice.range)))
 }
 
-fn has_any(slice: &Slice, wanted: &Extents) -> bool {
-    wanted.within(slice.hull()).next().is_some()
-}
-
-/// The slices of `layer` that meet `range`, cut to it, band by band.
-fn bands_within(layer: &[Slice], range: ByteRange) -> impl Iterator<Item = Vec<Slice>> {
-    let mut slices = slices_within(layer, range).peekable();
-    std::iter::from_fn(move || {
-        let range = slices.peek()?.range;
-        Some(std::iter::from_fn(|| slices.next_if(|slice| slice.range == range)).collect())
+/// The slices of `band` in `range`, which is a part of one of its ranges.
+fn slices_of(band: &Band, range: ByteRange) -> impl Iterator<Item = Slice<'_>> {
+    band.members().filter_map(move |member| {
+        Some(Slice { segment: &member.segment, range: member.segment.hull.intersect(range)? })
     })
 }
 
-/// The numbers of the entries that meet `range`.
-fn meeting(entries: &[Entry], range: ByteRange) -> std::ops::Range<usize> {
-    let first = entries.partition_point(|entry| entry.extents.hull().end <= range.start);
-    first..entries.partition_point(|entry| entry.extents.hull().start < range.end).max(first)
+impl Slice<'_> {
+    fn first_byte(self) -> Self {
+        Self { range: ByteRange::at(self.range.start, 1), ..self }
+    }
 }
 
 impl EntryRange {
-    fn entry(&self) -> &Entry {
-        &self.entries[self.index]
-    }
-
     /// How many bytes to copy, from where in the entry's data, to where in the window. In order.
     fn copies<'a>(
         &'a self,
@@ -293,7 +313,7 @@ impl EntryRange {
         layout: &'a Extents,
     ) -> impl Iterator<Item = (u64, u64, u64)> + 'a {
         let placed = overlay(wanted.packed_within(self.range), layout.packed_within(self.range));
-        let stored = self.entry().extents.packed_within(self.range);
+        let stored = self.entry.extents.packed_within(self.range);
         overlay(stored, placed.map(|(range, _, to)| (range, to)))
             .map(|(range, from, to)| (range.len(), from, to))
     }

@@ -9,7 +9,7 @@ use sheaf_core::extents::Extents;
 use sheaf_core::{ByteRange, SheafError};
 use sheaf_net::{Budget, Buffer, Permit};
 
-use super::{EntryRange, Image, meeting, slices_meeting};
+use super::{EntryRange, Image, slices_meeting};
 
 /// A window of more runs than this is copied instead, since all its runs would be fetched at once.
 const MAX_RUNS: usize = 8;
@@ -34,15 +34,14 @@ impl Image {
         memory: &Budget,
     ) -> Result<Option<(Vec<Bytes>, Permit)>, SheafError> {
         let Some(runs) = self.runs(wanted).await? else { return Ok(None) };
-        let room = |run: &Run| self.reader.footprint(&run.part.entry().data, run.span);
+        let room = |run: &Run| self.reader.footprint(&run.part.entry.data, run.span);
         let permit = memory.reserve(runs.iter().map(room).sum()).await;
         let place_of = |run: &Run| {
             let place = ByteRange::at(run.position, run.span.len());
             window.and_then(|window| window.part(place.indices()))
         };
-        let reads = runs
-            .iter()
-            .map(|run| self.reader.read_entry(run.part.entry(), run.span, place_of(run)));
+        let reads =
+            runs.iter().map(|run| self.reader.read_entry(&run.part.entry, run.span, place_of(run)));
         Ok(Some((try_join_all(reads).await?.concat(), permit)))
     }
 
@@ -50,7 +49,7 @@ impl Image {
     /// exactly one entry has it.
     pub async fn rest_of_entry(&self, offset: u64) -> Result<Option<ByteRange>, SheafError> {
         let runs = self.runs(&Extents::from_iter([ByteRange::at(offset, 1)])).await?;
-        let rest = |run: Run| ByteRange::new(run.span.start, run.part.entry().extents.bytes());
+        let rest = |run: Run| ByteRange::new(run.span.start, run.part.entry.extents.bytes());
         Ok(runs.and_then(|mut runs| runs.pop()).map(rest))
     }
 
@@ -59,11 +58,7 @@ impl Image {
         let mut runs = Vec::new();
         for layer in &self.manifest.layers {
             for slice in slices_meeting(layer, wanted) {
-                let entries = self.entries(&slice.segment).await?;
-                for index in meeting(&entries, slice.range) {
-                    let hull = entries[index].extents.hull();
-                    let range = hull.intersect(slice.range).unwrap_or_default();
-                    let part = EntryRange { entries: entries.clone(), index, range };
+                for part in self.stretch(slice).await?.entries_within(slice.range) {
                     if !part.add_to(&mut runs, wanted) {
                         return Ok(None);
                     }

@@ -1,8 +1,14 @@
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use async_trait::async_trait;
 use proptest::prelude::*;
+use sheaf_core::band::Member;
 use sheaf_core::folder::Format;
+use sheaf_core::image::{Blob, Entry, FileSpan, Index};
+use sheaf_net::Buffer;
 
 use super::*;
-use crate::testing::{TempFolder, content, extents, object, put_window};
+use crate::testing::{STRIPE, TempFolder, content, extents, object, put_window};
 
 const SIZE: u64 = 600;
 
@@ -11,14 +17,14 @@ const SIZE: u64 = 600;
 async fn image(temp: &TempFolder, saves: &[Extents]) -> Image {
     let mut manifest = Manifest::default();
     for (version, save) in (0..).zip(saves) {
-        let (writer, mut entries) = (temp.folder.writer(object(version), Format::Segments), vec![]);
+        let (writer, mut entries) = (temp.writer(object(version), Format::Segments), vec![]);
         for window in Vec::from_iter(save.iter()).chunks(2) {
             entries
                 .push(put_window(&*writer, version.into(), window.iter().copied().collect()).await);
         }
-        manifest.layers.insert(0, vec![Slice::whole(writer.finish(&entries, &[]).await.unwrap())]);
+        manifest.layers.insert(0, vec![Band::whole(writer.finish(&entries, &[]).await.unwrap())]);
     }
-    Image::new(temp.folder.reader(), manifest)
+    Image::new(temp.reader(), manifest)
 }
 
 /// The `wanted` bytes after those saves, with `hole` where none of them wrote.
@@ -44,15 +50,17 @@ fn tight_memory() -> Budget {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(48))]
+    #![proptest_config(ProptestConfig::with_cases(144))]
 
     #[test]
     fn each_byte_comes_from_the_newest_layer_that_has_it(
         saves in prop::collection::vec(any_extents(), 0..4),
         wanted in any_extents(),
+        index_stripes in prop::sample::select(&[0, 1, INDEX_STRIPES]),
     ) {
         let temp = TempFolder::new();
-        let image = temp.run(image(&temp, &saves));
+        let Image { reader, manifest, .. } = temp.run(image(&temp, &saves));
+        let image = Image::with_index_memory(reader, manifest, index_stripes);
         let mut window = vec![0xaa; wanted.bytes() as usize];
         temp.run(image.read_over(&wanted, &wanted, &mut window, &tight_memory())).unwrap();
         prop_assert_eq!(&window, &expected(&saves, &wanted, 0xaa));
@@ -103,7 +111,146 @@ fn two_segments_of_a_band_that_have_the_same_byte_are_corrupt() {
     let temp = TempFolder::new();
     let layered = temp.run(image(&temp, &[extents(&[(0, 10)]), extents(&[(9, 10)])]));
     let range = ByteRange::at(0, 19);
-    let band = layered.manifest.slices().map(|slice| Slice { range, ..slice.clone() }).collect();
-    let image = Image::new(temp.folder.reader(), Manifest { layers: vec![band] });
+    let members = layered.manifest.bands().flat_map(Band::members).cloned();
+    let band = vec![Band::new(vec![range], members.collect())];
+    let image = Image::new(temp.reader(), Manifest { layers: vec![band] });
     assert_eq!(temp.run(image.list(0, range, 100)).unwrap_err().status, Status::Corrupt);
+}
+
+const NODES: u64 = 64;
+const TURNS: u64 = 8192;
+
+/// Makes up a band in which the nodes take turns, a byte at a time. A segment's serial number is
+/// its node's. It uses no other thread, so that all its memory can be counted.
+struct Interleaved;
+
+#[async_trait]
+impl SegmentReader for Interleaved {
+    async fn entries(&self, segment: &Segment) -> Result<Vec<Entry>, SheafError> {
+        let entry = |first| {
+            let byte = |turn| ByteRange::at(turn * NODES + u64::from(segment.id.serial), 1);
+            let data = FileSpan {
+                object: segment.id,
+                offset: Some(first),
+                length: TURNS / 2,
+                block: 1 << 20,
+                checksums: vec![0],
+            };
+            Entry {
+                extents: (first..first + TURNS / 2).map(byte).collect(),
+                data: Blob::File(data),
+            }
+        };
+        Ok(vec![entry(0), entry(TURNS / 2)])
+    }
+
+    async fn read_entry(
+        &self,
+        entry: &Entry,
+        span: ByteRange,
+        _: Option<Buffer>,
+    ) -> Result<Vec<Bytes>, SheafError> {
+        let Blob::File(FileSpan { object, offset: Some(first), .. }) = entry.data else { panic!() };
+        let byte = |turn| ByteRange::at((first + turn) * NODES + u64::from(object.serial), 1);
+        Ok(vec![content(0, &(span.start..span.end).map(byte).collect())])
+    }
+
+    async fn read_whole(&self, _: &Blob) -> Result<Vec<u8>, SheafError> {
+        unreachable!("indexes are made up whole")
+    }
+
+    fn footprint(&self, _: &Blob, span: ByteRange) -> usize {
+        span.len() as usize
+    }
+
+    fn stripe(&self) -> u64 {
+        STRIPE
+    }
+
+    fn traffic(&self) -> u64 {
+        0
+    }
+}
+
+#[test]
+fn indexes_that_do_not_fit_together_are_read_and_listed_a_stretch_at_a_time() {
+    const WINDOW: u64 = 16 << 10;
+    let hull = ByteRange::at(0, NODES * TURNS);
+    let member = |node| {
+        let index = Index::Inline(Bytes::new());
+        let segment = Segment { id: object(node), hull, bytes: TURNS, index, parts: Vec::new() };
+        Member { segment: Arc::new(segment), owner: None }
+    };
+    let band = Band::new(vec![hull], (0..NODES as u32).map(member).collect());
+    let image = Image::new(Arc::new(Interleaved), Manifest { layers: vec![vec![band]] });
+    let read_and_list = async {
+        for start in (0..hull.end).step_by(WINDOW as usize) {
+            let wanted = extents(&[(start, WINDOW)]);
+            let mut window = vec![0; WINDOW as usize];
+            image.read(&wanted, &mut window, &tight_memory()).await.unwrap();
+            assert_eq!(window, content(0, &wanted));
+        }
+        let mut rest = hull;
+        while !rest.is_empty() {
+            let (until, held) = image.list_all(rest, 1024).await.unwrap();
+            assert_eq!(held, [ByteRange::new(rest.start, until)]);
+            rest.start = until;
+        }
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    // The indexes take 1.2 MB together, and the image has 128 KiB for them.
+    let peak = allocation_counter::measure(|| runtime.block_on(read_and_list)).bytes_max;
+    assert!(peak < 300_000, "{peak}");
+}
+
+/// Servers that never answer. Counts how often they were waited for.
+#[derive(Default)]
+struct Silent(AtomicU64);
+
+#[async_trait]
+impl SegmentReader for Silent {
+    async fn entries(&self, _: &Segment) -> Result<Vec<Entry>, SheafError> {
+        self.0.fetch_add(1, SeqCst);
+        tokio::task::yield_now().await;
+        Err(Status::Unavailable.because("no answer"))
+    }
+
+    async fn read_entry(
+        &self,
+        _: &Entry,
+        _: ByteRange,
+        _: Option<Buffer>,
+    ) -> Result<Vec<Bytes>, SheafError> {
+        unreachable!("no index is ever read")
+    }
+
+    async fn read_whole(&self, _: &Blob) -> Result<Vec<u8>, SheafError> {
+        unreachable!("no index is ever read")
+    }
+
+    fn footprint(&self, _: &Blob, span: ByteRange) -> usize {
+        span.len() as usize
+    }
+
+    fn stripe(&self) -> u64 {
+        STRIPE
+    }
+
+    fn traffic(&self) -> u64 {
+        0
+    }
+}
+
+#[test]
+fn readers_that_wait_for_one_index_fail_together_and_a_later_one_tries_again() {
+    let temp = TempFolder::new();
+    let manifest = temp.run(image(&temp, &[extents(&[(0, SIZE)])])).manifest;
+    let servers = Arc::new(Silent::default());
+    let image = Image::new(servers.clone(), manifest);
+    for reads in 1..=2 {
+        let list = |_| image.list_all(ByteRange::new(0, SIZE), 1);
+        let results = temp.run(futures::future::join_all((0..3).map(list)));
+        assert!(results.iter().all(Result::is_err));
+        assert_eq!(servers.0.load(SeqCst), reads);
+    }
 }

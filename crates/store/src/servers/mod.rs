@@ -16,7 +16,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream};
 use parking_lot::Mutex;
-use sheaf_core::catalog_log::LogPosition;
+use sheaf_core::catalog_log::{LogPosition, Policy};
 use sheaf_core::cluster::ServerConfig;
 use sheaf_core::durable::UnconfirmedParts;
 use sheaf_core::image::Part;
@@ -26,11 +26,11 @@ use sheaf_core::message::server::{
     Replicate, Scrub, Seal, ServerError,
 };
 use sheaf_core::placement::Placement;
-use sheaf_core::quorum::{Copies, Quorums};
+use sheaf_core::quorum::Copies;
 use sheaf_core::{AttemptId, Cluster, Epoch, ServerId, SheafError, Status, timeouts};
 use sheaf_net::{Budget, Host, LinkError, Peer, Watched};
 
-pub use self::reader::Reader;
+pub use self::reader::{OthersWait, Reader};
 pub use self::rebuild::rebuild_segment;
 pub use self::remote::Remote;
 use self::stalls::Stalls;
@@ -50,6 +50,9 @@ pub struct Servers {
     /// holds some waits for no other budget.
     rebuilding: Budget,
     peers: BTreeMap<ServerId, Arc<Remote>>,
+    /// The servers that have said that their disks have failed, and have not been well since.
+    failed_disks: Mutex<BTreeSet<ServerId>>,
+    stalls: Arc<Mutex<Stalls>>,
 }
 
 impl Servers {
@@ -70,6 +73,8 @@ impl Servers {
             client: host.random(),
             rebuilding: Budget::new(REBUILDING_STRIPES * cluster.stripe as usize),
             peers: cluster.servers.iter().map(remote).collect(),
+            failed_disks: Mutex::default(),
+            stalls,
         })
     }
 
@@ -92,6 +97,20 @@ impl Servers {
     /// The servers that are down.
     pub fn down(&self) -> BTreeSet<ServerId> {
         self.peers.keys().copied().filter(|id| self.is_down(*id)).collect()
+    }
+
+    /// If many disks were waited for, and have only just been given up, for how long they have hung.
+    pub fn hung_for(&self) -> Duration {
+        self.stalls.lock().hung_for(self.host.now())
+    }
+
+    /// Whether more failure domains than `parity` covers have a server that is down or stalled.
+    pub fn are_short(&self, parity: u8) -> bool {
+        let is_stalled = |id| self.stalls.lock().stall(id) >= timeouts::hung_disk(&self.cluster);
+        let in_service = self.cluster.servers.iter().filter(|server| !server.retired);
+        let out = in_service.filter(|server| self.is_down(server.id) || is_stalled(server.id));
+        let domains = out.map(|server| server.failure_domain.as_ref().ok_or(server.id));
+        domains.collect::<BTreeSet<_>>().len() > parity.into()
     }
 
     /// If `error` says that too few servers are available, adds why the first of them is down.
@@ -143,6 +162,7 @@ impl Servers {
         let mut healths = BTreeMap::new();
         let note = |id, health: Health| {
             self.peers[&id].note_stall(health.disk_stall);
+            self.note_disk(id, health.disk_failure.is_some());
             healths.insert(id, health);
             false
         };
@@ -150,31 +170,45 @@ impl Servers {
         healths
     }
 
+    fn note_disk(&self, server: ServerId, has_failed: bool) {
+        let mut failed = self.failed_disks.lock();
+        match has_failed {
+            true => failed.insert(server),
+            false => failed.remove(&server),
+        };
+    }
+
     /// How far the copies of the catalog have come, on the servers that answer within `limit`.
     pub async fn copy_positions(&self, limit: Duration) -> BTreeMap<ServerId, CopyPosition> {
         let mut positions = BTreeMap::new();
-        let note = |id, position| positions.insert(id, position).is_some();
+        let note = |id, answer: Result<CopyPosition, ServerError>| {
+            positions.extend(answer.map(|position| (id, position)));
+            false
+        };
         self.host.timeout(limit, self.ask_all(LocateCopy, note)).await;
         positions
     }
 
     /// Has the servers copy the catalog, until it is durable or all that can have. Once `limit` has
-    /// passed, the `needed` copies will do. `parity` is the catalog's, if it has one yet.
+    /// passed, the `needed` copies will do. They are counted by the catalog's `policy`, and the
+    /// servers that are `given_up` count as having them.
     ///
     /// Also gives the positions of the servers that have gone further and, without a quorum, of
     /// those that answer but did not confirm.
     pub async fn replicate(
         &self,
         request: Replicate,
-        parity: Option<u8>,
+        policy: &Policy,
+        given_up: &BTreeSet<ServerId>,
         needed: Copies,
         limit: Duration,
     ) -> (Copies, Vec<LogPosition>) {
-        let parity = parity.unwrap_or(self.cluster.parity);
-        let (quorums, mut holders) = (Quorums::new(&self.cluster, parity), BTreeSet::new());
+        let quorums = policy.quorums();
+        let mut holders = given_up.clone();
         let copies = Watched::new(Copies::Few);
         let (asked, mut further) = (request.position, Vec::new());
         let note = |server, reply: Result<LogPosition, ServerError>| {
+            self.note_disk(server, matches!(reply, Err(ServerError::DiskFailed(_))));
             if let Ok(reached) = reply {
                 further.extend((reached != asked).then_some(reached));
                 holders.insert(server);
@@ -191,6 +225,7 @@ impl Servers {
         let copies = copies.read(|copies| *copies);
         let behind = quorums
             .servers()
+            .into_iter()
             .filter(|id| copies < Copies::Quorum && !holders.contains(id) && !self.is_down(*id));
         let position =
             async |id| Some(self.host.timeout(limit / 2, self.ask(id, Probe)).await??.position);
@@ -200,10 +235,14 @@ impl Servers {
 
     /// Whether enough servers are up to make a change of the catalog durable. They are asked only
     /// if too many seem to be down.
-    pub async fn can_replicate(&self, parity: u8) -> bool {
-        let quorums = Quorums::new(&self.cluster, parity);
+    pub async fn can_replicate(&self, policy: &Policy) -> bool {
+        let quorums = policy.quorums();
         let are_enough = || {
-            let up = quorums.servers().filter(|id| !self.is_down(*id));
+            let failed = self.failed_disks.lock().clone();
+            let up = quorums
+                .servers()
+                .into_iter()
+                .filter(|id| !self.is_down(*id) && !failed.contains(id));
             quorums.copies(&up.collect()) == Copies::Durable
         };
         if !are_enough() {
@@ -222,27 +261,48 @@ impl Servers {
 
     /// Makes `parts` durable. Returns the parts for which that failed.
     pub async fn seal(&self, parts: impl Iterator<Item = Part>) -> UnconfirmedParts {
-        self.check(parts, Seal).await
+        self.seal_after(parts, Duration::ZERO).await
     }
 
-    /// As [`Self::seal`], but gives each server's answer as it comes.
+    /// As [`Self::seal`], for a save that has `spent` so long. See [`timeouts::commit_deadline_ticks`].
+    pub async fn seal_after(
+        &self,
+        parts: impl Iterator<Item = Part>,
+        spent: Duration,
+    ) -> UnconfirmedParts {
+        self.check(parts, Seal, spent).await
+    }
+
+    /// As [`Self::seal_after`], but gives each server's answer as it comes.
     pub fn seal_each(
         &self,
         parts: impl Iterator<Item = Part>,
+        spent: Duration,
     ) -> impl Stream<Item = (ServerId, UnconfirmedParts)> + Unpin {
-        let seal = |(server, parts)| self.check_on(server, parts, &Seal).map(move |l| (server, l));
+        let seal = |(server, parts)| {
+            self.check_on(server, parts, &Seal, spent).map(move |lacking| (server, lacking))
+        };
         by_server(parts).into_iter().map(seal).collect::<FuturesUnordered<_>>()
     }
 
     /// Has each server confirm afresh that it holds its `parts`. Returns the parts for which that failed.
     pub async fn confirm(&self, parts: impl Iterator<Item = Part>) -> UnconfirmedParts {
-        self.check(parts, Confirm).await
+        self.confirm_after(parts, Duration::ZERO).await
+    }
+
+    /// As [`Self::confirm`], for a save that has `spent` so long.
+    pub async fn confirm_after(
+        &self,
+        parts: impl Iterator<Item = Part>,
+        spent: Duration,
+    ) -> UnconfirmedParts {
+        self.check(parts, Confirm, spent).await
     }
 
     /// Has each server read its `parts` against their checksums, and returns those that fail.
     pub async fn scrub(&self, parts: impl Iterator<Item = Part>) -> UnconfirmedParts {
         let scrub = |parts: Vec<Part>| Scrub(parts.iter().map(|part| part.object).collect());
-        self.check(parts, scrub).await
+        self.check(parts, scrub, Duration::ZERO).await
     }
 
     /// Sends each server a `request` about its `parts`, and gives those that it does not confirm.
@@ -250,8 +310,9 @@ impl Servers {
         &self,
         parts: impl Iterator<Item = Part>,
         request: impl Fn(Vec<Part>) -> R,
+        spent: Duration,
     ) -> UnconfirmedParts {
-        let ask = |(server, parts)| self.check_on(server, parts, &request);
+        let ask = |(server, parts)| self.check_on(server, parts, &request, spent);
         let asked: Vec<_> = by_server(parts).into_iter().map(ask).collect();
         join_all(asked).await.into_iter().flatten().collect()
     }
@@ -263,22 +324,28 @@ impl Servers {
         server: ServerId,
         parts: Vec<Part>,
         request: &impl Fn(Vec<Part>) -> R,
+        spent: Duration,
     ) -> UnconfirmedParts {
+        let deadline_ticks = timeouts::commit_deadline_ticks::<R>(&self.cluster, spent);
         let mut unconfirmed = UnconfirmedParts::new();
         for batch in parts.chunks(MAX_BATCH) {
-            unconfirmed.extend(self.check_batch(server, batch, request(batch.to_vec())).await);
+            let answer = self.ask_within(server, request(batch.to_vec()), deadline_ticks).await;
+            unconfirmed.extend(self.unconfirmed_of(server, batch, answer));
         }
         unconfirmed
     }
 
-    async fn check_batch<R: Request<Reply = PartErrors>>(
+    /// The parts of `batch` that the server's `answer` does not confirm.
+    fn unconfirmed_of(
         &self,
         server: ServerId,
         batch: &[Part],
-        request: R,
+        answer: Option<PartErrors>,
     ) -> UnconfirmedParts {
-        match self.ask(server, request).await {
+        match answer {
             Some(PartErrors(errors)) => {
+                let is_failure = |why: &ServerError| matches!(why, ServerError::DiskFailed(_));
+                self.note_disk(server, errors.iter().any(|(_, why)| is_failure(why)));
                 errors.into_iter().map(|(object, why)| ((server, object), Some(why))).collect()
             }
             None => batch.iter().map(|part| ((server, part.object), None)).collect(),
@@ -288,13 +355,22 @@ impl Servers {
     /// Asks a server that is not known to be down. A link that was left over from before the
     /// server restarted says nothing about it now, so a broken one gets a second try.
     pub async fn ask<R: Request>(&self, server: ServerId, request: R) -> Option<R::Reply> {
+        self.ask_within(server, request, timeouts::request_deadline_ticks::<R>()).await
+    }
+
+    async fn ask_within<R: Request>(
+        &self,
+        server: ServerId,
+        request: R,
+        deadline_ticks: u32,
+    ) -> Option<R::Reply> {
         let peer = self.peer(server).ok()?;
         peer.reconnect().await;
         if peer.is_down() {
             return None;
         }
-        match peer.call(&request).await {
-            Err(LinkError::Broken(_)) => peer.call(&request).await.ok(),
+        match peer.call_within(&request, deadline_ticks).await {
+            Err(LinkError::Broken(_)) => peer.call_within(&request, deadline_ticks).await.ok(),
             reply => reply.ok(),
         }
     }

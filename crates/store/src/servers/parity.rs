@@ -8,6 +8,7 @@ use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use multiversion::multiversion;
 use sheaf_core::codec::checksum;
+use sheaf_core::memory::NoMemory;
 use sheaf_net::Buffer;
 
 /// Small enough for a block of one stripe, of P and of Q to stay in the first-level cache.
@@ -37,29 +38,29 @@ pub struct Shape {
 impl Shape {
     /// The stripes of `data`, and then their parity. A group is larger than a core's cache, so
     /// parity and checksums are made in one pass.
-    pub fn complete(self, mut data: Vec<Bytes>) -> Vec<ChecksummedStripe> {
+    pub fn complete(self, mut data: Vec<Bytes>) -> Result<Vec<ChecksummedStripe>, NoMemory> {
         let mut digests = vec![Digest::new(CrcAlgorithm::Crc32Iscsi); self.width + self.parity];
         let visit = |stripe: usize, block: &[u8]| digests[stripe].update(block);
-        let (p, q) = self.encode(&data, self.parity == 2, visit);
+        let (p, q) = self.encode(&data, self.parity == 2, visit)?;
         data.extend([p].into_iter().chain(q).map(Buffer::freeze));
         let with_checksum = |(bytes, digest): (_, Digest)| ChecksummedStripe {
             bytes,
             checksum: digest.finalize() as u32,
         };
-        data.into_iter().zip(digests).map(with_checksum).collect()
+        Ok(data.into_iter().zip(digests).map(with_checksum).collect())
     }
 
     /// The stripe at `target`, from any `width` others with their places.
-    pub fn rebuild(self, target: usize, others: &[(usize, Bytes)]) -> Bytes {
+    pub fn rebuild(self, target: usize, others: &[(usize, Bytes)]) -> Result<Bytes, NoMemory> {
         let stripe = |at| others.iter().find(|(other, _)| *other == at).map(|(_, bytes)| bytes);
         let (p_at, q_at) = (self.width, self.width + 1);
         let unread = (0..q_at).find(|at| *at != target && stripe(*at).is_none()).unwrap_or(q_at);
         let data: Vec<_> = (0..p_at).map(|at| stripe(at).cloned().unwrap_or_default()).collect();
 
         // Once the known stripes are subtracted from P and Q, the rest is due to the two unknown ones.
-        let (mut p, q) = self.encode(&data, unread != q_at, |_, _| ());
+        let (mut p, q) = self.encode(&data, unread != q_at, |_, _| ())?;
         stripe(p_at).inspect(|stored| add(&mut p, stored));
-        let Some(mut q) = q else { return p.freeze() };
+        let Some(mut q) = q else { return Ok(p.freeze()) };
         stripe(q_at).inspect(|stored| add(&mut q, stored));
 
         // Cramer's rule, for two equations in those two stripes.
@@ -69,7 +70,7 @@ impl Shape {
         for (p, q) in p.iter_mut().zip(&*q) {
             *p = of_p[usize::from(*p)] ^ of_q[usize::from(*q)];
         }
-        p.freeze()
+        Ok(p.freeze())
     }
 
     /// The factors of the stripe at `index` in the equations of P and of Q.
@@ -88,8 +89,9 @@ impl Shape {
         data: &[Bytes],
         wants_q: bool,
         mut visit: impl FnMut(usize, &[u8]),
-    ) -> (Buffer, Option<Buffer>) {
-        let (mut p, mut q) = (Buffer::new(self.length), wants_q.then(|| Buffer::new(self.length)));
+    ) -> Result<(Buffer, Option<Buffer>), NoMemory> {
+        let mut p = Buffer::new(self.length)?;
+        let mut q = wants_q.then(|| Buffer::new(self.length)).transpose()?;
         let mut q_blocks = q.iter_mut().flat_map(|q| q.chunks_mut(BLOCK));
         for (index, p) in p.chunks_mut(BLOCK).enumerate() {
             let mut q = q_blocks.next();
@@ -106,7 +108,7 @@ impl Shape {
             visit(self.width, p);
             q.inspect(|q| visit(self.width + 1, q));
         }
-        (p, q)
+        Ok((p, q))
     }
 }
 
@@ -155,7 +157,8 @@ mod tests {
         let data: Bytes = (0..120_001).map(|n| sheaf_core::codec::scramble(n) as u8).collect();
         let stripes: Vec<_> = data.chunks(50_000).map(Bytes::copy_from_slice).collect();
         for parity in 1..=2 {
-            let group = Shape { width: 3, parity, length: 50_000 }.complete(stripes.clone());
+            let group =
+                Shape { width: 3, parity, length: 50_000 }.complete(stripes.clone()).unwrap();
             assert!(group.iter().all(|stripe| stripe.checksum == checksum(&stripe.bytes)));
             let sum_at =
                 |at| group[..4].iter().filter_map(|s| s.bytes.get(at)).fold(0, |a, b| a ^ b);
@@ -169,7 +172,7 @@ mod tests {
     fn double_parity_is_what_it_has_always_been() {
         let data: Bytes = (0..140_001u64).map(|n| (n * n / 7) as u8).collect();
         let stripes: Vec<_> = data.chunks(9000).map(Bytes::copy_from_slice).collect();
-        let group = Shape { width: 16, parity: 2, length: 9000 }.complete(stripes);
+        let group = Shape { width: 16, parity: 2, length: 9000 }.complete(stripes).unwrap();
         assert_eq!([group[16].checksum, group[17].checksum], [3_232_746_816, 3_799_426_268]);
     }
 
@@ -177,11 +180,12 @@ mod tests {
     fn any_two_stripes_of_the_widest_group_are_rebuilt() {
         let data: Bytes = (0..140_001).map(|n| sheaf_core::codec::scramble(n) as u8).collect();
         let shape = Shape { width: 16, parity: 2, length: 9000 };
-        let group = shape.complete(data.chunks(9000).map(Bytes::copy_from_slice).collect());
+        let group =
+            shape.complete(data.chunks(9000).map(Bytes::copy_from_slice).collect()).unwrap();
         for (target, other) in (0..18).flat_map(|a| (0..18).map(move |b| (a, b))) {
             let others = (0..18).filter(|at| ![target, other].contains(at)).take(16);
             let others: Vec<_> = others.map(|at| (at, group[at].bytes.clone())).collect();
-            assert!(shape.rebuild(target, &others).starts_with(&group[target].bytes));
+            assert!(shape.rebuild(target, &others).unwrap().starts_with(&group[target].bytes));
         }
     }
 
@@ -192,7 +196,8 @@ mod tests {
 
     #[test]
     fn a_group_of_one_stripe_is_a_mirror() {
-        let group = Shape { width: 1, parity: 2, length: 4 }.complete(vec![Bytes::from("abc")]);
+        let group =
+            Shape { width: 1, parity: 2, length: 4 }.complete(vec![Bytes::from("abc")]).unwrap();
         assert!(group[1..].iter().all(|parity| parity.bytes == "abc\0"));
     }
 
@@ -208,7 +213,7 @@ mod tests {
             let length = data.len().div_ceil(width).next_multiple_of(2);
             let stripes: Vec<_> = data.chunks(length).map(Bytes::copy_from_slice).collect();
             let shape = Shape { width: stripes.len(), parity, length };
-            let stripes: Vec<_> = shape.complete(stripes).into_iter().map(|one| one.bytes).collect();
+            let stripes: Vec<_> = shape.complete(stripes).unwrap().into_iter().map(|one| one.bytes).collect();
 
             let start = start % length;
             let end = (start + range_length).min(length);
@@ -220,7 +225,7 @@ mod tests {
             let shape = Shape { length: end - start, ..shape };
             let mut expected = cut(&stripes[lost[0]]).to_vec();
             expected.resize(shape.length, 0);
-            prop_assert_eq!(shape.rebuild(lost[0], &others), expected);
+            prop_assert_eq!(shape.rebuild(lost[0], &others).unwrap(), expected);
         }
     }
 }

@@ -11,12 +11,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{Either, join_all};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use sheaf_core::hedge::{GroupRead, ReadAction, ReadEvent, StoreError};
 use sheaf_core::image::{Blob, Entry, Group};
+use sheaf_core::memory::NoMemory;
 use sheaf_core::message::server::Read;
 use sheaf_core::{ByteRange, ObjectId, ServerId, SheafError, Status, timeouts};
-use sheaf_net::{Buffer, Bulk, Permit};
+use sheaf_net::{Buffer, Bulk, LinkError, Permit, ensure_room};
 
 use super::Servers;
 use super::parity::Shape;
@@ -34,17 +35,26 @@ pub(super) enum RebuildMemory {
     Reserved,
 }
 
+/// Says whether others need the memory that a reader's caller holds.
+pub type OthersWait = Arc<dyn Fn() -> bool + Send + Sync>;
+
 /// Reads blobs.
 pub struct Reader {
     servers: Arc<Servers>,
     suspects: BTreeSet<ServerId>,
+    others_wait: Option<OthersWait>,
     traffic: AtomicU64,
 }
 
 impl Reader {
     /// A reader that asks `suspects`, like servers that are down, only as a last resort.
     pub fn new(servers: &Arc<Servers>, suspects: BTreeSet<ServerId>) -> Self {
-        Self { servers: servers.clone(), suspects, traffic: AtomicU64::new(0) }
+        Self { servers: servers.clone(), suspects, others_wait: None, traffic: AtomicU64::new(0) }
+    }
+
+    /// The same reader, but it hardly waits for a server that is down while `others_wait`.
+    pub fn making_way(self, others_wait: OthersWait) -> Self {
+        Self { others_wait: Some(others_wait), ..self }
     }
 
     /// The bytes of `blob` in `range`, in order, in several chunks.
@@ -90,22 +100,23 @@ impl Reader {
                 ReadAction::Fetch(id, stripe, range) => {
                     let into = place.and_then(|place| part_for(place, wanted, (stripe, range)));
                     let fetch = self.fetch(group, stripe, range, into);
-                    pending.push(Either::Left(fetch.map(move |got| ReadEvent::Fetched(id, got))));
+                    pending
+                        .push(Either::Left(fetch.map_ok(move |got| ReadEvent::Fetched(id, got))));
                 }
                 ReadAction::StartTimer(id, limit) => {
-                    let timer = host.sleep(limit).map(move |()| ReadEvent::TimerFired(id));
+                    let timer = host.sleep(limit).map(move |()| Ok(ReadEvent::TimerFired(id)));
                     pending.push(Either::Right(Either::Left(timer)));
                 }
                 ReadAction::ReserveMemory if memory == RebuildMemory::Reserved => {
                     read.handle(ReadEvent::MemoryReserved)?;
                 }
                 ReadAction::ReserveMemory => {
-                    pending
-                        .push(Either::Right(Either::Right(self.reserve(group, wanted, &permit))));
+                    let reserved = self.reserve(group, wanted, &permit).map(Ok);
+                    pending.push(Either::Right(Either::Right(reserved)));
                 }
                 ReadAction::Rebuild { stripe, length, sources } => {
                     let (width, parity, length) = (group.width(), group.parity(), length as usize);
-                    let bytes = Shape { width, parity, length }.rebuild(stripe, &sources);
+                    let bytes = Shape { width, parity, length }.rebuild(stripe, &sources)?;
                     read.handle(ReadEvent::Rebuilt(stripe, bytes))?;
                 }
                 // Everything that is ready is taken, so that an answer beats a timer that ran out
@@ -113,7 +124,7 @@ impl Reader {
                 ReadAction::Wait => {
                     let mut ready = pending.next().await;
                     while let Some(event) = ready {
-                        read.handle(event)?;
+                        read.handle(event?)?;
                         ready = pending.next().now_or_never().flatten();
                     }
                 }
@@ -148,7 +159,8 @@ impl Reader {
             };
             for (index, read) in join_all(reachable.map(check)).await {
                 let stripe = group.stripes[index];
-                mismatches.extend(read.is_err().then_some((stripe.server, stripe.object)));
+                let is_mismatch = matches!(read, Ok(Err(_)));
+                mismatches.extend(is_mismatch.then_some((stripe.server, stripe.object)));
             }
         }
         mismatches
@@ -159,29 +171,33 @@ impl Reader {
         self.suspects.contains(&server) || self.servers.is_down(server)
     }
 
-    /// Reads a range of one stripe from its server, which must have all of that range.
+    /// Reads a range of one stripe from its server, which must have all of that range. Parity can
+    /// make up for the inner error, and not for this process's lack of memory.
     async fn fetch(
         &self,
         group: &Group,
         index: usize,
         range: ByteRange,
         reply_into: Option<Buffer>,
-    ) -> Result<Bytes, StoreError> {
+    ) -> Result<Result<Bytes, StoreError>, NoMemory> {
         let stripe = group.stripes[index];
         let offset = u64::from(stripe.slot) * self.servers.cluster.stripe + range.start;
         let checksum = Some(stripe.checksum);
         let request = Read { object: stripe.object, offset, length: range.len() as u32, checksum };
-        let bulk = Bulk { parts: Vec::new(), checksum: None, reply_into };
-        let reply = async { self.servers.peer(stripe.server)?.exchange(&request, bulk).await };
-        match reply.await {
+        let bulk = Bulk { reply_into, ..Bulk::default() };
+        let others_wait = || self.others_wait.as_ref().is_some_and(|others_wait| others_wait());
+        let reply =
+            async { self.servers.peer(stripe.server)?.read(&request, bulk, others_wait).await };
+        Ok(match reply.await {
             Ok((Ok(()), bytes)) if bytes.len() as u64 == range.len() => {
                 self.traffic.fetch_add(range.len(), Relaxed);
                 Ok(bytes)
             }
             Ok((Ok(()), _)) => Err(StoreError::NoAnswer(stripe.server, "a short answer".into())),
             Ok((Err(error), _)) => Err(StoreError::Server(stripe.server, error)),
+            Err(LinkError::NoMemory(error)) => return Err(error),
             Err(error) => Err(StoreError::NoAnswer(stripe.server, error.to_string())),
-        }
+        })
     }
 }
 
@@ -227,7 +243,9 @@ impl SegmentReader for Reader {
     }
 
     async fn read_whole(&self, blob: &Blob) -> Result<Vec<u8>, SheafError> {
-        Ok(self.read(blob, ByteRange::at(0, blob.length())).await?.concat())
+        let chunks = self.read(blob, ByteRange::at(0, blob.length())).await?;
+        ensure_room(blob.length() as usize)?;
+        Ok(chunks.concat())
     }
 
     /// This leaves out what rebuilding needs, which has a budget of its own.

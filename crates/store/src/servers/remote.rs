@@ -13,8 +13,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use sheaf_core::hedge::LastResort;
 use sheaf_core::message::Request;
-use sheaf_core::message::server::Probe;
+use sheaf_core::message::server::{Probe, Read};
 use sheaf_core::{Cluster, ServerId, timeouts};
 use sheaf_net::{Bulk, Host, LinkError, Peer};
 
@@ -29,6 +30,7 @@ pub struct Remote {
     /// A second link, for probes. A server stops reading the first when it has no room for writes.
     bypass: Peer,
     stalls: Arc<Mutex<Stalls>>,
+    last_resort: Mutex<LastResort>,
     is_monitored: AtomicBool,
     this: Weak<Self>,
 }
@@ -49,6 +51,7 @@ impl Remote {
             peer: peer(),
             bypass: peer(),
             stalls: stalls.clone(),
+            last_resort: Mutex::default(),
             is_monitored: AtomicBool::new(false),
             this: this.clone(),
         })
@@ -59,12 +62,30 @@ impl Remote {
         Ok(self.exchange(request, Vec::new()).await?.0)
     }
 
+    /// As [`Self::call`], with a deadline of the caller's.
+    pub(super) async fn call_within<R: Request>(
+        &self,
+        request: &R,
+        deadline_ticks: u32,
+    ) -> Result<R::Reply, LinkError> {
+        Ok(self.exchange_within(request, Vec::new(), deadline_ticks).await?.0)
+    }
+
     /// Sends a request at most once, and waits for its reply until the server is silent, its disk
     /// has hung, or the deadline has passed.
     pub async fn exchange<R: Request>(
         &self,
         request: &R,
         bulk: impl Into<Bulk>,
+    ) -> Result<(R::Reply, Bytes), LinkError> {
+        self.exchange_within(request, bulk, timeouts::request_deadline_ticks::<R>()).await
+    }
+
+    async fn exchange_within<R: Request>(
+        &self,
+        request: &R,
+        bulk: impl Into<Bulk>,
+        deadline_ticks: u32,
     ) -> Result<(R::Reply, Bytes), LinkError> {
         let mut unanswered = MonitorOnDrop(Some(self));
         tokio::select! {
@@ -73,7 +94,42 @@ impl Remote {
                 unanswered.0 = None;
                 answer.map_err(|error| self.hung_disk().unwrap_or(error))
             }
-            error = self.give_up(timeouts::request_deadline_ticks::<R>()) => Err(error),
+            error = self.give_up(deadline_ticks) => Err(error),
+        }
+    }
+
+    /// As [`Self::exchange`]. While `others_wait` for the caller's memory, a server that is down
+    /// gets only the time that [`LastResort`] allows.
+    pub(super) async fn read(
+        &self,
+        request: &Read,
+        bulk: Bulk,
+        others_wait: impl Fn() -> bool,
+    ) -> Result<(<Read as Request>::Reply, Bytes), LinkError> {
+        tokio::select! {
+            biased;
+            error = self.make_way(others_wait) => Err(error),
+            answer = self.exchange(request, bulk) => {
+                answer.inspect(|_| self.last_resort.lock().answered())
+            }
+        }
+    }
+
+    /// Completes when a read must end for the sake of others.
+    async fn make_way(&self, others_wait: impl Fn() -> bool) -> LinkError {
+        loop {
+            let mut pause = timeouts::request_tick(&self.cluster);
+            // `is_down` dials again, which finds a server that is back although no read is sent.
+            if let Some(error) = self.last_error()
+                && others_wait()
+                && self.is_down()
+            {
+                pause = self.last_resort.lock().patience(&self.cluster, self.host.now());
+                if pause.is_zero() {
+                    return error;
+                }
+            }
+            self.host.sleep(pause).await;
         }
     }
 

@@ -3,7 +3,8 @@
 //! A long sync cannot be told from a hung one until it ends. Working around a few servers is safe
 //! either way, so a stall of `suspect_after` is enough for that. If many disks stall together,
 //! they probably share a busy device or are all overloaded. Giving up on those would fail a call
-//! that can still succeed, so they get much longer.
+//! that can still succeed, so they get much longer. They get that once between them, or a small
+//! call would wait that long again for each further disk that it turns to.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -42,7 +43,24 @@ impl Stalls {
     pub fn is_hung(&self, server: ServerId, now: Duration) -> bool {
         let stall = self.stall(server);
         stall >= timeouts::longest_shared_stall(&self.cluster)
-            || (stall >= timeouts::hung_disk(&self.cluster) && !self.are_many_stalling(now))
+            || (stall >= timeouts::hung_disk(&self.cluster)
+                && (!self.are_many_stalling(now) || self.have_many_hung()))
+    }
+
+    /// If many disks were waited for, and have only just been given up, for how long they have hung.
+    pub fn hung_for(&self, now: Duration) -> Duration {
+        let given_up = timeouts::longest_shared_stall(&self.cluster);
+        let recent = given_up..given_up + timeouts::stall_memory(&self.cluster);
+        let longest = self.current.values().copied().filter(|stall| recent.contains(stall)).max();
+        longest.filter(|_| self.are_many_stalling(now)).unwrap_or_default()
+    }
+
+    /// Whether more failure domains than parity covers have stalled for longer than any slow disk.
+    fn have_many_hung(&self) -> bool {
+        let limit = timeouts::longest_shared_stall(&self.cluster);
+        let hung = self.cluster.servers.iter().filter(|server| self.stall(server.id) >= limit);
+        let domains = hung.map(|server| server.failure_domain.as_ref().ok_or(server.id));
+        domains.collect::<BTreeSet<_>>().len() > self.cluster.parity.into()
     }
 
     /// Whether the failure domains that have stalled recently outnumber the parity stripes by more
@@ -93,6 +111,15 @@ mod tests {
         assert!(!is_hung(stalls(10, 1, 3)));
         assert!(is_hung(stalls(12, 3, 3)), "they are all in one failure domain");
         assert!(!is_hung(stalls(2, 1, 1)), "the other server cannot hold a group alone");
+    }
+
+    #[test]
+    fn once_many_disks_have_hung_no_further_one_is_waited_for() {
+        let mut stalls = stalls(10, 1, 5);
+        assert_eq!(stalls.hung_for(Duration::ZERO), Duration::ZERO);
+        (1..3).for_each(|id| stalls.report(ServerId(id), 41 * SECOND, Duration::ZERO));
+        assert!(stalls.is_hung(ServerId(0), Duration::ZERO));
+        assert_eq!(stalls.hung_for(Duration::ZERO), 41 * SECOND);
     }
 
     #[test]

@@ -134,7 +134,7 @@ impl Writer {
         let length = data.len().div_ceil(width).next_multiple_of(page);
         let stripes: Vec<_> = data.chunks(length).map(|chunk| data.slice_ref(chunk)).collect();
         let shape = Shape { width: stripes.len(), parity: self.parity.into(), length };
-        let placed = self.place(&shape.complete(stripes), Vec::new()).await?;
+        let placed = self.place(&shape.complete(stripes)?, Vec::new()).await?;
         Ok(placed.map(|stripes| Group {
             length: data.len() as u32,
             stripe_length: length as u32,
@@ -201,7 +201,7 @@ impl Writer {
         async move {
             let (object, length) = (self.object, bytes.len() as u64);
             let stripe = Stripe { server, object, slot, checksum };
-            let bulk = Bulk { parts: vec![bytes], checksum: Some(checksum), reply_into: None };
+            let bulk = Bulk { parts: vec![bytes], checksum: Some(checksum), ..Bulk::default() };
             let offset = u64::from(slot) * self.servers.cluster.stripe;
             let request = Write { object, offset, client: self.servers.client };
             let reply = async { self.servers.peer(server)?.exchange(&request, bulk).await };

@@ -8,6 +8,8 @@ use crate::record::{Effect, Fault, Promise, Request, Time, Violation};
 
 /// How soon after a rank's death the others must have an outcome.
 const NOTICE: Time = 30.0;
+/// How soon a call must be refused once too few servers are left.
+const REFUSAL: Time = 60.0;
 
 pub fn check(history: &History, call: &Call, allowances: &Allowances, summary: &mut Summary) {
     let skew = allowances.skew();
@@ -36,6 +38,11 @@ pub fn check(history: &History, call: &Call, allowances: &Allowances, summary: &
         summary.peak("seconds from a rank's death to the others' outcome", wait);
         let late = || Promise::Progress.broken(format!("{call} ended {wait:.1} s after a death"));
         summary.violations.extend((wait > NOTICE + skew).then(late));
+    }
+    if let Some(wait) = case.wait_without_servers() {
+        summary.peak("seconds that a call waited while too few servers were left", wait);
+        let late = || Promise::Progress.broken(format!("{call} waited {wait:.1} s for servers"));
+        summary.violations.extend((wait > REFUSAL + skew).then(late));
     }
     case.tally(ended, summary);
 }
@@ -117,6 +124,24 @@ impl Case<'_> {
             return None;
         };
         self.call.returns.iter().map(|one| one.at - one.entered.max(*since)).reduce(Time::max)
+    }
+
+    /// The longest that the call waited in an outage, after all else that it may wait for was over:
+    /// its last rank, its own nodes, and the catalog. A save that has committed may wait for a quorum.
+    fn wait_without_servers(&self) -> Option<Time> {
+        let call = self.call;
+        if matches!(call.request, Request::Save { .. }) && call.error().is_none() {
+            return None;
+        }
+        let ended = call.returns.iter().map(|one| one.at).reduce(Time::max)?;
+        let is_outage = |fault: &Fault| matches!(fault.effect, Effect::Outage | Effect::FullDisks);
+        let (outages, others): (Vec<_>, Vec<_>) =
+            self.faults.iter().partition(|(fault, _)| is_outage(fault));
+        let entries = call.returns.iter().map(|one| one.entered);
+        let ready =
+            others.into_iter().map(|it: &(Fault, Time)| it.1).chain(entries).reduce(Time::max)?;
+        let wait = |(fault, over): &(Fault, Time)| ended.min(*over) - ready.max(fault.since);
+        outages.into_iter().map(wait).reduce(Time::max)
     }
 
     fn tally(&self, ended: Time, summary: &mut Summary) {

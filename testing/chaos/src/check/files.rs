@@ -3,7 +3,7 @@
 //! A save counts as committed once a rank has seen it succeed, or a load has found its signature.
 //! One whose ranks all died, and which nobody read, may have gone either way.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sheaf_core::{Checkpoint, Status};
 
@@ -92,10 +92,24 @@ impl File<'_> {
         self.saves.values().any(|save| may_have_won(save) && is_in_time(save))
     }
 
+    /// Whether a checkpoint that was the newest at some time in `call` may have expired by its end.
+    fn newest_may_expire(&self, call: &Call) -> bool {
+        let newest = self.newest_before(call);
+        let numbers = self.saves.values().map(|save| save.number);
+        let later: BTreeSet<_> =
+            numbers.filter(|it| Some(*it) > newest && self.may_exist(*it, call)).collect();
+        let candidates = later.len() + usize::from(newest.is_some());
+        call.who.in_folder && candidates > call.who.keep as usize
+    }
+
     fn check_status(&self, call: &Call) -> Option<Violation> {
         let newest = self.newest_before(call);
         let was_committed = |number| Some(number) <= newest && self.commits.contains_key(&number);
         let successor = |Checkpoint(number)| Checkpoint(number + u64::from(call.who.keep) * STRIDE);
+        let may_have_expired = |number| match number {
+            Some(number) => self.may_exist(successor(number), call),
+            None => self.newest_may_expire(call),
+        };
         let answer = call.returns.first()?.answer.as_ref().map_err(|error| error.status);
         let (promise, how) = match (&call.request, answer) {
             (Request::Load { number: None, .. }, Ok(answer)) if Some(answer.number) < newest => {
@@ -106,9 +120,7 @@ impl File<'_> {
             {
                 (Promise::Durable, "did not find a checkpoint that had succeeded")
             }
-            (Request::Load { number, .. }, Err(Status::Expired))
-                if number.is_none_or(|number| !self.may_exist(successor(number), call)) =>
-            {
+            (Request::Load { number, .. }, Err(Status::Expired)) if !may_have_expired(*number) => {
                 (Promise::Durable, "was told of a checkpoint's expiry, which was not due")
             }
             (Request::Save { number, .. }, Err(Status::Conflict))

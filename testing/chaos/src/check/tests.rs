@@ -18,6 +18,7 @@ const STRAY: Layout = Layout { seed: 3 << 40, ..SECOND };
 struct Records {
     files: Vec<Vec<Line>>,
     runs: u64,
+    in_folder: bool,
     allowances: Allowances,
 }
 
@@ -38,7 +39,14 @@ impl Records {
     ) -> &mut Self {
         self.runs += 1;
         for rank in (0..RANKS).map(Rank) {
-            let who = Who { run: self.runs, rank, size: RANKS, node: "n0".into(), keep: 2 };
+            let who = Who {
+                run: self.runs,
+                rank,
+                size: RANKS,
+                node: "n0".into(),
+                keep: 2,
+                in_folder: self.in_folder,
+            };
             let mut events = vec![Event::Started(who), Event::Entered(request.clone())];
             events.extend(
                 answer(rank).into_iter().flat_map(|got| [Event::Returned(got), Event::Left]),
@@ -138,6 +146,25 @@ fn what_succeeded_must_stay() {
     }
     let mut records = Records::honest();
     records.fail(load(None), Status::Corrupt).fault(Effect::Outage).breaks(&[Promise::Durable]);
+}
+
+#[test]
+fn the_newest_expires_under_its_reader_only_in_a_folder_and_only_after_enough_saves() {
+    let expired_during = |numbers: &[u64], in_folder| {
+        let mut records = Records { in_folder, ..Records::honest() };
+        records.fail(load(None), Status::Expired);
+        // Each rank has started and entered the call, and returns only after the saves.
+        for lines in records.files.iter_mut().rev().take(RANKS as usize) {
+            lines[2..].iter_mut().for_each(|line| line.at += 3.0);
+        }
+        for &number in numbers {
+            records.save(number, Layout { seed: number << 40, ..FIRST });
+        }
+        records
+    };
+    expired_during(&[6, 8], true).breaks(&[]);
+    expired_during(&[6], true).breaks(&[Promise::Durable]);
+    expired_during(&[6, 8], false).breaks(&[Promise::Durable]);
 }
 
 #[test]
@@ -262,7 +289,14 @@ fn a_flat_file_is_held_to_what_a_load_is() {
         let (mut records, mut image) = (Records::honest(), Vec::new());
         saves.iter().for_each(|layout| layout.apply(&mut image));
         records.runs += 1;
-        let who = Who { run: 0, rank: Rank(0), size: 1, node: PLAIN_READER.into(), keep: 2 };
+        let who = Who {
+            run: 0,
+            rank: Rank(0),
+            size: 1,
+            node: PLAIN_READER.into(),
+            keep: 2,
+            in_folder: true,
+        };
         let answer = expected(Answer::UNNUMBERED, &image, &FIRST.to_load(Rank(0), 1));
         let answer = answer.ok_or(Status::NotCommitted.because("no such file"));
         records.event(vec![
@@ -286,4 +320,16 @@ fn no_fault_excuses_a_broken_invariant() {
     let mut records = Records::honest();
     records.call(save(6, STRAY), |_| Some(Err(error.clone()))).fault(Effect::Outage);
     records.breaks(&[Promise::Progress]);
+}
+
+#[test]
+fn a_call_must_be_refused_within_a_minute_of_an_outage() {
+    for (wait, broken) in [(59.0, &[][..]), (61.0, &[Promise::Progress])] {
+        let mut records = Records::honest();
+        records.fail(load(None), Status::Unavailable).fault(Effect::Outage);
+        let lines = records.files.iter_mut().rev().take(RANKS as usize + 1).flatten();
+        let is_end = |line: &&mut Line| matches!(line.event, Event::Returned(_) | Event::Fault(_));
+        lines.filter(is_end).for_each(|line| line.at += wait);
+        records.breaks(broken);
+    }
 }

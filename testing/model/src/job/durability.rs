@@ -7,8 +7,9 @@
 
 use std::sync::Arc;
 
+use sheaf_core::band::Band;
 use sheaf_core::durable::{Action, Event, MakeDurable, Origin, SavedCell, UnconfirmedParts};
-use sheaf_core::image::{Index, LostParts, Manifest, Part, Root, Segment, Slice};
+use sheaf_core::image::{Index, LostParts, Manifest, Part, Root, Segment};
 use sheaf_core::message::aggregator::{Done, Task, TaskResult};
 use sheaf_core::message::server::ServerError;
 use sheaf_core::retry::may_pass;
@@ -69,7 +70,7 @@ impl Durability {
         scenario: &Scenario,
     ) -> (Self, Next) {
         let layers = [written, inherited].into_iter().filter(|parts| !parts.is_empty());
-        let layers = layers.map(|parts| vec![Slice::whole(segment(parts, 0))]).collect();
+        let layers = layers.map(|parts| vec![Band::whole(segment(parts, 0))]).collect();
         let (manifests, origin) = (vec![Manifest { layers }], Origin::Save(vec![CELL]));
         let machine = MakeDurable::new(attempt, &Default::default(), manifests, origin).into();
         let mut this = Self { machine, lacking: UnconfirmedParts::new(), remedy: None };

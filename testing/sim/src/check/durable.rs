@@ -3,6 +3,7 @@
 //! At the moment of a success the disks are copied into a world of their own. There the power fails
 //! everywhere, and as many failure domains are lost as parity should cover. The image must read as
 //! the model says, and every other server must have all its parts, so that any choice would do.
+//! A disk that had failed before the confirmation is not copied, and does not count as a loss.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -48,7 +49,9 @@ fn survive(world: &World, root: Root, image: Arc<Image>, sealed: Duration) {
     let lost: BTreeSet<_> = lost.map(|server| server.id).collect();
     let copy = World::new(SharedRng::new(world.rng.any()), cluster.clone(), None);
     for id in cluster.servers.iter().map(|server| server.id).filter(|id| !lost.contains(id)) {
-        copy.disk(id).restore(&world.disk(id).snapshot());
+        if !world.fault_log.has_disk_failed_before(id, sealed) {
+            copy.disk(id).restore(&world.disk(id).snapshot());
+        }
         copy.disk(id).crash(copy.rng.any());
         let server = copy.clone();
         let main = |host| async move {
@@ -90,8 +93,8 @@ async fn read_back(
     if !lacking.is_empty() {
         return Err(format!("it also lacks {lacking:?}").into());
     }
-    if let Some(slice) = manifest.layers.first().and_then(|layer| layer.first())
-        && reader.entries(&slice.segment).await?.iter().any(|entry| entry.data.groups().len() > 1)
+    if let Some(member) = manifest.bands().next().and_then(|band| band.members().next())
+        && reader.entries(&member.segment).await?.iter().any(|entry| entry.data.groups().len() > 1)
     {
         world.count("regrouped");
     }

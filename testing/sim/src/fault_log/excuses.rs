@@ -8,9 +8,10 @@
 //! | `UNAVAILABLE`, for an attempt that the catalog lost | a catalog that was outdated during the call |
 //! | `PEER_LOST`, for a job that the catalog lost | the same during the job, and no quorum between its join and that rollback |
 //! | `NO_SPACE` | too few servers, of which one is full |
-//! | `CORRUPT` | more lost than parity covers |
+//! | `CORRUPT` | more lost, and not yet repaired, than parity covers |
 //!
 //! Any other fault of the job's nodes or of the catalog may only cost the time that it lasts.
+//! No fault lets a call take for ever: see [`super::time_limits`].
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -28,14 +29,6 @@ const SHORTEST_BREAK: Duration = Duration::from_secs(1);
 /// A server or an aggregator whose frames take longer than this can miss a deadline of 4 s, and so
 /// counts as paused. One that is slowed less must be used.
 const CRAWL: Duration = Duration::from_secs(1);
-/// Ample for working around all tolerable faults at once, and far less than a fault can last.
-pub const LONGEST_CALL: Duration = Duration::from_secs(30);
-/// What [`LONGEST_CALL`] has room for: an election in the catalog, and pauses of the job's ranks.
-const ELECTION: Duration = Duration::from_secs(2);
-const PAUSES: Duration = Duration::from_secs(18);
-/// The longest that a save may take at full size, by `docs/benchmarking.md`. Only this limit holds
-/// while a server is slow, because its syncs are waited for.
-const CEILING: Duration = Duration::from_secs(240);
 
 impl FaultLog {
     /// Whether the promises let a call in `span` fail with `status`, whatever it asked for.
@@ -46,6 +39,7 @@ impl FaultLog {
         let is_full = |fault: &LoggedFault| {
             fault.effect == Effect::Full && fault.has_effect_at(span.call_began)
         };
+        let is_lost = |fault: &LoggedFault| fault.is_loss() && fault.has_effect_at(span.call_began);
         match status {
             // A rank that gives up on the catalog never arrives.
             Status::PeerLost => self.may_lose_run(span) || self.finds_no_catalog(span),
@@ -55,7 +49,7 @@ impl FaultLog {
                     || self.awaits_absent_server(span.call_began)
             }
             Status::NoSpace => self.has_too_few(span) && self.any(is_full),
-            Status::Corrupt => self.exceeds_parity(),
+            Status::Corrupt => self.domains(is_lost).len() > self.cluster.parity.into(),
             _ => false,
         }
     }
@@ -89,26 +83,6 @@ impl FaultLog {
             let end = if rollback.from >= began { rollback.from } else { rollback.until };
             self.onsets(began).filter(|moment| *moment <= end).any(lacks_quorum)
         })
-    }
-
-    /// How long a call in `span` may take, unless it may fail. It may wait for its own nodes and
-    /// for the catalog, but for no server or aggregator that it can do without.
-    pub fn time_allowed(&self, span: Span) -> Option<Duration> {
-        if self.cluster.folder.is_some() {
-            return self.time_allowed_in_folder(span);
-        }
-        let since = span.call_began;
-        let is_slow = |fault: &LoggedFault| !fault.delay().is_zero() && fault.has_effect_at(since);
-        let working = if self.domains(is_slow).is_empty() { LONGEST_CALL } else { CEILING };
-        let is_pause = |fault: &LoggedFault| fault.effect == Effect::Paused;
-        let is_stranded = self.is_ever_short(span, true);
-        let waiting =
-            self.total(since, |fault| fault.site == Site::Catalog).saturating_sub(ELECTION)
-                + self.total(since, |h| span.has(h.site) && is_pause(h)).saturating_sub(PAUSES)
-                + self.total(since, |h| span.has(h.site) && !is_pause(h))
-                + self.total(since, |h| is_stranded && h.lane == Some(span.lane));
-        let may_fail = [Status::PeerLost, Status::Unavailable].map(|one| self.excuse(one, span));
-        (!may_fail.contains(&true)).then_some(working + waiting + *self.queue.lock())
     }
 
     /// Whether the job's nodes and the catalog have had no fault but the deaths of ranks.
@@ -169,22 +143,26 @@ impl FaultLog {
         self.is_ever_short(span, self.has_silent_node(span, is_own))
     }
 
-    /// Whether, at some moment of the call, it had no aggregator or more than parity's worth of
-    /// servers was out of order.
-    fn is_ever_short(&self, span: Span, counts_own_cuts: bool) -> bool {
+    /// Whether the call was short of servers or aggregators at some moment.
+    pub(super) fn is_ever_short(&self, span: Span, counts_own_cuts: bool) -> bool {
+        let lane = counts_own_cuts.then_some(span.lane);
+        self.onsets(span.call_began).any(|moment| self.is_short_at(moment, lane))
+    }
+
+    /// Whether there was no aggregator at `moment`, or servers were out of order in more failure
+    /// domains than parity covers, or too few domains were left for a group. Of the cuts from compute
+    /// nodes, only those from the nodes of `lane` count.
+    pub(super) fn is_short_at(&self, moment: Duration, lane: Option<usize>) -> bool {
         let parity = usize::from(self.cluster.parity);
-        let in_service = self.cluster.servers.iter().filter(|server| !server.retired);
-        let domains: BTreeSet<_> = in_service.map(|server| &server.failure_domain).collect();
-        let is_short_at = |moment: Duration| {
-            let is_out =
-                |fault: &LoggedFault| fault.is_out_at(moment, counts_own_cuts.then_some(span.lane));
-            let is_gone = |site| self.any(|fault| fault.site == site && is_out(fault));
-            // A job that runs its own aggregators never lacks one.
-            let listed = &self.cluster.aggregators;
-            self.domains(is_out).len() > parity.min(domains.len() - parity - 1)
-                || !listed.is_empty() && listed.iter().all(|one| is_gone(Site::Aggregator(one.id)))
-        };
-        self.onsets(span.call_began).any(is_short_at)
+        let is_out = |fault: &LoggedFault| fault.is_out_at(moment, lane);
+        let is_gone = |site| self.any(|fault| fault.site == site && is_out(fault));
+        let left = self.cluster.in_service().filter(|one| !is_gone(Site::Server(one.id)));
+        let domains_left: BTreeSet<_> = left.map(|server| server.domain()).collect();
+        // A job that runs its own aggregators never lacks one.
+        let listed = &self.cluster.aggregators;
+        self.domains(is_out).len() > parity
+            || domains_left.len() <= parity
+            || !listed.is_empty() && listed.iter().all(|one| is_gone(Site::Aggregator(one.id)))
     }
 
     /// The moments, from `since` on, at which a fault began. Only then can things have become
@@ -250,7 +228,7 @@ impl LoggedFault {
         self.from <= moment && self.has_effect_at(moment) && is_noticed && !is_usable
     }
 
-    fn delay(&self) -> Duration {
+    pub(super) fn delay(&self) -> Duration {
         if let Effect::Slowed(delay) = self.effect { delay } else { Duration::ZERO }
     }
 }

@@ -4,10 +4,12 @@
 //! | --- | --- |
 //! | `PEER_LOST` | a rank that died, came too late, or whose own node was silent for 20 s without a break |
 //! | `UNAVAILABLE` | a client whose calls fail, and that has been faulty for 20 s without a break |
+//! | `UNAVAILABLE` | a purge of a file of that very save, which the model keeps track of |
+//! | `DENIED` | a folder that may not be written |
 //! | `NO_SPACE` | a full file system |
 //! | either of the first two, for an attempt that was ended to make room | a full file system, and a death or 30 s of faults |
 //!
-//! A client that hangs or has a stale cache may only cost time, and so may a wrong clock.
+//! A client that hangs may only cost time. A stale cache or a wrong clock may not even cost that.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,7 +18,7 @@ use sheaf_core::Status;
 
 use super::{Effect, FaultLog, LONGEST_CALL, LoggedFault, Span};
 use crate::site::Site;
-use crate::times::SILENCE;
+use crate::times::{REFUSAL, SILENCE};
 
 /// An attempt is renewed every 4 s, so after a fault of this length it has not been renewed for 30
 /// s.
@@ -38,14 +40,14 @@ impl FaultLog {
             |fault: &LoggedFault| matches!(fault.effect, Effect::Fatal | Effect::TooLate);
         let is_silent =
             |fault: &LoggedFault| matches!(fault.effect, Effect::Paused | Effect::Impaired);
-        let hinders_calls =
-            |fault: &LoggedFault| !matches!(fault.effect, Effect::Full | Effect::Stale);
+        let hinders_calls = |fault: &LoggedFault| {
+            !matches!(fault.effect, Effect::Full | Effect::Unwritable | Effect::Purged)
+        };
         let keeps_failing = has(Effect::Failing, span.call_began)
             && self.longest_at_a_node(span, hinders_calls) >= SILENCE;
         let lacks_a_rank =
             self.any(|it| span.has(it.site) && is_fatal(it) && it.from >= span.job_began);
-        let has_lapsed =
-            self.longest_at_a_node(span, |fault| fault.effect != Effect::Stale) >= LEASE;
+        let has_lapsed = self.longest_at_a_node(span, |_| true) >= LEASE;
         let was_evicted = has(Effect::Full, span.job_began) && (lacks_a_rank || has_lapsed);
         let is_full = has(Effect::Full, span.call_began);
         match status {
@@ -53,13 +55,24 @@ impl FaultLog {
                 lacks_a_rank
                     || self.longest_at_a_node(span, is_silent) >= SILENCE
                     // A rank that is refused never arrives.
-                    || (span.is_join && (keeps_failing || is_full))
+                    || (span.is_join && (keeps_failing || is_full || has(Effect::Unwritable, span.job_began)))
                     || was_evicted
             }
             Status::Unavailable => keeps_failing || was_evicted,
             Status::NoSpace => is_full,
+            Status::Denied => has(Effect::Unwritable, span.job_began),
             _ => false,
         }
+    }
+
+    /// Whether `node` or the file system has had a fault that has an effect at `since` or later.
+    pub fn has_fault_at(&self, node: Site, since: Duration) -> bool {
+        self.any(|it| it.reaches(node) && it.has_effect_at(since))
+    }
+
+    /// Whether the job's nodes and the file system have had no fault since the job began.
+    pub fn is_untroubled(&self, span: Span) -> bool {
+        !self.any(|it| span.is_near(it.site) && it.has_effect_at(span.job_began))
     }
 
     /// A command retries only briefly, so any call on the file system that fails may fail the
@@ -68,6 +81,7 @@ impl FaultLog {
         let cause = match status {
             Status::Unavailable => Effect::Failing,
             Status::NoSpace => Effect::Full,
+            Status::Denied => Effect::Unwritable,
             _ => return false,
         };
         self.any(|it| {
@@ -75,14 +89,16 @@ impl FaultLog {
         })
     }
 
-    /// A call may wait for its nodes and their clients, and for a few stale answers to expire.
-    pub(super) fn time_allowed_in_folder(&self, span: Span) -> Option<Duration> {
-        let is_wait =
-            |fault: &LoggedFault| span.is_near(fault.site) && fault.effect != Effect::Stale;
+    /// A call may wait for its nodes and their clients. One that may be refused has longer.
+    pub(super) fn time_allowed_in_folder(&self, span: Span) -> Duration {
+        let is_wait = |fault: &LoggedFault| span.is_near(fault.site);
         let waiting = self.total(span.call_began, is_wait);
         let may_fail = [Status::PeerLost, Status::Unavailable, Status::NoSpace];
         let may_fail = may_fail.into_iter().any(|status| self.excuse_in_folder(status, span));
-        (!may_fail).then_some(LONGEST_CALL + waiting + *self.queue.lock())
+        let is_purged = self.any(|it| {
+            it.effect == Effect::Purged && span.has(it.site) && it.has_effect_at(span.call_began)
+        });
+        if may_fail || is_purged { REFUSAL + waiting } else { LONGEST_CALL + waiting }
     }
 
     /// The longest that the faults which `pick` picks have lasted at any one node of the job.

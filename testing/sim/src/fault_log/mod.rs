@@ -5,15 +5,16 @@
 mod excuses;
 mod folder;
 mod restarts;
+mod time_limits;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sheaf_core::Cluster;
+use sheaf_core::{Cluster, ServerId};
 
-pub use self::excuses::LONGEST_CALL;
+pub use self::time_limits::{Ended, LONGEST_CALL};
 use crate::site::Site;
 
 /// How long after a fault has ended other processes may still act as if it lasted. A dial that
@@ -37,8 +38,10 @@ pub enum Effect {
     Waiting,
     /// The calls of the site's client of the shared folder fail.
     Failing,
-    /// Clients answer from caches.
-    Stale,
+    /// The folder's permissions forbid changes to its own names.
+    Unwritable,
+    /// A purge has taken a file of a save that was under way.
+    Purged,
     /// The catalog has lost changes, and has not been recovered yet.
     Outdated,
     /// A rank has died.
@@ -61,6 +64,8 @@ struct LoggedFault {
     lane: Option<usize>,
     /// The compute node at the other end, if it is a cut from one.
     peer: Option<Site>,
+    /// When it was seen to be repaired, if it is a loss.
+    repaired_at: Option<Duration>,
 }
 
 /// A failure domain, by name.
@@ -72,6 +77,8 @@ pub struct FaultLog {
     /// How long a call may have to wait for other jobs' work. In most scenarios that is zero.
     queue: Mutex<Duration>,
     starts: Mutex<restarts::Starts>,
+    /// The disks that give nothing back just now, and since when.
+    failed_disks: Mutex<BTreeMap<ServerId, Duration>>,
 }
 
 /// When one call and its job began, and in which lane.
@@ -86,7 +93,13 @@ pub struct Span {
 
 impl FaultLog {
     pub fn new(cluster: Arc<Cluster>) -> Self {
-        Self { cluster, all: Mutex::default(), queue: Mutex::default(), starts: Mutex::default() }
+        Self {
+            cluster,
+            all: Mutex::default(),
+            queue: Mutex::default(),
+            starts: Mutex::default(),
+            failed_disks: Mutex::default(),
+        }
     }
 
     pub fn add_queue(&self, work: Duration) {
@@ -94,8 +107,10 @@ impl FaultLog {
     }
 
     pub fn add(&self, site: Site, effect: Effect, from: Duration, length: Duration) {
-        let (until, lane, peer) = (from + length, None, None);
-        self.all.lock().push(LoggedFault { site, effect, from, until, lane, peer });
+        let until = from + length;
+        let fault =
+            LoggedFault { site, effect, from, until, lane: None, peer: None, repaired_at: None };
+        self.all.lock().push(fault);
     }
 
     /// Moves the end of the latest fault that has this `effect`.
@@ -123,7 +138,39 @@ impl FaultLog {
         };
         let (effect, until) = (Effect::Impaired, from + length);
         let peer = ends.into_iter().find(|end| *end != site && matches!(end, Node { .. }));
-        self.all.lock().push(LoggedFault { site, effect, from, until, lane, peer });
+        self.all.lock().push(LoggedFault {
+            site,
+            effect,
+            from,
+            until,
+            lane,
+            peer,
+            repaired_at: None,
+        });
+    }
+
+    pub fn note_disk_failed(&self, server: ServerId, now: Duration) {
+        self.failed_disks.lock().entry(server).or_insert(now);
+    }
+
+    pub fn note_disk_works(&self, server: ServerId) {
+        self.failed_disks.lock().remove(&server);
+    }
+
+    /// Whether the server's disk failed before `moment`, and has given nothing back since.
+    pub fn has_disk_failed_before(&self, server: ServerId, moment: Duration) -> bool {
+        self.failed_disks.lock().get(&server).is_some_and(|since| *since < moment)
+    }
+
+    pub fn has_unrepaired_loss(&self) -> bool {
+        self.any(|fault| fault.is_loss() && fault.repaired_at.is_none())
+    }
+
+    /// Notes that every loss so far has been repaired.
+    pub fn note_repaired(&self, now: Duration) {
+        for loss in self.all.lock().iter_mut().filter(|fault| fault.is_loss()) {
+            loss.repaired_at.get_or_insert(now);
+        }
     }
 
     /// Empties the log, once all faults are over and repaired.
@@ -168,8 +215,13 @@ impl FaultLog {
 }
 
 impl LoggedFault {
+    fn is_loss(&self) -> bool {
+        matches!(self.effect, Effect::Lost | Effect::Rotted)
+    }
+
     fn has_effect_at(&self, since: Duration) -> bool {
-        matches!(self.effect, Effect::Lost | Effect::Rotted) || self.until + SETTLING_TIME >= since
+        let is_unrepaired = self.is_loss() && self.repaired_at.is_none_or(|at| at > since);
+        is_unrepaired || self.until + SETTLING_TIME >= since
     }
 }
 

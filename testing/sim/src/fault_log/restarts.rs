@@ -53,6 +53,18 @@ impl FaultLog {
         self.onsets(since).chain(starts).any(|at| self.awaits_absent_server_at(&quorums, at))
     }
 
+    /// The last moment, up to `now`, at which a fault ended that kept the catalog from being verified.
+    pub(super) fn last_unverifiable(&self, now: Duration) -> Option<Duration> {
+        let quorums = Quorums::new(&self.cluster, self.cluster.parity);
+        let is_unverifiable = |end: &Duration| {
+            let is_verified = self.starts.lock().is_verified(*end);
+            self.awaits_absent_server_at(&quorums, *end)
+                || !is_verified && self.last_without_quorum(*end) == Some(*end)
+        };
+        let ends: Vec<_> = self.all.lock().iter().map(|fault| fault.until.min(now)).collect();
+        ends.into_iter().filter(is_unverifiable).max()
+    }
+
     pub(super) fn awaits_absent_server_at(&self, quorums: &Quorums, moment: Duration) -> bool {
         if quorums.has_slack() || self.starts.lock().is_verified(moment) {
             return false;

@@ -5,50 +5,57 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sheaf_catalog::Selector;
 use sheaf_core::folder::{
-    CATALOG_DIR, DATA_DIR, JOBS_DIR, PROBE, attempt_dir, flat_image, object_path, staged_path,
+    ARRAYS_SUFFIX, CHECKPOINTS_SUFFIX, DESCRIPTION, DRAFTS_DIR, FILES_DIR, JOBS_DIR, OWN_DIR,
+    RESERVE_DIR, RUNS_DIR, flat_image, object_path, parse_object,
 };
+use sheaf_core::{Checkpoint, ObjectId};
 use sheaf_net::{Host, parent_dir};
 use sheaf_store::Folder;
 
+use super::onlookers::verify;
 use crate::Promise;
-use crate::after_faults::{LANE, require_nothing_open};
+use crate::after_faults::LANE;
 use crate::check::Image;
 use crate::job::{Job, Script};
 use crate::pattern::{File, Plan, Verb};
-use crate::world::{ROOT, World};
+use crate::world::{Damage, ROOT, World};
 
-/// Longer than the times for which a dead job's attempt, and then its other records, are left
-/// alone. They allow for a wrong clock.
+/// Longer than the times for which a dead job's save, and then its run, are left alone. They allow
+/// for a wrong clock.
 const WAITS: [Duration; 2] = [Duration::from_secs(22 * 60), Duration::from_secs(31 * 86_400)];
-/// Two generations of entries, and room for the staging directories of those who lost a race.
-const MOST_IN_CATALOG: usize = 100;
+
+async fn run_job(world: &Arc<World>, plans: Vec<Plan>) {
+    Job::start(world, LANE, Script::Fixed(plans)).ended().await;
+}
+
+fn read(world: &World, file: &File, image: Option<&Arc<Image>>) -> Plan {
+    let number = image.map(|image| image.number);
+    Plan::whole(&world.rng, file, Verb::Load(number), image.map_or(0, |image| image.size()))
+}
 
 /// All faults have healed. Every checkpoint reads, and short jobs free what dead ones have left.
 pub async fn check_after_faults(world: &Arc<World>, host: &Host, files: &[File]) {
-    world.fault_log.forget();
-    let read = |file: &File, image: Option<&Arc<Image>>| {
-        let (number, size) = (image.map(|it| it.number), image.map_or(0, |it| it.size()));
-        Plan::whole(&world.rng, file, Verb::Load(number), size)
-    };
     for file in files {
         // This makes durable, and publishes, what a job committed just before it died.
-        Job::start(world, LANE, Script::Fixed(vec![read(file, None)])).ended().await;
-        let kept = world.history.kept(&file.name);
-        let plans = kept.iter().map(|image| read(file, Some(image))).collect();
-        Job::start(world, LANE, Script::Fixed(plans)).ended().await;
-        world.folder.flat_files.check_settled(world, &file.name);
+        run_job(world, vec![read(world, file, None)]).await;
+        let kept = world.history.readable(&file.name);
+        run_job(world, kept.iter().map(|image| read(world, file, Some(image))).collect()).await;
+        verify(world, file).await;
+        // A job that only reads leaves the turn to a change that may be alive.
+        if !world.has_undecided_holder(&file.key()) {
+            world.folder.flat_files.check_settled(world, &file.name);
+        }
     }
     let visit_twice = async |wait| {
         for _ in 0..2 {
             world.sleep(wait).await;
             for file in files {
-                Job::start(world, LANE, Script::Fixed(vec![read(file, None)])).ended().await;
+                run_job(world, vec![read(world, file, None)]).await;
             }
         }
     };
-    if !world.snapshot(host).open.is_empty() {
+    if paths(world).iter().any(|path| path.contains("/save-")) {
         world.count("attempts of dead jobs");
     }
     visit_twice(WAITS[0]).await;
@@ -56,52 +63,91 @@ pub async fn check_after_faults(world: &Arc<World>, host: &Host, files: &[File])
         return world.violate(Promise::Healing, problem.to_string());
     }
     visit_twice(WAITS[1]).await;
-    if let Err(problem) = examine_catalog(world) {
-        world.violate(Promise::Healing, problem);
+    files.iter().for_each(|file| world.folder.flat_files.check_settled(world, &file.name));
+    if let Some(run) = paths(world).iter().find(|path| parent_dir(path) == RUNS_DIR) {
+        world.violate(Promise::Healing, format!("DIR/{run} is left over"));
+    }
+    check_next_save(world, &world.rng.pick(files)).await;
+}
+
+fn paths(world: &World) -> Vec<String> {
+    world.folder.tree.lock().walk(ROOT).into_iter().map(|(path, _)| path).collect()
+}
+
+/// Whatever has happened, a file can be saved, and then keeps as many checkpoints as it should.
+async fn check_next_save(world: &Arc<World>, file: &File) {
+    let history = &world.history;
+    let last = history.readable(&file.name).last().map_or(0, |image| image.number.0);
+    let verb = Verb::Save { number: Checkpoint(last + 1), inherit: false };
+    run_job(world, vec![Plan::whole(&world.rng, file, verb, file.limit / 2)]).await;
+    world.folder.flat_files.check_settled(world, &file.name);
+    check_kept(world, file);
+}
+
+/// A file keeps no more whole checkpoints than it should.
+pub fn check_kept(world: &World, file: &File) {
+    let history = &world.history;
+    let kept = history.kept(&file.name);
+    let whole = kept.iter().filter(|image| history.damage(image.attempt) < Damage::Object);
+    if whole.count() > world.cluster.keep as usize {
+        world.violate(Promise::Healing, format!("{} keeps too many checkpoints", file.name));
     }
 }
 
+/// The folder holds its checkpoints, its reserve and the directories of runs, and nothing else.
 async fn examine_data(world: &World, host: &Host, files: &[File]) -> Result<(), Box<dyn Error>> {
-    let snapshot = world.snapshot(host);
-    require_nothing_open(&snapshot)?;
-    let reader = Folder::of(host, world.cluster.stripe).ok_or("there is no folder")?.reader();
-    let mut needed = BTreeSet::from([parent_dir(DATA_DIR).to_owned(), DATA_DIR.to_owned()]);
-    needed.insert(JOBS_DIR.to_owned());
-    for name in files.iter().map(|file| &file.name) {
+    let folder = Folder::of(host, world.cluster.stripe).ok_or("there is no folder")?;
+    let mut needed = BTreeSet::from([OWN_DIR, JOBS_DIR, FILES_DIR, DRAFTS_DIR].map(str::to_owned));
+    let mut unexamined = vec![RESERVE_DIR.to_owned(), RUNS_DIR.to_owned()];
+    for file in files {
+        let name = &file.name;
+        let checkpoints = format!("{name}{CHECKPOINTS_SUFFIX}");
         needed.extend([
             name.clone(),
             parent_dir(name).to_owned(),
-            format!("{}/{PROBE}", parent_dir(name)),
+            format!("{name}{ARRAYS_SUFFIX}"),
         ]);
-    }
-    for kept in snapshot.files.values().flat_map(|file| &file.checkpoints) {
-        let parts = reader.manifest(&kept.root).await?.parts();
-        let objects = parts.iter().chain(&kept.root.parts).map(|part| part.object);
-        for object in objects.chain([flat_image(kept.attempt)]) {
-            needed.extend([object_path(object), attempt_dir(object.attempt)]);
+        for image in world.history.kept(name) {
+            let dir = format!("{checkpoints}/{}", image.number);
+            if world.history.damage(image.attempt) != Damage::None {
+                unexamined.push(dir);
+                continue;
+            }
+            let kept = folder.checkpoints(&file.key())?.open(Some(image.number)).await?;
+            let parts = folder.reader(&dir).manifest(&kept.root).await?.parts();
+            let objects = parts.iter().chain(&kept.root.parts).map(|part| part.object);
+            for object in objects.chain([flat_image(kept.attempt)]) {
+                let path = object_path(&dir, object);
+                needed.extend([parent_dir(&path).to_owned(), path]);
+            }
+            needed.insert(format!("{dir}/{DESCRIPTION}"));
+            // A directory cannot refuse a call that lands after it was gathered, and a power cut can
+            // undo the taking of the turn. What those leave goes with the checkpoint.
+            let first_part = kept.root.parts.first().map(|it| object_path(&dir, it.object));
+            let gathered = first_part.and_then(|path| world.last_naming(&path)).map(|it| it.at);
+            // A writer has been replaced if the checkpoint has nothing of its grant.
+            let is_of_replaced_writer = |stray: ObjectId| {
+                let is_of_grant =
+                    |it: &ObjectId| it.attempt == stray.attempt && it.epoch == stray.epoch;
+                let mut named = parts.iter().chain(&kept.root.parts).map(|part| &part.object);
+                stray.attempt == kept.attempt && !named.any(is_of_grant)
+            };
+            let is_late = |path: &String| {
+                let stray = path.strip_prefix(&format!("{dir}/")).and_then(parse_object);
+                stray.zip(world.last_naming(path)).is_some_and(|(stray, naming)| {
+                    Some(naming.at) > gathered
+                        && (naming.is_unawaited || is_of_replaced_writer(stray))
+                })
+            };
+            unexamined.extend(world.folder.has_lost_power().then(|| format!("{dir}/turn")));
+            unexamined.extend(paths(world).into_iter().filter(is_late));
         }
-        // After a loss of power it may be a second name of the published file.
-        needed.insert(staged_path(kept.attempt));
+        needed.insert(checkpoints);
     }
-    let paths = world.folder.tree.lock().walk(ROOT).into_iter().map(|(path, _)| path);
-    let is_needed = |path: &str| {
-        let is_link_to_image = path.contains("/private.") && needed.contains(parent_dir(path));
-        needed.contains(path) || is_link_to_image || path.starts_with(CATALOG_DIR)
-    };
-    match { paths }.find(|path| !is_needed(path)) {
+    let is_needed =
+        |path: &String| needed.contains(path) || unexamined.iter().any(|it| path.starts_with(it));
+    match paths(world).iter().rfind(|path| !is_needed(path)) {
         Some(leftover) => Err(format!("DIR/{leftover} is left over").into()),
         None => Ok(()),
-    }
-}
-
-fn examine_catalog(world: &World) -> Result<(), String> {
-    let keys = world.records.keys(Selector::Prefix(String::new()));
-    if let Some(key) = keys.iter().find(|key| !key.starts_with("files/")) {
-        return Err(format!("the catalog still has {key}"));
-    }
-    let tree = world.folder.tree.lock();
-    match tree.find(CATALOG_DIR).map_or(0, |dir| tree.list(dir).count()) {
-        count if count > MOST_IN_CATALOG => Err(format!("the catalog has {count} files")),
-        _ => Ok(()),
     }
 }

@@ -32,6 +32,8 @@ enum Fault {
     Client(ClientFault),
     AllClients(ClientFault),
     Full,
+    /// The folder is unwritable, or sticky and another user's.
+    Closed,
 }
 
 const CLIENT_FAULTS: [ClientFault; 8] = {
@@ -87,7 +89,7 @@ impl FaultInjector {
         match (rng.below(8), rng.pick(&Step::of_folders().collect::<Vec<_>>())) {
             (0, _) => (Trigger::Success, rng.skewed(2)),
             (1..=3, _) => (Trigger::FileCall, rng.skewed(2000)),
-            (_, step @ (Step::RankCopying | Step::EntryStaged | Step::EntryLinked)) => {
+            (_, step @ (Step::RankCopying | Step::Proposed)) => {
                 (Trigger::Step(step), rng.within(0..=40))
             }
             (_, step @ (Step::RankEntering | Step::WindowFilled | Step::TaskDone)) => {
@@ -102,6 +104,7 @@ impl FaultInjector {
         let fault = match rng.below(if self.is_mild { 6 } else { 16 }) {
             0..5 => Fault::Client(rng.pick(&CLIENT_FAULTS)),
             5 => Fault::AllClients(rng.pick(&CLIENT_FAULTS)),
+            6 if rng.one_in(4) => Fault::Closed,
             6 => Fault::Full,
             _ => rng.pick(&OF_NODES),
         };
@@ -167,6 +170,11 @@ impl FaultInjector {
             Fault::Client(fault) => self.inject_client_fault(Some(site), fault, length).await,
             Fault::AllClients(fault) => self.inject_client_fault(None, fault, length).await,
             Fault::Full => self.fill(length).await,
+            Fault::Closed => {
+                world.fault_log.add(Site::Catalog, Effect::Unwritable, world.now(), length);
+                let _closed = world.close_folder();
+                world.sleep(length).await;
+            }
         }
     }
 
@@ -193,7 +201,8 @@ impl FaultInjector {
     async fn fill(&self, length: Duration) {
         let World { rng, folder, fault_log, .. } = &*self.world;
         let limit = folder.tree.lock().used() + rng.skewed(4096);
-        *folder.room.lock() = rng.pick(&[Room::Limited(limit), Room::OnlyForCatalog]);
+        *folder.room.lock() =
+            rng.pick(&[Room::Limited(limit), Room::OnlyForRecords, Room::OverQuota]);
         fault_log.add(Site::Catalog, Effect::Full, self.world.now(), length);
         self.world.sleep(length).await;
         *folder.room.lock() = Room::Plenty;

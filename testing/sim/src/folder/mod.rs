@@ -1,56 +1,94 @@
-//! Jobs, drafts and commands on a shared folder, under faults. No other process runs.
+//! Jobs, drafts, commands and people on a shared folder, under faults. No other process runs.
+//!
+//! A simulation has one round of jobs or several. Between two rounds no job runs, and people do to the
+//! folder what they may do then.
 
 mod after_faults;
+mod commands;
 mod faults;
+mod onlookers;
+mod people;
+mod removals;
+pub mod rivals;
 
 use std::num::NonZero;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::channel::oneshot;
 use futures::future::join_all;
-use sheaf_coordinator::StoreClient;
+use sheaf_core::Cluster;
 use sheaf_core::folder::{FolderOptions, Format};
-use sheaf_core::{Cluster, SheafError, Status};
-use sheaf_net::{Host, Step};
+use sheaf_net::Host;
 
 use self::after_faults::check_after_faults;
+pub use self::after_faults::check_kept;
 use self::faults::FaultInjector;
-use crate::Promise;
-use crate::fault_log::{Effect, Span};
+use crate::fault_log::Effect;
 use crate::lanes::{LANES, run_drafts, run_lane};
 use crate::pattern::File;
 use crate::phase::Phase;
 use crate::rng::SharedRng;
 use crate::times::{FOR_EVER, SECOND};
-use crate::world::{Caching, Death, LONGEST_DELAY, Process, Site, Trigger, World};
+use crate::world::{Caching, LONGEST_DELAY, Site, World};
 
-/// The lanes of `sheaf rm` and of `sheaf ls`.
+/// The lanes of the jobs that follow a `sheaf rm`, of that command, and of those that only look.
+const SUCCESSOR: usize = 6;
 const REMOVER: usize = 7;
-const LISTER: usize = 8;
+const ONLOOKER: usize = 8;
 
 /// The settings of jobs that save to a folder in `format`.
 pub fn draw_cluster(rng: &SharedRng, format: Format) -> Cluster {
     let keep = rng.within(1..=3) as u32;
-    let folder = Some(FolderOptions { format, keep: NonZero::new(keep) });
-    Cluster { keep, folder, stripe: 64 << rng.below(5), ..Cluster::default() }
+    let options = FolderOptions { format, keep: NonZero::new(keep), ..FolderOptions::default() };
+    Cluster { keep, stripe: 64 << rng.below(5), ..Cluster::of_folder(options) }
 }
 
 pub async fn drive(world: Arc<World>, host: Host) {
-    let (rng, options) = (&world.rng, world.cluster.folder);
+    let rng = &world.rng;
     start_folder(&world);
-    let names = rng.pick(&[&["climate"][..], &["sea/ice"], &["climate", "sea/ice"]]);
-    let files: Vec<_> = names.iter().map(|it| File::draw(rng, it, world.cluster.stripe)).collect();
-    if options.is_some_and(|options| options.format == Format::Flat) {
-        names.iter().for_each(|name| world.folder.flat_files.watch(name));
+    let files = draw_files(&world);
+    let rounds = rng.pick(&[1, 1, 2, 2, 3]);
+    for round in 1..=rounds {
+        let is_closed = round > 1 && rng.one_in(8);
+        let closed = is_closed.then(|| {
+            world.count("rounds in a closed folder");
+            world.fault_log.add(Site::Catalog, Effect::Unwritable, world.now(), FOR_EVER);
+            world.close_folder()
+        });
+        if host.timeout(FOR_EVER, run_round(&world, &host, &files)).await.is_none() {
+            return world.report_hang();
+        }
+        drop(closed);
+        if rng.one_in(16) {
+            // The last calls of the dead have yet to land.
+            people::delete_own_dir(&world);
+        }
+        // Wait until the last delayed call has reached the server.
+        world.sleep(3 * LONGEST_DELAY).await;
+        world.fault_log.forget();
+        if round < rounds || rng.one_in(4) {
+            people::between_jobs(&world, &files);
+        }
+        if round == 1 && rounds > 1 && rng.one_in(4) {
+            world.count("starts from another folder");
+            world.start_from_here();
+        }
     }
-    if host.timeout(FOR_EVER, run_round(&world, &host, &files)).await.is_none() {
-        return world.report_hang();
-    }
-    // Wait until the last delayed call has reached the server, and the last cached answer has
-    // expired.
-    world.sleep(3 * LONGEST_DELAY + world.folder.caching().lifetime).await;
     check_after_faults(&world, &host, &files).await;
+}
+
+fn draw_files(world: &World) -> Vec<File> {
+    let rng = &world.rng;
+    let is_flat = world.cluster.folder.is_some_and(|options| options.format == Format::Flat);
+    let draw = |name: &&str| {
+        let mut file = File::draw(rng, name, world.cluster.stripe);
+        world.watch_file(name);
+        if is_flat {
+            file.has_arrays = rng.one_in(3);
+            world.folder.flat_files.watch(&file);
+        }
+        file
+    };
+    rng.pick(&[&["climate"][..], &["sea/ice"], &["climate", "sea/ice"]]).iter().map(draw).collect()
 }
 
 /// Draws how clients cache, and whose clock is wrong.
@@ -65,12 +103,8 @@ fn start_folder(world: &Arc<World>) {
         world.cluster.folder
     );
     world.folder.skews.lock().insert(lane, skew);
+    *world.folder.evictions.lock() = rng.pick(&[0, 1, 2]);
     world.start_folder(caching);
-    if !lifetime.is_zero() {
-        // A client that ignores refusals waits for its cache after each race that it loses.
-        world.fault_log.add_queue(lifetime * if caching.ignores_refusals { 40 } else { 2 });
-        world.fault_log.add(Site::Catalog, Effect::Stale, Duration::ZERO, FOR_EVER);
-    }
 }
 
 async fn run_round(world: &Arc<World>, host: &Host, files: &[File]) {
@@ -85,86 +119,10 @@ async fn run_round(world: &Arc<World>, host: &Host, files: &[File]) {
     };
     let work = async {
         let lanes = join_all((0..rng.pick(&[1, 2, 2, LANES])).map(run));
-        tokio::join!(biased; lanes, remove_files(world, host, files), list_files(world));
+        let removals = removals::remove_files(world, host, files);
+        let onlookers = onlookers::look_on(world, files);
+        tokio::join!(biased; lanes, removals, onlookers, people::meddle(world, host, files));
         injector.phase.enter(Phase::Healing);
     };
     tokio::join!(biased; injector.run(), work);
-}
-
-/// Runs a command on a node of its own. Returns `None` if its process dies.
-async fn command<F: Future<Output = Result<(), SheafError>> + Send + 'static>(
-    world: &Arc<World>,
-    lane: usize,
-    work: impl FnOnce(StoreClient) -> F,
-) -> Option<Result<(), Status>> {
-    let (site, began, (sender, result)) =
-        (Site::Node { lane, node: 0 }, world.now(), oneshot::channel());
-    world.launch(format!("command@{site}"), site, |host| {
-        let work = work(StoreClient::new(&host, world.cluster.clone(), world.ledger(&host)));
-        async move { _ = sender.send(work.await) }
-    });
-    let result = result.await.ok()?;
-    tracing::info!("the command of lane {lane} gives {result:?}");
-    let span = Span { lane, job_began: began, call_began: began, is_join: false };
-    if let Err(error) = &result
-        && error.status != Status::NotCommitted
-        && !world.fault_log.excuse_command(error.status, span)
-    {
-        world.violate(Promise::Progress, format!("a command failed: {error:?}"));
-    }
-    Some(result.map_err(|error| error.status))
-}
-
-/// Sometimes removes files while the jobs run.
-async fn remove_files(world: &Arc<World>, host: &Host, files: &[File]) {
-    let World { rng, triggers, folder, history, .. } = &**world;
-    for _ in 0..rng.pick(&[0, 0, 0, 0, 1, 1, 3]) {
-        let trigger = rng.pick(&[Trigger::Success, Trigger::Step(Step::Publishing)]);
-        let saver =
-            host.timeout(5 * SECOND, triggers.wait_for(trigger, rng.skewed(2))).await.flatten();
-        let file = rng.pick(files);
-        let removal = async {
-            let name = file.key();
-            host.sleep(rng.time(SECOND)).await;
-            folder.flat_files.removal_begins(&file.name);
-            let remove = |client: StoreClient| async move { client.remove(&name).await };
-            let result = command(world, REMOVER, remove).await;
-            if matches!(result, Some(Ok(()) | Err(Status::NotCommitted))) {
-                folder.flat_files.removal_is_over(&file.name, history.last_removal(&file.name));
-            }
-        };
-        tokio::join!(biased; removal, interrupt_removal(world, host, saver));
-    }
-}
-
-/// Sometimes pauses `saver` while a removal runs, and kills the removal part of the way through.
-async fn interrupt_removal(world: &World, host: &Host, saver: Option<Arc<Process>>) {
-    let Some(saver) = saver.filter(|_| world.rng.one_in(2)) else { return };
-    world.fault_log.add(saver.site, Effect::Paused, world.now(), 3 * SECOND);
-    saver.pause();
-    let kill = async {
-        world.triggers.wait_for(Trigger::Step(Step::EntryLinked), 0).await;
-        world.triggers.wait_for(Trigger::FileCall, world.rng.within(0..=8)).await;
-        let removers = world.executor.living(|site| site == Site::Node { lane: REMOVER, node: 0 });
-        removers.iter().for_each(|process| process.kill(Death::Killed));
-    };
-    host.timeout(3 * SECOND, kill).await;
-    saver.resume();
-}
-
-/// Each listing adds an entry to the log, so that it is compacted while others are held up.
-async fn list_files(world: &Arc<World>) {
-    let rng = &world.rng;
-    for _ in 0..rng.pick(&[0, 0, 1, 2, 3]) {
-        world.sleep(rng.time(10 * SECOND)).await;
-        let (times, inside) = (rng.within(20..=100), world.clone());
-        let list = |client: StoreClient| async move {
-            for _ in 0..times {
-                client.files().await?;
-                inside.sleep(inside.rng.time(SECOND / 10)).await;
-            }
-            Ok(())
-        };
-        command(world, LISTER, list).await;
-    }
 }

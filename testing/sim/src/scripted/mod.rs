@@ -1,8 +1,10 @@
 //! Scenarios that random faults would take too long to reach. The seed still decides the cluster,
 //! the file and the order of events.
 
+pub mod crawling;
 pub mod dead_aggregators;
 pub mod disk_losses;
+pub mod lost_changes;
 pub mod lost_rebuild;
 pub mod lost_server;
 pub mod no_catalog;
@@ -12,6 +14,8 @@ pub mod paused_rank;
 pub mod recovery;
 pub mod silent_node;
 pub mod stalled_jobs;
+pub mod too_few;
+pub mod unverified;
 
 use std::sync::Arc;
 

@@ -4,6 +4,7 @@
 //! The model cannot follow such a catalog, so it goes by what ranks are told. That is exact here,
 //! because each file has one job at a time, and some rank of each job survives.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,6 @@ use sheaf_coordinator::StoreClient;
 use sheaf_core::{Cluster, Status, timeouts};
 use sheaf_net::{Host, Step, Watched};
 
-use crate::Scenario;
 use crate::after_faults::check_after_faults;
 use crate::fault_log::Effect;
 use crate::faults::FaultInjector;
@@ -25,6 +25,7 @@ use crate::phase::Phase;
 use crate::rng::SharedRng;
 use crate::times::{SECOND, START_UP};
 use crate::world::{Condition, Process, Site, Trigger, World, plain_cluster};
+use crate::{Promise, Scenario};
 
 /// `drawn`, with so few servers that two quorums may share no more of them than parity covers.
 pub fn small_cluster(rng: &SharedRng, drawn: &Cluster) -> Cluster {
@@ -52,7 +53,14 @@ pub async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         for _ in 0..world.rng.within(1..=3) {
             match scenario {
                 Scenario::Partition => rollback_in_partition(world, host, &jobs_are_over).await,
-                Scenario::OldDisk => rollback_with_old_disks(world, host, &jobs_are_over).await,
+                Scenario::OldDisk => {
+                    let roles = Roles::of_servers(world);
+                    rollback_with_old_disks(world, host, roles, &jobs_are_over).await;
+                }
+                Scenario::OldRacks => {
+                    let roles = Roles::of_racks(world);
+                    rollback_with_old_disks(world, host, roles, &jobs_are_over).await;
+                }
                 _ => back_up_and_roll_back(world, host, &jobs_are_over).await,
             }
         }
@@ -66,13 +74,15 @@ pub async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
     check_after_faults(world, host, &files).await;
 }
 
-/// One job after another, and now and then the file is removed in between.
+/// One job after another, and now and then the file is removed or goes back in between.
 async fn run_lane(world: &Arc<World>, host: &Host, lane: usize, file: &File) {
     for _ in 0..world.rng.within(2..=4) {
         let script = Script::Drawn(vec![file.clone()], 1 + world.rng.below(5), 5);
         Job::start(world, lane, script).ended().await;
         if world.rng.one_in(5) {
             remove(world, host, file).await;
+        } else if world.rng.one_in(3) {
+            go_back(world, host, file).await;
         }
     }
 }
@@ -84,6 +94,21 @@ async fn remove(world: &World, host: &Host, file: &File) {
         match client.remove(&file.key()).await {
             Err(error) if error.status != Status::NotCommitted => host.sleep(SECOND).await,
             _ => return world.history.removed(world, file),
+        }
+    }
+}
+
+/// Goes back to the oldest checkpoint. As with [`remove`], only a success settles that.
+async fn go_back(world: &World, host: &Host, file: &File) {
+    let [oldest, _, ..] = &world.history.kept(&file.name)[..] else { return };
+    loop {
+        let client = StoreClient::new(host, world.cluster.clone(), world.ledger(host));
+        match client.go_back(&file.key(), oldest.number).await {
+            Ok(()) => return world.history.went_back(world, file, oldest.number),
+            Err(error) if matches!(error.status, Status::NotCommitted | Status::Expired) => {
+                return world.violate(Promise::Recoverable, format!("going back: {error}"));
+            }
+            Err(_) => host.sleep(SECOND).await,
         }
     }
 }
@@ -113,14 +138,55 @@ async fn rollback_in_partition(world: &Arc<World>, host: &Host, jobs_are_over: &
     tokio::join!(biased; isolate(world, current, some_time()), roll_back(world, host, &backup));
 }
 
+/// What becomes of each server in [`rollback_with_old_disks`].
+struct Roles {
+    /// They miss the changes.
+    lagging: Vec<Site>,
+    /// They have the changes, and then lose them.
+    old_disks: Vec<Site>,
+    /// They have the changes, and are then cut off.
+    current: Vec<Site>,
+}
+
+impl Roles {
+    fn of_servers(world: &World) -> Self {
+        let parity = usize::from(world.cluster.parity);
+        let mut lagging = world.servers();
+        world.rng.shuffle(&mut lagging);
+        let mut old_disks = lagging.split_off(parity);
+        let current = old_disks.split_off(parity);
+        Self { lagging, old_disks, current }
+    }
+
+    /// As many whole racks get old disks as parity covers.
+    fn of_racks(world: &World) -> Self {
+        let rack_of = |site: &Site| world.fault_log.domain(*site);
+        let mut servers = world.servers();
+        world.rng.shuffle(&mut servers);
+        let mut old_racks = BTreeSet::new();
+        for server in &servers {
+            if old_racks.len() < world.cluster.parity.into() {
+                old_racks.insert(rack_of(server));
+            }
+        }
+        let (old_disks, mut lagging): (_, Vec<_>) =
+            servers.into_iter().partition(|server| old_racks.contains(&rack_of(server)));
+        let current = lagging.split_off(world.rng.below(lagging.len()));
+        Self { lagging, old_disks, current }
+    }
+}
+
 /// As [`rollback_in_partition`], perhaps from the cluster's very start. But some of the servers that
 /// have the changes lose them together with the catalog, and are not cut off.
-async fn rollback_with_old_disks(world: &Arc<World>, host: &Host, jobs_are_over: &Watched<bool>) {
-    let (rng, mut servers) = (&world.rng, world.servers());
+async fn rollback_with_old_disks(
+    world: &Arc<World>,
+    host: &Host,
+    roles: Roles,
+    jobs_are_over: &Watched<bool>,
+) {
+    let Roles { lagging, old_disks, current } = &roles;
+    let rng = &world.rng;
     let parity = usize::from(world.cluster.parity);
-    rng.shuffle(&mut servers);
-    let (lagging, rest) = servers.split_at(parity);
-    let (old_disks, current) = rest.split_at(parity);
     let some_time = || rng.time(rng.pick(&[SECOND, 15 * SECOND, 60 * SECOND]));
     match rng.below(4) {
         0 => {}

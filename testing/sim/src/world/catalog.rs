@@ -32,10 +32,6 @@ impl Records {
         self.memory.lock().clone()
     }
 
-    pub fn keys(&self, selector: Selector) -> Vec<String> {
-        at_once(self.memory().read(&[selector])).into_iter().map(|item| item.key).collect()
-    }
-
     pub(super) fn apply(&self, swap: &Swap) -> bool {
         let is_applied = at_once(self.memory().swap(swap));
         self.applied.lock().extend(is_applied.then(|| swap.clone()));
@@ -79,17 +75,20 @@ impl World {
 pub struct Served {
     pub world: Arc<World>,
     pub host: Host,
+    pub incarnation: u64,
 }
 
 impl Served {
     async fn apply_after(self, delay: Duration, swap: Swap) -> bool {
-        let Self { world, host } = self;
+        let Self { world, host, incarnation } = self;
         host.sleep(delay).await;
         let is_applied = world.records.apply(&swap);
         // The record of the maintenance owner changes often, and concerns no check.
         if is_applied && swap.expect.iter().any(|(key, _)| key != "duty") {
             let snapshot = world.snapshot(&host);
-            world.fault_log.note_verified(snapshot.head.verified, world.now());
+            // A swap that was meant for an earlier start may land now, and does not verify this one.
+            let verified = snapshot.head.verified.filter(|verified| *verified == incarnation);
+            world.fault_log.note_verified(verified, world.now());
             world.fences.observe(&world, &snapshot);
             world.history.observe(&world, &snapshot);
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use sheaf_catalog::{FolderCatalog, Ledger, embedded};
+use sheaf_catalog::{Ledger, embedded};
 use sheaf_coordinator::{Maintenance, StoreClient};
 use sheaf_core::cluster::{AggregatorConfig, Model, ServerConfig};
 use sheaf_core::{AggregatorId, Cluster, ServerId, SheafError, Status};
@@ -53,6 +53,18 @@ pub fn widen(cluster: &mut Cluster, rng: &SharedRng) {
     cluster.servers = (0..19 + rng.skewed(5) as u16).map(|id| server(id, id.into())).collect();
 }
 
+/// Gives it racks of one to three servers. Half the time it has no more racks than a group needs.
+pub fn fill_racks(cluster: &mut Cluster, rng: &SharedRng) {
+    let spare = rng.pick(&[0, 0, 0, 1, 1, 2]);
+    cluster.servers.clear();
+    for rack in 0..=u64::from(cluster.parity) + spare {
+        for _ in 0..rng.pick(&[1, 2, 2, 2, 3]) {
+            let id = cluster.servers.len() as u16;
+            cluster.servers.push(server(id, rack));
+        }
+    }
+}
+
 /// Adds a server in a failure domain of its own, that is out of service for now.
 pub fn add_retired_server(cluster: &mut Cluster) {
     let id = cluster.servers.len() as u16;
@@ -91,9 +103,6 @@ impl World {
 
     /// The catalog, as the process of `host` reaches it.
     pub fn ledger(&self, host: &Host) -> Ledger {
-        if let Some(files) = host.file_system() {
-            return Ledger::new(host, Arc::new(FolderCatalog::new(host, files)));
-        }
         Ledger::new(host, Arc::new(embedded::Client::new(host, &Site::Catalog.address(0))))
     }
 
@@ -151,8 +160,10 @@ impl World {
                 self.run_server(host, id).await
             }
             _ => {
-                let served = Arc::new(Served { world: self.clone(), host: host.clone() });
-                let ended = embedded::serve(host, &site.address(0), served).await;
+                let incarnation = host.random();
+                let served =
+                    Arc::new(Served { world: self.clone(), host: host.clone(), incarnation });
+                let ended = embedded::serve_as(host, &site.address(0), served, incarnation).await;
                 ended.map_err(|error| Status::Unavailable.because(error.to_string()))
             }
         }

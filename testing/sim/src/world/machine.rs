@@ -53,8 +53,10 @@ impl Machine for Simulated {
     fn spawn_disk_work(&self, access: DiskAccess, work: Box<dyn FnOnce() + Send>) {
         let (world, site) = (self.world.clone(), self.process.site);
         let latency = world.sleep(world.disk_latency(site));
+        let mut turn = world.join_disk_queue(site);
         self.spawn(Box::pin(async move {
             latency.await;
+            turn.wait().await;
             world.conditions.until_disk_works(site, access).await;
             world.until_disk_is_free(site).await;
             work();

@@ -19,10 +19,15 @@ use sheaf_core::{Cluster, ServerId};
 use sheaf_net::{Address, Host, InjectedBug, SharedMemory};
 use sheaf_server::MemoryDisk;
 
-pub use self::cluster::{add_aggregators, add_retired_server, draw_cluster, plain_cluster, widen};
+pub use self::cluster::{
+    add_aggregators, add_retired_server, draw_cluster, fill_racks, plain_cluster, widen,
+};
 pub use self::conditions::{Condition, Trigger};
 pub use self::executor::{Death, Process};
-pub use self::folder::{Caching, ClientFault, Inode, LONGEST_DELAY, Node, ROOT, Room, Tree};
+pub use self::folder::{
+    Actor, Caching, ClientFault, Copying, Damage, Directory, Inode, LONGEST_DELAY, Node, ROOT,
+    Removal, Room, Tree, User, has_whole_block,
+};
 use crate::check::{Fences, History};
 use crate::fault_log::FaultLog;
 use crate::rng::SharedRng;

@@ -264,6 +264,10 @@ impl sheaf_net::Receiver for Receiver {
         into.copy_from_slice(&self.bulk);
         Ok(())
     }
+
+    async fn skip_bulk(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 struct Listener {

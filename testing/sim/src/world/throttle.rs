@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::channel::oneshot;
 use parking_lot::Mutex;
 
 use super::{Site, World};
@@ -17,12 +18,44 @@ pub struct Throttles(Mutex<BTreeMap<Site, Throttle>>);
 struct Throttle {
     for_a_stripe: Duration,
     busy_until: Duration,
+    is_in_order: bool,
+    /// This is cancelled when the latest call is over, if the disk takes calls in order.
+    latest_call: Option<oneshot::Receiver<()>>,
+}
+
+/// A call's place in a disk's queue. The next call waits until this is dropped.
+pub(super) struct Turn {
+    earlier_call: Option<oneshot::Receiver<()>>,
+    _is_running: oneshot::Sender<()>,
+}
+
+impl Turn {
+    pub(super) async fn wait(&mut self) {
+        if let Some(earlier) = self.earlier_call.take() {
+            earlier.await.ok();
+        }
+    }
 }
 
 impl World {
     /// From now on, the disk of `site` takes this long to read or write a stripe.
     pub fn throttle(&self, site: Site, for_a_stripe: Duration) {
         self.throttles.0.lock().entry(site).or_default().for_a_stripe = for_a_stripe;
+    }
+
+    /// As [`Self::throttle`], but no call overtakes another. On a very slow disk, one that was
+    /// overtaken again and again would make the disk count as hung.
+    pub fn throttle_in_order(&self, site: Site, for_a_stripe: Duration) {
+        self.throttle(site, for_a_stripe);
+        self.throttles.0.lock().entry(site).or_default().is_in_order = true;
+    }
+
+    pub(super) fn join_disk_queue(&self, site: Site) -> Turn {
+        let (is_running, ended) = oneshot::channel();
+        let mut throttles = self.throttles.0.lock();
+        let disk = throttles.get_mut(&site).filter(|disk| disk.is_in_order);
+        let earlier_call = disk.and_then(|disk| disk.latest_call.replace(ended));
+        Turn { earlier_call, _is_running: is_running }
     }
 
     /// Keeps the disk of the running process busy with `bytes`.

@@ -12,10 +12,12 @@
 //! 4. Nothing is fetched for a rebuild until memory has been reserved for it.
 //! 5. Every request is answered at most once, and a fetch has exactly the bytes that were asked for.
 //!
-//! A suspect server is asked for a wanted stripe only once rebuilding it has failed. A read is
-//! corrupt only if more servers than there is parity *say* that they lack their stripes. Silence
-//! makes it unavailable. If more than half of the fetches are stuck, none counts as late, and they
-//! end when their servers are found to be down.
+//! A suspect server is asked for a wanted stripe only once rebuilding it has failed, or needs
+//! another suspect. No fetch is held back to see whether a suspect answers.
+//!
+//! A read is corrupt only if more servers than there is parity *say* that they lack their stripes.
+//! Silence makes it unavailable. If more than half of the fetches are stuck, none counts as late,
+//! and they end when their servers are found to be down.
 
 mod error;
 mod fetches;
@@ -223,7 +225,14 @@ impl<'a> GroupRead<'a> {
             self.wanted[index].stage = match (stage, self.fetches.state(direct)) {
                 (Stage::Done(_), _) => return Ok(None),
                 (_, FetchState::Arrived(bytes)) => Stage::Done(bytes.clone()),
-                (Stage::New, _) if is_suspect(stripe) => Stage::AwaitingMemory,
+                (Stage::New, _) if is_suspect(stripe) => {
+                    if !self.can_avoid(is_suspect)
+                        && let Some(fetch) = self.fetches.send(direct)
+                    {
+                        return Ok(Some(fetch));
+                    }
+                    Stage::AwaitingMemory
+                }
                 (Stage::New, _) => Stage::Fetching,
                 (Stage::Fetching, FetchState::Failed(_)) => Stage::AwaitingMemory,
                 (Stage::Fetching, _) if self.lateness.is_late() => Stage::AwaitingMemory,
@@ -242,7 +251,7 @@ impl<'a> GroupRead<'a> {
                         (before == Reservation::NotAsked).then_some(ReadAction::ReserveMemory)
                     );
                 }
-                (Stage::Gathering(_), _) => match self.gather(index, now)? {
+                (Stage::Gathering(_), _) => match self.gather(index, now, is_suspect)? {
                     None if matches!(self.wanted[index].stage, Stage::LastResort(_)) => continue,
                     action => return Ok(action),
                 },
@@ -251,16 +260,37 @@ impl<'a> GroupRead<'a> {
         }
     }
 
+    /// Whether a rebuild can do without the suspects. If not, the stripe's own server, which may
+    /// well be able to read, is asked without waiting for memory.
+    fn can_avoid(&self, is_suspect: &impl Fn(usize) -> bool) -> bool {
+        let suspects = (0..self.group.stripes.len()).filter(|stripe| is_suspect(*stripe));
+        suspects.count() <= self.group.parity()
+    }
+
     /// The next step of a rebuild.
-    fn gather(&mut self, index: usize, now: Duration) -> Result<Option<ReadAction>, SheafError> {
+    fn gather(
+        &mut self,
+        index: usize,
+        now: Duration,
+        is_suspect: &impl Fn(usize) -> bool,
+    ) -> Result<Option<ReadAction>, SheafError> {
         let (fetches, width) = (&mut self.fetches, self.group.width());
-        let Wanted { stripe, range, ref mut stage, .. } = self.wanted[index];
+        let Wanted { stripe, range, direct, ref mut stage } = self.wanted[index];
         let Stage::Gathering(Sources { asked, spares, lateness }) = stage else { return Ok(None) };
         invariant!(self.memory == Reservation::Granted, "a rebuild has memory for its sources");
         while fetches.arrived(asked).count() < width
             && (lateness.is_late() || asked.len() - fetches.errors(asked).count() < width)
-            && let Some(spare) = spares.pop()
+            && let Some(&spare) = spares.last()
         {
+            // A suspect is late from the start. Otherwise every group would wait for it, and a
+            // hopeless read would wait for one silent server after another.
+            if is_suspect(spare) {
+                lateness.expire();
+                if let Some(fetch) = fetches.send(direct) {
+                    return Ok(Some(fetch));
+                }
+            }
+            spares.pop();
             let source = fetches.find_or_add(self.group, spare, range);
             asked.push(source);
             if let Some(action) = fetches.send(source) {

@@ -212,10 +212,21 @@ fn a_suspect_is_asked_only_as_a_last_resort() {
     let mut story = Story::of(&group, &[0], &[0, 1]);
     assert_eq!(story.fetched, [2, 3]);
     story.is_missing(2);
+    assert_eq!(story.fetched, [2, 3, 0, 1], "only suspects are left, so none waits for another");
     story.is_missing(1);
-    assert_eq!(story.fetched, [2, 3, 1]);
     story.arrive(&[3, 0]);
     story.has_read(&[0]);
+}
+
+/// A listing once took a second for each group, waiting for the same hung disk every time.
+#[test]
+fn a_group_of_suspects_is_read_as_soon_as_enough_of_them_answer() {
+    let group = group(1, 2);
+    for answering in 0..3 {
+        let mut story = Story::of(&group, &[0], &[0, 1, 2]);
+        story.arrive(&[answering]);
+        story.has_read(&[0]);
+    }
 }
 
 #[test]

@@ -86,8 +86,7 @@ impl Schedule {
         let cost: Vec<_> = cell_stats.iter().map(|stats| stats.cost().max(group / 2)).collect();
         let usual = cost.iter().sum::<u64>() / cost.len().max(1) as u64;
         // Enough tasks at once to fill an aggregator's windows, and to hide the start of each.
-        // In a folder each task ends by syncing its own file, and the others must fill that time.
-        let least = if cluster.folder.is_some() { MAX_RUNNING } else { 2 };
+        let least = cluster.traits.least_running.min(MAX_RUNNING);
         let max_running = (8 * group).div_ceil(usual.max(1)).clamp(least, MAX_RUNNING) as usize;
         Self::new(&cost, queues, max_running, last_epoch)
     }

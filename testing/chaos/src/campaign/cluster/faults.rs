@@ -41,13 +41,15 @@ enum DiskFault {
 
 const SERVER_STEPS: &[Step] = &[Step::ServerWriting, Step::ServerSealing, Step::Reclaiming];
 const AGGREGATOR_STEPS: &[Step] = &[Step::WindowFilled, Step::TaskDone];
-const DISK_FAULTS: [DiskFault; 10] = [
+const DISK_FAULTS: [DiskFault; 12] = [
     DiskFault::Wiped,
     DiskFault::Old,
     DiskFault::Rot,
     DiskFault::Marked("fault.full"),
     DiskFault::Marked("fault.fsync"),
     DiskFault::Marked("fault.write"),
+    DiskFault::Marked("fault.read"),
+    DiskFault::Marked("fault.dead"),
     DiskFault::Marked("fault.slow"),
     DiskFault::Marked("fault.hang"),
     DiskFault::Marked("fault.hang-sync"),
@@ -144,7 +146,9 @@ impl ClusterCampaign {
         let (process, length) = (pick(random, group), around(self.suspicion() * 3 / 2, random));
         self.require_alive(process)?;
         let (steps, disk_faults) = match process.role {
-            Role::Server => (SERVER_STEPS, if cfg!(debug_assertions) { 10 } else { 3 }),
+            Role::Server => {
+                (SERVER_STEPS, if cfg!(debug_assertions) { DISK_FAULTS.len() } else { 3 })
+            }
             Role::Aggregator => (AGGREGATOR_STEPS, 0),
             Role::Catalog => (&[][..], 2),
         };

@@ -53,8 +53,12 @@ impl FaultKind {
 
     /// Whether this fault can hit a job that only reads.
     fn suits_a_reader(self) -> bool {
-        use Step::{Confirmed, Publishing, Reclaiming, Sealed, Written};
-        !matches!(self.step, Some(Written | Sealed | Confirmed | Publishing | Reclaiming))
+        use Step::*;
+        let needs_a_save = |step| {
+            matches!(step, Written | Sealed | Confirmed | Reclaiming)
+                || matches!(step, TurnTaken | Renamed | Expiring | Publishing | Published)
+        };
+        !self.step.is_some_and(needs_a_save)
     }
 }
 

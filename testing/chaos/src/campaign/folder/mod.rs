@@ -45,9 +45,10 @@ pub struct FolderCampaign {
 
 impl FolderCampaign {
     pub fn new(plan: Plan, format: Format, dir: &Path) -> Result<Self> {
-        let (options, clients) = (FolderOptions { format, keep: None }, Clients::new(&plan, dir)?);
+        let (options, clients) =
+            (FolderOptions { format, ..Default::default() }, Clients::new(&plan, dir)?);
         [TRAPS, "log"].iter().try_for_each(|name| fs::create_dir(dir.join(name)))?;
-        let site = Site::open(&Location::Folder(clients.audit_store(), options))?;
+        let site = Site::open(&Location::Folder(clients.audit_store(), options, None))?;
         let auditor = Auditor::new(site, Recorder::create(&dir.join(RECORDS), "campaign")?)?;
         let faults = Mutex::new((faults::draw(&plan, format), plan.faults));
         let (dir, slots, is_over) = (dir.to_owned(), jobs::slots(), AtomicBool::new(false));
@@ -81,8 +82,7 @@ impl FolderCampaign {
             checkpoints >= self.plan.checkpoints && faults == 0 && self.clients.have_had_enough()
         };
         while !self.is_over() && !is_done(reached) {
-            // Asking adds an entry to the log, and so competes with the jobs.
-            thread::sleep(Duration::from_secs(2));
+            thread::sleep(Duration::from_millis(500));
             if let checkpoints = self.auditor.progress() / STRIDE
                 && checkpoints > reached.0
             {
@@ -127,10 +127,10 @@ impl FolderCampaign {
 
     /// Starts one run of a job, and waits for its end.
     fn run_job(&self, index: usize, random: &mut Rng) -> Result<()> {
-        let (slot, ranks) = (&self.slots[index], random.u32(1..=6));
-        // Calls take longer through mounts, and a run must end soon after the campaign does.
-        let most_calls = if self.plan.mounts.is_some() { 8 } else { 30 };
-        let (nodes, calls) = (random.u32(1..=ranks.min(NODES)), random.u32(4..most_calls));
+        let slot = &self.slots[index];
+        let ranks = random.u32(1..=6);
+        let nodes = random.u32(1..=ranks.min(NODES));
+        let calls = random.u32(4..30);
         let spec = RunSpec { reads: slot.reads, ranks, nodes, calls, lacks_a_rank: false };
         let run = self.start_run(index, &spec, random)?;
         *slot.run.lock() = Some(run);
@@ -142,7 +142,7 @@ impl FolderCampaign {
         let whole = NodeRanks::whole("", spec.ranks, spec.nodes);
         let share = NodeRanks { job: slot.name.into(), location: None, ..whole };
         slot.start_run(&self.plan, &self.dir, spec, number, share, |command, node| {
-            let store = Location::Folder(self.clients.store(index + node), self.options);
+            let store = Location::Folder(self.clients.store(index + node), self.options, None);
             command.args(["--rest", "300"]).envs(store.to_variables());
         })
     }

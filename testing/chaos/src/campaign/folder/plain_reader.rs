@@ -21,7 +21,14 @@ impl FolderCampaign {
     /// Looks at the jobs' files until the campaign is over.
     pub(super) fn read_plainly(&self, random: &mut Rng) -> Result<()> {
         let recorder = Recorder::create(&self.dir.join(RECORDS), PLAIN_READER)?;
-        let who = Who { run: 0, rank: Rank(0), size: 1, node: PLAIN_READER.into(), keep: 2 };
+        let who = Who {
+            run: 0,
+            rank: Rank(0),
+            size: 1,
+            node: PLAIN_READER.into(),
+            keep: 2,
+            in_folder: true,
+        };
         recorder.note(Event::Started(who))?;
         while !self.is_over() {
             thread::sleep(Duration::from_millis(random.u64(..300)));

@@ -7,22 +7,24 @@
 use std::sync::Arc;
 
 use sheaf_coordinator::OpenFlags;
-use sheaf_core::records::{OpenAttempt, Purpose};
-use sheaf_core::{AttemptId, Checkpoint, RunId, SheafError, Status};
+use sheaf_core::records::{self, OpenAttempt, Purpose};
+use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status};
 
-use super::{History, Image, Model, State, Verdict, excuse};
+use super::{Directories, History, Image, Model, State, Verdict, excuse};
 use crate::Promise;
 use crate::fault_log::Span;
 use crate::pattern::File;
-use crate::world::World;
+use crate::world::{Damage, World};
 
 pub struct Draft {
     attempt: AttemptId,
     /// The real file.
-    file: String,
+    pub(super) file: String,
     /// The number of the state that it was in when the attempt opened.
     first_state: usize,
     base: Option<Arc<Image>>,
+    /// Whether it began empty, and so has none of the bytes of its base.
+    is_truncated: bool,
     /// What closing it must commit, while it is being closed.
     due: Option<Image>,
 }
@@ -46,9 +48,25 @@ impl History {
             true => opening.exclusive.then_some(Status::Conflict),
             false => (!opening.create).then_some(Status::NotCommitted),
         };
-        let states = &model.files[&file.name][since..];
-        let follows_from_request =
-            |status| states.iter().any(|state| due_error(!state.kept.is_empty()) == Some(status));
+        if let (Some(_), Ok(owner)) = (world.cluster.folder, &result) {
+            model.notice_draft_in_folder(&file.name, *owner, since)?;
+            let inherited = model.drafts[owner].base.as_ref().filter(|_| !opening.truncate);
+            if inherited.is_some_and(|base| !model.folder.counts(base.attempt)) {
+                return Err((Promise::Durable, "its base is not durable".into()));
+            }
+        }
+        let states = model.files[&file.name][since..].iter();
+        let states = states.map(|state| model.folder.or_elsewhere(&file.name, state));
+        let is_damaged = |state: &State| {
+            state
+                .kept
+                .last()
+                .is_some_and(|base| spoils_draft(&model.folder, base, opening.truncate))
+        };
+        let follows_from_request = |status| {
+            states.clone().any(|state| due_error(!state.kept.is_empty()) == Some(status))
+                || (status == Status::Corrupt && states.clone().any(is_damaged))
+        };
         match result {
             Err(error) if follows_from_request(error.status) => Ok(()),
             Err(error) => excuse(world, &error, span),
@@ -56,11 +74,30 @@ impl History {
                 Some(status) => Err((Promise::NoMixing, format!("it should have met {status:?}"))),
                 None => {
                     let first = model.drafts[&owner].first_state(file, opening);
+                    model.drafts.entry(owner).and_modify(|it| it.is_truncated = opening.truncate);
                     model.files.insert(file.draft(owner).name, vec![first]);
                     Ok(())
                 }
             },
         }
+    }
+
+    /// Follows a new `record` of the draft that `owner` has begun in a folder.
+    pub fn observe_draft(&self, world: &World, owner: RunId, record: records::File) {
+        let mut model = self.0.lock();
+        let name = FileName::of_draft(owner).to_string();
+        if model.files.contains_key(&name)
+            && let Err((promise, description)) = model.follow(world, &name, &record.checkpoints)
+        {
+            world.violate(promise, description);
+        }
+        model.folder.drafts.entry(owner).or_default().push(record);
+    }
+
+    /// Shows the model what has become of a draft in a folder while its owner was being told of it.
+    pub fn catch_up_with_draft(&self, world: &World, owner: RunId) {
+        let newest = self.0.lock().folder.drafts[&owner].last().cloned();
+        self.observe_draft(world, owner, newest.expect("it has begun"));
     }
 
     /// Notes that a close begins. Gives its attempt, unless it has nothing to commit.
@@ -85,30 +122,73 @@ impl History {
         span: Span,
         result: &Result<(), SheafError>,
     ) -> Verdict {
-        let Model { files, drafts, committed, .. } = &mut *self.0.lock();
+        let Model { files, drafts, committed, folder, .. } = &mut *self.0.lock();
         let draft = drafts.get_mut(&owner).expect("it began");
         let (is_still_due, has_rival) =
             (draft.due.take().is_some(), files[&draft.file].len() > draft.first_state + 1);
+        // Only its description says whether the newest checkpoint is the base, a rival's or the draft's.
+        let hides_newest = |state: &State| {
+            state.kept.last().is_some_and(|it| folder.damage(it.attempt) == Damage::Description)
+        };
+        let cannot_tell = files[&draft.file][draft.first_state..].iter().any(hides_newest);
         match result {
             Ok(()) if is_still_due => {
                 Err((Promise::Durable, "it succeeded, and is not committed".into()))
+            }
+            Ok(()) if !folder.counts(draft.attempt) => {
+                Err((Promise::Durable, "it succeeded, and its commit is not durable".into()))
             }
             Ok(()) => Ok(()),
             Err(error) if committed.contains(&draft.attempt) => {
                 Err((Promise::SameOutcome, format!("{error:?}, but it is committed")))
             }
             Err(error) if error.status == Status::Conflict && has_rival => Ok(()),
+            Err(error)
+                if error.status == Status::Conflict && folder.is_overtaken(draft.attempt) =>
+            {
+                Ok(())
+            }
+            Err(error)
+                if error.status == Status::Corrupt && (cannot_tell || draft.has_damage(folder)) =>
+            {
+                Ok(())
+            }
+            Err(error)
+                if error.status == Status::Unavailable && folder.is_purged(draft.attempt) =>
+            {
+                Ok(())
+            }
             Err(error) => excuse(world, error, span),
         }
     }
 }
 
+/// Whether `base` has damage in what a draft needs of it. One that begins empty needs only the
+/// description, by which it knows its base again.
+fn spoils_draft(folder: &Directories, base: &Image, is_truncated: bool) -> bool {
+    let least = if is_truncated { Damage::Description } else { Damage::Bytes };
+    folder.damage(base.attempt) >= least
+}
+
 impl Draft {
+    /// Whether what it needs of its base, or one of its own files, has been damaged.
+    pub(super) fn has_damage(&self, folder: &Directories) -> bool {
+        self.base.as_ref().is_some_and(|base| spoils_draft(folder, base, self.is_truncated))
+            || folder.rotted_drafts.contains(&self.attempt.run)
+    }
+
     fn first_state(&self, file: &File, opening: OpenFlags) -> State {
         let (file, number) = (file.draft(self.attempt.run), Checkpoint(1));
         let image = match self.base.as_deref().filter(|_| !opening.truncate) {
             Some(base) => Image { file, number, ..base.clone() },
-            None => Image { attempt: self.attempt, file, number, bytes: vec![], declared: vec![] },
+            None => Image {
+                attempt: self.attempt,
+                file,
+                number,
+                bytes: vec![],
+                array: None,
+                declared: vec![],
+            },
         };
         State { kept: vec![Arc::new(image)], ..State::default() }
     }
@@ -120,9 +200,28 @@ impl Model {
         if open.purpose == Purpose::Draft && !self.drafts.contains_key(&open.id.run) {
             let (file, first_state) = (open.file.to_string(), self.present(open.file.as_str()));
             let base = self.files[&file][first_state].kept.last().cloned();
-            let draft = Draft { attempt: open.id, file, first_state, base, due: None };
+            let draft =
+                Draft { attempt: open.id, file, first_state, base, is_truncated: false, due: None };
             self.drafts.insert(open.id.run, draft);
         }
+    }
+
+    /// In a folder, a draft's first record names its base, which must have been the newest checkpoint
+    /// in some state from number `since` on.
+    fn notice_draft_in_folder(&mut self, file: &str, owner: RunId, since: usize) -> Verdict {
+        let named = self.folder.drafts[&owner][0].draft.as_ref().and_then(|draft| draft.base);
+        let newest = |state| self.folder.parent(owner, file, state);
+        let states = &self.files[file];
+        let is_base = |number: &usize| states[*number].kept.last().map(|it| it.attempt) == named;
+        let Some(first_state) = (since..states.len()).find(is_base) else {
+            return Err((Promise::NoMixing, "its base was not the newest checkpoint".into()));
+        };
+        let base = newest(&states[first_state]);
+        let attempt = AttemptId { run: owner, call: Call(1) };
+        let file = file.into();
+        let draft = Draft { attempt, file, first_state, base, is_truncated: false, due: None };
+        self.drafts.insert(owner, draft);
+        Ok(())
     }
 
     pub(super) fn commit_draft(
@@ -137,8 +236,8 @@ impl Model {
         let Some(image) = draft.due.take().filter(|_| draft.file == name) else {
             return wrong("although no close is due to");
         };
-        if state.kept.last().map(|newest| newest.attempt) != draft.base.as_ref().map(|b| b.attempt)
-        {
+        let newest = self.folder.parent(attempt.run, name, state);
+        if newest.map(|newest| newest.attempt) != draft.base.as_ref().map(|b| b.attempt) {
             return wrong("over a checkpoint that is not its base");
         }
         self.committed.insert(attempt);

@@ -4,7 +4,7 @@
 //! out by itself, from what the ranks declared. A call's result must fit some state that its file
 //! was in between the first rank's entry and this rank's return.
 
-mod commits;
+mod directories;
 mod drafts;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,9 +16,10 @@ use sheaf_catalog::Snapshot;
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{AttemptId, Checkpoint, Outcome, Report, RunId, SheafError, Status};
 
+use self::directories::Directories;
 use self::drafts::Draft;
 use crate::Promise;
-use crate::fault_log::Span;
+use crate::fault_log::{Ended, Span};
 use crate::pattern::{File, Plan, Verb};
 use crate::world::World;
 
@@ -29,6 +30,8 @@ pub struct Image {
     pub file: File,
     pub number: Checkpoint,
     pub bytes: Vec<u8>,
+    /// The name of its one array, if it has that.
+    pub array: Option<&'static str>,
     /// Which bytes its own ranks declared.
     declared: Vec<bool>,
 }
@@ -46,7 +49,8 @@ impl Image {
                 .for_each(|(old, new)| *old = new);
             declared[range.indices()].fill(true);
         }
-        Self { attempt: call.attempt, file: plan.file.clone(), number, bytes, declared }
+        let array = plan.array();
+        Self { attempt: call.attempt, file: plan.file.clone(), number, bytes, array, declared }
     }
 
     pub fn size(&self) -> u64 {
@@ -130,7 +134,10 @@ struct Model {
     log_indexes: BTreeMap<AttemptId, u64>,
     /// When the catalog first said of a commit that it was durable.
     known_durable: BTreeMap<AttemptId, Duration>,
+    /// The commands to go back that have not taken effect yet. Each may do so once.
+    going_back: Vec<(String, Checkpoint)>,
     ignores_catalog: bool,
+    folder: Directories,
 }
 
 type Verdict<T = ()> = Result<T, (Promise, String)>;
@@ -167,6 +174,21 @@ impl History {
     pub fn removed(&self, world: &World, file: &File) {
         world.count("removed files");
         self.0.lock().files.entry(file.name.clone()).or_default().push(State::default());
+    }
+
+    /// Notes that a command has begun to take `file` back to checkpoint `number`.
+    pub fn may_go_back(&self, file: &File, number: Checkpoint) {
+        self.0.lock().going_back.push((file.name.clone(), number));
+    }
+
+    /// Notes that `file` has gone back to checkpoint `number`, which the model could not see.
+    pub fn went_back(&self, world: &World, file: &File, number: Checkpoint) {
+        world.count("files gone back");
+        let mut model = self.0.lock();
+        let states = model.files.get_mut(&file.name).expect("it has a checkpoint");
+        let mut next = states.last().expect("a file starts with a state").clone();
+        next.kept.retain(|image| image.number <= number);
+        states.push(next);
     }
 
     /// The catalog must have exactly the checkpoints that ranks were told of.
@@ -223,7 +245,11 @@ impl History {
             }
             (Err(error), _) => model.judge_error(world, call, error),
             (Ok(report), Verb::Load(number)) => {
+                model.folder.note_read(call, report.saved_by);
                 model.judge_read(call, number, report, rank, buffer)
+            }
+            (Ok(_), _) if !model.folder.counts(call.attempt) => {
+                Err((Promise::Durable, "it succeeded, and its commit is not durable".into()))
             }
             (Ok(_), _) if model.committed.contains(&call.attempt) => Ok(()),
             (Ok(_), _) => Err((Promise::Durable, "it succeeded, and is not committed".into())),
@@ -238,10 +264,12 @@ impl History {
     }
 }
 
-/// Judges a call that `took` so long after the last of its callers had entered it.
-pub fn check_promptness(world: &World, span: Span, took: Duration) {
-    if world.fault_log.time_allowed(span).is_some_and(|allowed| took > allowed) {
-        let description = format!("a call took {took:?}, waiting for what it can do without");
+/// Judges a call that returns now, and whose last caller `entered` then.
+pub fn check_promptness(world: &World, span: Span, entered: Duration, ending: Ended) {
+    let now = world.now();
+    let deadline = world.fault_log.deadline(span, entered, ending, now);
+    if let Some(deadline) = deadline.filter(|deadline| now > *deadline) {
+        let description = format!("a call took {:?}, {:?} too long", now - entered, now - deadline);
         world.violate(Promise::Progress, description);
     }
 }
@@ -282,12 +310,18 @@ impl Model {
         let mut next = current.clone();
         match attempts.last() {
             Some(_) if next.is_gone => return Err((Promise::NoMixing, format!("{name} is back"))),
+            Some(_) if next.attempts().starts_with(&attempts) => {
+                next.kept.truncate(attempts.len());
+                self.use_going_back(name, next.kept[attempts.len() - 1].number)?;
+                world.count("files gone back");
+            }
             Some(newest) => {
                 let image = self.commit(name, &next, *newest)?;
-                // In a folder, a draft keeps only its newest.
-                let keeps_one =
-                    world.cluster.folder.is_some() && image.file.key().draft_owner().is_some();
-                next.push(image, if keeps_one { 1 } else { world.cluster.keep });
+                // In a folder this is a draft, which keeps only its newest.
+                next.push(
+                    image,
+                    if world.cluster.folder.is_some() { 1 } else { world.cluster.keep },
+                );
             }
             None => {
                 let is_gone = next.kept[0].file.key().draft_owner().is_some();
@@ -303,6 +337,14 @@ impl Model {
         }
         tracing::info!("{name} now has {:?}", kept.iter().map(|k| k.number.0).collect::<Vec<_>>());
         self.files.entry(name.to_owned()).or_default().push(next);
+        Ok(())
+    }
+
+    /// Fails unless a command is still to take the file `name` back to checkpoint `number`.
+    fn use_going_back(&mut self, name: &str, number: Checkpoint) -> Verdict {
+        let asked = self.going_back.iter().position(|(file, to)| file == name && *to == number);
+        let unasked = || (Promise::NoMixing, format!("{name} has gone back to {number} unasked"));
+        self.going_back.remove(asked.ok_or_else(unasked)?);
         Ok(())
     }
 
@@ -328,7 +370,8 @@ impl Model {
         if call.status().is_some() || call.plan.defect.is_some() {
             return wrong("although it failed, or should have");
         }
-        let newest = state.kept.last();
+        let newest = self.folder.parent(attempt.run, name, state);
+        let newest = newest.as_ref();
         if !self.committed.insert(attempt) || newest.is_some_and(|old| old.number >= number) {
             return wrong("out of order");
         }
@@ -351,7 +394,10 @@ impl Model {
         let is_reported = |image: &&Arc<Image>| {
             (image.number, image.file.size(image.size())) == (report.checkpoint, report.file_size)
         };
-        let images = self.states_during(call).iter().filter_map(|state| state.find(number).ok());
+        let states = self.states_during(call).iter();
+        let states = states.map(|state| self.folder.or_elsewhere(&call.plan.file.name, state));
+        let images = states.filter_map(|state| state.find(number).ok());
+        let images = images.filter(|image| self.folder.counts(image.attempt));
         let mut verdict = Err((Promise::NoMixing, format!("it cannot have been {report:?}")));
         for image in images.filter(is_reported) {
             let Some(offset) = image.mismatch(&call.plan, rank, buffer) else {
@@ -369,11 +415,11 @@ impl Model {
             return Err((Promise::SameOutcome, format!("{error:?}, but it is committed")));
         }
         let is_interrupted = world.fault_log.excuse_by_rollback(error, call.span);
-        if is_interrupted || self.follows_from_request(call, error.status) {
-            Ok(())
-        } else {
-            excuse(world, error, call.span)
-        }
+        let follows = match world.cluster.folder {
+            Some(_) => self.follows_in_folder(call, error.status),
+            None => self.follows_from_request(call, error.status),
+        };
+        if is_interrupted || follows { Ok(()) } else { excuse(world, error, call.span) }
     }
 
     /// Whether what a call asked for could fail with `status` if nothing else were wrong.

@@ -1,7 +1,7 @@
 //! One process's calls on the shared folder, and all that can happen to them on the way.
 
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -11,12 +11,14 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
-use sheaf_core::folder::CATALOG_DIR;
-use sheaf_net::{Buffer, FileKind, FileSystem, OpenFile, OpenMode};
+use sheaf_core::folder::{FILES_DIR, RESERVE_DIR};
+use sheaf_net::{Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, within_from};
 
-use super::cache::Cache;
-use super::tree::{Edit, Inode, Tree};
-use super::{ClientFault, Room};
+use super::cache::{Cache, Listing};
+use super::tree::{Edit, Inode, Name, Node, Tree, has_whole_block};
+use super::{Actor, ClientFault, Room, User};
+use crate::Promise;
+use crate::world::machine::Simulated;
 use crate::world::{Condition, Process, Site, Trigger, World};
 
 /// The latest that a call reaches the server, unless its client hangs.
@@ -40,12 +42,30 @@ enum Delivery {
     FailsAndIsDoneLater,
 }
 
+/// A path that a call will change.
+struct Target {
+    path: String,
+    /// What the path stood for when the call was made. The call acts in that directory, wherever
+    /// it is by then. `None` if the caller's thread was held up before it resolved the path.
+    resolved: Option<Result<Name, ErrorKind>>,
+}
+
 /// What the server does for a call. It may be done twice.
 trait Work<T>: Fn(&Client) -> io::Result<T> + Send + Sync + 'static {}
 impl<T, F: Fn(&Client) -> io::Result<T> + Send + Sync + 'static> Work<T> for F {}
 
 fn broken<T>() -> io::Result<T> {
     Err(io::Error::other("the simulated file system has failed"))
+}
+
+/// Whether `node` is one of the few small files that jobs agree by, and no checkpoint's.
+fn is_record(node: &Node) -> bool {
+    let is_bulk = [FILES_DIR, RESERVE_DIR].iter().any(|dir| node.origin.starts_with(dir));
+    !is_bulk || node.origin.ends_with("/holder")
+}
+
+fn check_changeable(path: &str) -> io::Result<()> {
+    within_from(path).map_or(Ok(()), |_| Err(ErrorKind::ReadOnlyFilesystem.into()))
 }
 
 impl Client {
@@ -105,6 +125,9 @@ impl Client {
     }
 
     async fn call<T: Send + 'static>(&self, is_change: bool, work: impl Work<T>) -> io::Result<T> {
+        if is_change && self.world.folder.onlookers.lock().contains(&self.process.site) {
+            self.world.violate(Promise::LookingOnly, "a process that only looks tries to write");
+        }
         let (client, delivery, (sender, reply)) =
             (self.clone(), self.draw_delivery(is_change), oneshot::channel());
         let carry_out = async move {
@@ -140,39 +163,186 @@ impl Client {
         self.with_cache(|cache, tree| cache.look_up(&self.world, tree, path))
     }
 
-    /// Has the server make a change to `paths`, which no cache can decide.
+    fn user(&self) -> User {
+        self.world.folder.users.lock().get(&self.process.site).copied().unwrap_or_default()
+    }
+
+    fn resolve(&self, path: &str) -> io::Result<Name> {
+        check_changeable(path)?;
+        let (parent, name) = path.rsplit_once('/').unwrap_or(("", path));
+        Ok((self.look_up(parent)?, name.to_owned()))
+    }
+
+    fn target(&self, path: &str) -> Target {
+        let is_held_up = self.world.rng.one_in(4);
+        let resolved = (!is_held_up).then(|| self.resolve(path).map_err(|error| error.kind()));
+        Target { path: path.to_owned(), resolved }
+    }
+
+    fn name_of(&self, target: &Target) -> io::Result<Name> {
+        match target.resolved.clone() {
+            Some(resolved) => Ok(resolved?),
+            None => self.resolve(&target.path),
+        }
+    }
+
+    /// As [`Self::name_of`], for what is linked or renamed. A client that remembers it to be
+    /// absent does not ask the server.
+    fn source(&self, target: &Target) -> io::Result<Name> {
+        let name = self.name_of(target)?;
+        if self.with_cache(|cache, _| cache.remembers_absence(&self.world, &name)) {
+            self.world.count("changes refused from a cache");
+            return Err(ErrorKind::NotFound.into());
+        }
+        Ok(name)
+    }
+
+    /// Has the server make a change to some names, each of which is given with its path.
     fn change<T>(
         &self,
         verb: &str,
-        paths: &[&str],
+        names: &[(&Name, &str)],
         change: impl FnOnce(&mut Tree) -> io::Result<T>,
     ) -> io::Result<T> {
         let world = &self.world;
         let result = self.with_cache(|cache, tree| {
             let result = change(tree);
             if result.is_ok() || !world.folder.caching().ignores_refusals {
-                paths.iter().for_each(|path| cache.note_change(world, path));
+                for (name, path) in names {
+                    cache.note_change(world, name);
+                    cache.forget(tree, path);
+                }
             }
             result
         });
+        let paths: Vec<_> = names.iter().map(|(_, path)| *path).collect();
         let shown = result.as_ref().map(drop).map_err(io::Error::kind);
         tracing::debug!("for {}: {verb} {paths:?}: {shown:?}", self.process.name);
-        paths.iter().for_each(|path| world.folder.flat_files.check_name(world, path));
+        if result.is_ok() {
+            world.after_change(&self.process, names);
+        }
         result
+    }
+
+    fn create(&self, target: &Target, like: &Node) -> io::Result<Inode> {
+        let name = self.name_of(target)?;
+        let owner = self.user();
+        let node = Node { origin: target.path.clone(), owner, ..like.clone() };
+        self.change("create", &[(&name, &target.path)], |tree| {
+            // A name that is taken is reported as such, even to a user who may not write there.
+            if tree.at(&name).is_none() {
+                tree.check_name_change(owner, &name)?;
+            }
+            tree.create(&name, node)
+        })
+    }
+
+    async fn create_with(
+        &self,
+        path: &str,
+        like: Node,
+        contents: Vec<u8>,
+        syncs: bool,
+    ) -> io::Result<()> {
+        let target = self.target(path);
+        let contents = Bytes::from(contents);
+        let write = move |client: &Self| {
+            let inode = client.create(&target, &like)?;
+            client.find_room(inode, contents.len())?;
+            let written = client.write_back(inode, None);
+            client.edit(inode, &Edit::Write(0, contents.clone()), syncs && written.is_ok());
+            written
+        };
+        self.call(true, write).await
+    }
+
+    async fn unlink(&self, path: &str, is_dir: bool) -> io::Result<()> {
+        let target = self.target(path);
+        let remove = move |client: &Self| {
+            let name = client.name_of(&target)?;
+            client.change("remove", &[(&name, &target.path)], |tree| {
+                tree.at(&name).ok_or(ErrorKind::NotFound)?;
+                tree.check_name_change(client.user(), &name)?;
+                tree.remove(&name, is_dir)
+            })
+        };
+        self.call(true, remove).await
+    }
+
+    /// Finds a file that exists, if this user may open it so.
+    fn find_file(&self, path: &str, mode: OpenMode) -> io::Result<Inode> {
+        if mode != OpenMode::Read {
+            check_changeable(path)?;
+        }
+        let inode = self.look_up(path)?;
+        self.world.folder.tree.lock().nodes[inode].check_open(self.user(), mode)?;
+        Ok(inode)
+    }
+
+    async fn open_file(self, path: String, mode: OpenMode) -> io::Result<Arc<dyn OpenFile>> {
+        let inode = if matches!(mode, OpenMode::Read | OpenMode::Write) {
+            self.call(false, move |client: &Self| client.find_file(&path, mode)).await?
+        } else {
+            let target = self.target(&path);
+            self.call(true, move |client: &Self| client.create(&target, &Node::default())).await?
+        };
+        let dirty = Arc::default();
+        if mode != OpenMode::Read {
+            let mut files = self.world.folder.dirty.lock();
+            files.entry((self.process.site, inode)).or_default().push(Arc::downgrade(&dirty));
+        }
+        Ok(Arc::new(Handle(Arc::new(Descriptor { client: self, inode, dirty }))))
+    }
+
+    async fn listing(&self, dir: &str) -> io::Result<Listing> {
+        let dir = dir.to_owned();
+        let list = move |it: &Self| it.with_cache(|cache, tree| cache.list(&it.world, tree, &dir));
+        self.call(false, list).await
     }
 
     fn find_room(&self, inode: Inode, bytes: usize) -> io::Result<()> {
         let tree = self.world.folder.tree.lock();
         let fits = match *self.world.folder.room.lock() {
-            Room::Plenty => true,
+            Room::Plenty | Room::OverQuota => true,
             Room::Limited(limit) => tree.used() + bytes as u64 <= limit,
-            Room::OnlyForCatalog => tree.nodes[inode].origin.starts_with(CATALOG_DIR),
+            Room::OnlyForRecords => is_record(&tree.nodes[inode]),
         };
         if fits { Ok(()) } else { Err(ErrorKind::StorageFull.into()) }
     }
 
     fn sync_fails(&self) -> bool {
         self.has(ClientFault::FailingSyncs) && !self.world.rng.one_in(4)
+    }
+
+    /// What a sync or a close of `inode` reports.
+    fn write_back(&self, inode: Inode, own: Option<&Arc<Dirty>>) -> io::Result<()> {
+        let folder = &self.world.folder;
+        let descriptors = folder.dirty.lock().get(&(self.process.site, inode)).cloned();
+        let descriptors: Vec<_> = descriptors.iter().flatten().filter_map(Weak::upgrade).collect();
+        let is_anothers = |dirty: &&Arc<Dirty>| own.is_some_and(|own| !Arc::ptr_eq(own, dirty));
+        let has_victim = descriptors.iter().filter(is_anothers).any(|it| !it.lock().is_empty());
+        let is_data = !is_record(&folder.tree.lock().nodes[inode]);
+        let error = if is_data && *folder.room.lock() == Room::OverQuota {
+            self.world.count("quotas reported late");
+            Err(ErrorKind::QuotaExceeded.into())
+        } else if self.sync_fails() || (has_victim && self.is_evicted()) {
+            broken()
+        } else {
+            return Ok(());
+        };
+        descriptors.iter().for_each(|dirty| dirty.lock().clear());
+        error
+    }
+
+    /// An eviction fails a single call, so it excuses no failure of a save.
+    fn is_evicted(&self) -> bool {
+        let mut left = self.world.folder.evictions.lock();
+        let is_evicted = *left > 0 && self.world.rng.one_in(2);
+        if is_evicted {
+            *left -= 1;
+            self.world.count("errors told to the wrong writer");
+        }
+        is_evicted
     }
 
     fn edit(&self, inode: Inode, edit: &Edit, is_synced: bool) {
@@ -190,39 +360,34 @@ impl Client {
 #[async_trait]
 impl FileSystem for Client {
     fn show(&self, path: &str) -> String {
-        format!("DIR/{path}")
+        within_from(path).map_or_else(|| format!("DIR/{path}"), |rest| format!("OTHER/{rest}"))
     }
 
     async fn open(&self, path: &str, mode: OpenMode) -> io::Result<Arc<dyn OpenFile>> {
-        let (path, is_new) = (path.to_owned(), !matches!(mode, OpenMode::Read | OpenMode::Write));
-        let open = move |client: &Self| match is_new {
-            true => client.change("create", &[&path], |tree| tree.create(&path, false)),
-            false => client.look_up(&path),
-        };
-        let inode = self.call(is_new, open).await?;
-        Ok(Arc::new(Handle(Arc::new(Descriptor {
-            client: self.clone(),
-            inode,
-            dirty: <_>::default(),
-        }))))
+        let open = self.clone().open_file(path.to_owned(), mode);
+        if matches!(mode, OpenMode::Read | OpenMode::Create) {
+            return open.await;
+        }
+        let machine = Simulated { world: self.world.clone(), process: self.process.clone() };
+        self.process.shared_writes.open(&Host::new(Arc::new(machine)), path.to_owned(), open).await
     }
 
     async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
-        let (path, contents) = (path.to_owned(), Bytes::from(contents));
-        let write = move |client: &Self| {
-            let inode = client.change("create", &[&path], |tree| tree.create(&path, false))?;
-            client.find_room(inode, contents.len())?;
-            let is_synced = !client.sync_fails();
-            client.edit(inode, &Edit::Write(0, contents.clone()), is_synced);
-            if is_synced { Ok(()) } else { broken() }
-        };
-        self.call(true, write).await
+        self.create_with(path, Node::default(), contents, true).await
+    }
+
+    async fn write_unsynced(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
+        self.create_with(path, Node::default(), contents, false).await
+    }
+
+    async fn write_private(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
+        self.create_with(path, Node { is_private: true, ..Node::default() }, contents, true).await
     }
 
     async fn read_whole(&self, path: &str) -> io::Result<Vec<u8>> {
         let path = path.to_owned();
         let read = move |client: &Self| {
-            let inode = client.look_up(&path)?;
+            let inode = client.find_file(&path, OpenMode::Read)?;
             let contents = &client.world.folder.tree.lock().nodes[inode].contents;
             contents.read(ByteRange::new(0, contents.length))
         };
@@ -240,46 +405,93 @@ impl FileSystem for Client {
     }
 
     async fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+        Ok(self.listing(dir).await?.into_iter().map(|(name, _)| name).collect())
+    }
+
+    async fn list_dirs(&self, dir: &str) -> io::Result<Vec<String>> {
+        let listing = self.listing(dir).await?;
+        let tree = self.world.folder.tree.lock();
+        let dirs = listing.into_iter().filter(|(_, inode)| tree.nodes[*inode].is_dir);
+        Ok(dirs.map(|(name, _)| name).collect())
+    }
+
+    async fn refresh(&self, dir: &str) -> io::Result<()> {
         let dir = dir.to_owned();
-        let list = move |it: &Self| it.with_cache(|cache, tree| cache.list(&it.world, tree, &dir));
-        self.call(false, list).await
+        let refresh = move |client: &Self| {
+            client.with_cache(|cache, tree| cache.refresh(tree, &dir));
+            Ok(())
+        };
+        self.call(false, refresh).await
+    }
+
+    async fn is_same_file(&self, a: &str, b: &str) -> io::Result<bool> {
+        let identify = async |path: &str| {
+            let path = path.to_owned();
+            self.call(false, move |client: &Self| client.look_up(&path)).await
+        };
+        Ok(identify(a).await? == identify(b).await?)
+    }
+
+    async fn check_replace(&self, path: &str) -> io::Result<()> {
+        let target = self.target(path);
+        let check = move |client: &Self| {
+            let name = client.name_of(&target)?;
+            let tree = client.world.folder.tree.lock();
+            tree.check_name_change(client.user(), &name)?;
+            match tree.occupant(&name)? {
+                Some(old) if tree.nodes[old].is_dir => Err(ErrorKind::IsADirectory.into()),
+                _ => Ok(()),
+            }
+        };
+        self.call(false, check).await
     }
 
     async fn link(&self, from: &str, to: &str) -> io::Result<()> {
-        let (from, to) = (from.to_owned(), to.to_owned());
+        let from = self.target(from);
+        let to = self.target(to);
         let link = move |client: &Self| {
-            client.change("link", &[&from, &to], |tree| tree.link(&from, &to))?;
-            client.world.check_link(&to);
-            Ok(())
+            let old = client.source(&from)?;
+            let new = client.name_of(&to)?;
+            client.change("link", &[(&old, &from.path), (&new, &to.path)], |tree| {
+                tree.check_name_change(client.user(), &new)?;
+                tree.link(&old, &new)
+            })
         };
         self.call(true, link).await
     }
 
     async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        let (from, to) = (from.to_owned(), to.to_owned());
-        let rename = move |it: &Self| it.change("rename", &[&from, &to], |t| t.rename(&from, &to));
+        let from = self.target(from);
+        let to = self.target(to);
+        let rename = move |client: &Self| {
+            let old = client.source(&from)?;
+            let new = client.name_of(&to)?;
+            client.change("rename", &[(&old, &from.path), (&new, &to.path)], |tree| {
+                tree.at(&old).ok_or(ErrorKind::NotFound)?;
+                tree.check_name_change(client.user(), &old)?;
+                tree.check_name_change(client.user(), &new)?;
+                tree.rename(&old, &new)
+            })
+        };
         self.call(true, rename).await
     }
 
     async fn remove(&self, path: &str) -> io::Result<()> {
-        let path = path.to_owned();
-        let remove = move |it: &Self| it.change("remove", &[&path], |t| t.remove(&path, false));
-        self.call(true, remove).await
+        self.unlink(path, false).await
     }
 
     async fn make_dir(&self, dir: &str) -> io::Result<()> {
-        let dir = dir.to_owned();
-        let make = move |it: &Self| it.change("make", &[&dir], |tree| tree.create(&dir, true));
-        self.call(true, make).await.map(drop)
+        let target = self.target(dir);
+        let like = Node { is_dir: true, ..Node::default() };
+        self.call(true, move |client: &Self| client.create(&target, &like)).await.map(drop)
     }
 
     async fn remove_dir(&self, dir: &str) -> io::Result<()> {
-        let dir = dir.to_owned();
-        let remove = move |it: &Self| it.change("remove", &[&dir], |tree| tree.remove(&dir, true));
-        self.call(true, remove).await
+        self.unlink(dir, true).await
     }
 
     async fn sync_dir(&self, dir: &str) -> io::Result<()> {
+        check_changeable(dir)?;
         let dir = dir.to_owned();
         let sync = move |client: &Self| {
             let inode = client.look_up(&dir)?;
@@ -288,7 +500,7 @@ impl FileSystem for Client {
             }
             tracing::debug!("for {}: sync {dir:?}", client.process.name);
             client.world.folder.tree.lock().sync_dir(inode);
-            client.world.follow_log();
+            client.world.follow_checkpoints(&Actor::Job);
             Ok(())
         };
         self.call(false, sync).await
@@ -301,9 +513,11 @@ struct Handle(Arc<Descriptor>);
 struct Descriptor {
     client: Client,
     inode: Inode,
-    /// What has been written through it and not synced. The server has some of that already.
-    dirty: Mutex<Vec<Edit>>,
+    dirty: Arc<Dirty>,
 }
+
+/// What has been written through a descriptor and not synced. The server has some of that already.
+pub type Dirty = Mutex<Vec<Edit>>;
 
 impl Descriptor {
     fn edit(&self, edit: Edit) {
@@ -319,7 +533,7 @@ impl Drop for Descriptor {
     /// The client writes back in its own time, whatever has become of the file's names.
     fn drop(&mut self) {
         let (client, inode) = (self.client.clone(), self.inode);
-        let dirty = std::mem::take(self.dirty.get_mut());
+        let dirty = std::mem::take(&mut *self.dirty.lock());
         if dirty.is_empty() {
             return;
         }
@@ -344,7 +558,14 @@ impl OpenFile for Handle {
                 return broken();
             }
             let mut rest = Bytes::copy_from_slice(&bytes);
+            let mut end = places.hull().start;
             for place in places.iter() {
+                // A real folder fills such a gap, which would spoil any bytes that belonged there.
+                let gap = ByteRange::new(end, place.start);
+                if !gap.is_empty() && !has_whole_block(gap) {
+                    file.edit(Edit::Write(gap.start, vec![0; gap.len() as usize].into()));
+                }
+                end = place.end;
                 client.find_room(file.inode, place.len() as usize)?;
                 file.edit(Edit::Write(place.start, rest.split_to(place.len() as usize)));
             }
@@ -383,13 +604,17 @@ impl OpenFile for Handle {
         let file = self.0.clone();
         // As on Linux, a second sync succeeds although the first has lost the data.
         let sync = move |client: &Client| {
+            client.write_back(file.inode, Some(&file.dirty))?;
             let dirty = std::mem::take(&mut *file.dirty.lock());
-            if client.sync_fails() {
-                return broken();
-            }
             dirty.iter().for_each(|edit| client.edit(file.inode, edit, true));
             Ok(())
         };
         self.0.client.call(false, sync).await
+    }
+
+    async fn close(&self) -> io::Result<()> {
+        let file = self.0.clone();
+        let close = move |client: &Client| client.write_back(file.inode, Some(&file.dirty));
+        self.0.client.call(false, close).await
     }
 }

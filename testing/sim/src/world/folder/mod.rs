@@ -1,32 +1,39 @@
 //! A shared file system with one client on each node, as unhelpful as its trait allows.
 //!
 //! - `tree` is the server, and `cache` what a client remembers of it.
+//! - `access` says who may do what, and `people` is what they do to a folder behind Sheaf's back.
 //! - `client` makes calls. Each runs in the server's process, and so outlives its caller.
-//!
-//! The history checker follows the catalog's log as its entries become *durable*. So whoever is
-//! told of an entry that a loss of power could still take has been told of something that never was.
+//! - `watch` shows each change to the checks.
 
+mod access;
 mod cache;
 mod client;
+mod people;
+#[cfg(test)]
+mod tests;
 mod tree;
+mod watch;
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
-use sheaf_catalog::Swap;
-use sheaf_core::ByteRange;
-use sheaf_core::folder::CATALOG_DIR;
-use sheaf_format::folder::FolderLogEntry;
-use sheaf_net::Host;
 
+pub use self::access::{User, Writers};
 use self::cache::Cache;
 pub use self::cache::Caching;
+use self::client::Dirty;
 pub use self::client::{Client, LONGEST_DELAY};
-pub use self::tree::{Inode, Node, ROOT, Tree};
+pub use self::people::Copying;
+pub use self::tree::{Inode, Node, ROOT, Tree, has_whole_block};
+use self::watch::Watch;
+pub use self::watch::{Actor, Damage, Directory, Removal};
 use super::{Process, Site, World};
-use crate::Promise;
 use crate::check::FlatFiles;
+use crate::rng::SharedRng;
+
+/// What a client has yet to write of one file, for each descriptor.
+type Descriptors = Vec<Weak<Dirty>>;
 
 /// What can be wrong with a client.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -39,9 +46,10 @@ pub enum ClientFault {
     LostReplies,
     /// One call in so many fails. It may have been done, or be done later.
     Failing(usize),
-    /// Syncs fail, and lose what they should have written.
+    /// Syncs and closes fail. As on Lustre, the client then loses all that it had yet to write of
+    /// that file, through any descriptor, and tells nobody else.
     FailingSyncs,
-    /// Open files can be neither read nor written, while the catalog works.
+    /// Open files can be neither read nor written, while names and small files work.
     FailingData,
 }
 
@@ -52,8 +60,10 @@ pub enum Room {
     Plenty,
     /// So many bytes in all.
     Limited(u64),
-    /// Whatever is freed is taken by others, though not before the catalog can use it.
-    OnlyForCatalog,
+    /// Whatever is freed is taken by others, though not before the record of a run can use it.
+    OnlyForRecords,
+    /// As that, but writes succeed, and only a sync or a close says so, as with a quota on NFS.
+    OverQuota,
 }
 
 #[derive(Default)]
@@ -63,14 +73,20 @@ pub struct Folder {
     pub flat_files: FlatFiles,
     /// How far each lane's dates are from the truth, in seconds.
     pub skews: Mutex<BTreeMap<usize, i64>>,
+    /// Who runs the processes of each site, where that is not the folder's owner.
+    pub users: Mutex<BTreeMap<Site, User>>,
+    /// How many more times a client may be evicted while it has several writers of one file.
+    pub evictions: Mutex<u32>,
+    /// The sites whose processes must not even try to write.
+    pub onlookers: Mutex<BTreeSet<Site>>,
     caching: OnceLock<Caching>,
     server: OnceLock<Arc<Process>>,
+    dirty: Mutex<BTreeMap<(Site, Inode), Descriptors>>,
     caches: Mutex<BTreeMap<Site, Cache>>,
     /// How often each machine has lost power. The file system's server counts under
     /// [`Site::Driver`].
     boots: Mutex<BTreeMap<Site, u32>>,
-    /// How many entries of the catalog's log are durable, with none missing.
-    durable_entries: Mutex<u64>,
+    watch: Mutex<Watch>,
 }
 
 impl Folder {
@@ -78,13 +94,13 @@ impl Folder {
         self.caching.get().copied().unwrap_or_default()
     }
 
-    pub fn durable_entries(&self) -> u64 {
-        *self.durable_entries.lock()
-    }
-
     pub(super) fn skew(&self, site: Site) -> i64 {
         let Site::Node { lane, .. } = site else { return 0 };
         self.skews.lock().get(&lane).copied().unwrap_or(0)
+    }
+
+    pub fn has_lost_power(&self) -> bool {
+        self.boot(Site::Driver) > 0
     }
 
     fn boot(&self, site: Site) -> u32 {
@@ -96,11 +112,14 @@ impl Folder {
         self.caches.lock().remove(&site);
         *self.boots.lock().entry(site).or_default() += 1;
     }
+}
 
-    fn durable_entry(&self, number: u64) -> Option<FolderLogEntry> {
-        let tree = self.tree.lock();
-        let file = &tree.nodes[tree.find_durable(&format!("{CATALOG_DIR}/{number:012}"))?].synced;
-        FolderLogEntry::from_file(&file.read(ByteRange::new(0, file.length)).ok()?).ok()
+/// Gives the folder back to its owner when it is dropped.
+pub struct Closed<'a>(&'a World);
+
+impl Drop for Closed<'_> {
+    fn drop(&mut self) {
+        self.0.folder.tree.lock().hand_over(User::default(), Writers::Everyone);
     }
 }
 
@@ -121,50 +140,46 @@ impl World {
             .for_each(|it| self.switch_off(it));
         self.folder.switch_off(Site::Driver);
         self.folder.tree.lock().lose_power(&self.rng);
-        self.follow_log();
-        self.folder.flat_files.after_blackout(self);
+        self.follow_checkpoints(&Actor::PowerCut);
+        self.folder.flat_files.all_changed(self, &Actor::PowerCut);
     }
 
-    /// A world of its own that has this folder as a loss of power would leave it, and whether any
-    /// entry of the log has survived that was not yet durable.
-    pub fn after_power_cut(&self) -> (Arc<Self>, bool) {
-        let copy =
-            Self::new(crate::rng::SharedRng::new(self.rng.any()), self.cluster.clone(), None);
+    /// Makes the folder the one that `SHEAF_FROM` names, and gives the jobs an empty store.
+    pub fn start_from_here(&self) {
+        let mut tree = Tree::default();
+        tree.start_from(&self.folder.tree.lock());
+        *self.folder.tree.lock() = tree;
+        self.folder.caches.lock().clear();
+        self.folder.dirty.lock().clear();
+        self.folder.watch.lock().forget_directories();
+        self.history.start_from_here();
+        self.folder.flat_files.all_changed(self, &Actor::Person);
+    }
+
+    /// Until the result is dropped, the jobs' user may not write the folder, or else may not replace
+    /// the files in it, because it is sticky and they are another user's.
+    pub fn close_folder(&self) -> Closed<'_> {
+        let writers = self.rng.pick(&[Writers::Nobody, Writers::Sticky]);
+        self.folder.tree.lock().hand_over(User(1), writers);
+        Closed(self)
+    }
+
+    /// The folder as a loss of power would leave it now.
+    pub fn after_power_cut(&self) -> Tree {
         let mut tree = self.folder.tree.lock().clone();
-        tree.lose_power(&copy.rng);
-        *copy.folder.tree.lock() = tree;
-        copy.start_folder(Caching::default());
-        copy.history.ignore_catalog(true);
-        let has_later_entry = copy.folder.durable_entry(self.folder.durable_entries()).is_some();
-        (copy, has_later_entry)
+        tree.lose_power(&self.rng);
+        tree
     }
 
-    /// Shows the checks each entry that has become durable.
-    fn follow_log(self: &Arc<Self>) {
-        while let Some(entry) = self.folder.durable_entry(self.folder.durable_entries()) {
-            *self.folder.durable_entries.lock() += 1;
-            let write: Vec<_> = entry.writes.into_iter().map(|it| (it.key, it.value)).collect();
-            if !write.is_empty() {
-                self.records.apply(&Swap { expect: Vec::new(), write });
-                self.history.observe(self, &self.snapshot(&self.server_host()));
-            }
-        }
-    }
-
-    /// Judges a link that has been made at `path`.
-    fn check_link(&self, path: &str) {
-        let number = path.strip_prefix(CATALOG_DIR).and_then(|name| name[1..].parse::<u64>().ok());
-        if number.is_some_and(|number| number < self.folder.durable_entries()) {
-            self.violate(Promise::SameOutcome, format!("{path} has been won twice"));
-        }
+    /// A world of its own, with this cluster and no faults, whose folder is `tree`.
+    pub fn with_folder(&self, tree: Tree) -> Arc<Self> {
+        let other = Self::new(SharedRng::new(self.rng.any()), self.cluster.clone(), None);
+        *other.folder.tree.lock() = tree;
+        other.start_folder(Caching::default());
+        other
     }
 
     fn server(&self) -> &Arc<Process> {
         self.folder.server.get().expect("the folder has been started")
-    }
-
-    fn server_host(self: &Arc<Self>) -> Host {
-        let (world, process) = (self.clone(), self.server().clone());
-        Host::new(Arc::new(super::machine::Simulated { world, process }))
     }
 }

@@ -1,31 +1,53 @@
 //! What a file system's server holds, and what of that would survive a loss of power.
 //!
 //! A change to directories is atomic. Until one of its directories is synced it may be lost,
-//! although later changes to other names survive.
+//! although later changes to other names survive. Changes act on [`Name`]s, and not on paths, as a
+//! server's do: a directory stays the same directory when it is renamed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
+use std::time::Duration;
 
 use bytes::Bytes;
 use sheaf_core::ByteRange;
+use sheaf_core::folder::FROM_DIR;
+use sheaf_net::within_from;
 
+use super::access::{User, Writers};
 use crate::rng::SharedRng;
 
 pub type Inode = usize;
 pub const ROOT: Inode = 0;
+/// The root of the folder that `SHEAF_FROM` names.
+const FROM_ROOT: Inode = 1;
 
 /// A directory, and a name in it.
-type Name = (Inode, String);
+pub type Name = (Inode, String);
 type Names = BTreeMap<Name, Inode>;
-/// What one atomic change makes of one or two names.
-type Change = Vec<(Name, Option<Inode>)>;
+
+/// One atomic change.
+#[derive(Clone, Default)]
+struct Change {
+    /// What it makes of one or two names.
+    names: Vec<(Name, Option<Inode>)>,
+    /// The directory that it moves, if any.
+    moved: Option<Inode>,
+    /// The directories that are above that one afterwards.
+    above: Vec<Inode>,
+}
 
 /// The bytes of a sparse file.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct Contents {
     pub length: u64,
     /// The oldest first, each with its offset.
     writes: Vec<(u64, Bytes)>,
+}
+
+/// Whether `range` covers a block of the simulated file system, which is the smallest hole there.
+pub fn has_whole_block(range: ByteRange) -> bool {
+    const BLOCK: u64 = 64;
+    range.start.next_multiple_of(BLOCK) + BLOCK <= range.end
 }
 
 /// A change to a file's contents.
@@ -68,6 +90,20 @@ impl Contents {
         Ok(found)
     }
 
+    /// What a loss of power may leave on the way from `synced` to this: a part of each write, and
+    /// perhaps the whole length, with zeros for the rest.
+    fn torn(&self, synced: &Self, rng: &SharedRng) -> Self {
+        let mut torn = synced.clone();
+        for (offset, bytes) in self.writes.iter().filter(|it| !synced.writes.contains(it)) {
+            let kept = rng.below(bytes.len() + 1);
+            torn.apply(&Edit::Write(*offset, bytes.slice(..kept)));
+        }
+        if rng.one_in(2) {
+            torn.apply(&Edit::SetLength(self.length));
+        }
+        torn
+    }
+
     /// The ranges that are not holes.
     pub fn written(&self) -> impl Iterator<Item = ByteRange> {
         self.writes.iter().map(|(offset, bytes)| ByteRange::at(*offset, bytes.len() as u64))
@@ -80,8 +116,16 @@ pub struct Node {
     pub is_dir: bool,
     /// The path at which it was made.
     pub origin: String,
+    pub owner: User,
+    pub writers: Writers,
+    /// Whether only its owner can read it.
+    pub is_private: bool,
     pub contents: Contents,
     pub synced: Contents,
+    /// Whether a byte of it has been damaged.
+    pub is_rotted: bool,
+    /// The files that a purge has taken from this directory or from below it, each with the time.
+    pub purged: Vec<(String, Duration)>,
 }
 
 #[derive(Clone)]
@@ -90,17 +134,27 @@ pub struct Tree {
     names: Names,
     durable: Names,
     unsynced: Vec<Change>,
+    /// Directories that have lost their name. Nothing can be put in one.
+    removed: BTreeSet<Inode>,
+    /// Whether `SHEAF_FROM` is set.
+    has_from: bool,
 }
 
 impl Default for Tree {
     fn default() -> Self {
-        let (names, durable, unsynced) = Default::default();
-        Self { nodes: vec![Node { is_dir: true, ..Node::default() }], names, durable, unsynced }
+        Self {
+            nodes: vec![Node { is_dir: true, ..Node::default() }; 2],
+            names: Names::new(),
+            durable: Names::new(),
+            unsynced: Vec::new(),
+            removed: BTreeSet::new(),
+            has_from: false,
+        }
     }
 }
 
 fn apply(names: &mut Names, change: &Change) {
-    for (name, inode) in change.iter().cloned() {
+    for (name, inode) in change.names.iter().cloned() {
         match inode {
             Some(inode) => names.insert(name, inode),
             None => names.remove(&name),
@@ -108,19 +162,32 @@ fn apply(names: &mut Names, change: &Change) {
     }
 }
 
-fn resolve(names: &Names, path: &str) -> Option<Inode> {
-    let mut parts = path.split('/').filter(|part| !part.is_empty());
-    parts.try_fold(ROOT, |dir, part| names.get(&(dir, part.to_owned())).copied())
-}
-
 impl Tree {
+    /// The directory from which `path` is resolved, and the names that lead on from there.
+    pub fn start_of<'a>(&self, path: &'a str) -> Option<(Inode, Vec<&'a str>)> {
+        let (root, rest) = match within_from(path) {
+            Some(rest) => (self.has_from.then_some(FROM_ROOT)?, rest),
+            None => (ROOT, path),
+        };
+        Some((root, rest.split('/').filter(|part| !part.is_empty()).collect()))
+    }
+
+    fn resolve(&self, names: &Names, path: &str) -> Option<Inode> {
+        let (root, parts) = self.start_of(path)?;
+        parts.into_iter().try_fold(root, |dir, part| names.get(&(dir, part.to_owned())).copied())
+    }
+
     pub fn find(&self, path: &str) -> Option<Inode> {
-        resolve(&self.names, path)
+        self.resolve(&self.names, path)
     }
 
     /// What would be at `path` after a loss of power that took all it could.
     pub fn find_durable(&self, path: &str) -> Option<Inode> {
-        resolve(&self.durable, path)
+        self.resolve(&self.durable, path)
+    }
+
+    pub fn at(&self, name: &Name) -> Option<Inode> {
+        self.names.get(name).copied()
     }
 
     pub fn child(&self, dir: Inode, name: &str) -> Option<Inode> {
@@ -142,23 +209,33 @@ impl Tree {
         self.list(dir).flat_map(below).collect()
     }
 
-    /// The bytes in all files that have a name.
+    /// The bytes in all the folder's files that have a name.
     pub fn used(&self) -> u64 {
         let named: BTreeSet<_> = self.names.values().collect();
-        named.into_iter().flat_map(|it| self.nodes[*it].contents.written()).map(|it| it.len()).sum()
+        let nodes = named.into_iter().map(|inode| &self.nodes[*inode]);
+        let own = nodes.filter(|node| within_from(&node.origin).is_none());
+        own.flat_map(|node| node.contents.written()).map(|range| range.len()).sum()
     }
 
-    fn name(&self, path: &str) -> io::Result<Name> {
+    /// The name that `path` stands for now.
+    pub fn name(&self, path: &str) -> io::Result<Name> {
         let (parent, name) = path.rsplit_once('/').unwrap_or(("", path));
-        match self.find(parent).ok_or(ErrorKind::NotFound)? {
-            dir if self.nodes[dir].is_dir => Ok((dir, name.to_owned())),
-            _ => Err(ErrorKind::NotADirectory.into()),
-        }
+        Ok((self.find(parent).ok_or(ErrorKind::NotFound)?, name.to_owned()))
     }
 
-    fn free_name(&self, path: &str) -> io::Result<Name> {
-        let name = self.name(path)?;
-        if self.names.contains_key(&name) { Err(ErrorKind::AlreadyExists.into()) } else { Ok(name) }
+    /// What has `name`, if its directory can still be given names.
+    pub(super) fn occupant(&self, name: &Name) -> io::Result<Option<Inode>> {
+        if !self.nodes[name.0].is_dir {
+            return Err(ErrorKind::NotADirectory.into());
+        }
+        if self.removed.contains(&name.0) {
+            return Err(ErrorKind::NotFound.into());
+        }
+        Ok(self.at(name))
+    }
+
+    fn check_free(&self, name: &Name) -> io::Result<()> {
+        self.occupant(name)?.map_or(Ok(()), |_| Err(ErrorKind::AlreadyExists.into()))
     }
 
     fn change(&mut self, change: Change) {
@@ -166,50 +243,108 @@ impl Tree {
         self.unsynced.push(change);
     }
 
-    pub fn create(&mut self, path: &str, is_dir: bool) -> io::Result<Inode> {
-        let (name, inode) = (self.free_name(path)?, self.nodes.len());
-        self.nodes.push(Node { is_dir, origin: path.to_owned(), ..Node::default() });
-        self.change(vec![(name, Some(inode))]);
+    fn set(&mut self, name: &Name, inode: Option<Inode>) {
+        self.change(Change { names: vec![(name.clone(), inode)], ..Change::default() });
+    }
+
+    pub fn create(&mut self, name: &Name, node: Node) -> io::Result<Inode> {
+        self.check_free(name)?;
+        let inode = self.nodes.len();
+        self.nodes.push(node);
+        self.set(name, Some(inode));
         Ok(inode)
     }
 
-    pub fn link(&mut self, from: &str, to: &str) -> io::Result<()> {
-        let inode = self.find(from).ok_or(ErrorKind::NotFound)?;
-        self.free_name(to).map(|name| self.change(vec![(name, Some(inode))]))
-    }
-
-    pub fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
-        let inode = self.find(from).ok_or(ErrorKind::NotFound)?;
-        match self.find(to) {
-            Some(old) if self.nodes[old].is_dir => return Err(ErrorKind::IsADirectory.into()),
-            // As POSIX has it, both names stay.
-            Some(old) if old == inode => {}
-            _ => self.change(vec![(self.name(from)?, None), (self.name(to)?, Some(inode))]),
+    pub fn link(&mut self, from: &Name, to: &Name) -> io::Result<()> {
+        let inode = self.at(from).ok_or(ErrorKind::NotFound)?;
+        if self.nodes[inode].is_dir {
+            return Err(ErrorKind::IsADirectory.into());
         }
+        self.check_free(to)?;
+        self.set(to, Some(inode));
         Ok(())
     }
 
-    pub fn remove(&mut self, path: &str, is_dir: bool) -> io::Result<()> {
-        let inode = self.find(path).ok_or(ErrorKind::NotFound)?;
+    pub fn rename(&mut self, from: &Name, to: &Name) -> io::Result<()> {
+        let inode = self.at(from).ok_or(ErrorKind::NotFound)?;
+        let old = self.occupant(to)?;
+        if old == Some(inode) {
+            // As POSIX has it, both names stay.
+            return Ok(());
+        }
+        let is_dir = self.nodes[inode].is_dir;
+        let above = if is_dir { self.ancestry(to.0) } else { Vec::new() };
+        if above.contains(&inode) {
+            return Err(ErrorKind::InvalidInput.into());
+        }
+        if let Some(old) = old {
+            self.retire(old, is_dir)?;
+        }
+        let names = vec![(from.clone(), None), (to.clone(), Some(inode))];
+        self.change(Change { names, moved: is_dir.then_some(inode), above });
+        Ok(())
+    }
+
+    pub fn remove(&mut self, name: &Name, is_dir: bool) -> io::Result<()> {
+        let inode = self.at(name).ok_or(ErrorKind::NotFound)?;
+        self.retire(inode, is_dir)?;
+        self.set(name, None);
+        Ok(())
+    }
+
+    /// Lets `inode` lose a name, if it is what the caller takes it for, and is empty.
+    fn retire(&mut self, inode: Inode, is_dir: bool) -> io::Result<()> {
         match (self.nodes[inode].is_dir, is_dir) {
             (true, false) => Err(ErrorKind::IsADirectory.into()),
             (false, true) => Err(ErrorKind::NotADirectory.into()),
+            (false, false) => Ok(()),
             _ if self.list(inode).next().is_some() => Err(ErrorKind::DirectoryNotEmpty.into()),
-            _ => self.name(path).map(|name| self.change(vec![(name, None)])),
+            (true, true) => {
+                self.removed.insert(inode);
+                Ok(())
+            }
         }
     }
 
+    /// `dir` and the directories above it.
+    fn ancestry(&self, dir: Inode) -> Vec<Inode> {
+        let parent = |dir: &Inode| {
+            let named = self.names.iter().find(|(_, inode)| *inode == dir);
+            named.map(|((parent, _), _)| *parent)
+        };
+        std::iter::successors(Some(dir), parent).collect()
+    }
+
+    /// Makes `other` the folder that `SHEAF_FROM` names.
+    pub fn start_from(&mut self, other: &Self) {
+        self.has_from = true;
+        self.copy(other, "", FROM_DIR, Default::default()).expect("both roots exist");
+        self.sync_all();
+    }
+
     pub fn sync_dir(&mut self, dir: Inode) {
-        self.make_durable(|change| change.iter().any(|((parent, _), _)| *parent == dir));
+        self.make_durable(|change| change.names.iter().any(|((parent, _), _)| *parent == dir));
+    }
+
+    /// Makes everything durable, as time does.
+    pub fn sync_all(&mut self) {
+        self.make_durable(|_| true);
+        self.nodes.iter_mut().for_each(|node| node.synced = node.contents.clone());
     }
 
     /// Makes the changes that `pick` picks durable, with the earlier ones to the same names.
     fn make_durable(&mut self, mut pick: impl FnMut(&Change) -> bool) {
-        let (mut touched, mut picked) = (BTreeSet::new(), Vec::new());
+        let mut touched = BTreeSet::new();
+        let mut above = BTreeSet::new();
+        let mut picked = Vec::new();
         for index in (0..self.unsynced.len()).rev() {
             let change = &self.unsynced[index];
-            if change.iter().any(|(name, _)| touched.contains(name)) || pick(change) {
-                touched.extend(change.iter().map(|(name, _)| name.clone()));
+            let shares_name = change.names.iter().any(|(name, _)| touched.contains(name));
+            // If B left A and then A went into B, the second move alone would make a cycle.
+            let made_way = change.moved.is_some_and(|dir| above.contains(&dir));
+            if shares_name || made_way || pick(change) {
+                touched.extend(change.names.iter().map(|(name, _)| name.clone()));
+                above.extend(change.above.iter().copied());
                 picked.push(self.unsynced.remove(index));
             }
         }
@@ -220,16 +355,26 @@ impl Tree {
     pub fn lose_power(&mut self, rng: &SharedRng) {
         let quarters = rng.pick(&[0, 0, 1, 2, 3, 4]);
         self.make_durable(|_| rng.below(4) < quarters);
-        (self.names, self.unsynced) = (self.durable.clone(), Vec::new());
-        let reachable: BTreeSet<_> = self.walk(ROOT).into_iter().map(|(_, inode)| inode).collect();
-        self.names.retain(|_, inode| reachable.contains(inode));
+        self.unsynced.clear();
+        self.names = self.durable.clone();
+
+        let below = [ROOT, FROM_ROOT].into_iter().flat_map(|root| self.walk(root));
+        let reachable: BTreeSet<_> = below.map(|(_, it)| it).chain([ROOT, FROM_ROOT]).collect();
+        self.names.retain(|(dir, _), _| reachable.contains(dir));
         self.durable = self.names.clone();
+        let is_lost_dir = |inode: &Inode| self.nodes[*inode].is_dir && !reachable.contains(inode);
+        self.removed = (0..self.nodes.len()).filter(is_lost_dir).collect();
+
         for inode in reachable {
             let node = &mut self.nodes[inode];
-            match rng.below(4) < quarters {
-                true => node.synced = node.contents.clone(),
-                false => node.contents = node.synced.clone(),
+            if rng.below(4) >= quarters && node.contents != node.synced {
+                let is_torn = rng.one_in(2);
+                node.contents = match is_torn {
+                    true => node.contents.torn(&node.synced, rng),
+                    false => node.synced.clone(),
+                };
             }
+            node.synced = node.contents.clone();
         }
     }
 }

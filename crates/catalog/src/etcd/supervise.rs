@@ -1,0 +1,101 @@
+//! Running a member's etcd, for as long as it can be part of a quorum.
+//!
+//! An etcd whose incarnation the others have left can do no harm, since it reaches no other member
+//! and so answers nothing. But it would never come back by itself. So it is ended, and its member
+//! starts again. Ending one needlessly costs only time.
+
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, ExitStatus};
+use std::time::Duration;
+
+use nix::sys::prctl::set_pdeathsig;
+use nix::sys::signal::Signal;
+use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid};
+use nix::unistd::{Pid, getpid, getppid};
+use sheaf_core::timeouts;
+
+use super::channel::Channel;
+use super::messages::AskStatus;
+use super::startup_check::Others;
+
+/// Why an etcd is no longer running.
+pub enum Ending {
+    /// It failed, or somebody killed it.
+    Exited(ExitStatus),
+    /// It was ended here, for want of a leader.
+    Stranded { has_served: bool },
+}
+
+/// Runs the etcd of `command`, which serves at `address`, and which has `patience` to begin to.
+pub async fn supervise(
+    command: Command,
+    address: &str,
+    others: &Others<'_>,
+    patience: Duration,
+) -> io::Result<Ending> {
+    let mut etcd = spawn_tethered(command)?;
+    let pid = Pid::from_raw(etcd.id().cast_signed());
+    let has_served = tokio::select! {
+        biased;
+        status = until_exited(&mut etcd, others) => return status.map(Ending::Exited),
+        has_served = until_stranded(pid, address, others, patience) => has_served,
+    };
+    etcd.kill()?;
+    until_exited(&mut etcd, others).await?;
+    Ok(Ending::Stranded { has_served })
+}
+
+/// Starts a child that is killed if this process is.
+#[allow(unsafe_code)]
+fn spawn_tethered(mut command: Command) -> io::Result<Child> {
+    let parent = getpid();
+    let tether = move || {
+        set_pdeathsig(Signal::SIGKILL)?;
+        // The parent may have died just before that.
+        if getppid() == parent { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
+    };
+    // SAFETY: `tether` makes system calls and nothing else, so it may follow a `fork`.
+    unsafe { command.pre_exec(tether) };
+    command.spawn()
+}
+
+async fn until_exited(etcd: &mut Child, others: &Others<'_>) -> io::Result<ExitStatus> {
+    loop {
+        match etcd.try_wait()? {
+            Some(status) => return Ok(status),
+            None => others.host.sleep(timeouts::ETCD_EXIT_POLL).await,
+        }
+    }
+}
+
+/// Waits until the etcd has been too long without a leader, and says whether it ever had one.
+async fn until_stranded(etcd: Pid, address: &str, others: &Others<'_>, patience: Duration) -> bool {
+    let host = others.host;
+    let channel = Channel::new(host, others.site, address);
+    let mut deadline = host.now() + patience;
+    let mut has_served = false;
+    loop {
+        host.sleep(timeouts::ETCD_CHECK).await;
+        let status =
+            host.timeout(timeouts::CATALOG_MEMBER_PROBE, channel.call(&AskStatus {})).await;
+        let has_leader = status.and_then(Result::ok).map(|status| status.leader != 0);
+        has_served |= has_leader.is_some();
+        // An etcd serves nothing before its first leader. Later, one that is silent is only busy.
+        if has_leader.unwrap_or(has_served) || is_paused(etcd) {
+            deadline = host.now() + if has_served { timeouts::ETCD_LEADERLESS } else { patience };
+        }
+        // If both others have restarted, they are about to go on without this member's disk.
+        let is_last =
+            has_leader != Some(true) && others.waiting().await.len() == others.members.len();
+        if (is_last && !is_paused(etcd)) || host.now() > deadline {
+            return has_served;
+        }
+    }
+}
+
+/// Whoever pauses an etcd means to pause its member, and to resume that very process.
+fn is_paused(etcd: Pid) -> bool {
+    let only_look = WaitPidFlag::WSTOPPED | WaitPidFlag::WNOHANG | WaitPidFlag::WNOWAIT;
+    matches!(waitid(Id::Pid(etcd), only_look), Ok(WaitStatus::Stopped(..)))
+}

@@ -1,0 +1,74 @@
+//! The part of the seam that keeps drafts. The rules of their records are in [`sheaf_core::draft`].
+
+use async_trait::async_trait;
+use sheaf_core::draft::{DraftStart, JobDraft, Revision};
+use sheaf_core::image::Part;
+use sheaf_core::{FileName, RunId, SheafError};
+use sheaf_store::SegmentWriter;
+
+use crate::Context;
+use crate::attempt::Attempt;
+
+/// Where drafts are kept. An `owner` is the attempt that stands for one open of a file. Once it is no
+/// member of its draft any more, it gets [`sheaf_core::draft::given_up`].
+#[async_trait]
+pub trait Drafts: Send + Sync {
+    /// Makes `owner` a member of its job's draft, or of a new one. The backend supplies the blank.
+    async fn start_draft(
+        &self,
+        owner: &mut Attempt<'_>,
+        start: DraftStart<'_>,
+    ) -> Result<Revision, SheafError>;
+
+    /// A draft's newest revision. A member that `syncs` lets the job's readers see it.
+    async fn newest_revision(
+        &self,
+        owner: &Attempt<'_>,
+        draft: RunId,
+        syncs: bool,
+    ) -> Result<Revision, SheafError>;
+
+    /// Replaces the revision `old` with `new`, unless another has replaced it. Gives what the draft
+    /// then has.
+    async fn revise_draft(
+        &self,
+        owner: &Attempt<'_>,
+        old: &Revision,
+        new: &Revision,
+        syncs: bool,
+    ) -> Result<Revision, SheafError>;
+
+    /// Moves the draft of a read-only open on to what its `job` has synced of `file`, or else to that
+    /// file's newest checkpoint.
+    async fn follow_draft(
+        &self,
+        owner: &Attempt<'_>,
+        file: &FileName,
+        job: JobDraft,
+    ) -> Result<Revision, SheafError>;
+
+    /// Makes a draft's newest revision the next checkpoint of `file`, unless that has its bytes.
+    async fn commit_draft(
+        &self,
+        owner: Attempt<'_>,
+        file: &FileName,
+        draft: RunId,
+    ) -> Result<(), SheafError>;
+
+    /// Takes `owner` out of a draft, as far as that is possible now. If it `discards` the draft, the
+    /// other members lose it too.
+    async fn leave_draft(&self, context: &Context, owner: RunId, draft: RunId, discards: bool);
+
+    /// Whether an attempt is saving to a draft. This is only a hint: if two do, the second conflicts.
+    async fn is_draft_busy(&self, context: &Context, draft: RunId) -> bool;
+
+    /// Makes the `parts` that a rank has written durable, and marks those that may not be.
+    async fn seal(&self, context: &Context, parts: &mut [Part]);
+
+    /// The parts of a `writer` that has failed to finish with `error`, if they can still be used.
+    async fn salvage(
+        &self,
+        writer: &dyn SegmentWriter,
+        error: SheafError,
+    ) -> Result<Vec<Part>, SheafError>;
+}

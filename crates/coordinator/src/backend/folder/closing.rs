@@ -1,0 +1,137 @@
+//! Committing a draft, by an ordinary save that links the draft's objects or copies them.
+//!
+//! Members that close at once are rivals like any two saves. The one that loses looks again, and
+//! finds that the file has its writes already, or that it may commit over the winner's checkpoint.
+
+use sheaf_core::draft::{FIRST_REVISION, given_up};
+use sheaf_core::folder::Format;
+use sheaf_core::image::Root;
+use sheaf_core::records::{File, KeptCheckpoint, next_number};
+use sheaf_core::{FileName, Outcome, RunId, SheafError, Status, timeouts};
+use sheaf_net::Backoff;
+use sheaf_store::StoredDraft;
+
+use super::InFolder;
+use super::drafts::Newest;
+use super::saving::{objects_of, unless_overtaken};
+use crate::attempt::Attempt;
+use crate::backend::SaveIntent;
+
+impl InFolder {
+    pub(super) async fn close(
+        &self,
+        mut owner: Attempt<'_>,
+        file: &FileName,
+        id: RunId,
+    ) -> Result<(), SheafError> {
+        let run = owner.id.run;
+        let mut backoff = Backoff::up_to(timeouts::FOLDER_SWAP_PAUSE);
+        let mut failed = None;
+        loop {
+            let draft = self.draft_to_commit(&owner, id).await?;
+            let parent = self.open_save(&mut owner, file, None).await?;
+            let newest = Newest::of(self.opened(owner.id)?.base)?;
+            let record = newest.caught_up(Some(&draft));
+            let revision = record.revision(id, run).ok_or_else(|| given_up(owner.id))?;
+            let number = revision.checkpoint.number;
+            if revision.is_committed {
+                // Another member may have committed it, and not yet have made that durable.
+                let checkpoints = self.folder.checkpoints(file)?;
+                if newest.checkpoint.is_some() && number > FIRST_REVISION {
+                    self.folder.persist(|| checkpoints.make_durable()).await;
+                }
+                return Ok(());
+            }
+            let base = newest.checkpoint.as_ref();
+            let base_id = base.map(|base| base.attempt);
+            if record.draft.is_none_or(|record| record.base != base_id) {
+                return Err(Status::Conflict.because(format!(
+                    "another job committed to {file}, or removed it, while this one had it open"
+                )));
+            }
+            // Only what another member has done since can make a second try go better.
+            if let Some((error, _)) = failed.filter(|(_, tried)| *tried == (base_id, number)) {
+                return Err(error);
+            }
+            owner.report.checkpoint = next_number(parent.as_ref(), file)?;
+            self.update(owner.id, |open| open.origin = Some(draft.origin(number)));
+            failed = match self.save_revision(&mut owner, file, base, &revision.checkpoint).await {
+                Ok(_) => {
+                    let rule = |record: &mut File| {
+                        record.note_commit(owner.id, number);
+                        record.leave(run, false);
+                        Ok(())
+                    };
+                    // If this fails, the other members catch up from the checkpoint.
+                    draft.update(rule).await.ok();
+                    return Ok(());
+                }
+                Err(error) if id == run => return Err(error),
+                // Another member may have taken the turn away, and have yet to commit.
+                Err(error) if error.status == Status::Conflict => None,
+                Err(error) => Some((error, (base_id, number))),
+            };
+            // That call has its outcome.
+            owner.id.call.0 += 1;
+            backoff.wait(&owner.context.host).await;
+        }
+    }
+
+    /// The draft `id`, unless one of its members has ended without leaving it.
+    async fn draft_to_commit(
+        &self,
+        owner: &Attempt<'_>,
+        id: RunId,
+    ) -> Result<StoredDraft, SheafError> {
+        loop {
+            // In this order, since a member has its run before it joins.
+            let draft = self.draft_of(owner, id).await?;
+            let runs = owner.retrying(|| self.folder.runs()).await?;
+            let mut record = draft.record.clone();
+            record.end_unless_all_open(|member| runs.contains(&member));
+            if record == draft.record {
+                return Ok(draft);
+            }
+            // This does nothing if the member has left since the record was read.
+            owner.retrying(|| draft.end()).await?;
+        }
+    }
+
+    async fn save_revision(
+        &self,
+        owner: &mut Attempt<'_>,
+        file: &FileName,
+        base: Option<&KeptCheckpoint>,
+        revision: &KeptCheckpoint,
+    ) -> Outcome {
+        owner.report.file_size = revision.size;
+        let lease = owner.lease();
+        match lease.during(self.build_from(owner, file, revision)).await {
+            Ok(root) => owner.commit_checkpoint(file, base, root, revision.arrays.clone()).await,
+            Err(error) => owner.decide(Err(error)).await,
+        }
+    }
+
+    /// Makes the directory of a checkpoint that has the bytes of `revision`.
+    async fn build_from(
+        &self,
+        owner: &mut Attempt<'_>,
+        file: &FileName,
+        revision: &KeptCheckpoint,
+    ) -> Result<Root, SheafError> {
+        let KeptCheckpoint { size, arrays, root, .. } = revision;
+        let intent = SaveIntent { file, size: *size, arrays, inherits: false, image: None };
+        self.make_directory(owner, intent).await?;
+        let mut manifest = owner.manifest(root).await?;
+        if owner.format() == Format::Flat {
+            manifest = owner.flatten(root, manifest, *size, Format::Flat).await?;
+        } else {
+            let (_, save) = self.begun(owner.id)?;
+            let objects = objects_of(&manifest);
+            let link =
+                || self.folder.link_objects(&root.dir, &owner.target, objects.iter().copied());
+            owner.retrying(|| unless_overtaken(Some(&save), link())).await?;
+        }
+        self.complete_directory(owner, &manifest).await
+    }
+}

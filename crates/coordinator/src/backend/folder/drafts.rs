@@ -1,0 +1,350 @@
+//! Drafts in a folder: joining or beginning one, and following another. [`StoredDraft`] keeps them.
+//!
+//! A draft's record and its file's newest checkpoint cannot be read at one stroke. The record is read
+//! first, and then catches up with any commit of the draft that it has yet to note.
+
+use async_trait::async_trait;
+use sheaf_core::draft::{DraftOrigin, DraftStart, JobDraft, Revision, given_up};
+use sheaf_core::folder::{Format, Found};
+use sheaf_core::image::{Part, Root};
+use sheaf_core::records::{File, KeptCheckpoint};
+use sheaf_core::{FileName, RunId, SheafError, Status, timeouts};
+use sheaf_net::{Backoff, within_from};
+use sheaf_store::{SegmentWriter, StoredDraft};
+
+use super::{InFolder, retrying};
+use crate::Context;
+use crate::attempt::Attempt;
+use crate::backend::Drafts;
+
+/// A file's newest checkpoint in the store. One in `SHEAF_FROM` is no draft's base: the draft has a
+/// copy of it, so it does not matter what becomes of that folder.
+#[derive(Default)]
+pub(super) struct Newest {
+    pub checkpoint: Option<KeptCheckpoint>,
+    origin: Option<DraftOrigin>,
+}
+
+impl Newest {
+    pub fn of(found: Option<Found>) -> Result<Self, SheafError> {
+        let Some(found) = found else { return Ok(Self::default()) };
+        let description = found.description?;
+        Ok(Self { checkpoint: Some(description.checkpoint), origin: description.origin })
+    }
+
+    fn as_record(&self) -> File {
+        File { checkpoints: Vec::from_iter(self.checkpoint.clone()), ..File::default() }
+    }
+
+    /// The record of a `draft` that was read before this, with a note of this if it is the draft's.
+    pub fn caught_up(&self, draft: Option<&StoredDraft>) -> File {
+        let Some(draft) = draft else { return File::default() };
+        let mut record = draft.record.clone();
+        if let Some((checkpoint, origin)) = self.checkpoint.as_ref().zip(self.origin)
+            && origin == draft.origin(origin.revision)
+        {
+            record.note_commit(checkpoint.attempt, origin.revision);
+        }
+        record
+    }
+}
+
+/// How a try to change a draft has ended, if its error is not final.
+enum Try {
+    Done(Box<StoredDraft>),
+    /// Another open has changed the record first.
+    Overtaken,
+    /// What the draft was to inherit could not be linked. It may have been replaced meanwhile.
+    Unlinked(SheafError),
+}
+
+fn revision_of(
+    owner: &Attempt<'_>,
+    id: RunId,
+    draft: Option<&StoredDraft>,
+) -> Result<Revision, SheafError> {
+    let revision = draft.and_then(|draft| draft.record.revision(id, owner.id.run));
+    revision.ok_or_else(|| given_up(owner.id))
+}
+
+async fn swap(owner: &Attempt<'_>, draft: &StoredDraft, new: &File) -> Result<Try, SheafError> {
+    let swapped = owner.retrying(|| draft.swap(new)).await?;
+    Ok(swapped.map_or(Try::Overtaken, |draft| Try::Done(draft.into())))
+}
+
+impl InFolder {
+    /// The draft `id`, if `owner` is a member of it.
+    pub(super) async fn draft_of(
+        &self,
+        owner: &Attempt<'_>,
+        id: RunId,
+    ) -> Result<StoredDraft, SheafError> {
+        let found = owner.retrying(|| self.folder.draft(id)).await?;
+        let is_member = |draft: &StoredDraft| draft.record.members().any(|it| it == owner.id.run);
+        found.filter(is_member).ok_or_else(|| given_up(owner.id))
+    }
+
+    async fn newest(&self, owner: &Attempt<'_>, file: &FileName) -> Result<Newest, SheafError> {
+        let own = self.folder.checkpoints(file)?;
+        Newest::of(owner.retrying(|| own.newest()).await?)
+    }
+
+    /// Joins or begins a draft. Gives its name, and how that went.
+    async fn try_start(
+        &self,
+        owner: &mut Attempt<'_>,
+        start: &DraftStart<'_>,
+    ) -> Result<(RunId, Try), SheafError> {
+        let run = owner.id.run;
+        // A writer has the directory before it looks at the file. Otherwise a whole draft of its job
+        // could begin, commit and end in between, and the next would begin from an outdated base.
+        let shared = match start.job {
+            Some(job) if job.writes => {
+                Some(owner.retrying(|| self.folder.make_draft(job.id, owner.id)).await?)
+            }
+            Some(job) => owner.retrying(|| self.folder.draft(job.id)).await?,
+            None => None,
+        };
+        let newest = self.newest(owner, start.real).await?;
+        let held = match &newest.checkpoint {
+            Some(own) => Some(own.clone()),
+            None => Newest::of(self.parent_elsewhere(owner, start.real).await?)?.checkpoint,
+        };
+        let start = DraftStart { held: held.as_ref(), ..*start };
+        let today = owner.context.host.date();
+        let (id, mut record) =
+            start.choose(run, &newest.as_record(), newest.caught_up(shared.as_ref()), today)?;
+        if newest.checkpoint.is_none() {
+            record.draft.iter_mut().for_each(|record| record.base = None);
+        }
+        let has_joined = record.members().any(|member| member != run);
+        let tried = match shared {
+            Some(shared) if has_joined => swap(owner, &shared, &record).await?,
+            // It is the draft of a dead job that had the same name.
+            Some(shared) if id != run && shared.record.draft.is_some() => {
+                owner.retrying(|| shared.end()).await?;
+                Try::Overtaken
+            }
+            Some(shared) if id != run => self.begin_in(owner, &shared, &start, record).await?,
+            // It may only seem outdated because the job's next draft has been committed since.
+            Some(shared)
+                if start.job.is_some_and(|job| job.writes)
+                    && owner.retrying(|| shared.read_again()).await?.is_none() =>
+            {
+                Try::Overtaken
+            }
+            _ => {
+                let own = owner.retrying(|| self.folder.make_draft(run, owner.id)).await?;
+                self.begin_in(owner, &own, &start, record).await?
+            }
+        };
+        Ok((id, tried))
+    }
+
+    /// Gives `draft` the objects of its first revision, and then its first `record`.
+    async fn begin_in(
+        &self,
+        owner: &mut Attempt<'_>,
+        draft: &StoredDraft,
+        start: &DraftStart<'_>,
+        mut record: File,
+    ) -> Result<Try, SheafError> {
+        let first = &mut record.checkpoints[0];
+        if within_from(&first.root.dir).is_some() {
+            // A link into another's folder would change it, and would not stand alone.
+            owner.target = draft.dir().into();
+            let source = owner.manifest(&first.root).await?;
+            let copy = owner.flatten(&first.root, source, first.size, Format::Segments).await?;
+            first.root = self.store_manifest(owner, &copy, None).await?;
+        } else if let Err(why) = self.inherit(start.real, start.held, &first.root, draft).await {
+            return Ok(Try::Unlinked(why));
+        }
+        swap(owner, draft, &record).await
+    }
+
+    /// Links the objects at `root` into `draft`. They are those of the `newest` checkpoint of `file`,
+    /// or of another draft. Only damage to that checkpoint is an error that cannot pass.
+    async fn inherit(
+        &self,
+        file: &FileName,
+        newest: Option<&KeptCheckpoint>,
+        root: &Root,
+        draft: &StoredDraft,
+    ) -> Result<(), SheafError> {
+        let link = async {
+            let objects = self.folder.objects_of(root).await?;
+            self.folder.link_objects(&root.dir, draft.dir(), objects.into_iter()).await
+        };
+        let linked = link.await;
+        let checkpoints = self.folder.checkpoints(file)?;
+        let error = match (linked, newest.filter(|newest| newest.root == *root)) {
+            (Ok(()), None) => return Ok(()),
+            (Ok(()), Some(_)) => return checkpoints.make_durable().await,
+            (Err(error), None) => error,
+            (Err(error), Some(kept)) => {
+                match checkpoints.explain((kept.number, Some(kept.attempt)), &error).await? {
+                    error if error.status == Status::Expired => error,
+                    error => return Err(error),
+                }
+            }
+        };
+        let is_gone = matches!(error.status, Status::Corrupt | Status::Expired);
+        Err(if is_gone { Status::Unavailable.because(error.message) } else { error })
+    }
+
+    /// Ends the drafts that `owner`, whose open has failed, may have left without a first record.
+    async fn end_unbegun(&self, owner: RunId, job: Option<JobDraft>) {
+        let shared = job.filter(|job| job.writes).map(|job| job.id);
+        for id in shared.into_iter().chain([owner]) {
+            if let Ok(Some(draft)) = self.folder.draft(id).await
+                && draft.record.draft.is_none()
+            {
+                draft.end().await.ok();
+            }
+        }
+    }
+
+    async fn try_follow(
+        &self,
+        owner: &Attempt<'_>,
+        file: &FileName,
+        job: JobDraft,
+    ) -> Result<Try, SheafError> {
+        let own = self.draft_of(owner, owner.id.run).await?;
+        let shared = owner.retrying(|| self.folder.draft(job.id)).await?;
+        let newest = self.newest(owner, file).await?;
+        let mut record = own.record.clone();
+        record.follow(job, &newest.caught_up(shared.as_ref()), &newest.as_record());
+        if record == own.record {
+            return Ok(Try::Done(own.into()));
+        }
+        let new = &record.checkpoints[0].root;
+        if let Err(why) = self.inherit(file, newest.checkpoint.as_ref(), new, &own).await {
+            return Ok(Try::Unlinked(why));
+        }
+        let tried = swap(owner, &own, &record).await?;
+        if let Try::Done(followed) = &tried {
+            // Not in the background, since the next to be followed may have some of these again.
+            followed.free_replaced(&own.record.checkpoints[0].root).await.ok();
+        }
+        Ok(tried)
+    }
+}
+
+#[async_trait]
+impl Drafts for InFolder {
+    async fn start_draft(
+        &self,
+        owner: &mut Attempt<'_>,
+        start: DraftStart<'_>,
+    ) -> Result<Revision, SheafError> {
+        let blank = KeptCheckpoint::blank(owner.id, Root::default());
+        let start = DraftStart { blank: Some(&blank), ..start };
+        let mut retries = owner.retry.start(1);
+        let mut backoff = Backoff::up_to(timeouts::FOLDER_SWAP_PAUSE);
+        let join = async {
+            loop {
+                match self.try_start(owner, &start).await? {
+                    (id, Try::Done(draft)) => return revision_of(owner, id, Some(&draft)),
+                    (_, Try::Overtaken) => backoff.wait(&owner.context.host).await,
+                    (_, Try::Unlinked(why)) => retries.wait_or_fail(why).await?,
+                }
+            }
+        };
+        let joined = join.await;
+        if joined.is_err() {
+            self.end_unbegun(owner.id.run, start.job).await;
+        }
+        joined
+    }
+
+    async fn newest_revision(
+        &self,
+        owner: &Attempt<'_>,
+        id: RunId,
+        syncs: bool,
+    ) -> Result<Revision, SheafError> {
+        let draft = self.draft_of(owner, id).await?;
+        let rule = |record: &mut File| {
+            record.note_sync(syncs);
+            Ok(())
+        };
+        revision_of(owner, id, owner.retrying(|| draft.update(rule)).await?.as_ref())
+    }
+
+    async fn revise_draft(
+        &self,
+        owner: &Attempt<'_>,
+        old: &Revision,
+        new: &Revision,
+        syncs: bool,
+    ) -> Result<Revision, SheafError> {
+        let draft = self.draft_of(owner, old.draft).await?;
+        let rule = |record: &mut File| {
+            record.revise(owner.id.run, old, new, syncs);
+            Ok(())
+        };
+        let revised = owner.retrying(|| draft.update(rule)).await?;
+        let revision = revision_of(owner, old.draft, revised.as_ref())?;
+        if revision.checkpoint.root.is_same_manifest(&new.checkpoint.root) {
+            revised.inspect(|draft| draft.free_replaced_soon(old.checkpoint.root.clone()));
+        }
+        Ok(revision)
+    }
+
+    async fn follow_draft(
+        &self,
+        owner: &Attempt<'_>,
+        file: &FileName,
+        job: JobDraft,
+    ) -> Result<Revision, SheafError> {
+        let mut retries = owner.retry.start(1);
+        loop {
+            match self.try_follow(owner, file, job).await? {
+                Try::Done(draft) => return revision_of(owner, owner.id.run, Some(&draft)),
+                Try::Overtaken => {}
+                Try::Unlinked(why) => retries.wait_or_fail(why).await?,
+            }
+        }
+    }
+
+    async fn commit_draft(
+        &self,
+        owner: Attempt<'_>,
+        file: &FileName,
+        draft: RunId,
+    ) -> Result<(), SheafError> {
+        self.close(owner, file, draft).await
+    }
+
+    async fn leave_draft(&self, context: &Context, owner: RunId, id: RunId, discards: bool) {
+        let rule = |record: &mut File| {
+            record.leave(owner, discards);
+            Ok(())
+        };
+        let leave = async || match self.folder.draft(id).await? {
+            Some(draft) => draft.update(rule).await.map(drop),
+            None => Ok(()),
+        };
+        retrying(context, &leave).await.ok();
+    }
+
+    async fn is_draft_busy(&self, context: &Context, id: RunId) -> bool {
+        let Ok(Some(draft)) = self.folder.draft(id).await else { return false };
+        // A saver that has died must not keep the others waiting for longer than it would on servers.
+        let patience = timeouts::lease(timeouts::silence_without_job(&context.cluster));
+        draft.is_busy(patience).await.unwrap_or(false)
+    }
+
+    /// Closing their writer has synced them.
+    async fn seal(&self, _: &Context, _: &mut [Part]) {}
+
+    /// A sync that has failed may have dropped the bytes, and must not be tried again.
+    async fn salvage(
+        &self,
+        _: &dyn SegmentWriter,
+        error: SheafError,
+    ) -> Result<Vec<Part>, SheafError> {
+        Err(error)
+    }
+}

@@ -1,0 +1,417 @@
+//! A shared folder as a [`Backend`]. [`Folder`] has the rules. This retries its steps, and remembers
+//! what one step of an attempt leaves for the next.
+
+mod closing;
+mod drafts;
+mod opening;
+mod revising;
+mod saving;
+mod verify;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use sheaf_catalog::Recollection;
+use sheaf_core::draft::DraftOrigin;
+use sheaf_core::folder::Found;
+use sheaf_core::image::{Manifest, Root};
+use sheaf_core::records::{File, KeptCheckpoint, Purpose, RunOutcomes};
+use sheaf_core::{
+    AttemptId, Call, Checkpoint, Epoch, FileName, ObjectId, Outcome, RunId, SheafError, Status,
+    timeouts,
+};
+use sheaf_store::{Folder, Save, StoredDraft};
+
+use super::{Backend, Progress, SaveIntent};
+use crate::attempt::Attempt;
+use crate::retry::RetryPolicy;
+use crate::task::PlannedTask;
+use crate::{Context, StoreClient, VerifyReport};
+
+/// Files whose records are read at a time.
+const FILES_AT_ONCE: usize = 8;
+
+/// One process's attempts in a folder.
+pub struct InFolder {
+    folder: Folder,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The runs that have no directory, each with the reason. Such a run is one process, which has
+    /// nobody to agree with. It can read, and cannot save.
+    unrecorded: BTreeMap<RunId, SheafError>,
+    /// When each run that this process has started last showed life.
+    renewed_at: BTreeMap<RunId, Duration>,
+    saves: BTreeMap<AttemptId, OpenSave>,
+    /// The draft of each collective save to one, until the save tries to revise it.
+    draft_saves: BTreeMap<AttemptId, StoredDraft>,
+    /// The loads from a draft that have asked for one revision, and must read no other.
+    pinned_loads: BTreeSet<AttemptId>,
+    /// The checkpoint of each file that this job has last read in `SHEAF_FROM`.
+    read_elsewhere: BTreeMap<FileName, (Checkpoint, AttemptId)>,
+    /// The same of the read that is under way. It counts only if it succeeds.
+    reading_elsewhere: Option<(FileName, (Checkpoint, AttemptId))>,
+}
+
+/// A save, from its opening to its outcome.
+#[derive(Clone, Default)]
+struct OpenSave {
+    /// The file's newest checkpoint when it was opened.
+    base: Option<Found>,
+    /// The checkpoint that it follows, here or in `SHEAF_FROM`, if its description is damaged.
+    damaged_parent: Option<Checkpoint>,
+    /// The directory that it inherits from.
+    source: String,
+    /// The size of its image, once it has begun.
+    size: u64,
+    /// Its own directory, once it has begun.
+    save: Option<Arc<Save>>,
+    /// What that directory holds, once it is durable.
+    objects: BTreeMap<ObjectId, u64>,
+    /// The draft that it commits, if it is a close.
+    origin: Option<DraftOrigin>,
+}
+
+impl InFolder {
+    pub fn new(folder: Folder) -> Self {
+        Self { folder, state: Mutex::default() }
+    }
+
+    /// Has `run` write nothing at all in the folder.
+    fn only_look(&self, run: RunId) {
+        self.state.lock().unrecorded.insert(run, Status::Denied.because("this process only reads"));
+    }
+
+    fn why_unrecorded(&self, run: RunId) -> Option<SheafError> {
+        self.state.lock().unrecorded.get(&run).cloned()
+    }
+
+    /// Frees the space of the save that `id` was, if it has not been committed.
+    fn abandon(&self, id: AttemptId, why: SheafError) {
+        let open = self.state.lock().saves.remove(&id);
+        open.and_then(|open| open.save).inspect(|save| save.abandon(why));
+        self.state.lock().pinned_loads.remove(&id);
+        let draft = self.state.lock().draft_saves.remove(&id);
+        draft.inspect(|draft| draft.abandon_save(id));
+    }
+}
+
+/// Runs a `step` that belongs to no attempt, until it succeeds or its error has lasted too long.
+pub async fn retrying<T, F: Future<Output = Result<T, SheafError>>>(
+    context: &Context,
+    step: impl Fn() -> F,
+) -> Result<T, SheafError> {
+    let silence = timeouts::silence_without_job(&context.cluster);
+    let mut retries = RetryPolicy::new(context, silence).start(1);
+    loop {
+        match step().await {
+            Ok(done) => return Ok(done),
+            Err(error) => retries.wait_or_fail(error).await?,
+        }
+    }
+}
+
+#[async_trait]
+impl Backend for InFolder {
+    async fn start_run(&self, context: &Context, _job: &str, run: RunId) -> Result<(), SheafError> {
+        if context.cluster.folder.is_some_and(|options| options.only_looks) {
+            self.only_look(run);
+            return Ok(());
+        }
+        let started = self.folder.start_run(run).await;
+        let mut state = self.state.lock();
+        match &started {
+            Ok(()) => {
+                state.unrecorded.remove(&run);
+                state.renewed_at.insert(run, context.host.now());
+            }
+            Err(error) => _ = state.unrecorded.insert(run, error.clone()),
+        }
+        started
+    }
+
+    async fn forget_run(&self, _: &Context, _job: &str, run: RunId) {
+        let open =
+            Vec::from_iter(self.state.lock().saves.keys().copied().filter(|id| id.run == run));
+        for id in open {
+            self.abandon(id, Status::PeerLost.because("its run has ended"));
+        }
+        self.state.lock().renewed_at.remove(&run);
+        if self.state.lock().unrecorded.remove(&run).is_none() {
+            self.folder.finish_chores().await;
+            self.folder.forget_run(run).await.ok();
+        }
+    }
+
+    async fn open(
+        &self,
+        attempt: &mut Attempt<'_>,
+        file: &FileName,
+        purpose: Purpose,
+    ) -> Result<Vec<KeptCheckpoint>, SheafError> {
+        self.show_life(attempt).await?;
+        // A restart is the first chance to clear up after the run that crashed, and to set the
+        // reserve aside. That must not wait for a call that succeeds: a first run's read does not.
+        if attempt.id.call == Call(1) && self.why_unrecorded(attempt.id.run).is_none() {
+            self.folder.sweep_soon();
+        }
+        if let Some(draft) = file.draft_owner() {
+            return self.open_on_draft(attempt, draft, purpose).await;
+        }
+        let held = match purpose {
+            Purpose::Save(number) => self.open_save(attempt, file, Some(number)).await?,
+            Purpose::Draft => self.open_save(attempt, file, None).await?,
+            Purpose::Load(number) => Some(self.open_load(attempt, file, number).await?),
+            Purpose::Repair => {
+                return Err(Status::Invalid.because("a folder has no parity to repair from"));
+            }
+        };
+        Ok(Vec::from_iter(held))
+    }
+
+    async fn open_alone(
+        &self,
+        attempt: &mut Attempt<'_>,
+        file: &FileName,
+        purpose: Purpose,
+    ) -> Result<Vec<KeptCheckpoint>, SheafError> {
+        let (context, run) = (attempt.context, attempt.id.run);
+        if let Purpose::Load(_) = purpose {
+            self.only_look(run);
+        }
+        retrying(context, || self.folder.check()).await?;
+        if !matches!(purpose, Purpose::Load(_)) {
+            retrying(context, || self.start_run(context, "", run)).await?;
+        }
+        attempt.open(file, purpose).await
+    }
+
+    async fn try_renew(&self, context: &Context, id: AttemptId) -> Result<bool, SheafError> {
+        if self.why_unrecorded(id.run).is_some() {
+            return Ok(true);
+        }
+        let began = context.host.now();
+        let mut is_open = self.folder.renew(id).await?;
+        if let Ok((_, save)) = self.begun(id) {
+            // Otherwise its writers would go on trying, in a directory that has gone.
+            is_open &= save.why_aborted().await?.is_none();
+        }
+        if let Some(draft) = self.draft_saved_by(id) {
+            is_open &= draft.read_again().await?.is_some();
+        }
+        self.state.lock().renewed_at.entry(id.run).and_modify(|at| *at = began);
+        Ok(is_open)
+    }
+
+    async fn renew(&self, context: &Context, id: AttemptId) -> bool {
+        self.folder.persist(|| self.try_renew(context, id)).await
+    }
+
+    /// A file system cannot refuse a writer. [`Folder`] says why it need not.
+    async fn fence(&self, _: &Context, _: AttemptId, _: BTreeSet<Epoch>) {}
+
+    async fn begin_save(
+        &self,
+        attempt: &mut Attempt<'_>,
+        intent: SaveIntent<'_>,
+    ) -> Result<(), SheafError> {
+        match self.draft_saved_by(attempt.id) {
+            Some(draft) => attempt.target = draft.dir().into(),
+            None => self.make_directory(attempt, intent).await?,
+        }
+        Ok(())
+    }
+
+    async fn while_writing(&self, id: AttemptId, inherited: &Manifest) {
+        self.prepare_ahead(id, inherited).await;
+    }
+
+    /// Each writer has synced its own files, and there is no parity to rebuild them from.
+    async fn make_durable(
+        &self,
+        attempt: &mut Attempt<'_>,
+        manifest: Manifest,
+        _saves: &[PlannedTask],
+    ) -> Result<Root, SheafError> {
+        match self.draft_saved_by(attempt.id) {
+            Some(_) => self.store_manifest(attempt, &manifest, None).await,
+            None => self.complete_directory(attempt, &manifest).await,
+        }
+    }
+
+    async fn commit(
+        &self,
+        attempt: &Attempt<'_>,
+        file: &FileName,
+        base: Option<AttemptId>,
+        new: KeptCheckpoint,
+    ) -> Outcome {
+        if file.draft_owner().is_some() {
+            let outcome = self.commit_to_draft(attempt, file, base, new).await;
+            return self.decide(attempt.context, attempt.id, true, outcome).await;
+        }
+        match self.rename_directory(attempt, new).await {
+            Ok(outcome) => outcome,
+            Err(error) => self.decide(attempt.context, attempt.id, true, Err(error)).await,
+        }
+    }
+
+    async fn decide(
+        &self,
+        _: &Context,
+        id: AttemptId,
+        _is_open: bool,
+        outcome: Outcome,
+    ) -> Outcome {
+        let outcome = match self.why_unrecorded(id.run) {
+            Some(_) => outcome,
+            None => self.folder.decide(id, self.blame_abort(id, outcome).await).await,
+        };
+        self.end_read_elsewhere(outcome.is_ok());
+        self.abandon(id, outcome.clone().err().unwrap_or_else(|| Status::Conflict.because("")));
+        outcome
+    }
+
+    async fn give_up(
+        &self,
+        _: &Context,
+        id: AttemptId,
+        reason: &str,
+        recall: &Recollection,
+    ) -> RunOutcomes {
+        let outcomes = self.folder.give_up(id, reason).await;
+        self.abandon(id, Status::PeerLost.because(reason));
+        // A run that could not be recorded has no slots to say what came before.
+        RunOutcomes { decided: outcomes.decided.or_else(|| recall.decided.clone()), ..outcomes }
+    }
+
+    async fn end_run(
+        &self,
+        context: &Context,
+        id: AttemptId,
+        known: &RunOutcomes,
+        reason: &str,
+    ) -> RunOutcomes {
+        let recall = Recollection { decided: known.decided.clone(), ..Recollection::default() };
+        self.give_up(context, id, reason, &recall).await
+    }
+
+    async fn peek_loss(&self, _: &Context, run: RunId) -> Result<Option<String>, SheafError> {
+        self.folder.peek_loss(run).await
+    }
+
+    async fn explain(
+        &self,
+        context: &Context,
+        holder: AttemptId,
+        file: &FileName,
+        held: &KeptCheckpoint,
+        error: SheafError,
+    ) -> SheafError {
+        if file.draft_owner().is_some() {
+            return error;
+        }
+        self.explain_in_folder(context, holder, file, held, error).await
+    }
+
+    /// Nothing in a folder is ever repaired, but a draft may have been revised.
+    async fn after_failed_read(
+        &self,
+        context: &Context,
+        holder: AttemptId,
+        file: &FileName,
+        held: &KeptCheckpoint,
+        error: SheafError,
+    ) -> Result<KeptCheckpoint, SheafError> {
+        if let Some(draft) = file.draft_owner() {
+            return self.after_failed_draft_read(context, holder, draft, held, error).await;
+        }
+        Err(self.explain(context, holder, file, held, error).await)
+    }
+
+    async fn make_room(
+        &self,
+        context: &Context,
+        attempt: AttemptId,
+        revoked: &BTreeSet<Epoch>,
+        may_wait: bool,
+    ) -> Result<(), SheafError> {
+        if let Ok((_, save)) = self.begun(attempt) {
+            save.remove_revoked(revoked).await?;
+        }
+        self.folder.empty_all_trash().await?;
+        if may_wait {
+            let lease = timeouts::lease(timeouts::silence_without_job(&context.cluster));
+            self.folder.evict_silent(attempt.run, lease).await?;
+        }
+        Ok(())
+    }
+
+    async fn finish_reclaiming(&self) {
+        self.folder.finish_chores().await;
+    }
+
+    async fn reclaim(&self, context: &Context) -> Result<(), SheafError> {
+        retrying(context, || self.folder.check()).await?;
+        retrying(context, || self.folder.sweep()).await
+    }
+
+    async fn files(&self, context: &Context) -> Result<BTreeMap<FileName, File>, SheafError> {
+        retrying(context, || self.folder.check()).await?;
+        let names = retrying(context, || self.folder.file_names()).await?;
+        let with_record = async |name: FileName| {
+            let checkpoints = self.folder.checkpoints(&name)?;
+            let record = retrying(context, || checkpoints.record()).await?;
+            Ok::<_, SheafError>((name, record))
+        };
+        let records = Vec::from_iter(names.into_iter().map(with_record));
+        let mut files: BTreeMap<_, _> =
+            futures::stream::iter(records).buffered(FILES_AT_ONCE).try_collect().await?;
+        files.retain(|_, file| *file != File::default());
+        Ok(files)
+    }
+
+    async fn file(&self, context: &Context, name: &FileName) -> Result<File, SheafError> {
+        retrying(context, || self.folder.check()).await?;
+        let own = self.folder.checkpoints(name)?;
+        let record = retrying(context, || own.record()).await?;
+        if record != File::default() {
+            return Ok(record);
+        }
+        let elsewhere = self.folder.checkpoints_to_start_from(name).await?;
+        retrying(context, || elsewhere.record()).await
+    }
+
+    async fn remove(
+        &self,
+        context: &Context,
+        name: &FileName,
+        after: Option<Checkpoint>,
+    ) -> Result<(), SheafError> {
+        retrying(context, || self.folder.check()).await?;
+        let checkpoints = self.folder.checkpoints(name)?;
+        let exists = retrying(context, || checkpoints.newest()).await?.is_some();
+        // Even a file that does not exist may have the trash of a removal that died.
+        let removed = retrying(context, || self.folder.remove(name, after)).await;
+        if !exists {
+            return Err(Status::NotCommitted.because(format!("there is no file {name}")));
+        }
+        self.folder.sweep().await.ok();
+        removed
+    }
+
+    async fn verify(
+        &self,
+        client: &StoreClient,
+        file: &FileName,
+        progress: Progress<'_>,
+    ) -> Result<Vec<VerifyReport>, SheafError> {
+        self.verify_all(&client.context, file, progress).await
+    }
+}

@@ -1,0 +1,162 @@
+//! Finding the checkpoint that an attempt works from: in the store, or else in `SHEAF_FROM`.
+
+use futures::future::try_join;
+use sheaf_core::folder::{Format, Found};
+use sheaf_core::records::{KeptCheckpoint, Purpose};
+use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status, timeouts};
+use sheaf_net::within_from;
+
+use super::{InFolder, OpenSave, retrying};
+use crate::Context;
+use crate::attempt::Attempt;
+use crate::backend::Backend;
+
+impl InFolder {
+    /// Renews the run's lease if it has been idle. A save that began under an old date could be
+    /// taken for a dead job's.
+    pub(super) async fn show_life(&self, attempt: &Attempt<'_>) -> Result<(), SheafError> {
+        let context = attempt.context;
+        let renewed_at = self.state.lock().renewed_at.get(&attempt.id.run).copied();
+        if renewed_at.is_some_and(|at| context.host.now() > at + timeouts::FOLDER_IDLE_RENEWAL) {
+            attempt.retrying(|| self.try_renew(context, attempt.id)).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn open_load(
+        &self,
+        attempt: &Attempt<'_>,
+        file: &FileName,
+        number: Option<Checkpoint>,
+    ) -> Result<KeptCheckpoint, SheafError> {
+        let own = self.folder.checkpoints(file)?;
+        let mut opened = attempt.retrying(|| own.open(number)).await;
+        if opened.as_ref().is_err_and(|error| error.status == Status::NotCommitted) {
+            if attempt.retrying(|| own.newest()).await?.is_none() {
+                return self.open_elsewhere(attempt, file, number).await;
+            }
+            // The file's first checkpoint may have been committed between those two looks.
+            opened = attempt.retrying(|| own.open(number)).await;
+        }
+        let kept = opened?;
+        if self.why_unrecorded(attempt.id.run).is_none() {
+            // The read does not depend on this. Other programs' view of a flat file does.
+            self.folder.finish_commit(file, kept.attempt).await.ok();
+            self.folder.catch_up_soon(file, &kept);
+        }
+        Ok(kept)
+    }
+
+    async fn open_elsewhere(
+        &self,
+        attempt: &Attempt<'_>,
+        file: &FileName,
+        number: Option<Checkpoint>,
+    ) -> Result<KeptCheckpoint, SheafError> {
+        let elsewhere = self.folder.checkpoints_to_start_from(file).await?;
+        let kept = attempt.retrying(|| elsewhere.open(number)).await?;
+        self.state.lock().reading_elsewhere = Some((file.clone(), (kept.number, kept.attempt)));
+        Ok(kept)
+    }
+
+    /// Ends a call, which may have been a read in `SHEAF_FROM`.
+    pub(super) fn end_read_elsewhere(&self, has_succeeded: bool) {
+        let mut state = self.state.lock();
+        let read = state.reading_elsewhere.take().filter(|_| has_succeeded);
+        state.read_elsewhere.extend(read);
+    }
+
+    /// Gives the checkpoint that a save of this `number` may inherit from. A draft has no number yet.
+    pub(super) async fn open_save(
+        &self,
+        attempt: &mut Attempt<'_>,
+        file: &FileName,
+        number: Option<Checkpoint>,
+    ) -> Result<Option<KeptCheckpoint>, SheafError> {
+        let (context, id) = (attempt.context, attempt.id);
+        let own = self.folder.checkpoints(file)?;
+        match self.why_unrecorded(id.run) {
+            // There may be room by now.
+            Some(why) if why.status == Status::NoSpace => {
+                self.start_run(context, "", id.run).await?
+            }
+            Some(why) => return Err(why),
+            None => {}
+        }
+        let options = context.cluster.folder.unwrap_or_default();
+        let look = || try_join(own.newest(), own.policy(options));
+        let (base, others) = attempt.retrying(look).await?;
+        let (followed, remembered) = match &base {
+            // The other look may have come before its commit.
+            Some(Found { description: Ok(newest), .. }) => {
+                (base.clone(), Some(newest.policy.after(others)))
+            }
+            Some(_) => (base.clone(), others),
+            None => (self.parent_elsewhere(attempt, file).await?, None),
+        };
+        let newest = followed.as_ref().map(|followed| followed.number);
+        let parent = followed.and_then(|it| it.description.ok()).map(|it| it.checkpoint);
+        let damaged_parent = newest.filter(|_| parent.is_none());
+        if let Some((number, newest)) =
+            number.zip(newest).filter(|(number, newest)| number <= newest)
+        {
+            return Err(Purpose::not_above_the_newest(file, number, newest));
+        }
+        let policy = options.policy_for(file, remembered);
+        if let (Format::Flat, Some(parent), Some(_)) = (policy.format, &parent, &base) {
+            // What is staged for this save depends on the list of arrays that the base has left.
+            attempt.retrying(|| self.folder.finish_commit(file, parent.attempt)).await?;
+        }
+        attempt.file_policy = Some(policy);
+        let source = parent.as_ref().map(|parent| parent.root.dir.clone()).unwrap_or_default();
+        let open = OpenSave { base, damaged_parent, source, ..OpenSave::default() };
+        self.state.lock().saves.insert(id, open);
+        Ok(parent)
+    }
+
+    /// The checkpoint in `SHEAF_FROM` that the first save of `file` follows, if there is one. Damage
+    /// to it matters only to a save that inherits.
+    pub(super) async fn parent_elsewhere(
+        &self,
+        attempt: &Attempt<'_>,
+        file: &FileName,
+    ) -> Result<Option<Found>, SheafError> {
+        let elsewhere = self.folder.checkpoints_to_start_from(file).await?;
+        let read = self.state.lock().read_elsewhere.get(file).copied();
+        let Some((number, saved_by)) = read else {
+            return attempt.retrying(|| elsewhere.newest()).await;
+        };
+        match attempt.retrying(|| elsewhere.get(number)).await? {
+            Some(found) if found.may_be((number, Some(saved_by))) => Ok(Some(found)),
+            _ => Err(Status::Expired.because(format!(
+                "checkpoint {number} of {file}, which this job has read in SHEAF_FROM, has gone from there"
+            ))),
+        }
+    }
+
+    /// What to report of an `error` that `holder` has met in reading `held`.
+    pub(super) async fn explain_in_folder(
+        &self,
+        context: &Context,
+        holder: AttemptId,
+        file: &FileName,
+        held: &KeptCheckpoint,
+        error: SheafError,
+    ) -> SheafError {
+        let explain = async {
+            let checkpoints = match within_from(&held.root.dir) {
+                Some(_) => self.folder.checkpoints_to_start_from(file).await?,
+                None => self.folder.checkpoints(file)?,
+            };
+            let identity = (held.number, Some(held.attempt));
+            let explained = retrying(context, || checkpoints.explain(identity, &error)).await;
+            // A save whose base has gone has a conflict. This look comes last, since the base may
+            // have gone only just now.
+            if let Ok((_, save)) = self.begun(holder) {
+                retrying(context, || save.check_base()).await?;
+            }
+            explained
+        };
+        explain.await.unwrap_or_else(|other| other)
+    }
+}

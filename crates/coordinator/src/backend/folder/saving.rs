@@ -1,0 +1,196 @@
+//! The steps of a [`Save`], each retried for as long as its errors may pass.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use futures::future::{join, try_join};
+use sheaf_core::folder::{Description, Format, Found, flat_image};
+use sheaf_core::image::{Manifest, Root};
+use sheaf_core::records::KeptCheckpoint;
+use sheaf_core::{AttemptId, ObjectId, Outcome, SheafError, Status};
+use sheaf_net::{Step, within_from};
+use sheaf_store::Save;
+
+use super::revising::revised_by_another;
+use super::{InFolder, OpenSave};
+use crate::attempt::Attempt;
+use crate::backend::SaveIntent;
+
+pub(super) fn objects_of(manifest: &Manifest) -> BTreeSet<ObjectId> {
+    manifest.parts().iter().map(|part| part.object).collect()
+}
+
+fn out_of_turn() -> SheafError {
+    SheafError::broken_invariant(
+        "a save is opened, and then begun, before it writes",
+        file!(),
+        line!(),
+    )
+}
+
+/// Runs a `step` in the directory of `save`. A rival's commit takes that directory away, and then no
+/// retry can help.
+pub(super) async fn unless_overtaken<T>(
+    save: Option<&Save>,
+    step: impl Future<Output = Result<T, SheafError>>,
+) -> Result<T, SheafError> {
+    let result = step.await;
+    if let Some(save) = save.filter(|_| result.is_err())
+        && let Err(conflict) = save.check_base().await
+        && conflict.status == Status::Conflict
+    {
+        return Err(conflict);
+    }
+    result
+}
+
+impl InFolder {
+    pub(super) fn opened(&self, id: AttemptId) -> Result<OpenSave, SheafError> {
+        self.state.lock().saves.get(&id).cloned().ok_or_else(out_of_turn)
+    }
+
+    pub(super) fn begun(&self, id: AttemptId) -> Result<(OpenSave, Arc<Save>), SheafError> {
+        let open = self.state.lock().saves.get(&id).cloned();
+        let save = open.as_ref().and_then(|open| open.save.clone());
+        open.zip(save).ok_or_else(|| Status::PeerLost.because(format!("attempt {id} was given up")))
+    }
+
+    pub(super) fn update(&self, id: AttemptId, change: impl FnOnce(&mut OpenSave)) {
+        self.state.lock().saves.get_mut(&id).map(change);
+    }
+
+    pub(super) async fn make_directory(
+        &self,
+        attempt: &mut Attempt<'_>,
+        intent: SaveIntent<'_>,
+    ) -> Result<(), SheafError> {
+        let OpenSave { base, damaged_parent, source, .. } = self.opened(attempt.id)?;
+        if let Some(number) = damaged_parent.filter(|_| intent.inherits) {
+            let checkpoints = match base {
+                Some(_) => self.folder.checkpoints(intent.file)?,
+                None => self.folder.checkpoints_to_start_from(intent.file).await?,
+            };
+            // This fails, and says which checkpoint to go back to.
+            let opened = attempt.retrying(|| checkpoints.open(Some(number))).await;
+            let is_there = |error: &SheafError| {
+                !matches!(error.status, Status::NotCommitted | Status::Expired)
+            };
+            let changed =
+                || Status::Conflict.because(format!("{} has just been changed", intent.file));
+            return Err(opened.err().filter(is_there).unwrap_or_else(changed));
+        }
+        let is_flat = attempt.format() == Format::Flat;
+        let options = attempt.context.cluster.folder.unwrap_or_default();
+        let begin = async || {
+            let save =
+                self.folder.begin_save(attempt.id, intent.file, base.as_ref(), options).await?;
+            match intent.image {
+                Some(path) => save.link_image(path, intent.arrays).await?,
+                None if is_flat => save.create_image(intent.size, intent.arrays).await?,
+                None => {}
+            }
+            Ok(Arc::new(save))
+        };
+        let save = attempt.retrying(&begin).await?;
+        self.update(attempt.id, |open| {
+            open.save = Some(save.clone());
+            open.size = intent.size;
+        });
+        attempt.target = save.dir();
+        // A link into another's folder would change it, and would not stand alone.
+        attempt.copies_inherited = match is_flat {
+            true => Some(save.image_stripe().await),
+            false => within_from(&source).map(|_| attempt.context.cluster.stripe),
+        };
+        Ok(())
+    }
+
+    /// A save that a rival has aborted meets all sorts of errors. This gives their cause instead.
+    pub(super) async fn blame_abort(&self, id: AttemptId, outcome: Outcome) -> Outcome {
+        if !outcome.as_ref().is_err_and(|error| error.status == Status::Unavailable) {
+            return outcome;
+        }
+        if let Some(draft) = self.draft_saved_by(id) {
+            let has_ended = self.folder.persist(|| draft.read_again()).await.is_none();
+            return if has_ended { Err(revised_by_another()) } else { outcome };
+        }
+        let Ok((_, save)) = self.begun(id) else { return outcome };
+        self.folder.persist(|| save.why_aborted()).await.map_or(outcome, Err)
+    }
+
+    /// Whatever fails here is done again by [`Self::complete_directory`].
+    pub(super) async fn prepare_ahead(&self, id: AttemptId, inherited: &Manifest) {
+        let Ok((open, save)) = self.begun(id) else { return };
+        let dir = save.dir();
+        let link = self.folder.link_objects(&open.source, &dir, objects_of(inherited).into_iter());
+        _ = join(save.announce(), link).await;
+    }
+
+    pub(super) async fn complete_directory(
+        &self,
+        attempt: &mut Attempt<'_>,
+        manifest: &Manifest,
+    ) -> Result<Root, SheafError> {
+        let (open, save) = self.begun(attempt.id)?;
+        let root = self.store_manifest(attempt, manifest, Some(&save)).await?;
+        let parts = manifest.parts().into_iter().chain(root.parts.iter().copied());
+        let mut objects = BTreeMap::from_iter(parts.map(|part| (part.object, part.bytes)));
+        if attempt.format() == Format::Flat {
+            // An image that is all holes is needed, although no manifest names it.
+            objects.insert(flat_image(attempt.id), open.size);
+        }
+        attempt.context.host.step(Step::Sealed).await;
+        attempt
+            .retrying(|| unless_overtaken(Some(&save), save.gather(&objects, &open.source)))
+            .await?;
+        self.update(attempt.id, |open| open.objects = objects);
+        Ok(root)
+    }
+
+    /// Writes `manifest` where the attempt's tasks write, and meanwhile announces its `save`.
+    pub(super) async fn store_manifest(
+        &self,
+        attempt: &mut Attempt<'_>,
+        manifest: &Manifest,
+        save: Option<&Save>,
+    ) -> Result<Root, SheafError> {
+        // Each try writes a file of its own, since a sync that has failed cannot be tried again.
+        let first = attempt.new_object();
+        let tries = AtomicU32::new(0);
+        let store = async || {
+            let object = ObjectId { serial: tries.fetch_add(1, Relaxed), ..first };
+            let writer = self.folder.writer(&attempt.target, object, Format::Segments);
+            unless_overtaken(save, writer.root(manifest)).await
+        };
+        let announce = async {
+            let Some(save) = save else { return Ok(()) };
+            attempt.retrying(|| save.announce()).await
+        };
+        let (root, ()) = try_join(attempt.retrying(&store), announce).await?;
+        Ok(root)
+    }
+
+    /// Gives the outcome, or an error after which the outcome has yet to be found out.
+    pub(super) async fn rename_directory(
+        &self,
+        attempt: &Attempt<'_>,
+        checkpoint: KeptCheckpoint,
+    ) -> Result<Outcome, SheafError> {
+        let (OpenSave { base, objects, origin, .. }, save) = self.begun(attempt.id)?;
+        let policy = attempt.file_policy.ok_or_else(out_of_turn)?;
+        let earlier = base.as_ref().map(Found::numbers_so_far).unwrap_or_default();
+        let says_keep = attempt.context.cluster.folder.is_some_and(|it| it.keep.is_some());
+        let keep_lost_with = base.filter(|_| !says_keep).and_then(|base| base.keep_lost_with());
+        let description =
+            Description { checkpoint, policy, earlier, objects, origin, keep_lost_with };
+        attempt
+            .lease()
+            .during(attempt.retrying(|| unless_overtaken(Some(&save), save.describe(&description))))
+            .await?;
+        attempt.retrying(|| save.rename(&description)).await?;
+        let outcome = save.finish(&description).await;
+        self.state.lock().saves.remove(&attempt.id);
+        Ok(outcome)
+    }
+}

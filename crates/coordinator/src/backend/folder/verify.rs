@@ -1,0 +1,102 @@
+//! Verifying checkpoints that have no redundancy, by reading them.
+
+use std::sync::Arc;
+
+use futures::{FutureExt, StreamExt};
+use sheaf_core::image::{Manifest, Segment};
+use sheaf_core::records::{File, KeptCheckpoint};
+use sheaf_core::{ByteRange, FileName, SheafError, Status};
+use sheaf_store::Checkpoints;
+
+use super::{InFolder, retrying};
+use crate::backend::Progress;
+use crate::{Context, VerifyReport};
+
+/// Segments that are read at a time.
+const AT_ONCE: usize = 16;
+
+impl InFolder {
+    pub(super) async fn verify_all(
+        &self,
+        context: &Context,
+        file: &FileName,
+        progress: Progress<'_>,
+    ) -> Result<Vec<VerifyReport>, SheafError> {
+        retrying(context, || self.folder.check()).await?;
+        let checkpoints = self.folder.checkpoints(file)?;
+        // Another round needs all the checkpoints to have expired while they were read.
+        loop {
+            let record = retrying(context, || checkpoints.record()).await?;
+            if record == File::default() {
+                return Err(Status::NotCommitted.because(format!("{file} has no checkpoint")));
+            }
+            let reports = self.verify_record(context, &checkpoints, record, progress).await;
+            if !reports.is_empty() {
+                return Ok(reports);
+            }
+        }
+    }
+
+    /// Leaves out the checkpoints that go meanwhile.
+    async fn verify_record(
+        &self,
+        context: &Context,
+        checkpoints: &Checkpoints,
+        record: File,
+        progress: Progress<'_>,
+    ) -> Vec<VerifyReport> {
+        let mut reports = Vec::new();
+        for (checkpoint, damage) in record.damaged {
+            reports.push(VerifyReport {
+                checkpoint,
+                unreadable: Some(damage),
+                ..Default::default()
+            });
+        }
+        for kept in &record.checkpoints {
+            let mut report = self.read_through(context, kept, progress).await;
+            // The manifest need not name every file, and this also tells damage from a removal.
+            let has_all_files = retrying(context, || checkpoints.check_files(kept)).await;
+            match has_all_files {
+                Err(error) if error.status == Status::Expired => continue,
+                checked => report.unreadable = report.unreadable.or(checked.err()),
+            }
+            reports.push(report);
+        }
+        reports.sort_by_key(|report| report.checkpoint);
+        reports
+    }
+
+    async fn read_through(
+        &self,
+        context: &Context,
+        checkpoint: &KeptCheckpoint,
+        progress: Progress<'_>,
+    ) -> VerifyReport {
+        let reader = self.folder.reader(&checkpoint.root.dir);
+        let mut report = VerifyReport { checkpoint: checkpoint.number, ..VerifyReport::default() };
+        let manifest = retrying(context, || reader.manifest(&checkpoint.root)).await;
+        let segments = manifest.as_ref().map(Manifest::segments).unwrap_or_default();
+        report.unreadable = manifest.err();
+        let read = async |segment: &Arc<Segment>| {
+            for entry in retrying(context, || reader.entries(segment)).await? {
+                let all = ByteRange::at(0, entry.data.length());
+                retrying(context, || reader.read_entry(&entry, all, None)).await?;
+            }
+            Ok(())
+        };
+        let reads =
+            segments.values().map(|segment| read(segment).map(|read| (segment.bytes, read)));
+        let mut reads = futures::stream::iter(reads.collect::<Vec<_>>()).buffer_unordered(AT_ONCE);
+        let total = segments.values().map(|segment| segment.bytes).sum();
+        while let Some((bytes, read)) = reads.next().await {
+            report.stored_bytes += bytes;
+            if let Err(error) = read {
+                report.damaged_bytes += bytes;
+                report.unreadable.get_or_insert(error);
+            }
+            progress(report.stored_bytes, total);
+        }
+        report
+    }
+}

@@ -1,0 +1,207 @@
+//! The seam between what every call does, and where its checkpoints are kept.
+//!
+//! A [`Backend`] covers a checkpoint's whole life. Planning, dispatching, retrying and the tree are
+//! above it, and never ask which one they have. `testing/e2e/backends.rs` is the suite that all pass.
+
+mod drafts;
+mod folder;
+mod servers;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use sheaf_catalog::Recollection;
+use sheaf_core::arrays::Contents;
+use sheaf_core::image::{Manifest, Root};
+use sheaf_core::records::{File, KeptCheckpoint, Purpose, RunOutcomes};
+use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, Outcome, RunId, SheafError};
+use sheaf_net::Host;
+use sheaf_store::Folder;
+
+pub use self::drafts::Drafts;
+pub(crate) use self::folder::{InFolder, retrying};
+use self::servers::OnServers;
+use crate::attempt::Attempt;
+use crate::task::PlannedTask;
+use crate::{Context, StoreClient, VerifyReport};
+
+/// The backend of the store that `host` was opened for.
+pub fn open(host: &Host, stripe: u64) -> Arc<dyn Backend> {
+    match Folder::of(host, stripe) {
+        Some(folder) => Arc::new(InFolder::new(folder)),
+        None => Arc::new(OnServers),
+    }
+}
+
+/// What a save is going to write.
+pub struct SaveIntent<'a> {
+    pub file: &'a FileName,
+    pub size: u64,
+    pub arrays: &'a Contents,
+    /// Whether some of its bytes are to come from the checkpoint before.
+    pub inherits: bool,
+    /// The path in the folder of a finished file that is to be the image of a flat checkpoint.
+    pub image: Option<&'a str>,
+}
+
+/// Is told the bytes done and the bytes in all, of the checkpoint that is being verified.
+pub type Progress<'a> = &'a mut (dyn FnMut(u64, u64) + Send);
+
+/// Where checkpoints are kept, and outcomes decided.
+///
+/// A method that gives no error waits until it has an answer, and logs why.
+#[async_trait]
+pub trait Backend: Drafts {
+    /// Records a run whose ranks need no help in finding each other. This tries once.
+    async fn start_run(&self, context: &Context, job: &str, run: RunId) -> Result<(), SheafError>;
+
+    /// Forgets a run, as far as that is possible now. None of its ranks may ask for an outcome again.
+    async fn forget_run(&self, context: &Context, job: &str, run: RunId);
+
+    /// Opens an attempt of a run that has started, and gives the checkpoints that it works from.
+    async fn open(
+        &self,
+        attempt: &mut Attempt<'_>,
+        file: &FileName,
+        purpose: Purpose,
+    ) -> Result<Vec<KeptCheckpoint>, SheafError>;
+
+    /// As [`Self::open`], for an attempt that no job makes. It is the only one of its run, which this
+    /// starts if need be, and which the caller must forget.
+    async fn open_alone(
+        &self,
+        attempt: &mut Attempt<'_>,
+        file: &FileName,
+        purpose: Purpose,
+    ) -> Result<Vec<KeptCheckpoint>, SheafError>;
+
+    /// Renews an attempt's lease, and says whether it is still open. This tries once.
+    async fn try_renew(&self, context: &Context, id: AttemptId) -> Result<bool, SheafError>;
+
+    /// As [`Self::try_renew`].
+    async fn renew(&self, context: &Context, id: AttemptId) -> bool;
+
+    /// Makes sure that what is written under these revoked `epochs` from now on can do no harm.
+    async fn fence(&self, context: &Context, id: AttemptId, epochs: BTreeSet<Epoch>);
+
+    /// Makes the place in which an open attempt writes.
+    async fn begin_save(
+        &self,
+        attempt: &mut Attempt<'_>,
+        intent: SaveIntent<'_>,
+    ) -> Result<(), SheafError>;
+
+    /// Does what part of making a save durable can be done while its bytes are still being written.
+    /// The save keeps at most these `inherited` layers.
+    async fn while_writing(&self, id: AttemptId, inherited: &Manifest);
+
+    /// Makes the `manifest` of a new checkpoint durable, with all that it names, and gives the root to
+    /// commit. `saves` are the tasks that wrote its top layer, if the ranks still have their bytes.
+    async fn make_durable(
+        &self,
+        attempt: &mut Attempt<'_>,
+        manifest: Manifest,
+        saves: &[PlannedTask],
+    ) -> Result<Root, SheafError>;
+
+    /// Makes `new` the newest checkpoint of `file` if `base` still is, unless the attempt has an
+    /// outcome. Gives the one that it has.
+    async fn commit(
+        &self,
+        attempt: &Attempt<'_>,
+        file: &FileName,
+        base: Option<AttemptId>,
+        new: KeptCheckpoint,
+    ) -> Outcome;
+
+    /// Gives a call that commits nothing its `outcome`, unless it has one. Gives the one that it has.
+    async fn decide(
+        &self,
+        context: &Context,
+        id: AttemptId,
+        is_open: bool,
+        outcome: Outcome,
+    ) -> Outcome;
+
+    /// Declares a run lost, and learns what had become of its calls up to `id` by then.
+    async fn give_up(
+        &self,
+        context: &Context,
+        id: AttemptId,
+        reason: &str,
+        recall: &Recollection,
+    ) -> RunOutcomes;
+
+    /// As [`Self::give_up`], for a run's coordinator that has proposed no outcome for `id`, and has
+    /// the `known` outcomes of all calls before it.
+    async fn end_run(
+        &self,
+        context: &Context,
+        id: AttemptId,
+        known: &RunOutcomes,
+        reason: &str,
+    ) -> RunOutcomes;
+
+    /// Why a run is lost, if someone has said so. This is only a hint, and tries once.
+    async fn peek_loss(&self, context: &Context, run: RunId) -> Result<Option<String>, SheafError>;
+
+    /// What to report of an `error` that `holder` has met in reading `held`.
+    async fn explain(
+        &self,
+        context: &Context,
+        holder: AttemptId,
+        file: &FileName,
+        held: &KeptCheckpoint,
+        error: SheafError,
+    ) -> SheafError;
+
+    /// Looks into an `error` that `holder` has met in reading `held`. Gives the checkpoint as it is
+    /// stored now if reading that may succeed, and otherwise the error to report.
+    async fn after_failed_read(
+        &self,
+        context: &Context,
+        holder: AttemptId,
+        file: &FileName,
+        held: &KeptCheckpoint,
+        error: SheafError,
+    ) -> Result<KeptCheckpoint, SheafError>;
+
+    /// Frees what can be freed at once, for an open `attempt` that has run out of space. That includes
+    /// what it wrote under its `revoked` epochs. If it `may_wait`, it can find out who is dead.
+    async fn make_room(
+        &self,
+        context: &Context,
+        attempt: AttemptId,
+        revoked: &BTreeSet<Epoch>,
+        may_wait: bool,
+    ) -> Result<(), SheafError>;
+
+    /// Waits for the space that this process has begun to free in the background.
+    async fn finish_reclaiming(&self);
+
+    /// Deletes what nothing needs any more.
+    async fn reclaim(&self, context: &Context) -> Result<(), SheafError>;
+
+    /// Every file that has a checkpoint.
+    async fn files(&self, context: &Context) -> Result<BTreeMap<FileName, File>, SheafError>;
+
+    /// A file's record, which is empty if there is no such file.
+    async fn file(&self, context: &Context, name: &FileName) -> Result<File, SheafError>;
+
+    /// Removes a file, or only its checkpoints `after` one that is kept, and frees their space.
+    async fn remove(
+        &self,
+        context: &Context,
+        name: &FileName,
+        after: Option<Checkpoint>,
+    ) -> Result<(), SheafError>;
+
+    /// Reads all of every checkpoint of `file` against its checksums.
+    async fn verify(
+        &self,
+        client: &StoreClient,
+        file: &FileName,
+        progress: Progress<'_>,
+    ) -> Result<Vec<VerifyReport>, SheafError>;
+}

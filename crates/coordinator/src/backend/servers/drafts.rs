@@ -1,0 +1,132 @@
+//! Drafts on servers. A draft is a file in the catalog, so a commit and the note of it are one step.
+
+use async_trait::async_trait;
+use futures::FutureExt;
+use sheaf_core::draft::{DraftStart, JobDraft, Revision};
+use sheaf_core::image::{Manifest, Part, Root};
+use sheaf_core::records::{File, KeptCheckpoint, next_number};
+use sheaf_core::{Boot, Checkpoint, FileName, Report, RunId, SheafError};
+use sheaf_format::Stored;
+use sheaf_store::SegmentWriter;
+
+use super::OnServers;
+use crate::attempt::Attempt;
+use crate::backend::Drafts;
+use crate::hold::Hold;
+use crate::{Context, events};
+
+/// Stores a durable manifest of the same bytes as `checkpoint`.
+async fn make_durable_copy(
+    attempt: &mut Attempt<'_>,
+    checkpoint: &KeptCheckpoint,
+) -> Result<Root, SheafError> {
+    let manifest = attempt.manifest(&checkpoint.root).await?;
+    // No rank has a draft's bytes any more, so a segment that cannot be rebuilt cannot be redone.
+    attempt.make_durable(manifest, &[]).await
+}
+
+#[async_trait]
+impl Drafts for OnServers {
+    async fn start_draft(
+        &self,
+        owner: &mut Attempt<'_>,
+        start: DraftStart<'_>,
+    ) -> Result<Revision, SheafError> {
+        let mut blank = None;
+        if start.flags.truncate || (start.flags.create && start.held.is_none()) {
+            let lease = owner.lease();
+            let root = lease.throughout(owner.make_durable(Manifest::default(), &[])).await?;
+            blank = Some(KeptCheckpoint::blank(owner.id, root));
+        }
+        let start = DraftStart { blank: blank.as_ref(), ..start };
+        owner.context.ledger.start_draft(owner.id, &start).await
+    }
+
+    async fn newest_revision(
+        &self,
+        owner: &Attempt<'_>,
+        draft: RunId,
+        syncs: bool,
+    ) -> Result<Revision, SheafError> {
+        owner.context.ledger.draft(owner.id, draft, syncs).await
+    }
+
+    async fn revise_draft(
+        &self,
+        owner: &Attempt<'_>,
+        old: &Revision,
+        new: &Revision,
+        syncs: bool,
+    ) -> Result<Revision, SheafError> {
+        owner.context.ledger.revise_draft(owner.id, old, new, syncs).await
+    }
+
+    async fn follow_draft(
+        &self,
+        owner: &Attempt<'_>,
+        file: &FileName,
+        job: JobDraft,
+    ) -> Result<Revision, SheafError> {
+        owner.context.ledger.follow_draft(owner.id, file, job).await
+    }
+
+    async fn commit_draft(
+        &self,
+        mut owner: Attempt<'_>,
+        file: &FileName,
+        draft: RunId,
+    ) -> Result<(), SheafError> {
+        let context = owner.context;
+        let revision = context.ledger.hold_draft(owner.id, draft).await?;
+        if revision.is_committed {
+            return Ok(());
+        }
+        let lease = owner.lease();
+        owner.report.file_size = revision.checkpoint.size;
+        let mut hold = Hold::new(&owner, &FileName::of_draft(draft), revision.checkpoint.clone());
+        let durable = hold
+            .with_checkpoint(&mut owner, |owner, newest| make_durable_copy(owner, newest).boxed());
+        let root = lease.throughout(durable).await?;
+        let new = KeptCheckpoint {
+            attempt: owner.id,
+            declared: owner.report.bytes,
+            time: context.host.date(),
+            root,
+            ..revision.checkpoint.clone()
+        };
+        let add = |record: &mut File, base, keep| {
+            let number = next_number(record.checkpoints.last(), file)?;
+            let report = Report { checkpoint: number, ..owner.report.clone() };
+            let new = KeptCheckpoint { number, report: report.clone(), ..new.clone() };
+            record.commit(file, base, new, keep, File::stored_size).map(|()| report)
+        };
+        let report = context.ledger.commit_draft(owner.id, (file, &revision), add).await?;
+        if report.checkpoint > Checkpoint(0) {
+            events::committed(owner.id, file, &report);
+        }
+        Ok(())
+    }
+
+    async fn leave_draft(&self, context: &Context, owner: RunId, draft: RunId, discards: bool) {
+        context.retry_catalog(|| context.ledger.leave_draft(owner, draft, discards)).await.ok();
+    }
+
+    async fn is_draft_busy(&self, context: &Context, draft: RunId) -> bool {
+        context.ledger.is_draft_busy(draft).await
+    }
+
+    /// A part whose server has not sealed it gets a boot that no server has, so the close rebuilds it.
+    async fn seal(&self, context: &Context, parts: &mut [Part]) {
+        let lacking = context.servers.seal(parts.iter().copied()).await;
+        let unsealed = |part: &&mut Part| lacking.contains_key(&(part.server, part.object));
+        parts.iter_mut().filter(unsealed).for_each(|part| part.boot = Boot(0));
+    }
+
+    async fn salvage(
+        &self,
+        writer: &dyn SegmentWriter,
+        _: SheafError,
+    ) -> Result<Vec<Part>, SheafError> {
+        writer.close().await
+    }
+}

@@ -1,0 +1,231 @@
+//! A cluster's servers and catalog as a [`Backend`]. Each longer step has a file of its own in this crate.
+
+mod drafts;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use async_trait::async_trait;
+use sheaf_catalog::Recollection;
+use sheaf_core::image::{Manifest, Root};
+use sheaf_core::records::{File, KeptCheckpoint, Purpose, RunOutcomes};
+use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, Outcome, RunId, SheafError, Status};
+use sheaf_format::Stored;
+
+use super::{Backend, Progress, SaveIntent};
+use crate::attempt::Attempt;
+use crate::client::JOB_NAME;
+use crate::task::PlannedTask;
+use crate::{Context, StoreClient, VerifyReport};
+
+/// All its state is in the [`Context`].
+pub struct OnServers;
+
+#[async_trait]
+impl Backend for OnServers {
+    async fn start_run(&self, context: &Context, job: &str, run: RunId) -> Result<(), SheafError> {
+        Ok(context.ledger.start_run(job, run, None).await.map(drop)?)
+    }
+
+    async fn forget_run(&self, context: &Context, job: &str, run: RunId) {
+        // If this fails, the run's lease will lapse instead.
+        context.ledger.forget_run(job, run).await.ok();
+    }
+
+    async fn open(
+        &self,
+        attempt: &mut Attempt<'_>,
+        file: &FileName,
+        purpose: Purpose,
+    ) -> Result<Vec<KeptCheckpoint>, SheafError> {
+        attempt.open_in_catalog(file, purpose).await
+    }
+
+    async fn open_alone(
+        &self,
+        attempt: &mut Attempt<'_>,
+        file: &FileName,
+        purpose: Purpose,
+    ) -> Result<Vec<KeptCheckpoint>, SheafError> {
+        let ledger = &attempt.context.ledger;
+        // This takes the place of a job's joining, so it waits as long for the catalog.
+        let timeout = attempt.retry.timeout(Status::Unavailable);
+        ledger.retry_for(timeout, || ledger.start_run(JOB_NAME, attempt.id.run, None)).await?;
+        attempt.open(file, purpose).await
+    }
+
+    async fn try_renew(&self, context: &Context, id: AttemptId) -> Result<bool, SheafError> {
+        Ok(context.ledger.try_renew(id, &BTreeSet::new()).await?)
+    }
+
+    async fn renew(&self, context: &Context, id: AttemptId) -> bool {
+        context.ledger.renew(id, &BTreeSet::new()).await
+    }
+
+    /// The catalog has the fence first, so that a server which restarts still learns of it.
+    async fn fence(&self, context: &Context, id: AttemptId, epochs: BTreeSet<Epoch>) {
+        if context.ledger.renew(id, &epochs).await {
+            context.servers.fence(id, epochs).await;
+        }
+    }
+
+    /// A server takes the writes of any open attempt.
+    async fn begin_save(&self, _: &mut Attempt<'_>, _: SaveIntent<'_>) -> Result<(), SheafError> {
+        Ok(())
+    }
+
+    /// What is inherited must be confirmed after the last sync, and not before.
+    async fn while_writing(&self, _: AttemptId, _: &Manifest) {}
+
+    async fn make_durable(
+        &self,
+        attempt: &mut Attempt<'_>,
+        manifest: Manifest,
+        saves: &[PlannedTask],
+    ) -> Result<Root, SheafError> {
+        attempt.make_durable_on_servers(manifest, saves).await
+    }
+
+    async fn commit(
+        &self,
+        attempt: &Attempt<'_>,
+        file: &FileName,
+        base: Option<AttemptId>,
+        new: KeptCheckpoint,
+    ) -> Outcome {
+        let add = |record: &mut File, keep| {
+            record.commit(file, base, new.clone(), keep, File::stored_size)
+        };
+        attempt.commit(file, add).await
+    }
+
+    async fn decide(
+        &self,
+        context: &Context,
+        id: AttemptId,
+        is_open: bool,
+        outcome: Outcome,
+    ) -> Outcome {
+        match is_open {
+            true => context.ledger.close(id, outcome).await,
+            false => context.ledger.decide(id, outcome).await,
+        }
+    }
+
+    async fn give_up(
+        &self,
+        context: &Context,
+        id: AttemptId,
+        reason: &str,
+        recall: &Recollection,
+    ) -> RunOutcomes {
+        context.give_up_in_catalog(id, reason, recall).await
+    }
+
+    /// No server has to confirm this, so the ranks get their outcome even if most servers are down.
+    async fn end_run(
+        &self,
+        context: &Context,
+        id: AttemptId,
+        known: &RunOutcomes,
+        reason: &str,
+    ) -> RunOutcomes {
+        context.ledger.retry_forever(|| context.ledger.end_run(id.run, known, reason)).await
+    }
+
+    async fn peek_loss(&self, context: &Context, run: RunId) -> Result<Option<String>, SheafError> {
+        Ok(context.ledger.peek_loss(run).await?)
+    }
+
+    async fn explain(
+        &self,
+        context: &Context,
+        _: AttemptId,
+        _: &FileName,
+        _: &KeptCheckpoint,
+        error: SheafError,
+    ) -> SheafError {
+        context.servers.explain(error)
+    }
+
+    /// A hold keeps a checkpoint's parts from being reclaimed, but a repair changes only the file's
+    /// record, and not the held copy of it. So a held checkpoint may seem to have lost more than
+    /// parity covers, although each loss was repaired before the next.
+    async fn after_failed_read(
+        &self,
+        context: &Context,
+        holder: AttemptId,
+        file: &FileName,
+        held: &KeptCheckpoint,
+        error: SheafError,
+    ) -> Result<KeptCheckpoint, SheafError> {
+        let latest = context.ledger.refresh_hold(holder, file, held).await;
+        latest.filter(|latest| latest.root != held.root).ok_or(error)
+    }
+
+    /// Maintenance finds out who is dead.
+    async fn make_room(
+        &self,
+        context: &Context,
+        attempt: AttemptId,
+        revoked: &BTreeSet<Epoch>,
+        _may_wait: bool,
+    ) -> Result<(), SheafError> {
+        context.reclaim_for(attempt, revoked).await
+    }
+
+    /// Maintenance reclaims, and no job does.
+    async fn finish_reclaiming(&self) {}
+
+    async fn reclaim(&self, context: &Context) -> Result<(), SheafError> {
+        context.reclaim_all().await
+    }
+
+    async fn files(&self, context: &Context) -> Result<BTreeMap<FileName, File>, SheafError> {
+        let mut files = context.snapshot().await?.files;
+        files.retain(|name, _| name.draft_owner().is_none());
+        Ok(files)
+    }
+
+    async fn file(&self, context: &Context, name: &FileName) -> Result<File, SheafError> {
+        context.retry_catalog(|| context.ledger.file(name)).await
+    }
+
+    async fn remove(
+        &self,
+        context: &Context,
+        name: &FileName,
+        after: Option<Checkpoint>,
+    ) -> Result<(), SheafError> {
+        let file = self.file(context, name).await?;
+        if file.checkpoints.is_empty() {
+            // An earlier removal may have found no quorum, and a rollback would then undo it.
+            context.retry_catalog(|| context.ledger.require_durable()).await?;
+            return Err(Status::NotCommitted.because(format!("there is no file {name}")));
+        }
+        let change = || async {
+            match after {
+                Some(number) => context.ledger.go_back(name, number, &file).await,
+                None => context.ledger.remove(name).await.map(Ok),
+            }
+        };
+        let in_doubt = |SheafError { status, message }| {
+            let what = if after.is_some() { "gone back" } else { "been removed" };
+            status.because(format!(
+                "{message}. {name} may have {what} all the same, and then its space is freed \
+                 later: see `sheaf ls`"
+            ))
+        };
+        context.retry_catalog(change).await.map_err(in_doubt)??;
+        // This spares whatever the checkpoints that are still kept name.
+        context.reclaim_removed(&file).await
+    }
+
+    async fn verify(
+        &self,
+        client: &StoreClient,
+        file: &FileName,
+        progress: Progress<'_>,
+    ) -> Result<Vec<VerifyReport>, SheafError> {
+        client.verify_on_servers(file, progress).await
+    }
+}

@@ -1,0 +1,212 @@
+//! What the directories of a file say about its checkpoints, and which of them may be deleted.
+//!
+//! - A directory that is there is a checkpoint, however damaged. So damage to the newest is an
+//!   error, and never makes an older one the newest.
+//! - Each description stands alone. No checkpoint needs another's directory, or any other record.
+//! - A checkpoint expires only under enough newer ones that are whole.
+
+use std::collections::BTreeMap;
+
+use super::FilePolicy;
+use crate::draft::DraftOrigin;
+use crate::records::{ExpiredSeries, File, KeptCheckpoint};
+use crate::{AttemptId, Checkpoint, FileName, ObjectId, SheafError, Status};
+
+/// What a checkpoint's directory says of itself.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Description {
+    /// The checkpoint.
+    pub checkpoint: KeptCheckpoint,
+    /// The file's format, and how many checkpoints it keeps.
+    pub policy: FilePolicy,
+    /// The numbers that were committed before it, as far as they are known.
+    pub earlier: Vec<ExpiredSeries>,
+    /// Every other file that the directory must have, and the least length of each.
+    pub objects: BTreeMap<ObjectId, u64>,
+    /// The draft that it was made from, if the close of a file committed it.
+    pub origin: Option<DraftOrigin>,
+    /// An earlier checkpoint that may have raised `keep`, and had lost its description before any
+    /// other could learn that. Nothing expires while its directory is there.
+    pub keep_lost_with: Option<Checkpoint>,
+}
+
+/// One directory of a file.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Found {
+    /// Its name.
+    pub number: Checkpoint,
+    /// Its description, or the damage that keeps that from being read.
+    pub description: Result<Description, SheafError>,
+}
+
+impl Found {
+    /// Tells it from a later checkpoint of the same number, as far as damage allows.
+    pub fn identity(&self) -> (Checkpoint, Option<AttemptId>) {
+        (self.number, self.description.as_ref().ok().map(|it| it.checkpoint.attempt))
+    }
+
+    /// Whether this may be the directory that had this `identity`, and has been damaged since.
+    pub fn may_be(&self, identity: (Checkpoint, Option<AttemptId>)) -> bool {
+        self.identity() == identity || self.identity() == (identity.0, None)
+    }
+
+    /// [`Description::keep_lost_with`] for the next checkpoint, if its job does not say what to keep.
+    pub fn keep_lost_with(&self) -> Option<Checkpoint> {
+        self.description.as_ref().map_or(Some(self.number), |it| it.keep_lost_with)
+    }
+
+    /// The numbers that were committed before a checkpoint that follows this one.
+    pub fn numbers_so_far(&self) -> Vec<ExpiredSeries> {
+        let Ok(description) = &self.description else {
+            // Nobody knows any more, so each may have been.
+            return vec![ExpiredSeries { first: 1, last: self.number.0, step: 1 }];
+        };
+        let mut file = File { expired: description.earlier.clone(), ..File::default() };
+        file.expire(self.number.0);
+        file.expired
+    }
+}
+
+/// Why checkpoint `number` of `file`, which has no directory, cannot be read.
+pub fn error_for_absent(file: &FileName, number: Checkpoint, newest: Option<&Found>) -> SheafError {
+    let expired = newest.map(Found::numbers_so_far).unwrap_or_default();
+    File { expired, ..File::default() }.error_for_absent(file, number)
+}
+
+/// The record of a file that has these directories, the oldest first.
+pub fn record_of(directories: Vec<Found>) -> File {
+    let mut file = File::default();
+    for Found { number, description } in directories {
+        match description {
+            Ok(description) => {
+                file.checkpoints.push(description.checkpoint);
+                file.policy = Some(description.policy.after(file.policy));
+            }
+            Err(damage) => file.damaged.push((number, damage)),
+        }
+    }
+    file
+}
+
+/// How much of a checkpoint's directory is left.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Condition {
+    /// Its description, and every file that this names, at full length.
+    Whole,
+    /// Its description, but a file is missing or cut short.
+    Incomplete,
+    /// Not even its description. It may be somebody else's directory, or a later version's.
+    Unknown,
+}
+
+/// Decides which checkpoints expire after a commit. It is told of each in turn, the newest first.
+#[derive(Debug)]
+pub struct Expiry {
+    /// How many more are to be kept that are whole.
+    wanted: u32,
+}
+
+impl Expiry {
+    /// The rule for a file that has this `policy`. The checkpoint just committed counts as whole.
+    pub fn new(policy: FilePolicy) -> Self {
+        Self { wanted: policy.keep.get() - 1 }
+    }
+
+    /// Whether the next older checkpoint expires.
+    pub fn expires(&mut self, condition: Condition) -> bool {
+        if self.wanted == 0 {
+            return condition != Condition::Unknown;
+        }
+        self.wanted -= u32::from(condition == Condition::Whole);
+        false
+    }
+}
+
+impl Description {
+    /// Whether it knows of a checkpoint with this `number` among those that came before it.
+    pub fn follows(&self, Checkpoint(number): Checkpoint) -> bool {
+        self.earlier.iter().any(|series| series.contains(number))
+    }
+
+    /// Refuses a description that was found in the directory of another `number`.
+    pub fn check_number(self, number: Checkpoint) -> Result<Self, SheafError> {
+        let own = self.checkpoint.number;
+        if own == number {
+            return Ok(self);
+        }
+        Err(Status::Corrupt
+            .because(format!("it is checkpoint {own}'s, so name its directory {own}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZero;
+
+    use super::Condition::*;
+    use super::*;
+    use crate::folder::Format;
+
+    fn policy(keep: u32) -> FilePolicy {
+        FilePolicy { format: Format::Segments, keep: NonZero::new(keep).unwrap() }
+    }
+
+    fn whole(number: u64, base: Option<&Found>) -> Found {
+        let description = Description {
+            checkpoint: crate::testing::checkpoint(number, &[]),
+            policy: policy(2),
+            earlier: base.map(Found::numbers_so_far).unwrap_or_default(),
+            objects: BTreeMap::new(),
+            origin: None,
+            keep_lost_with: None,
+        };
+        Found { number: Checkpoint(number), description: Ok(description) }
+    }
+
+    fn damaged(number: u64) -> Found {
+        Found { number: Checkpoint(number), description: Err(Status::Corrupt.because("")) }
+    }
+
+    fn status(number: u64, newest: &Found) -> Status {
+        error_for_absent(&FileName::new("f").unwrap(), Checkpoint(number), Some(newest)).status
+    }
+
+    fn expiring(keep: u32, older: &[Condition]) -> Vec<bool> {
+        let mut expiry = Expiry::new(policy(keep));
+        older.iter().map(|condition| expiry.expires(*condition)).collect()
+    }
+
+    #[test]
+    fn the_newest_description_alone_tells_expired_numbers_from_unused_ones() {
+        let newest = whole(30, Some(&whole(20, Some(&whole(10, None)))));
+        assert_eq!(status(10, &newest), Status::Expired);
+        assert_eq!(status(15, &newest), Status::NotCommitted);
+        assert_eq!(status(31, &newest), Status::NotCommitted);
+    }
+
+    #[test]
+    fn below_a_damaged_description_every_number_counts_as_expired() {
+        assert_eq!(status(15, &damaged(30)), Status::Expired);
+        assert_eq!(status(15, &whole(40, Some(&damaged(30)))), Status::Expired);
+        assert_eq!(status(35, &whole(40, Some(&damaged(30)))), Status::NotCommitted);
+    }
+
+    #[test]
+    fn a_damaged_newest_checkpoint_does_not_make_an_older_one_the_newest() {
+        let file = record_of(vec![whole(10, None), damaged(20)]);
+        assert_eq!(file.newest().unwrap_err().status, Status::Corrupt);
+        let file = record_of(vec![damaged(10), whole(20, None)]);
+        assert_eq!(file.newest().unwrap().unwrap().number, Checkpoint(20));
+    }
+
+    #[test]
+    fn a_damaged_checkpoint_does_not_count_as_one_of_those_that_are_kept() {
+        assert_eq!(expiring(2, &[Whole, Whole]), [false, true]);
+        assert_eq!(expiring(2, &[Incomplete, Unknown, Whole, Whole]), [false, false, false, true]);
+    }
+
+    #[test]
+    fn a_directory_without_a_description_never_expires() {
+        assert_eq!(expiring(1, &[Unknown, Incomplete, Whole]), [false, true, true]);
+    }
+}

@@ -1,0 +1,205 @@
+//! The names of what Sheaf keeps in a folder.
+//!
+//! These are all that a restart needs, and are part of the stored format:
+//!
+//! | path | contents |
+//! | --- | --- |
+//! | `FILE.sheaf/N/description` | what checkpoint N is, and which files it needs |
+//! | `FILE.sheaf/N/OBJECT` | a segment, a manifest or a flat image. An inherited one is a hard link |
+//! | `FILE` | the newest checkpoint of a flat file: a hard link to its image |
+//! | `FILE.sheaf.json` | where its named arrays are, if it has had any |
+//!
+//! The rest is for jobs that are running, and may be deleted when none is:
+//!
+//! | path under `.sheaf/` | contents |
+//! | --- | --- |
+//! | `jobs/` | for each job that is joining, its root's address and its secret |
+//! | `runs/RUN/` | the outcomes of a run's last calls, and its last sign of life |
+//! | `files/HASH/save-TICKET/` | a checkpoint that is being built |
+//! | `files/HASH/turn/TICKET/` | who may change that file's directories now |
+//! | `files/HASH/trash-*/` | what is being deleted |
+//! | `drafts/DRAFT/TICKET/` | a file that is open through MPI-IO: its objects and its records |
+//! | `open/` | the images of flat files that are being written through MPI-IO |
+//! | `reserve/` | room for recording outcomes when the file system is full |
+
+use std::fmt;
+
+use crate::digest::Digest;
+use crate::{AttemptId, Call, Checkpoint, Epoch, FileName, ObjectId, RunId, SheafError, Status};
+
+/// The directory of all that is not a checkpoint.
+pub const OWN_DIR: &str = ".sheaf";
+/// The directory in which the nodes of a job find each other.
+pub const JOBS_DIR: &str = ".sheaf/jobs";
+/// The directory that has one directory for each run.
+pub const RUNS_DIR: &str = ".sheaf/runs";
+/// The directory that has one directory for each file that is being changed.
+pub const FILES_DIR: &str = ".sheaf/files";
+/// The directory that has one directory for each draft.
+pub const DRAFTS_DIR: &str = ".sheaf/drafts";
+/// The directory in which MPI-IO hides the flat files that it is writing.
+pub const OPEN_DIR: &str = ".sheaf/open";
+/// The directory of the files that only take up room.
+pub const RESERVE_DIR: &str = ".sheaf/reserve";
+/// No real directory. Paths under it stand for the folder that `SHEAF_FROM` names.
+pub const FROM_DIR: &str = ".sheaf/from";
+/// Only a folder in the layout of an unreleased version has this directory.
+pub const OLD_CATALOG_DIR: &str = ".sheaf/catalog";
+
+/// Added to the name of a file, this gives the directory of its checkpoints.
+pub const CHECKPOINTS_SUFFIX: &str = ".sheaf";
+/// Added to the name of a flat file, this gives the name of the list of its arrays.
+pub const ARRAYS_SUFFIX: &str = ".sheaf.json";
+/// The name of a checkpoint's [description](super::Description) in its directory.
+pub const DESCRIPTION: &str = "description";
+
+/// The objects of so many epochs share a directory. A kernel makes the names of one directory one
+/// at a time, so thousands of files can only be linked quickly if they are in many.
+const EPOCHS_PER_GROUP: u32 = 256;
+
+/// The path of `file` in the folder. It is the file's name, which must lead to a place of its own.
+///
+/// # Errors
+/// [`Status::Invalid`] if it would not.
+pub fn file_path(file: &FileName) -> Result<&str, SheafError> {
+    let is_plain = |part: &str| {
+        !matches!(part, "" | "." | "..")
+            && !part.ends_with(CHECKPOINTS_SUFFIX)
+            && !part.ends_with(ARRAYS_SUFFIX)
+            && part.len() + ARRAYS_SUFFIX.len() <= 255
+    };
+    let name = file.as_str();
+    if name.split('/').all(is_plain) {
+        return Ok(name);
+    }
+    Err(Status::Invalid.because(format!(
+        "{name:?} cannot be a file in a folder: its name must be a plain relative path, whose parts \
+         have at most 244 bytes and do not end in {CHECKPOINTS_SUFFIX} or {ARRAYS_SUFFIX}"
+    )))
+}
+
+/// The directory in which changes to `file` are prepared.
+pub fn work_dir(file: &FileName) -> String {
+    format!("{FILES_DIR}/{}", Digest::of_bytes(file.as_str().as_bytes()))
+}
+
+/// The directory of a run's outcomes.
+pub fn run_dir(run: RunId) -> String {
+    format!("{RUNS_DIR}/{:016x}", run.0)
+}
+
+/// The run whose directory has this name.
+pub fn parse_run(name: &str) -> Option<RunId> {
+    u64::from_str_radix(name, 16).ok().map(RunId)
+}
+
+/// The checkpoint whose directory has this name. `007` and `+7` are somebody else's.
+pub fn parse_checkpoint(name: &str) -> Option<Checkpoint> {
+    let number: u64 = name.parse().ok()?;
+    (number > 0 && number.to_string() == name).then_some(Checkpoint(number))
+}
+
+/// The subdirectory of a checkpoint that holds `object`, unless it is in the directory itself.
+pub fn group_of(object: ObjectId) -> Option<String> {
+    let group = object.epoch.0 / EPOCHS_PER_GROUP;
+    (group > 0).then(|| format!("group-{group}"))
+}
+
+/// The path of `object` in the checkpoint whose directory is `dir`.
+pub fn object_path(dir: &str, object: ObjectId) -> String {
+    match group_of(object) {
+        Some(group) => format!("{dir}/{group}/{object}"),
+        None => format!("{dir}/{object}"),
+    }
+}
+
+/// The object whose file has this name.
+pub fn parse_object(name: &str) -> Option<ObjectId> {
+    let (rest, serial) = name.rsplit_once('-')?;
+    let (attempt, epoch) = rest.rsplit_once('-')?;
+    let epoch = Epoch(epoch.parse().ok()?);
+    let object = ObjectId { attempt: parse_attempt(attempt)?, epoch, serial: serial.parse().ok()? };
+    (object.to_string() == name).then_some(object)
+}
+
+fn parse_attempt(name: &str) -> Option<AttemptId> {
+    let (run, call) = name.split_once('-')?;
+    Some(AttemptId { run: parse_run(run)?, call: Call(call.parse().ok()?) })
+}
+
+/// The object that holds a flat checkpoint's bytes. No grant has epoch zero.
+pub fn flat_image(attempt: AttemptId) -> ObjectId {
+    ObjectId { attempt, epoch: Epoch(0), serial: 0 }
+}
+
+/// Names one try of an attempt at changing a file.
+///
+/// A call that has failed may still land later. If it was to make a name, that name would come back
+/// after it has been renamed away, and could be renamed twice. So each try has names of its own.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Ticket {
+    /// The attempt.
+    pub attempt: AttemptId,
+    /// A random number.
+    pub nonce: u64,
+}
+
+impl Ticket {
+    /// The ticket that is shown as `name`.
+    pub fn parse(name: &str) -> Option<Self> {
+        let (attempt, nonce) = name.split_once('.')?;
+        Some(Self { attempt: parse_attempt(attempt)?, nonce: u64::from_str_radix(nonce, 16).ok()? })
+    }
+}
+
+impl fmt::Display for Ticket {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{:016x}", self.attempt, self.nonce)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ATTEMPT: AttemptId = AttemptId { run: RunId(0xabc), call: Call(7) };
+
+    fn name(name: &str) -> FileName {
+        FileName::new(name).unwrap()
+    }
+
+    #[test]
+    fn a_file_has_one_path_and_it_is_none_of_sheafs_own() {
+        for good in ["f", "ocean/restart.nc", "-rf", "sheaf"] {
+            assert_eq!(file_path(&name(good)), Ok(good));
+        }
+        let long = "x".repeat(245);
+        for bad in
+            ["/etc/passwd", "a//b", "./a", "a/", ".sheaf/x", "f.sheaf/1", "f.sheaf.json", &long]
+        {
+            assert_eq!(file_path(&name(bad)).unwrap_err().status, Status::Invalid, "{bad}");
+        }
+    }
+
+    #[test]
+    fn only_a_plain_decimal_number_names_a_checkpoint() {
+        assert_eq!(parse_checkpoint("70"), Some(Checkpoint(70)));
+        for other in ["0", "070", "+70", "70.bak", "18446744073709551616"] {
+            assert_eq!(parse_checkpoint(other), None, "{other}");
+        }
+    }
+
+    #[test]
+    fn the_paths_of_objects_are_those_that_stored_checkpoints_have() {
+        let object = |epoch| ObjectId { attempt: ATTEMPT, epoch: Epoch(epoch), serial: 2 };
+        assert_eq!(object_path("d", object(255)), "d/0000000000000abc-7-255-2");
+        assert_eq!(object_path("d", object(256)), "d/group-1/0000000000000abc-7-256-2");
+        assert_eq!(parse_object("0000000000000abc-7-256-2"), Some(object(256)));
+    }
+
+    #[test]
+    fn a_ticket_is_found_again_from_its_name() {
+        let ticket = Ticket { attempt: ATTEMPT, nonce: 9 };
+        assert_eq!(Ticket::parse(&ticket.to_string()), Some(ticket));
+    }
+}

@@ -1,0 +1,29 @@
+//! Time limits in a folder. None decides an outcome: each only says when to try something.
+
+use std::time::Duration;
+
+/// How long a change waits for another that has its file's turn, before it aborts that one. A commit
+/// has the turn for a few round trips, so a holder that takes this long has most likely died.
+pub const FOLDER_TURN: Duration = Duration::from_secs(2);
+
+/// The longest pause between two tries at something that must be done, however long it takes.
+pub const FOLDER_RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// How often a process that waits in that way logs why.
+pub const FOLDER_WAIT_LOG: Duration = Duration::from_secs(10);
+
+/// A save is suspected after so long a silence of its run, and is aborted after as long again. A job
+/// whose file system client hangs should get as much time as one whose ranks are late.
+pub const FOLDER_SAVE_SILENCE: Duration = Duration::from_secs(600);
+
+/// A run that has shown no life for this long does so as it begins a call. It is far below
+/// [`FOLDER_SAVE_SILENCE`], and far above the time between the calls of a job that makes many.
+pub const FOLDER_IDLE_RENEWAL: Duration = Duration::from_secs(60);
+
+/// A run is suspected after so long a silence, and is forgotten after as long again. Its directory
+/// is small, and a job that is forgotten is lost.
+pub const FOLDER_IDLE_RUN: Duration = Duration::from_secs(30 * 24 * 60 * 60);
+
+/// The longest pause of an open that has lost a race to change its draft's record. A change takes one
+/// sync, and the pause only keeps many opens from all writing in vain at once.
+pub const FOLDER_SWAP_PAUSE: Duration = Duration::from_millis(100);

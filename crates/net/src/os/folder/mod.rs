@@ -1,0 +1,389 @@
+//! A real folder. Every system call runs on a blocking thread, closing a file included.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustix::fs::{self, AtFlags, FileType, OFlags, StatxFlags};
+use rustix::io::Errno;
+use sheaf_core::extents::Extents;
+
+use super::beneath::{Dir, FILE_MODE, check_regular, file_type, identity};
+use super::client_cache::ClientCache;
+use super::file_io::{FileIo, LUSTRE};
+use super::flush::flushing;
+use super::mount_check::MountCheck;
+use super::write_turn::{Turn, wait_for_turn};
+use super::{descriptor_limit, guest, private_file, replace};
+use crate::{Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, SharedWrites, within_from};
+
+/// A call that takes longer is logged.
+const LOG_AFTER: Duration = Duration::from_secs(10);
+const LOG_AT_LEAST_EVERY: Duration = Duration::from_secs(300);
+/// The most that is read into memory at once, whatever has been put in a small file's place.
+const LARGEST_WHOLE: u64 = 64 << 20;
+
+/// A process may have several runtimes, and an error does not keep to one.
+static SHARED_WRITES: SharedWrites = SharedWrites::new();
+
+/// The folder at a path.
+#[derive(Clone)]
+pub struct OsFolder {
+    pub host: Host,
+    pub root: PathBuf,
+    /// The folder that `SHEAF_FROM` names.
+    pub from: Option<PathBuf>,
+    pub mount_check: Arc<MountCheck>,
+    pub cache: Arc<ClientCache>,
+}
+
+/// What a call does, given a folder and a path in it.
+trait Work<T>: FnOnce(&Dir, &str) -> io::Result<T> + Send + 'static {}
+impl<T, F: FnOnce(&Dir, &str) -> io::Result<T> + Send + 'static> Work<T> for F {}
+
+impl OsFolder {
+    fn full_path(&self, path: &str) -> PathBuf {
+        match (within_from(path), &self.from) {
+            (Some(rest), Some(from)) => from.join(rest),
+            _ => self.root.join(path),
+        }
+    }
+
+    async fn open_file(
+        &self,
+        path: &str,
+        mode: OpenMode,
+        turn: Option<Turn>,
+    ) -> io::Result<Arc<dyn OpenFile>> {
+        let open = move |root: &Dir, path: &str| FileIo::open(root, path, mode);
+        let file = Mutex::new(Some(Arc::new(self.look(path, open).await?)));
+        let host = self.host.clone();
+        Ok(Arc::new(OsFile { host, path: self.full_path(path), file, _turn: turn }))
+    }
+
+    async fn turn_to_write(&self, path: &str) -> io::Result<Option<Turn>> {
+        let cache = self.cache.clone();
+        let identify_on_lustre = move |root: &Dir, path: &str| match cache.type_of(root)? {
+            LUSTRE => Ok(Some(identity(&root.stat(path, StatxFlags::INO)?))),
+            _ => Ok(None),
+        };
+        match self.look(path, identify_on_lustre).await? {
+            Some(file) => wait_for_turn(&self.host, file).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// Does `work`, which changes nothing, in whichever folder `path` leads to.
+    async fn look<T: Send + 'static>(&self, path: &str, work: impl Work<T>) -> io::Result<T> {
+        let Some(rest) = within_from(path).map(str::to_owned) else {
+            return self.in_own(path, work).await;
+        };
+        let from = self.from.clone().ok_or(ErrorKind::NotFound)?;
+        let work = move || work(&open_from(&from)?, &rest);
+        wait_for(&self.host, &self.full_path(path), work).await
+    }
+
+    /// Does `work`, which changes `path`.
+    async fn change<T: Send + 'static>(&self, path: &str, work: impl Work<T>) -> io::Result<T> {
+        check_changeable(path)?;
+        self.in_own(path, work).await
+    }
+
+    async fn in_own<T: Send + 'static>(&self, path: &str, work: impl Work<T>) -> io::Result<T> {
+        let root = self.root.clone();
+        let mount_check = self.mount_check.clone();
+        let owned_path = path.to_owned();
+        let work = move || {
+            // A descriptor that was kept would outlive a remount, and be of no use afterwards.
+            let result = Dir::open(&root).and_then(|dir| work(&dir, &owned_path));
+            mount_check.check_absence(&root, &root.join(owned_path), result)
+        };
+        wait_for(&self.host, &self.full_path(path), work).await
+    }
+}
+
+/// If this folder were merely not found, a job would take it for empty, and start from nothing.
+pub fn open_from(from: &Path) -> io::Result<Dir> {
+    Dir::open(from).map_err(|error| match error.kind() {
+        ErrorKind::NotFound | ErrorKind::NotADirectory => {
+            let why = format!("SHEAF_FROM names {}, which is not a directory", from.display());
+            io::Error::new(ErrorKind::NotADirectory, why)
+        }
+        _ => error,
+    })
+}
+
+fn check_changeable(path: &str) -> io::Result<()> {
+    if within_from(path).is_some() {
+        let why = "Sheaf never changes the folder that SHEAF_FROM names";
+        return Err(io::Error::new(ErrorKind::ReadOnlyFilesystem, why));
+    }
+    Ok(())
+}
+
+/// Does `work` on the file at `path`, and logs now and then if the file system does not answer.
+async fn wait_for<T: Send + 'static>(
+    host: &Host,
+    path: &Path,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let (mut done, began, mut interval) = (pin!(host.blocking(work)), host.now(), LOG_AFTER);
+    loop {
+        if let Some(output) = host.timeout(interval, &mut done).await {
+            return output;
+        }
+        let (path, seconds) = (path.display(), (host.now() - began).as_secs());
+        tracing::warn!(
+            "waiting for the file system, which has not answered for {seconds} s: {path}"
+        );
+        interval = (interval * 2).min(LOG_AT_LEAST_EVERY);
+    }
+}
+
+#[async_trait]
+impl FileSystem for OsFolder {
+    fn show(&self, path: &str) -> String {
+        self.full_path(path).display().to_string()
+    }
+
+    fn most_open_files(&self) -> usize {
+        // A file has a second descriptor for direct access.
+        descriptor_limit().min(u32::MAX.into()) as usize / 2
+    }
+
+    async fn open(&self, path: &str, mode: OpenMode) -> io::Result<Arc<dyn OpenFile>> {
+        if mode != OpenMode::Read {
+            check_changeable(path)?;
+        }
+        if matches!(mode, OpenMode::Read | OpenMode::Create) {
+            return self.open_file(path, mode, None).await;
+        }
+        let turn = if mode == OpenMode::Write { self.turn_to_write(path).await? } else { None };
+        let folder = self.clone();
+        let owned_path = path.to_owned();
+        let open = async move { folder.open_file(&owned_path, mode, turn).await };
+        SHARED_WRITES.open(&self.host, self.show(path), open).await
+    }
+
+    async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
+        let write = move |root: &Dir, path: &str| {
+            let mut file = root.create(path, OFlags::empty(), FILE_MODE)?;
+            file.write_all(&contents)?;
+            file.sync_all()
+        };
+        self.change(path, write).await
+    }
+
+    async fn write_unsynced(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
+        let write = move |root: &Dir, path: &str| {
+            let mut file = root.create(path, OFlags::empty(), FILE_MODE)?;
+            file.write_all(&contents)?;
+            // NFS sends the bytes only now, and this is where it says that the quota is used up.
+            Ok(nix::unistd::close(file)?)
+        };
+        self.change(path, write).await
+    }
+
+    async fn read_whole(&self, path: &str) -> io::Result<Vec<u8>> {
+        self.look(path, read_whole).await
+    }
+
+    async fn write_private(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
+        let write = move |root: &Dir, path: &str| private_file::write(root, path, &contents);
+        self.change(path, write).await
+    }
+
+    async fn read_private(&self, path: &str) -> io::Result<Vec<u8>> {
+        self.look(path, private_file::read).await
+    }
+
+    async fn kind(&self, path: &str) -> io::Result<FileKind> {
+        let kind = |root: &Dir, path: &str| {
+            let found = root.stat(path, StatxFlags::SIZE)?;
+            match file_type(&found) {
+                FileType::Directory => Ok(FileKind::Directory),
+                other => check_regular(other).map(|()| FileKind::File(found.stx_size)),
+            }
+        };
+        self.look(path, kind).await
+    }
+
+    async fn stripe(&self, path: &str) -> io::Result<u64> {
+        let stat = |root: &Dir, path: &str| root.stat(path, StatxFlags::BASIC_STATS);
+        Ok(self.look(path, stat).await?.stx_blksize.into())
+    }
+
+    async fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+        let entries = self.look(dir, Dir::list).await?;
+        Ok(entries.into_iter().map(|entry| entry.name).collect())
+    }
+
+    async fn list_dirs(&self, dir: &str) -> io::Result<Vec<String>> {
+        self.look(dir, Dir::list_dirs).await
+    }
+
+    async fn refresh(&self, dir: &str) -> io::Result<()> {
+        let cache = self.cache.clone();
+        let refresh = move |root: &Dir, dir: &str| cache.refresh(root, dir);
+        match self.look(dir, refresh).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    async fn is_same_file(&self, a: &str, b: &str) -> io::Result<bool> {
+        let identify = |root: &Dir, path: &str| Ok(identity(&root.stat(path, StatxFlags::INO)?));
+        Ok(self.look(a, identify).await? == self.look(b, identify).await?)
+    }
+
+    async fn check_replace(&self, path: &str) -> io::Result<()> {
+        self.change(path, replace::check).await
+    }
+
+    async fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        check_changeable(to)?;
+        let to = to.to_owned();
+        let link = move |root: &Dir, from: &str| flushing(root, &to, || hard_link(root, from, &to));
+        self.change(from, link).await
+    }
+
+    async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        check_changeable(to)?;
+        let to = to.to_owned();
+        let cache = self.cache.clone();
+        let rename =
+            move |root: &Dir, from: &str| cache.replacing(root, &to, || rename(root, from, &to));
+        self.change(from, rename).await
+    }
+
+    async fn remove(&self, path: &str) -> io::Result<()> {
+        let remove = |root: &Dir, path: &str| unlink(root, path, AtFlags::empty());
+        self.change(path, remove).await
+    }
+
+    async fn make_dir(&self, dir: &str) -> io::Result<()> {
+        let make = |root: &Dir, dir: &str| flushing(root, dir, || guest::make_dir(root, dir));
+        self.change(dir, make).await
+    }
+
+    async fn remove_dir(&self, dir: &str) -> io::Result<()> {
+        let cache = self.cache.clone();
+        let remove = move |root: &Dir, dir: &str| {
+            let removed = unlink(root, dir, AtFlags::REMOVEDIR);
+            if removed.as_ref().is_err_and(|error| error.kind() == ErrorKind::DirectoryNotEmpty) {
+                // What is left may be a name that this client has lost.
+                cache.find_lost_names(root, dir);
+            }
+            removed
+        };
+        self.change(dir, remove).await
+    }
+
+    async fn sync_dir(&self, dir: &str) -> io::Result<()> {
+        let sync = |root: &Dir, dir: &str| match root.open_dir(dir)?.sync_all() {
+            // A file system that cannot sync a directory has nothing of it left to write.
+            Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(()),
+            result => result,
+        };
+        self.change(dir, sync).await
+    }
+}
+
+fn read_whole(root: &Dir, path: &str) -> io::Result<Vec<u8>> {
+    let (file, found) = root.open_file(path, OFlags::RDONLY)?;
+    if found.len() > LARGEST_WHOLE {
+        let why = format!("found a file of {} bytes in the place of a small one", found.len());
+        return Err(io::Error::new(ErrorKind::InvalidData, why));
+    }
+    let mut contents = Vec::with_capacity(found.len() as usize);
+    // The file may be growing.
+    file.take(LARGEST_WHOLE).read_to_end(&mut contents)?;
+    Ok(contents)
+}
+
+/// Links, and fails with `Unsupported` in all the ways in which a file system says that it cannot.
+fn hard_link(root: &Dir, from: &str, to: &str) -> io::Result<()> {
+    let (from_dir, from) = root.parent_of(from)?;
+    let (to_dir, to) = root.parent_of(to)?;
+    // The call would give a second name to a symbolic link as gladly as to a file.
+    check_regular(file_type(&from_dir.stat(from, StatxFlags::empty())?))?;
+    fs::linkat(from_dir, from, to_dir, to, AtFlags::empty()).map_err(|errno| match errno {
+        Errno::PERM | Errno::XDEV | Errno::OPNOTSUPP | Errno::NOSYS => {
+            io::Error::new(ErrorKind::Unsupported, errno)
+        }
+        _ => errno.into(),
+    })
+}
+
+fn rename(root: &Dir, from: &str, to: &str) -> io::Result<()> {
+    let (from_dir, from) = root.parent_of(from)?;
+    let (to_dir, to) = root.parent_of(to)?;
+    fs::renameat(from_dir, from, to_dir, to).map_err(as_not_empty)
+}
+
+fn unlink(root: &Dir, path: &str, flags: AtFlags) -> io::Result<()> {
+    let (parent, name) = root.parent_of(path)?;
+    flushing(root, path, || fs::unlinkat(parent, name, flags).map_err(as_not_empty))
+}
+
+/// POSIX allows either error for a directory that is not empty, and XFS and GPFS use `EEXIST`.
+fn as_not_empty(errno: Errno) -> io::Error {
+    if errno == Errno::EXIST { Errno::NOTEMPTY.into() } else { errno.into() }
+}
+
+struct OsFile {
+    host: Host,
+    path: PathBuf,
+    /// `None` once it has been closed.
+    file: Mutex<Option<Arc<FileIo>>>,
+    _turn: Option<Turn>,
+}
+
+impl OsFile {
+    async fn with<T: Send + 'static>(&self, work: impl FnOnce(&FileIo) -> T + Send + 'static) -> T {
+        let file = self.file.lock().clone().expect("the file has not been closed");
+        wait_for(&self.host, &self.path, move || work(&file)).await
+    }
+}
+
+#[async_trait]
+impl OpenFile for OsFile {
+    async fn write(&self, places: Extents, bytes: Bytes) -> io::Result<()> {
+        self.with(move |file| file.write(&places, &bytes)).await
+    }
+
+    async fn read(&self, places: Extents, mut buffer: Buffer) -> io::Result<Buffer> {
+        self.with(move |file| file.read(&places, &mut buffer).map(|()| buffer)).await
+    }
+
+    async fn set_length(&self, length: u64) -> io::Result<()> {
+        self.with(move |file| file.set_length(length)).await
+    }
+
+    async fn sync(&self) -> io::Result<()> {
+        self.with(|file| file.sync()).await
+    }
+
+    async fn close(&self) -> io::Result<()> {
+        let file = self.file.lock().take();
+        let close = move || file.and_then(Arc::into_inner).map_or(Ok(()), FileIo::close);
+        wait_for(&self.host, &self.path, close).await
+    }
+}
+
+impl Drop for OsFile {
+    fn drop(&mut self) {
+        // On a network file system, closing waits for the server.
+        if let Some(file) = self.file.get_mut().take() {
+            self.host.spawn_blocking(Box::new(move || drop(file)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

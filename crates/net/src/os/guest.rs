@@ -1,0 +1,59 @@
+//! Making Sheaf's own directories in a folder that belongs to another user.
+//!
+//! Even a job that only restarts makes directories in `.sheaf`. If they stayed a guest's, the owner
+//! could neither save nor delete them. So they take the folder's owner, group and mode, as far as the
+//! guest may give those. That allows nobody more than the folder does: whoever may write it can
+//! replace all that is in it. A sticky folder does not allow that, so its mode is not passed on.
+
+use std::io;
+
+use nix::unistd::geteuid;
+use rustix::fs::{self, Gid, Mode, Statx, StatxFlags, Uid};
+use sheaf_core::folder::OWN_DIR;
+
+use super::beneath::Dir;
+
+/// The mode of a new directory, before the umask.
+const DIR_MODE: Mode = Mode::from_raw_mode(0o777);
+/// As deep as `.sheaf/files/FILE`. A deeper directory is one change's, and may become a checkpoint.
+const SHARED_DEPTH: usize = 3;
+
+/// Makes the directory `path` in the folder `root`.
+pub fn make_dir(root: &Dir, path: &str) -> io::Result<()> {
+    let (parent, name) = root.parent_of(path)?;
+    let is_own = path.split('/').next() == Some(OWN_DIR);
+    let is_shared = path.split('/').count() <= SHARED_DEPTH;
+    if is_own && (is_shared || geteuid().is_root()) {
+        let folder = root.stat("", StatxFlags::UID | StatxFlags::GID | StatxFlags::MODE)?;
+        if folder.stx_uid != geteuid().as_raw() {
+            fs::mkdirat(&parent, name, DIR_MODE | Mode::SVTX)?;
+            // The guest's own job can use the directory even if this fails.
+            hand_over(&parent, name, &folder, is_shared).ok();
+            return Ok(());
+        }
+    }
+    Ok(fs::mkdirat(&parent, name, DIR_MODE)?)
+}
+
+fn hand_over(parent: &Dir, name: &str, folder: &Statx, is_shared: bool) -> io::Result<()> {
+    let dir = parent.open_dir(name)?;
+    let mut mode = Mode::from_raw_mode(fs::fstat(&dir)?.st_mode);
+    // The sticky bit marks the new directory. The folder's owner could have renamed a private one of
+    // the guest's into its place, in order to be given that.
+    if !mode.contains(Mode::SVTX) {
+        return Ok(());
+    }
+    mode.remove(Mode::SVTX);
+
+    let mut allowed = Mode::from_raw_mode(folder.stx_mode.into());
+    if fs::fchown(&dir, None, Some(Gid::from_raw(folder.stx_gid))).is_err() {
+        // What the folder allows its group is not meant for the guest's.
+        allowed.set(Mode::RWXG, allowed.contains(Mode::RWXO));
+    }
+    if is_shared && !allowed.contains(Mode::SVTX) {
+        mode |= allowed & DIR_MODE;
+    }
+    fs::fchmod(&dir, mode)?;
+    // Only root may do this.
+    Ok(fs::fchown(&dir, Some(Uid::from_raw(folder.stx_uid)), None)?)
+}

@@ -1,0 +1,72 @@
+//! Letting one process of a machine at a time write a shared file on Lustre.
+//!
+//! Lustre reports a lost write to whichever process of the machine asks first, and that one may
+//! then die without telling anybody. A process that has no descriptor of the file cannot ask.
+//! Usually one process does all of a machine's writing, and never waits here.
+//!
+//! The turn is a name in the kernel's abstract namespace, which is freed when its holder dies.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::{Backoff, Host};
+
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+
+/// All the writers of a process share its turn.
+static TURNS: Mutex<BTreeMap<(u64, u64), Weak<UnixDatagram>>> = Mutex::new(BTreeMap::new());
+
+/// It must be kept until the file has been closed.
+pub type Turn = Arc<UnixDatagram>;
+
+/// Waits until no other process of this machine writes the file with this device and inode.
+pub async fn wait_for_turn(host: &Host, file: (u64, u64)) -> io::Result<Turn> {
+    let mut backoff = Backoff::up_to(LONGEST_PAUSE);
+    loop {
+        match take_turn(file) {
+            Err(error) if error.kind() == ErrorKind::AddrInUse => backoff.wait(host).await,
+            result => return result,
+        }
+    }
+}
+
+fn take_turn(file: (u64, u64)) -> io::Result<Turn> {
+    let mut turns = TURNS.lock();
+    turns.retain(|_, turn| turn.strong_count() > 0);
+    if let Some(turn) = turns.get(&file).and_then(Weak::upgrade) {
+        return Ok(turn);
+    }
+    let turn = Arc::new(bind(file)?);
+    turns.insert(file, Arc::downgrade(&turn));
+    Ok(turn)
+}
+
+fn bind((device, inode): (u64, u64)) -> io::Result<UnixDatagram> {
+    let name = format!("sheaf-writes-{device:x}-{inode:x}");
+    UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_keeps_its_turn_until_its_last_writer_is_done() {
+        let file = (u64::MAX, std::process::id().into());
+        let as_another_process = || bind(file);
+        let first = take_turn(file).unwrap();
+        let second = take_turn(file).unwrap();
+        drop(first);
+        assert!(as_another_process().is_err());
+        drop(second);
+
+        let _other = as_another_process().unwrap();
+        assert_eq!(take_turn(file).unwrap_err().kind(), ErrorKind::AddrInUse);
+    }
+}

@@ -1,0 +1,49 @@
+//! `FILE.sheaf.json`: where the named arrays of a flat file are, for programs that do not link Sheaf.
+
+use serde_json::{Map, Value, json};
+use sheaf_core::arrays::{Array, Contents, Order};
+
+fn list_of(arrays: &Contents) -> Value {
+    let describe = |(Array { name, element, order, shape }, offset): (&Array, u64)| {
+        let order = if *order == Order::C { "C" } else { "F" };
+        let array = json!({ "dtype": element, "order": order, "shape": shape, "offset": offset });
+        (name.clone(), array)
+    };
+    let byte_order = if cfg!(target_endian = "little") { "little" } else { "big" };
+    let layout: Map<_, _> = arrays.iter().map(describe).collect();
+    // Apart from the layout, whose entries are the arguments of `numpy.memmap`.
+    let metadata = arrays.metadata().arrays().map(|(name, array)| {
+        let attributes = array.attributes.for_json();
+        (name.to_owned(), json!({ "dimensions": array.dimensions, "attributes": attributes }))
+    });
+    json!({
+        "version": 1,
+        "byte_order": byte_order,
+        "arrays": layout,
+        "metadata": Map::from_iter(metadata),
+        "attributes": arrays.metadata().attributes.for_json(),
+    })
+}
+
+/// What the list is replaced by before the flat file is, and what after.
+#[derive(Default)]
+pub struct Replacements {
+    pub between: Option<Vec<u8>>,
+    pub after: Option<Vec<u8>>,
+}
+
+/// How to get from the list that is `shown` now, if there is one, to that of these `arrays`.
+pub fn replacements(shown: Option<&[u8]>, arrays: &Contents) -> Replacements {
+    let text = |list: &Value| Vec::from(format!("{list:#}\n"));
+    let new = list_of(arrays);
+    let Some(shown) = shown else {
+        let after = (*arrays != Contents::default()).then(|| text(&new));
+        return Replacements { between: None, after };
+    };
+    if shown == text(&new) {
+        return Replacements::default();
+    }
+    let old: Value = serde_json::from_slice(shown).unwrap_or_default();
+    let common = if old["arrays"] == new["arrays"] { arrays.layout() } else { Contents::default() };
+    Replacements { between: Some(text(&list_of(&common))), after: Some(text(&new)) }
+}

@@ -1,0 +1,433 @@
+//! One change to a file's directories, made in turn with all others, and without a lock.
+//!
+//! A change is prepared in a directory of its own. It takes the file's *turn* by renaming a
+//! directory onto `turn`, which the file system allows only while that is missing or empty. The
+//! turn then holds one directory, named by the change's [`Ticket`].
+//!
+//! Anybody may end a turn, at any time, without knowing whether its holder is dead. That is safe
+//! because each thing that a holder does is a rename that needs a name of its own:
+//!
+//! | the holder | by renaming | which cannot happen once |
+//! | --- | --- | --- |
+//! | commits | its prepared directory | that has been [aborted](Change::abort) |
+//! | removes a checkpoint | into its directory in the turn | that has been removed |
+//! | replaces a flat file | out of its directory in the turn | that has been emptied |
+//!
+//! A turn ends only when all three are so. So a call that was delayed for however long can no longer
+//! land, and what the next holder sees of the file stays true for as long as it can itself act.
+
+use std::io::ErrorKind;
+use std::sync::{Arc, OnceLock};
+
+use sheaf_core::folder::{Format, Ticket, work_dir};
+use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
+use sheaf_net::{Backoff, InjectedBug, Step};
+
+use super::afresh::unless_absent;
+use super::flat::Staged;
+use super::runs::{Proposal, Verdict};
+use super::{Checkpoints, Folder};
+
+/// In a file's directory of work, what the names of prepared directories and of trash start with.
+const PREPARED: &str = "save-";
+const TRASH: &str = "trash-";
+const TURN: &str = "turn";
+/// What the names of the checkpoints that a holder has removed start with.
+const REMOVED: &str = "removed-";
+/// A file that keeps a holder's directory from being empty. Someone who tidies empty directories
+/// away would otherwise end the turn without aborting its holder.
+const MARKER: &str = "holder";
+/// In a holder's directory, the record of its success. It is put there once its base has been checked.
+const SUCCESS: &str = "success";
+
+/// A change, whether this process has begun it or has found it.
+#[derive(Clone)]
+pub struct Change {
+    pub(super) folder: Folder,
+    pub(super) checkpoints: Checkpoints,
+    pub(super) ticket: Ticket,
+    work: String,
+    /// What it has staged for a flat file, if this process has begun it.
+    pub(super) staged: Arc<OnceLock<Staged>>,
+}
+
+/// The changes that are being prepared, given the `names` in a file's directory of work.
+pub fn prepared_tickets(names: &[String]) -> impl Iterator<Item = Ticket> {
+    names.iter().filter_map(|name| Ticket::parse(name.strip_prefix(PREPARED)?))
+}
+
+impl Folder {
+    pub(super) fn change(&self, file: &FileName, ticket: Ticket) -> Result<Change, SheafError> {
+        let checkpoints = self.checkpoints(file)?;
+        Ok(Change {
+            folder: self.clone(),
+            checkpoints,
+            ticket,
+            work: work_dir(file),
+            staged: Arc::default(),
+        })
+    }
+
+    /// A change that is never begun, for looking at what one would find.
+    pub(super) fn no_change(&self, file: &FileName) -> Result<Change, SheafError> {
+        let attempt = AttemptId { run: RunId(0), call: Call(0) };
+        self.change(file, Ticket { attempt, nonce: 0 })
+    }
+
+    /// Makes the directories of a new change. After an error, another try makes others.
+    pub(super) async fn begin_change(
+        &self,
+        file: &FileName,
+        attempt: AttemptId,
+    ) -> Result<Change, SheafError> {
+        let change = self.change(file, Ticket { attempt, nonce: self.host.random() })?;
+        match change.make_dirs().await {
+            Ok(()) => Ok(change),
+            Err(error) => Err(change.discard(error).await),
+        }
+    }
+
+    /// The change that has the turn in the directory of `work`, if any has.
+    pub(super) async fn holder_in(&self, work: &str) -> Result<Option<Ticket>, SheafError> {
+        let names = self.list(&format!("{work}/{TURN}")).await?;
+        Ok(names.iter().find_map(|name| Ticket::parse(name)))
+    }
+
+    /// Ends the turn of a `holder` whose file is not known. Unless it has committed, it is told `why`.
+    pub(super) async fn overtake_in(
+        &self,
+        work: &str,
+        holder: Ticket,
+        why: SheafError,
+    ) -> Result<(), SheafError> {
+        let marker = match self.read(&format!("{work}/{TURN}/{holder}/{MARKER}")).await {
+            Err(error) if error.status == Status::Corrupt => None,
+            marker => marker?,
+        };
+        let marked = marker.and_then(|bytes| FileName::new(str::from_utf8(&bytes).ok()?).ok());
+        // The marker is not synced, and may have been purged.
+        let file = match marked.filter(|file| work_dir(file) == work) {
+            Some(file) => Some(file),
+            None => self.announced_file(holder).await?.filter(|file| work_dir(file) == work),
+        };
+        match file {
+            Some(file) => {
+                let change = self.change(&file, holder)?;
+                change.fail(Verdict::Decided(Err(why))).await?;
+                change.end_turn().await
+            }
+            // No rank can be waiting for the result of a change that is not announced.
+            None => {
+                self.abort_in(work, holder).await?;
+                self.end_turn_in(work, holder, None).await
+            }
+        }
+    }
+
+    /// Frees the turn if `holder` has it. `checkpoints` is the directory that it may have removed from.
+    async fn end_turn_in(
+        &self,
+        work: &str,
+        holder: Ticket,
+        checkpoints: Option<&str>,
+    ) -> Result<(), SheafError> {
+        /// A round fails only if the holder has removed another checkpoint meanwhile.
+        const ROUNDS: usize = 64;
+        let dir = format!("{work}/{TURN}/{holder}");
+        for _ in 0..ROUNDS {
+            let Some(names) = self.list_if_present(&dir).await? else { return Ok(()) };
+            let (removed, staged): (Vec<_>, Vec<_>) =
+                names.into_iter().partition(|name| name.starts_with(REMOVED));
+            if let Some(checkpoints) = checkpoints.filter(|_| !removed.is_empty()) {
+                // Otherwise a power cut could bring a checkpoint back with half of its files deleted.
+                self.refresh(checkpoints).await?;
+                self.sync_unless_removed(checkpoints).await?;
+            }
+            for name in removed {
+                self.rename_once(&format!("{dir}/{name}"), &self.new_trash(work)).await?;
+            }
+            for name in staged {
+                let path = format!("{dir}/{name}");
+                if unless_absent(self.files.remove(&path).await).is_err() {
+                    self.rename_once(&path, &self.new_trash(work)).await?;
+                }
+            }
+            match unless_absent(self.files.remove_dir(&dir).await) {
+                Ok(Some(())) => return Ok(()),
+                Ok(None) => {}
+                Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => {}
+                Err(error) => return Err(self.write_error("remove", &dir, &error)),
+            }
+        }
+        Err(self.write_error("remove", &dir, &ErrorKind::DirectoryNotEmpty.into()))
+    }
+
+    fn new_trash(&self, work: &str) -> String {
+        format!("{work}/{TRASH}{:016x}", self.host.random())
+    }
+
+    /// Aborts a change of a file whose name is not known. Its own run still finds its outcome.
+    pub(super) async fn abort_in(&self, work: &str, ticket: Ticket) -> Result<(), SheafError> {
+        let (prepared, trash) =
+            (format!("{work}/{PREPARED}{ticket}"), format!("{work}/{TRASH}{ticket}"));
+        self.rename_once(&prepared, &trash).await
+    }
+
+    /// Says why a change is about to be aborted, where another may be the first to record the failure
+    /// and would take it for a conflict: a rival that waits for its turn, or its lost coordinator.
+    pub(super) async fn explain_abort_in(
+        &self,
+        work: &str,
+        ticket: Ticket,
+        why: &Verdict,
+    ) -> Result<(), SheafError> {
+        if !self.exists(&format!("{work}/{PREPARED}{ticket}")).await? {
+            return Ok(());
+        }
+        let is_lost = matches!(why, Verdict::Lost(_));
+        let has_turn = async || match self.exists(&format!("{work}/{TURN}/{ticket}")).await {
+            // Somebody has put a file in the place of the turn, so nobody can have that.
+            Err(error) if matches!(error.status, Status::Invalid | Status::Corrupt) => Ok(false),
+            has_turn => has_turn,
+        };
+        if !is_lost && !has_turn().await? {
+            return Ok(());
+        }
+        match self.record_reason(ticket, why.clone()).await {
+            // It may take the abort to make room.
+            Err(error) if error.status == Status::NoSpace => Ok(()),
+            recorded => recorded,
+        }
+    }
+
+    /// Whether the directory of a change is in the trash. If it is not, it may have been deleted.
+    pub(super) async fn is_aborted_in(
+        &self,
+        work: &str,
+        ticket: Ticket,
+    ) -> Result<bool, SheafError> {
+        self.exists(&format!("{work}/{TRASH}{ticket}")).await
+    }
+
+    /// Deletes the trash in the directory of `work`.
+    pub(super) async fn empty_trash(&self, work: &str) -> Result<(), SheafError> {
+        let mut result = Ok(());
+        for name in self.list(work).await?.iter().filter(|name| name.starts_with(TRASH)) {
+            result = result.and(self.remove_tree(&format!("{work}/{name}")).await);
+        }
+        match result {
+            // Another process is deleting it too, or a replaced writer has just added a file.
+            Err(error) if error.status == Status::Unavailable => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Removes the directory of `work` if nothing is going on in it.
+    pub(super) async fn remove_if_idle(&self, work: &str) {
+        self.files.remove_dir(&format!("{work}/{TURN}")).await.ok();
+        self.files.remove_dir(work).await.ok();
+    }
+}
+
+impl Change {
+    pub(super) fn work(&self) -> &str {
+        &self.work
+    }
+
+    /// The directory in which it is prepared.
+    pub(super) fn dir(&self) -> String {
+        format!("{}/{PREPARED}{}", self.work, self.ticket)
+    }
+
+    /// Its directory in the turn, as that is named before it takes the turn.
+    pub(super) fn dir_before_turn(&self) -> String {
+        format!("{}/{TURN}/{}", self.dir(), self.ticket)
+    }
+
+    /// Its directory in the turn.
+    pub(super) fn dir_in_turn(&self) -> String {
+        format!("{}/{TURN}/{}", self.work, self.ticket)
+    }
+
+    async fn make_dirs(&self) -> Result<(), SheafError> {
+        let Self { folder, .. } = self;
+        folder.make_own_dir(&self.dir()).await?;
+        let inner = self.dir_before_turn();
+        let name = self.checkpoints.file.as_str().into();
+        let make = async {
+            folder.files.ensure_dir(&format!("{}/{TURN}", self.dir())).await?;
+            folder.files.ensure_dir(&inner).await?;
+            folder.files.write_unsynced(&format!("{inner}/{MARKER}"), name).await
+        };
+        make.await.map_err(|error| match error.kind() {
+            // The request was sent twice. Another try is simpler than finding out what it has left.
+            ErrorKind::AlreadyExists => Status::Unavailable.because(error.to_string()),
+            _ => folder.write_error("make", &inner, &error),
+        })
+    }
+
+    /// Removes a change that nobody else knows of, and passes on the `error` that was the reason.
+    pub(super) async fn discard(&self, error: SheafError) -> SheafError {
+        self.folder.remove_tree(&self.dir()).await.ok();
+        error
+    }
+
+    /// Waits for the turn. `is_wanted` is asked before another change is aborted for it.
+    pub(super) async fn take_turn<F: Future<Output = Result<(), SheafError>>>(
+        &self,
+        is_wanted: impl Fn() -> F,
+    ) -> Result<(), SheafError> {
+        let Self { folder, .. } = self;
+        let (own, turn) = (format!("{}/{TURN}", self.dir()), format!("{}/{TURN}", self.work));
+        if folder.host.has_bug(InjectedBug::NoTurn) {
+            folder.make_own_dir(&turn).await?;
+            folder.rename_once(&self.dir_before_turn(), &self.dir_in_turn()).await?;
+            folder.remove_tree(&own).await?;
+            folder.host.step(Step::TurnTaken).await;
+            return Ok(());
+        }
+        let mut backoff = Backoff::up_to(timeouts::FOLDER_TURN / 20);
+        let mut waiting_for = None;
+        while let Err(error) = folder.files.rename(&own, &turn).await {
+            let Some(name) = folder.list(&turn).await?.pop() else {
+                // If the turn has only just ended, it is free now.
+                if error.kind() == ErrorKind::DirectoryNotEmpty && folder.exists(&own).await? {
+                    backoff.wait(&folder.host).await;
+                    continue;
+                }
+                return Err(folder.write_error("rename to", &turn, &error));
+            };
+            let Some(ticket) = Ticket::parse(&name) else {
+                folder
+                    .rename_once(&format!("{turn}/{name}"), &folder.new_trash(&self.work))
+                    .await?;
+                continue;
+            };
+            // The reply to this rename was lost, or an earlier try has landed.
+            if ticket == self.ticket {
+                break;
+            }
+            // A change that has been aborted must not abort another.
+            if !folder.exists(&own).await? {
+                return Err(folder.write_error("rename to", &turn, &ErrorKind::NotFound.into()));
+            }
+            let now = folder.host.now();
+            let (_, since) = *waiting_for.insert(match waiting_for {
+                Some((holder, since)) if holder == ticket => (holder, since),
+                _ => (ticket, now),
+            });
+            let holder = folder.change(&self.checkpoints.file, ticket)?;
+            let is_decided = !folder.exists(&holder.dir()).await?;
+            if is_decided || now >= since + timeouts::FOLDER_TURN {
+                is_wanted().await?;
+                holder.overtake().await?;
+            } else {
+                backoff.wait(&folder.host).await;
+            }
+        }
+        folder.host.step(Step::TurnTaken).await;
+        Ok(())
+    }
+
+    /// Brings another's change to its end, and frees the turn if it has that.
+    pub(super) async fn overtake(&self) -> Result<(), SheafError> {
+        let file = &self.checkpoints.file;
+        let conflict = Status::Conflict.because(format!("another job changed {file} first"));
+        self.settle(Verdict::Decided(Err(conflict))).await?;
+        self.end_turn().await
+    }
+
+    /// Makes sure that it does not commit from now on.
+    async fn abort(&self) -> Result<(), SheafError> {
+        if self.folder.host.has_bug(InjectedBug::NoAbort) {
+            return Ok(());
+        }
+        self.folder.abort_in(&self.work, self.ticket).await
+    }
+
+    /// Leaves proof in the turn that the next checkpoint can only be this change's. A checkpoint's
+    /// description says so too, but may be lost before the outcome is recorded.
+    pub(super) async fn claim_next(&self, success: &Proposal<Verdict>) -> Result<(), SheafError> {
+        let Self { folder, .. } = self;
+        let path = format!("{}/{SUCCESS}", self.dir_in_turn());
+        let link = async || match folder.files.link(&success.private, &path).await {
+            // An earlier try has made it.
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            linked => linked.map_err(folder.cannot("write", &path)),
+        };
+        folder.with_room(&link).await
+    }
+
+    /// Its success and its format, if it has committed and that is still the newest. It is for as
+    /// long as the change has the turn, and before the turn ends the outcome is recorded.
+    pub(super) async fn committed(&self) -> Result<Option<(Verdict, Format)>, SheafError> {
+        let Some(newest) = self.checkpoints.newest().await? else { return Ok(None) };
+        if let Ok(description) = newest.description {
+            let is_own = description.checkpoint.attempt == self.ticket.attempt;
+            let success = Verdict::Decided(Ok(description.checkpoint.report));
+            return Ok(is_own.then_some((success, description.policy.format)));
+        }
+        // This is read second. If it is still there, nobody else has committed since the check.
+        let claim = self.folder.read_slot(&format!("{}/{SUCCESS}", self.dir_in_turn())).await?;
+        let is_newest = |claim: &Verdict| matches!(claim, Verdict::Decided(Ok(report)) if report.checkpoint == newest.number);
+        // Publishing renames only what is staged, so it does no harm to a file that is not flat.
+        Ok(claim.filter(is_newest).map(|success| (success, Format::Flat)))
+    }
+
+    /// As [`Self::settle`], for a `failure` that is no rival's doing.
+    pub(super) async fn fail(&self, failure: Verdict) -> Result<Verdict, SheafError> {
+        self.folder.explain_abort_in(&self.work, self.ticket, &failure).await?;
+        self.settle(failure).await
+    }
+
+    /// Records its outcome, which is `failure` unless it has committed or was aborted for another
+    /// reason. Ranks that have lost their coordinator do this, and so do rivals and the coordinator
+    /// itself. Any number may at once.
+    async fn settle(&self, failure: Verdict) -> Result<Verdict, SheafError> {
+        // Only after the abort does the absence of its checkpoint mean that there will be none.
+        self.abort().await?;
+        let verdict = match self.committed().await? {
+            Some((success, format)) => {
+                self.complete(format).await?;
+                success
+            }
+            None => self.folder.reason_of(self.ticket).await?.unwrap_or(failure),
+        };
+        self.folder.record_result(self.ticket, verdict).await
+    }
+
+    /// Does all that must be done between a commit's rename and the first rank's success.
+    pub(super) async fn complete(&self, format: Format) -> Result<(), SheafError> {
+        if !self.folder.host.has_bug(InjectedBug::UnsyncedCommit) {
+            self.folder.sync_unless_removed(&self.checkpoints.dir).await?;
+        }
+        self.publish(format).await
+    }
+
+    /// Takes a checkpoint's directory away, if this change still has the turn.
+    pub(super) async fn remove_checkpoint(&self, number: Checkpoint) -> Result<(), SheafError> {
+        self.remove(&self.checkpoints.dir_of(number), &number.to_string()).await
+    }
+
+    /// Takes `path` away, if this change still has the turn. `label` tells it from all else that
+    /// the change removes.
+    pub(super) async fn remove(&self, path: &str, label: &str) -> Result<(), SheafError> {
+        let into = match self.folder.host.has_bug(InjectedBug::LateRemoval) {
+            true => self.folder.new_trash(&self.work),
+            false => format!("{}/{REMOVED}{label}", self.dir_in_turn()),
+        };
+        self.folder.rename_once(path, &into).await
+    }
+
+    /// Frees the turn, if this change has it. The change must have been [settled](Self::settle).
+    pub(super) async fn end_turn(&self) -> Result<(), SheafError> {
+        self.folder.end_turn_in(&self.work, self.ticket, Some(&self.checkpoints.dir)).await
+    }
+
+    /// Ends the turn and frees the space, for a change that has been settled.
+    pub(super) async fn clear_up(&self) -> Result<(), SheafError> {
+        self.end_turn().await?;
+        self.folder.host.step(Step::Reclaiming).await;
+        self.folder.empty_trash(&self.work).await
+    }
+}

@@ -1,0 +1,369 @@
+//! Finding a file's checkpoints. Nothing here writes to the folder.
+
+use sheaf_core::folder::{
+    CHECKPOINTS_SUFFIX, Condition, DESCRIPTION, Description, FROM_DIR, FilePolicy, FolderOptions,
+    Format, Found, error_for_absent, file_path, flat_image, object_path, parse_checkpoint,
+    parse_object, record_of,
+};
+use sheaf_core::records::{File, KeptCheckpoint};
+use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status};
+use sheaf_format::folder::from_file;
+use sheaf_net::parent_dir;
+
+use super::Folder;
+use super::afresh::unless_absent;
+use super::objects::{AT_ONCE, for_all};
+
+/// The directory `FILE.sheaf`, which need not exist.
+#[derive(Clone)]
+pub struct Checkpoints {
+    folder: Folder,
+    pub(super) file: FileName,
+    pub(super) dir: String,
+}
+
+/// Whether `error`, met in a checkpoint's directory, is due to what that directory holds.
+fn is_damage(error: &SheafError) -> bool {
+    matches!(error.status, Status::Corrupt | Status::Invalid)
+}
+
+impl Folder {
+    /// The checkpoints of `file`.
+    pub fn checkpoints(&self, file: &FileName) -> Result<Checkpoints, SheafError> {
+        let dir = format!("{}{CHECKPOINTS_SUFFIX}", file_path(file)?);
+        Ok(Checkpoints { folder: self.clone(), file: file.clone(), dir })
+    }
+
+    /// The checkpoints of `file` in the folder that `SHEAF_FROM` names. There are none without it.
+    pub async fn checkpoints_to_start_from(
+        &self,
+        file: &FileName,
+    ) -> Result<Checkpoints, SheafError> {
+        self.check_layout(&format!("{FROM_DIR}/")).await?;
+        let own = self.checkpoints(file)?;
+        Ok(Checkpoints { dir: format!("{FROM_DIR}/{}", own.dir), ..own })
+    }
+
+    /// The files that have a directory of checkpoints, at any depth.
+    pub async fn file_names(&self) -> Result<Vec<FileName>, SheafError> {
+        let mut names = Vec::new();
+        let mut unvisited = vec![String::new()];
+        while let Some(dir) = unvisited.pop() {
+            for name in self.subdirectories(&dir).await? {
+                let path = if dir.is_empty() { name } else { format!("{dir}/{name}") };
+                match path.strip_suffix(CHECKPOINTS_SUFFIX) {
+                    Some(file) => names.extend(FileName::new(file)),
+                    None => unvisited.push(path),
+                }
+            }
+        }
+        names.retain(|name| file_path(name).is_ok());
+        Ok(names)
+    }
+
+    async fn subdirectories(&self, dir: &str) -> Result<Vec<String>, SheafError> {
+        let list = async {
+            self.refresh(dir).await?;
+            unless_absent(self.files.list_dirs(dir).await).map_err(self.files.error("list", dir))
+        };
+        match list.await {
+            // The folder is its user's, and may hold directories that are closed, as lost+found is.
+            Err(error) if error.status == Status::Denied && !dir.is_empty() => Ok(Vec::new()),
+            names => Ok(names?.unwrap_or_default()),
+        }
+    }
+}
+
+impl Checkpoints {
+    pub(super) fn dir_of(&self, number: Checkpoint) -> String {
+        format!("{}/{number}", self.dir)
+    }
+
+    /// The numbers that have a directory, the oldest first.
+    pub(super) async fn numbers(&self) -> Result<Vec<Checkpoint>, SheafError> {
+        let names = self.folder.list(&self.dir).await?;
+        let mut numbers = Vec::from_iter(names.iter().filter_map(|name| parse_checkpoint(name)));
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    /// The directory of this `number`, if there is one.
+    pub async fn get(&self, number: Checkpoint) -> Result<Option<Found>, SheafError> {
+        let mut description = self.description(number).await;
+        if description.as_ref().is_err_and(is_damage) {
+            if !self.folder.exists(&self.dir_of(number)).await? {
+                return Ok(None);
+            }
+            // The number may have been removed and used again between those two looks.
+            description = self.description(number).await;
+        }
+        let description = match description {
+            Err(error) if is_damage(&error) => Err(self.damaged(number, &error)),
+            other => Ok(other?),
+        };
+        Ok(Some(Found { number, description }))
+    }
+
+    async fn description(&self, number: Checkpoint) -> Result<Description, SheafError> {
+        let dir = self.dir_of(number);
+        let path = format!("{dir}/{DESCRIPTION}");
+        let shown = self.folder.files.show(&path);
+        let missing = || Status::Corrupt.because(format!("{shown} is missing"));
+        let bytes = self.folder.read(&path).await?.ok_or_else(missing)?;
+        let unusable = |why: String| Status::Corrupt.because(format!("{shown}: {why}"));
+        let decoded = from_file::<Description>(&bytes).map_err(|why| unusable(why.to_string()))?;
+        let mut description = decoded.check_number(number).map_err(|why| unusable(why.message))?;
+        description.checkpoint.root.dir = dir;
+        Ok(description)
+    }
+
+    fn damaged(&self, number: Checkpoint, why: &SheafError) -> SheafError {
+        let (file, why) = (&self.file, &why.message);
+        Status::Corrupt.because(format!("checkpoint {number} of {file} is damaged: {why}"))
+    }
+
+    /// The directory that has the highest number, if there is any.
+    pub async fn newest(&self) -> Result<Option<Found>, SheafError> {
+        // One that has gone since the listing has expired under a newer one, or has been removed.
+        // Each further round therefore needs another process to have got on.
+        let mut gone = None;
+        while let Some(&number) = self.numbers().await?.last() {
+            if let Some(found) = self.get(number).await? {
+                return Ok(Some(found));
+            }
+            if gone.replace(number) == Some(number) {
+                let dir = self.folder.files.show(&self.dir_of(number));
+                return Err(
+                    Status::Unavailable.because(format!("{dir} is listed, but is not there"))
+                );
+            }
+        }
+        Ok(None)
+    }
+
+    /// As [`Self::get`], but a directory that this user may not read is reported as a damaged one is,
+    /// so that it does not hide the others. No commit may be judged by this: it is not damaged.
+    async fn get_even_if_closed(&self, number: Checkpoint) -> Result<Option<Found>, SheafError> {
+        match self.get(number).await {
+            Err(why) if why.status == Status::Denied => {
+                Ok(Some(Found { number, description: Err(why) }))
+            }
+            found => found,
+        }
+    }
+
+    /// As [`Self::newest`], in the manner of [`Self::get_even_if_closed`].
+    async fn newest_even_if_closed(&self) -> Result<Option<Found>, SheafError> {
+        let denied = match self.newest().await {
+            Err(why) if why.status == Status::Denied => why,
+            newest => return newest,
+        };
+        let Some(&number) = self.numbers().await?.last() else { return Ok(None) };
+        self.get_even_if_closed(number).await?.map(Some).ok_or(denied)
+    }
+
+    /// The record of the file, with every checkpoint that it has.
+    pub async fn record(&self) -> Result<File, SheafError> {
+        let Some(mut newest) = self.newest_even_if_closed().await? else {
+            return Ok(File::default());
+        };
+        // Nobody is advised to remove a checkpoint that is only closed.
+        if let Err(damage) = &mut newest.description
+            && is_damage(damage)
+        {
+            let advice = self.advice(newest.number, damage).await.unwrap_or_default();
+            damage.message += &advice;
+        }
+        let older = self.numbers().await?.into_iter().filter(|number| *number < newest.number);
+        let older = for_all(older, async |number| self.get_even_if_closed(number).await).await?;
+        Ok(record_of(older.into_iter().flatten().chain([newest]).collect()))
+    }
+
+    /// What the file remembers, for a job with these `options`. Nothing, if it has no checkpoint.
+    pub async fn policy(&self, options: FolderOptions) -> Result<Option<FilePolicy>, SheafError> {
+        /// As many as are read at once. A file may keep thousands.
+        const CONSULTED: usize = AT_ONCE;
+        let numbers = self.numbers().await?;
+        let read = async |number: Checkpoint| match self.description(number).await {
+            Ok(description) => Ok(Some(description.policy)),
+            Err(error) if is_damage(&error) || error.status == Status::Denied => Ok(None),
+            Err(error) => Err(error),
+        };
+        let mut policy: Option<FilePolicy> = None;
+        for batch in numbers.rchunks(CONSULTED) {
+            let found = for_all(batch.to_vec(), &read).await?;
+            policy = found.into_iter().flatten().fold(policy, |all, one| Some(one.after(all)));
+            // The rest matter only if this policy would make several of them expire.
+            if policy.is_some_and(|policy| policy.keep.get() as usize >= numbers.len()) {
+                break;
+            }
+        }
+        if policy.is_none() && !numbers.is_empty() && self.is_flat().await? {
+            return Ok(Some(options.new_policy(Format::Flat)));
+        }
+        Ok(policy)
+    }
+
+    /// Whether the file is flat. If no description says, an image in one of its directories does.
+    pub(super) async fn is_flat(&self) -> Result<bool, SheafError> {
+        if let Some(policy) = self.record().await?.policy {
+            return Ok(policy.format == Format::Flat);
+        }
+        Ok(!self.images().await?.is_empty())
+    }
+
+    /// Whether any checkpoint is in the format `segments`, or may be for all that is left of it.
+    pub(super) async fn has_segments(&self) -> Result<bool, SheafError> {
+        let get = async |number| self.get_even_if_closed(number).await;
+        let found = for_all(self.numbers().await?, get).await?;
+        let is_damaged = found.iter().flatten().any(|found| found.description.is_err());
+        let images = if is_damaged { self.images().await? } else { Vec::new() };
+        let has_image = |number| images.iter().any(|it| parent_dir(it) == self.dir_of(number));
+        Ok(found.into_iter().flatten().any(|found| match found.description {
+            Ok(description) => description.policy.format == Format::Segments,
+            Err(_) => !has_image(found.number),
+        }))
+    }
+
+    /// The paths of the flat images in its directories, the oldest first, as far as it may list those.
+    pub(super) async fn images(&self) -> Result<Vec<String>, SheafError> {
+        let images_in = async |number| {
+            let dir = self.dir_of(number);
+            let names = match self.folder.list(&dir).await {
+                Err(error) if is_damage(&error) || error.status == Status::Denied => Vec::new(),
+                names => names?,
+            };
+            let objects = names.iter().filter_map(|name| parse_object(name));
+            let images = objects.filter(|object| *object == flat_image(object.attempt));
+            Ok(Vec::from_iter(images.map(|image| object_path(&dir, image))))
+        };
+        Ok(for_all(self.numbers().await?, images_in).await?.concat())
+    }
+
+    /// The checkpoint that has this `number`, or else the newest. It has all its files.
+    pub async fn open(&self, number: Option<Checkpoint>) -> Result<KeptCheckpoint, SheafError> {
+        loop {
+            let found = self.find(number).await?;
+            let whole = async {
+                let Description { checkpoint, objects, .. } = found.description.clone()?;
+                // A read finds out for itself whether a file has been cut short.
+                let objects = objects.into_keys().collect();
+                let checked = self.folder.check_objects(&checkpoint.root.dir, &objects).await;
+                checked.map(|()| checkpoint)
+            };
+            match whole.await {
+                Ok(checkpoint) => return self.make_durable().await.map(|()| checkpoint),
+                Err(error) => match self.explain(found.identity(), &error).await? {
+                    // It has only just expired, so there is a newer one.
+                    error if error.status == Status::Expired && number.is_none() => {}
+                    error => return Err(error),
+                },
+            }
+        }
+    }
+
+    async fn find(&self, number: Option<Checkpoint>) -> Result<Found, SheafError> {
+        let file = &self.file;
+        let Some(number) = number else {
+            let none = || Status::NotCommitted.because(format!("{file} has no checkpoint"));
+            return self.newest().await?.ok_or_else(none);
+        };
+        // In the other order, a checkpoint that is committed in between would seem to have expired.
+        let newest = self.newest_even_if_closed().await?;
+        let found = match &newest {
+            Some(newest) if newest.number == number => Some(newest.clone()),
+            _ => self.get(number).await?,
+        };
+        found.ok_or_else(|| error_for_absent(file, number, newest.as_ref()))
+    }
+
+    /// Fails unless the directory of `checkpoint` is still there, with all its files at full length.
+    pub async fn check_files(&self, checkpoint: &KeptCheckpoint) -> Result<(), SheafError> {
+        let found =
+            self.get(checkpoint.number).await?.map(|found| found.description).transpose()?;
+        let Some(found) = found.filter(|it| it.checkpoint.attempt == checkpoint.attempt) else {
+            return Err(self.removed(checkpoint.number));
+        };
+        match self.folder.check_lengths(&checkpoint.root.dir, &found.objects).await {
+            Ok(()) => Ok(()),
+            Err(error) => {
+                Err(self.explain((checkpoint.number, Some(checkpoint.attempt)), &error).await?)
+            }
+        }
+    }
+
+    fn removed(&self, number: Checkpoint) -> SheafError {
+        let file = &self.file;
+        Status::Expired
+            .because(format!("checkpoint {number} of {file} was removed while it was read"))
+    }
+
+    /// Whoever committed a checkpoint may not have synced its name yet, and nobody may read what a
+    /// power cut could still take back.
+    pub async fn make_durable(&self) -> Result<(), SheafError> {
+        match self.folder.sync_dir(&self.dir).await {
+            // A mount that is read-only may refuse the sync.
+            Err(error) if error.status == Status::Denied => Ok(()),
+            synced => synced,
+        }
+    }
+
+    /// What is left of checkpoint `number`, as far as can be seen without reading its data.
+    pub(super) async fn condition(&self, number: Checkpoint) -> Result<Condition, SheafError> {
+        let Some(Found { description: Ok(description), .. }) = self.get(number).await? else {
+            return Ok(Condition::Unknown);
+        };
+        match self.folder.check_lengths(&self.dir_of(number), &description.objects).await {
+            Ok(()) => Ok(Condition::Whole),
+            Err(error) if is_damage(&error) => Ok(Condition::Incomplete),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// What to tell someone who has met `error` in reading the checkpoint of this `identity`. Nothing
+    /// holds a checkpoint for its readers, so what looks like damage may be its removal.
+    ///
+    /// # Errors
+    /// If the two cannot be told apart now.
+    pub async fn explain(
+        &self,
+        identity: (Checkpoint, Option<AttemptId>),
+        error: &SheafError,
+    ) -> Result<SheafError, SheafError> {
+        let (number, saved_by) = identity;
+        let is_another = |found: &Found| found.identity().1.is_some_and(|it| Some(it) != saved_by);
+        if self.get(number).await?.as_ref().is_none_or(is_another) {
+            return Ok(self.removed(number));
+        }
+        if error.status != Status::Corrupt {
+            return Ok(error.clone());
+        }
+        // The error of a description has named its checkpoint already.
+        let error = if saved_by.is_some() { self.damaged(number, error) } else { error.clone() };
+        let advice = self.advice(number, &error).await.unwrap_or_default();
+        Ok(Status::Corrupt.because(error.message + &advice))
+    }
+
+    /// Names the newest checkpoint that has all its files, and shares none that `damage` is about.
+    async fn advice(&self, damaged: Checkpoint, damage: &SheafError) -> Result<String, SheafError> {
+        let file = &self.file;
+        for number in self.numbers().await?.into_iter().rev().filter(|number| *number != damaged) {
+            let Some(Found { description: Ok(other), .. }) =
+                self.get_even_if_closed(number).await?
+            else {
+                continue;
+            };
+            let names = damage.message.split(['/', ' ', ':']).filter_map(parse_object);
+            let shares_it = names.into_iter().any(|object| other.objects.contains_key(&object));
+            if !shares_it && self.condition(number).await? == Condition::Whole {
+                return Ok(format!(
+                    ". The newest that is whole is checkpoint {number}: `sheaf verify {file}` checks \
+                     its bytes, and `sheaf rm {file} --after {number}` goes back to it"
+                ));
+            }
+        }
+        Ok(format!(
+            ". No other checkpoint of {file} is known to be whole: see `sheaf verify {file}`"
+        ))
+    }
+}

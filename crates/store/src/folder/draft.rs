@@ -1,0 +1,406 @@
+//! Keeping a [draft](sheaf_core::draft) in a directory of its own.
+//!
+//! | in `.sheaf/drafts/` | |
+//! | --- | --- |
+//! | `DRAFT/TICKET/OBJECT` | what its opens have written, and links to what it has inherited |
+//! | `DRAFT/TICKET/records/N` | its record, after N changes |
+//! | `DRAFT/TICKET/records/saving-ATTEMPT@DATE` | that a collective save to it has begun. It is only a hint |
+//! | `new-TICKET/`, `trash-NONCE/` | a directory before it has the draft's name, and afterwards |
+//!
+//! - A directory takes the name `DRAFT` by a rename, which the file system allows only while that is
+//!   missing or empty. So a name has one directory at a time, and each has a path of its own.
+//! - A record is synced and then linked to the next number, and only the first link wins. No record is
+//!   removed before the draft has ended, or a process that had paused could use its number again.
+//! - A draft begins with its first record, which anybody may add, and ends with one that is empty.
+//!
+//! No name is synced. A power cut that takes one has taken every open of the draft too.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use sheaf_core::draft::DraftOrigin;
+use sheaf_core::folder::{DRAFTS_DIR, RUNS_DIR, Ticket, parse_object, parse_run};
+use sheaf_core::image::Root;
+use sheaf_core::records::File;
+use sheaf_core::{AttemptId, Checkpoint, ObjectId, Report, RunId, SheafError, Status, timeouts};
+use sheaf_format::folder::{from_file, to_file};
+use sheaf_net::{Backoff, parent_dir};
+
+use super::Folder;
+use super::afresh::unless_absent;
+
+const NEW: &str = "new-";
+const TRASH: &str = "trash-";
+const RECORDS: &str = "records";
+const MARKER: &str = "begun";
+const SAVING: &str = "saving-";
+
+/// The directory of a draft, with its record as that was when it was read.
+#[derive(Clone)]
+pub struct StoredDraft {
+    folder: Folder,
+    dir: String,
+    ticket: Ticket,
+    /// The number of the record, or zero if the draft has yet to begin.
+    pub(super) number: u64,
+    /// It is empty if the draft has yet to begin, or has ended.
+    pub record: File,
+}
+
+fn home_of(draft: RunId) -> String {
+    format!("{DRAFTS_DIR}/{:016x}", draft.0)
+}
+
+impl Folder {
+    /// The draft of this name, unless there is none or it has ended.
+    pub async fn draft(&self, draft: RunId) -> Result<Option<StoredDraft>, SheafError> {
+        let home = home_of(draft);
+        let names = self.list(&home).await?;
+        let Some(ticket) = names.iter().find_map(|name| Ticket::parse(name)) else {
+            return Ok(None);
+        };
+        let dir = format!("{home}/{ticket}");
+        let unread =
+            StoredDraft { folder: self.clone(), dir, ticket, number: 0, record: File::default() };
+        let found = unread.read_again().await?;
+        if found.is_none() {
+            // Whoever ended it may have died before it freed the name.
+            unread.move_to_trash().await?;
+        }
+        Ok(found)
+    }
+
+    /// As [`Self::draft`]. If there is none, `owner` makes a directory for one to begin in.
+    pub async fn make_draft(
+        &self,
+        draft: RunId,
+        owner: AttemptId,
+    ) -> Result<StoredDraft, SheafError> {
+        if let Some(found) = self.draft(draft).await? {
+            return Ok(found);
+        }
+        let ticket = Ticket { attempt: owner, nonce: self.host.random() };
+        let new = format!("{DRAFTS_DIR}/{NEW}{ticket}");
+        let records = format!("{new}/{ticket}/{RECORDS}");
+        let home = home_of(draft);
+        let make = async {
+            self.with_room_to_start(|| self.make_own_dir(&records)).await?;
+            // Someone who tidies empty directories away would otherwise end the draft.
+            let marker = format!("{records}/{MARKER}");
+            let mark = async || {
+                self.files
+                    .write_unsynced(&marker, Vec::new())
+                    .await
+                    .map_err(self.cannot("write", &marker))
+            };
+            self.with_room_to_start(&mark).await?;
+            self.files.rename(&new, &home).await.map_err(self.cannot("make", &home))
+        };
+        let made = make.await;
+        if made.is_err() {
+            // In place, a rename that lands late could name a directory that is half deleted.
+            self.throw_away(&new).await.ok();
+        }
+        // Whatever the rename has said, the directory may be there: this one, or another open's.
+        let ended = || Status::Unavailable.because("the draft has ended as it was made");
+        self.draft(draft).await?.ok_or_else(|| made.err().unwrap_or_else(ended))
+    }
+
+    /// The report of the save `id`, if it has revised `draft` after the record numbered `since`. The
+    /// save must have been stopped, so that only one try of its can still land, at the next number.
+    pub(super) async fn last_word_on(
+        &self,
+        id: AttemptId,
+        draft: RunId,
+        since: u64,
+    ) -> Result<Option<Report>, SheafError> {
+        let Some(draft) = self.draft(draft).await? else { return Ok(None) };
+        // Whoever wins that number, it is taken afterwards.
+        draft.swap(&draft.record).await?;
+        for number in since + 1..=draft.number + 1 {
+            let Some(bytes) = self.read(&format!("{}/{number}", draft.records())).await? else {
+                break;
+            };
+            let revision = draft.with_record(number, &bytes)?.record.checkpoints.pop();
+            if let Some(revision) = revision.filter(|revision| revision.attempt == id) {
+                return Ok(Some(revision.report));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The runs that have a directory. One that has none has ended, or has been forgotten.
+    pub async fn runs(&self) -> Result<BTreeSet<RunId>, SheafError> {
+        Ok(self.list(RUNS_DIR).await?.iter().filter_map(|name| parse_run(name)).collect())
+    }
+
+    /// The objects that the manifest at `root` names, and those that hold it.
+    pub async fn objects_of(&self, root: &Root) -> Result<BTreeSet<ObjectId>, SheafError> {
+        let named = self.reader(&root.dir).manifest(root).await?.parts();
+        Ok(named.iter().chain(&root.parts).map(|part| part.object).collect())
+    }
+
+    /// Takes `dir` away at one stroke, and deletes it in the background.
+    async fn throw_away(&self, dir: &str) -> Result<(), SheafError> {
+        let trash = format!("{DRAFTS_DIR}/{TRASH}{:016x}", self.host.random());
+        self.rename_once(dir, &trash).await?;
+        let folder = self.clone();
+        self.in_background_quietly(async move { folder.remove_tree(&trash).await });
+        Ok(())
+    }
+
+    /// For a `chore` that races with others which do the same, so that its errors mean nothing.
+    fn in_background_quietly(
+        &self,
+        chore: impl Future<Output = Result<(), SheafError>> + Send + 'static,
+    ) {
+        self.in_background(async move { chore.await.or(Ok(())) });
+    }
+
+    /// The drafts that can be read.
+    pub(super) async fn all_drafts(&self) -> Result<Vec<StoredDraft>, SheafError> {
+        let mut drafts = Vec::new();
+        for name in self.list(DRAFTS_DIR).await? {
+            let Some(draft) = parse_run(&name) else { continue };
+            drafts.extend(self.draft(draft).await.ok().flatten());
+        }
+        Ok(drafts)
+    }
+
+    pub(super) async fn empty_draft_trash(&self) -> Result<(), SheafError> {
+        for name in self.list(DRAFTS_DIR).await?.iter().filter(|name| name.starts_with(TRASH)) {
+            self.remove_tree(&format!("{DRAFTS_DIR}/{name}")).await.ok();
+        }
+        Ok(())
+    }
+
+    /// Frees what has this `name` among the drafts, unless a run that may be alive needs it.
+    pub(super) async fn sweep_draft(&self, name: &str) -> Result<(), SheafError> {
+        let path = format!("{DRAFTS_DIR}/{name}");
+        let is_dead = async |run| self.is_dead(run, timeouts::FOLDER_SAVE_SILENCE).await;
+        if name.starts_with(TRASH) {
+            return self.remove_tree(&path).await;
+        }
+        if let Some(ticket) = name.strip_prefix(NEW).and_then(Ticket::parse)
+            && is_dead(ticket.attempt.run).await?
+        {
+            return self.throw_away(&path).await;
+        }
+        let Some(draft) = parse_run(name) else { return Ok(()) };
+        let Some(draft) = self.draft(draft).await? else {
+            return self.files.remove_dir(&path).await.map_err(self.cannot("remove", &path));
+        };
+        for run in draft.runs() {
+            if !is_dead(run).await? {
+                return Ok(());
+            }
+        }
+        draft.end().await
+    }
+}
+
+impl StoredDraft {
+    /// The directory that has all its objects.
+    pub fn dir(&self) -> &str {
+        &self.dir
+    }
+
+    /// What a checkpoint that is made from this `revision` of it says of itself.
+    pub fn origin(&self, revision: Checkpoint) -> DraftOrigin {
+        DraftOrigin { nonce: self.ticket.nonce, revision }
+    }
+
+    /// The runs that keep it alive: its members, or until it has any the run that made its directory.
+    pub(super) fn runs(&self) -> Vec<RunId> {
+        match self.number {
+            0 => vec![self.ticket.attempt.run],
+            _ => self.record.members().collect(),
+        }
+    }
+
+    fn records(&self) -> String {
+        format!("{}/{RECORDS}", self.dir)
+    }
+
+    /// The same draft as it is now, unless it has ended.
+    pub async fn read_again(&self) -> Result<Option<Self>, SheafError> {
+        let Some(names) = self.folder.list_if_present(&self.records()).await? else {
+            return Ok(None);
+        };
+        let Some(number) = names.iter().filter_map(|name| name.parse::<u64>().ok()).max() else {
+            return Ok(Some(self.clone()).filter(|draft| draft.number == 0));
+        };
+        let path = format!("{}/{number}", self.records());
+        let Some(bytes) = self.folder.read(&path).await? else { return Ok(None) };
+        let now = self.with_record(number, &bytes)?;
+        Ok(Some(now).filter(|draft| draft.record.draft.is_some()))
+    }
+
+    fn with_record(&self, number: u64, bytes: &[u8]) -> Result<Self, SheafError> {
+        // For a moment after a file is linked, Gluster can show its new name as empty.
+        let mut record: File = from_file(bytes).map_err(|why| {
+            let shown = self.folder.files.show(&self.records());
+            Status::Unavailable.because(format!("{shown}/{number} cannot be read: {why}"))
+        })?;
+        record.checkpoints.iter_mut().for_each(|revision| revision.root.dir = self.dir.clone());
+        Ok(Self { number, record, ..self.clone() })
+    }
+
+    /// Replaces the record that was read with `new`, and gives the result. Gives nothing if another
+    /// has replaced it first. After an error, too, `new` never becomes the record.
+    pub async fn swap(&self, new: &File) -> Result<Option<Self>, SheafError> {
+        let folder = &self.folder;
+        let bytes = to_file(new);
+        let swapped = self.with_record(self.number + 1, &bytes)?;
+        let path = format!("{}/{}", self.records(), swapped.number);
+        let link = async || self.link_record(&path, &bytes).await;
+        if !folder.with_room(&link).await? {
+            return Ok(None);
+        }
+        if new.draft.is_none() {
+            // If this fails, the next to look for the draft does it.
+            self.move_to_trash().await.ok();
+        }
+        Ok(Some(swapped))
+    }
+
+    /// Says whether the record at `path` has these `bytes` now.
+    async fn link_record(&self, path: &str, bytes: &[u8]) -> Result<bool, SheafError> {
+        let folder = &self.folder;
+        let private = format!("{path}-{:016x}", folder.host.random());
+        let write = async {
+            // It is synced, or it could die with this node's cache after others have read it.
+            folder.files.write_new(&private, bytes.to_vec()).await?;
+            folder.files.link(&private, path).await
+        };
+        let Err(error) = write.await else {
+            folder.files.remove(&private).await.ok();
+            return Ok(true);
+        };
+        // The link may have won, or may yet land. It cannot once the name that it needs has gone.
+        let settle = async || {
+            if folder.exists(&private).await? {
+                let removed = unless_absent(folder.files.remove(&private).await);
+                removed.map_err(folder.cannot("remove", &private))?;
+            }
+            match folder.read(path).await? {
+                Some(found) if found.is_empty() => Err(folder.write_error("read", path, &error)),
+                found => Ok(found),
+            }
+        };
+        match folder.persist(&settle).await {
+            Some(found) => Ok(found == bytes),
+            None if folder.exists(&self.records()).await? => {
+                Err(folder.write_error("write", path, &error))
+            }
+            None => Ok(false),
+        }
+    }
+
+    /// Applies `rule` to the newest record, and gives the result. Gives nothing if the draft had ended.
+    pub async fn update(
+        &self,
+        rule: impl Fn(&mut File) -> Result<(), SheafError>,
+    ) -> Result<Option<Self>, SheafError> {
+        self.update_for(None, rule).await
+    }
+
+    /// As [`Self::update`]. A collective `save` tries only for as long as nobody has stopped it.
+    pub async fn update_for(
+        &self,
+        save: Option<AttemptId>,
+        rule: impl Fn(&mut File) -> Result<(), SheafError>,
+    ) -> Result<Option<Self>, SheafError> {
+        let mut backoff = Backoff::up_to(timeouts::FOLDER_SWAP_PAUSE);
+        let mut known = Some(self.clone());
+        // Each further round needs another process to have got on.
+        while let Some(draft) = known {
+            let mut new = draft.record.clone();
+            rule(&mut new)?;
+            if new == draft.record {
+                return Ok(Some(draft));
+            }
+            // After the record has been read, so that whoever stops the save takes a later number.
+            if let Some(save) = save {
+                self.folder.check_not_stopped(save).await?;
+            }
+            if let Some(swapped) = draft.swap(&new).await? {
+                return Ok(Some(swapped));
+            }
+            backoff.wait(&self.folder.host).await;
+            known = draft.read_again().await?;
+        }
+        Ok(None)
+    }
+
+    /// Ends it, unless its record has changed since it was read.
+    pub async fn end(&self) -> Result<(), SheafError> {
+        self.swap(&File::default()).await.map(drop)
+    }
+
+    async fn move_to_trash(&self) -> Result<(), SheafError> {
+        self.folder.throw_away(&self.dir).await?;
+        // This fails if the next draft of the name is there already.
+        self.folder.files.remove_dir(parent_dir(&self.dir)).await.ok();
+        Ok(())
+    }
+
+    /// Removes the objects that the revision at `old` needed, and this one does not. No later one can
+    /// need them, unless they are a member's: its ranks may add a segment a second time.
+    pub async fn free_replaced(&self, old: &Root) -> Result<(), SheafError> {
+        let Some(newest) = self.record.checkpoints.last() else { return Ok(()) };
+        let members = BTreeSet::from_iter(self.record.members());
+        let mut replaced = self.folder.objects_of(old).await?;
+        replaced.retain(|object| !members.contains(&object.attempt.run));
+        if replaced.is_empty() {
+            return Ok(());
+        }
+        let needed = self.folder.objects_of(&newest.root).await?;
+        self.folder.remove_objects(&self.dir, replaced.difference(&needed).copied()).await
+    }
+
+    /// As [`Self::free_replaced`], in the background. What is left goes when the draft ends.
+    pub fn free_replaced_soon(&self, old: Root) {
+        let draft = self.clone();
+        self.folder.in_background_quietly(async move { draft.free_replaced(&old).await });
+    }
+
+    /// Tells others that `attempt` is saving to it, so that they need not write in vain.
+    pub async fn note_save(&self, attempt: AttemptId) {
+        let path = format!("{}/{SAVING}{attempt}@{}", self.records(), self.folder.host.date());
+        self.folder.files.write_unsynced(&path, b"\n".into()).await.ok();
+    }
+
+    /// Takes back [`Self::note_save`].
+    pub async fn end_save(&self, attempt: AttemptId) {
+        let own = format!("{SAVING}{attempt}@");
+        let names = self.folder.list(&self.records()).await.unwrap_or_default();
+        for name in names.iter().filter(|name| name.starts_with(&own)) {
+            self.folder.files.remove(&format!("{}/{name}", self.records())).await.ok();
+        }
+    }
+
+    /// Whether a save to it is in progress that began no longer ago than `patience`.
+    pub async fn is_busy(&self, patience: Duration) -> Result<bool, SheafError> {
+        let names = self.folder.list(&self.records()).await?;
+        let date = |name: &String| name.strip_prefix(SAVING)?.split_once('@')?.1.parse().ok();
+        let today = self.folder.host.date();
+        Ok(names.iter().filter_map(date).any(|date| today.abs_diff(date) < patience.as_secs()))
+    }
+
+    /// Frees what `attempt` has written, in the background. It must be unable to revise the draft.
+    pub fn abandon_save(&self, attempt: AttemptId) {
+        let draft = self.clone();
+        self.folder.in_background_quietly(async move {
+            let Self { folder, dir, .. } = &draft;
+            draft.end_save(attempt).await;
+            let mut names = folder.list(dir).await?;
+            for group in folder.files.list_dirs(dir).await.map_err(folder.cannot("list", dir))? {
+                names.extend(folder.list(&format!("{dir}/{group}")).await?);
+            }
+            let mut own = Vec::from_iter(names.iter().filter_map(|name| parse_object(name)));
+            own.retain(|object| object.attempt == attempt);
+            folder.remove_objects(dir, own.into_iter()).await
+        });
+    }
+}

@@ -1,0 +1,211 @@
+//! The changes that commit nothing: removing a file, going back to one of its checkpoints, and
+//! giving a flat file's name to its newest checkpoint again.
+//!
+//! Each directory goes at one stroke, and durably before the next. They go in the order in which a
+//! crash leaves a state that the file has had or was meant to have.
+
+use std::future::ready;
+
+use sheaf_core::folder::{DESCRIPTION, Description, Format, Found, flat_image, object_path};
+use sheaf_core::records::KeptCheckpoint;
+use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status};
+use sheaf_net::Step;
+
+use super::Folder;
+use super::change::{Change, prepared_tickets};
+use super::objects::for_all;
+
+impl Folder {
+    /// Removes all of `file`, or only the checkpoints `after` one that is whole. This may be repeated.
+    pub async fn remove(
+        &self,
+        file: &FileName,
+        after: Option<Checkpoint>,
+    ) -> Result<(), SheafError> {
+        let remove = async |change: Change| match after {
+            Some(number) => change.go_back_to(number).await,
+            None => change.remove_all().await,
+        };
+        self.change_alone(file, remove).await
+    }
+
+    /// Makes the `newest` checkpoint of a flat `file` its ordinary file, if something has come between
+    /// the two: a power cut, a `sheaf rm` that died, or the deletion of `.sheaf`.
+    /// That is done in the background.
+    pub fn catch_up_soon(&self, file: &FileName, newest: &KeptCheckpoint) {
+        let (folder, file, newest) = (self.clone(), file.clone(), newest.clone());
+        self.in_background(async move {
+            if let Err(why) = folder.catch_up(&file, &newest).await {
+                tracing::info!("{file} is left as it is until its next save: {why}");
+            }
+            Ok(())
+        });
+    }
+
+    async fn catch_up(&self, file: &FileName, newest: &KeptCheckpoint) -> Result<(), SheafError> {
+        let found = self.checkpoints(file)?.newest().await?.and_then(|it| it.description.ok());
+        let is_due = |it: &Description| {
+            it.policy.format == Format::Flat && it.checkpoint.attempt == newest.attempt
+        };
+        if !found.as_ref().is_some_and(is_due) || !self.no_change(file)?.is_behind(newest).await? {
+            return Ok(());
+        }
+        self.change_alone(file, async |change: Change| change.publish_again(newest).await).await
+    }
+
+    /// Does `work` as a change to `file` that belongs to no job.
+    async fn change_alone<F: Future<Output = Result<(), SheafError>>>(
+        &self,
+        file: &FileName,
+        work: impl FnOnce(Change) -> F,
+    ) -> Result<(), SheafError> {
+        let attempt = AttemptId { run: RunId(self.host.random()), call: Call(1) };
+        // A run of its own keeps other jobs from taking the change for a dead one's.
+        let begin = async || {
+            self.start_run(attempt.run).await.ok();
+            self.begin_change(file, attempt).await
+        };
+        let carry_out = async {
+            let change = self.with_room(&begin).await?;
+            let result = work(change.clone()).await;
+            change.overtake().await?;
+            change.clear_up().await?;
+            self.remove_if_idle(change.work()).await;
+            result
+        };
+        let result = carry_out.await;
+        self.forget_run(attempt.run).await.ok();
+        self.refill_reserve().await;
+        result
+    }
+}
+
+impl Change {
+    async fn remove_all(&self) -> Result<(), SheafError> {
+        self.check_removable(None).await?;
+        self.take_turn(|| ready(Ok(()))).await?;
+        if self.checkpoints.is_flat().await? && self.owns_target().await? {
+            self.check_may_remove(self.target()).await?;
+            self.check_may_remove(&self.arrays_path()).await?;
+            // If this went last, a crash would leave a file that blocks saves and that `rm` disowns.
+            self.unpublish().await?;
+            self.folder.host.step(Step::Unpublished).await;
+        }
+        // The oldest first, or a crash would make an older checkpoint the newest.
+        self.remove_in_order(self.checkpoints.numbers().await?).await?;
+        self.folder.files.remove_dir(&self.checkpoints.dir).await.ok();
+        Ok(())
+    }
+
+    async fn go_back_to(&self, number: Checkpoint) -> Result<(), SheafError> {
+        let kept = self.checkpoints.open(Some(number)).await?;
+        self.checkpoints.check_files(&kept).await?;
+        let description = self.description_of(number, kept.attempt).await?;
+        self.check_removable(Some(number)).await?;
+        let format = description.policy.format;
+        if format == Format::Flat {
+            if !self.owns_target().await? {
+                return Err(self.foreign_target());
+            }
+            self.stage_checkpoint(&kept).await?;
+        }
+        self.take_turn(|| ready(Ok(()))).await?;
+        // It may have expired while this waited, and then nothing would be left.
+        self.description_of(number, kept.attempt).await?;
+        self.check_staged_lists().await?;
+        self.publish(format).await?;
+        let newer = self.checkpoints.numbers().await?.into_iter().filter(|it| *it > number);
+        self.remove_in_order(newer.rev().collect()).await?;
+        // If another has ended the turn, what was staged has been deleted and not renamed.
+        self.check_turn().await
+    }
+
+    /// Fails if this user may not remove all the checkpoints, or all `after` one. Otherwise a removal
+    /// would stop halfway, with the ordinary file gone or replaced already.
+    async fn check_removable(&self, after: Option<Checkpoint>) -> Result<(), SheafError> {
+        let check = async |number| {
+            let dir = self.checkpoints.dir_of(number);
+            self.check_may_remove(&dir).await?;
+            // Moving a directory to another parent takes the right to write it, as emptying it does.
+            self.check_may_remove(&format!("{dir}/{DESCRIPTION}")).await
+        };
+        let mut numbers = self.checkpoints.numbers().await?;
+        numbers.retain(|&number| Some(number) > after);
+        for_all(numbers, check).await.map(drop)
+    }
+
+    /// Only a denial counts. A path that is missing or damaged can be removed.
+    async fn check_may_remove(&self, path: &str) -> Result<(), SheafError> {
+        let checked = self.folder.files.check_replace(path).await;
+        match checked.map_err(self.folder.cannot("remove", path)) {
+            Err(why) if why.status == Status::Denied => Err(Status::Denied.because(format!(
+                "{}. Nothing was removed: check the owner and the mode of its directory",
+                why.message
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    async fn publish_again(&self, newest: &KeptCheckpoint) -> Result<(), SheafError> {
+        let busy = || Status::Conflict.because("another job is changing the file");
+        // A job that only reads must not abort one that saves.
+        let is_free = async || {
+            let holder = self.folder.holder_in(self.work()).await?;
+            let prepared = self.folder.list(self.work()).await?;
+            match prepared_tickets(&prepared).any(|ticket| Some(ticket) == holder) {
+                true => Err(busy()),
+                false => Ok(()),
+            }
+        };
+        is_free().await?;
+        self.stage_checkpoint(newest).await?;
+        self.take_turn(&is_free).await?;
+        let found = self.checkpoints.newest().await?.as_ref().map(Found::identity);
+        if found != Some((newest.number, Some(newest.attempt))) {
+            return Err(busy());
+        }
+        self.check_staged_lists().await?;
+        self.publish(Format::Flat).await
+    }
+
+    async fn stage_checkpoint(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {
+        self.check_replace().await?;
+        self.stage(&object_path(&kept.root.dir, flat_image(kept.attempt)), &kept.arrays).await
+    }
+
+    async fn description_of(
+        &self,
+        number: Checkpoint,
+        saved_by: AttemptId,
+    ) -> Result<Description, SheafError> {
+        let found =
+            self.checkpoints.get(number).await?.map(|found| found.description).transpose()?;
+        let file = &self.checkpoints.file;
+        let gone =
+            || Status::Expired.because(format!("checkpoint {number} of {file} has just gone"));
+        found.filter(|it| it.checkpoint.attempt == saved_by).ok_or_else(gone)
+    }
+
+    /// The abort comes first when another ends a turn, so this notices that in time.
+    async fn check_turn(&self) -> Result<(), SheafError> {
+        if self.folder.exists(&self.dir()).await? {
+            return Ok(());
+        }
+        Err(Status::Unavailable.because("another job has changed the file meanwhile"))
+    }
+
+    async fn remove_in_order(&self, numbers: Vec<Checkpoint>) -> Result<(), SheafError> {
+        let names = self.folder.list(self.work()).await?;
+        for &number in &numbers {
+            self.remove_checkpoint(number).await?;
+            self.folder.sync_dir(&self.checkpoints.dir).await?;
+        }
+        // The saves that have begun have lost their bases. A file's first save has none to lose, and
+        // nothing shows yet whether its job is dead, so that is left to a sweep.
+        if !numbers.is_empty() {
+            self.end_rivals(prepared_tickets(&names).filter(|it| *it != self.ticket).collect())
+                .await;
+        }
+        Ok(())
+    }
+}

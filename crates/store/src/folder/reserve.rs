@@ -1,0 +1,90 @@
+//! Room that is set aside for when the file system is full.
+//!
+//! A job must then still be able to join, to read a checkpoint and to record that its save has
+//! failed, and `sheaf rm` must work. All of this is best effort: nothing but progress rests on it.
+//!
+//! Quotas count both bytes and files, so the reserve is many small files. They are only ever created
+//! and removed, never opened again, so that nothing which is planted among them can be harmed.
+
+use sheaf_core::codec::scramble;
+use sheaf_core::folder::RESERVE_DIR;
+use sheaf_core::{SheafError, Status};
+
+use super::Folder;
+use super::objects::for_all;
+
+const FILES: usize = 64;
+/// Room for a few directories and records. Whoever has filled the file system may take what is left.
+const FILE_BYTES: u64 = 16 << 10;
+/// So many files are kept for the runs that have begun, and for removing checkpoints.
+const KEPT_FOR_RUNS: usize = FILES / 4;
+
+impl Folder {
+    /// Does `step`, and again with more room for as long as it lacks some and the reserve has any.
+    pub(super) async fn with_room<T, F: Future<Output = Result<T, SheafError>>>(
+        &self,
+        step: impl Fn() -> F,
+    ) -> Result<T, SheafError> {
+        self.with_room_above(0, step).await
+    }
+
+    /// As [`Self::with_room`], for a step of a run that has yet to begin. It is better refused now
+    /// than left to wait for room in which to record an outcome.
+    pub(super) async fn with_room_to_start<T, F: Future<Output = Result<T, SheafError>>>(
+        &self,
+        step: impl Fn() -> F,
+    ) -> Result<T, SheafError> {
+        self.with_room_above(KEPT_FOR_RUNS, step).await
+    }
+
+    async fn with_room_above<T, F: Future<Output = Result<T, SheafError>>>(
+        &self,
+        kept: usize,
+        step: impl Fn() -> F,
+    ) -> Result<T, SheafError> {
+        for _ in 0..FILES {
+            match step().await {
+                Err(error) if error.status == Status::NoSpace && self.release(kept).await => {}
+                result => return result,
+            }
+        }
+        step().await
+    }
+
+    /// Whether a run that has yet to begin would find some reserve to use.
+    pub(super) async fn has_reserve(&self) -> bool {
+        self.list(RESERVE_DIR).await.is_ok_and(|names| names.len() > KEPT_FOR_RUNS)
+    }
+
+    /// Frees one file unless only `kept` are left, and says whether there was one to free.
+    async fn release(&self, kept: usize) -> bool {
+        let names = self.list(RESERVE_DIR).await.unwrap_or_default();
+        if names.len() <= kept {
+            return false;
+        }
+        let name = &names[self.host.random() as usize % names.len()];
+        self.files.remove(&format!("{RESERVE_DIR}/{name}")).await.ok();
+        true
+    }
+
+    /// Takes back what room it can.
+    pub(super) async fn refill_reserve(&self) {
+        let Ok(present) = self.list(RESERVE_DIR).await else { return };
+        if present.is_empty() && self.make_own_dir(RESERVE_DIR).await.is_err() {
+            return;
+        }
+        // Zeros would take no room on a file system that compresses.
+        let noise =
+            Vec::from_iter((0..FILE_BYTES / 8).flat_map(|word| scramble(word).to_le_bytes()));
+        let create = async |name: String| {
+            let path = format!("{RESERVE_DIR}/{name}");
+            let written = self.files.write_unsynced(&path, noise.clone()).await;
+            if written.as_ref().is_err_and(sheaf_net::is_full) {
+                self.files.remove(&path).await.ok();
+            }
+            written.map_err(self.cannot("write", &path))
+        };
+        let names = (0..FILES).map(|number| number.to_string());
+        for_all(names.filter(|name| !present.contains(name)), create).await.ok();
+    }
+}

@@ -1,0 +1,461 @@
+//! Giving each call of a run one outcome, whoever dies or pauses.
+//!
+//! A call has a *slot* in its run's directory. A record is synced under a private name and then linked
+//! to the slot, and the file system lets only the first link win. The coordinator tries that with
+//! the outcome that it has come to, and a rank that has lost touch with the run's loss.
+//!
+//! A save must not be decided that way, since it is its rename that commits it. So its coordinator
+//! fills the slot, before it can rename, with where the save is. Whoever finds that
+//! [settles](super::change::Change::fail) the save, and the result has a second slot.
+//!
+//! | in `.sheaf/runs/RUN/` | |
+//! | --- | --- |
+//! | `CALL` | the slot of a call |
+//! | `CALL.NONCE` | the result of a save |
+//! | `CALL.NONCE.why` | why a save was aborted, if no rival was the cause |
+//! | `CALL.stop` | that a save to a draft must begin no further try at revising it |
+//! | `lost` | why the run is lost. It is only a hint |
+//! | `alive-DATE-NONCE` | the run's last sign of life |
+//! | `suspected-DATE-TODAY` | that somebody has found that date old |
+//!
+//! None of these names is synced. A power cut that takes them has taken all who would ask.
+
+use std::io::ErrorKind;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use sheaf_core::codec::{decode, encode};
+use sheaf_core::folder::{OWN_DIR, Ticket, run_dir};
+use sheaf_core::records::RunOutcomes;
+use sheaf_core::{AttemptId, Call, FileName, Outcome, RunId, SheafError, Status, timeouts};
+use sheaf_net::{Backoff, Step};
+
+use super::afresh::may_be_stale;
+use super::{Folder, StoredDraft};
+
+const LOST: &str = "lost";
+pub const ALIVE: &str = "alive-";
+pub const SUSPECTED: &str = "suspected-";
+
+/// How a call has ended.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// With this outcome. The run can go on.
+    Decided(Outcome),
+    /// With the loss of its run, for this reason.
+    Lost(String),
+}
+
+impl Verdict {
+    pub fn into_outcome(self) -> Outcome {
+        match self {
+            Self::Decided(outcome) => outcome,
+            Self::Lost(reason) => Err(Status::PeerLost.because(reason)),
+        }
+    }
+
+    /// The verdict on any call of a run that has no directory.
+    fn forgotten() -> Self {
+        Self::Lost("the run's directory in .sheaf/runs has been removed".into())
+    }
+}
+
+/// What the slot of a call holds.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Slot {
+    Ended(Verdict),
+    /// The call is a save of this file, under the ticket with this nonce.
+    Saving(FileName, u64),
+    /// The call is a save to this draft, whose record had this number before.
+    Revising(RunId, u64),
+}
+
+/// A record that is synced under a private name, and can be linked to a slot.
+#[derive(Clone)]
+pub struct Proposal<T> {
+    record: T,
+    pub(super) private: String,
+}
+
+fn slot_path(id: AttemptId) -> String {
+    format!("{}/{}", run_dir(id.run), id.call)
+}
+
+fn stop_path(id: AttemptId) -> String {
+    format!("{}.stop", slot_path(id))
+}
+
+fn given_up(id: AttemptId) -> SheafError {
+    Status::PeerLost.because(format!("attempt {id} was given up"))
+}
+
+fn result_path(ticket: Ticket) -> String {
+    format!("{}.{:016x}", slot_path(ticket.attempt), ticket.nonce)
+}
+
+fn reason_path(ticket: Ticket) -> String {
+    format!("{}.why", result_path(ticket))
+}
+
+/// The call that a name in a run's directory belongs to, if it belongs to one.
+fn call_of(name: &str) -> Option<Call> {
+    name.split(['.', '-']).next()?.parse().ok().map(Call)
+}
+
+/// Whether a name that belongs to a call is only that of a [`Proposal`].
+fn is_private(name: &str) -> bool {
+    name.contains('-')
+}
+
+impl Folder {
+    /// Makes the directory of a new run.
+    pub async fn start_run(&self, run: RunId) -> Result<(), SheafError> {
+        let dir = run_dir(run);
+        let start = async || {
+            self.make_own_dir(&dir).await?;
+            // The first sign of life is linked, so that a file system without links is refused now.
+            let private = format!("{dir}/0-{:016x}", self.host.random());
+            let link = async {
+                match self.files.write_unsynced(&private, b"\n".into()).await {
+                    // The request was sent twice, and the run must still get its sign of life.
+                    Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+                    written => written?,
+                }
+                self.files.link(&private, &self.new_sign_of_life(run)).await
+            };
+            match link.await {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+                Err(error) => {
+                    // Otherwise each try would use up the room that was made for its link.
+                    self.files.remove(&private).await.ok();
+                    Err(self.write_error("write to", &dir, &error))
+                }
+                Ok(()) => Ok(()),
+            }
+        };
+        let started = self.with_room_to_start(&start).await;
+        if started.is_err() {
+            self.files.remove_tree(&dir).await.ok();
+        }
+        // The message names no run, so that it is the same whoever meets the error.
+        let general = |error: SheafError| {
+            error
+                .status
+                .because(error.message.replace(&self.files.show(&dir), &self.files.show(OWN_DIR)))
+        };
+        started.map_err(general)
+    }
+
+    /// Removes the directory of a run. None of its ranks may ask for an outcome again.
+    pub async fn forget_run(&self, run: RunId) -> Result<(), SheafError> {
+        self.remove_tree(&run_dir(run)).await
+    }
+
+    /// Renews the run's lease. Says whether the run of `id` goes on, as far as can be seen.
+    pub async fn renew(&self, id: AttemptId) -> Result<bool, SheafError> {
+        let Some(names) = self.list_if_present(&run_dir(id.run)).await? else { return Ok(false) };
+        if names.iter().any(|name| name == LOST) {
+            return Ok(false);
+        }
+        // A lease that cannot be renewed must not end the attempt: only a lapse can, much later.
+        self.show_life(id.run, &names).await.ok();
+        Ok(true)
+    }
+
+    pub(super) fn new_sign_of_life(&self, run: RunId) -> String {
+        format!("{}/{ALIVE}{}-{:016x}", run_dir(run), self.host.date(), self.host.random())
+    }
+
+    /// `names` are those in the run's directory.
+    async fn show_life(&self, run: RunId, names: &[String]) -> Result<(), SheafError> {
+        let dir = run_dir(run);
+        let new = self.new_sign_of_life(run);
+        let signs =
+            names.iter().filter(|name| name.starts_with(ALIVE) || name.starts_with(SUSPECTED));
+        let mut signs = signs.map(|name| format!("{dir}/{name}"));
+        // A rename takes no room. The file also keeps the directory from being empty.
+        let shown = match signs.next() {
+            Some(old) => self.files.rename(&old, &new).await,
+            None => self.files.write_unsynced(&new, b"\n".into()).await,
+        };
+        for old in signs {
+            self.files.remove(&old).await.ok();
+        }
+        match shown {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            shown => shown.map_err(self.cannot("write to", &dir)),
+        }
+    }
+
+    /// Why a run is lost, if someone has said so. An outcome must come from [`Self::give_up`].
+    pub async fn peek_loss(&self, run: RunId) -> Result<Option<String>, SheafError> {
+        let bytes = self.read(&format!("{}/{LOST}", run_dir(run))).await?;
+        Ok(bytes.and_then(|bytes| decode(&bytes).ok()))
+    }
+
+    /// Gives a call its `outcome`, unless it has one, and returns the one that it has. A save that
+    /// has committed has succeeded, whatever is proposed. This waits for as long as it takes.
+    pub async fn decide(&self, id: AttemptId, outcome: Outcome) -> Outcome {
+        let verdict = self.end_call(id, Verdict::Decided(outcome)).await;
+        let folder = self.clone();
+        self.in_background(async move { folder.remove_old_slots(id).await });
+        verdict.into_outcome()
+    }
+
+    /// Declares a run lost, and gives what had become of its calls by then. `id` is the call whose
+    /// outcome the caller needs.
+    pub async fn give_up(&self, mut id: AttemptId, reason: &str) -> RunOutcomes {
+        let mut outcomes = RunOutcomes::default();
+        // The caller passes the result on, to nodes that may still be waiting in the call before.
+        if let Some(call) = id.call.0.checked_sub(1).map(Call) {
+            let before = slot_path(AttemptId { call, ..id });
+            id.call = if self.persist(|| self.exists(&before)).await { call } else { id.call };
+        }
+        while outcomes.lost.is_none() {
+            match self.end_call(id, Verdict::Lost(reason.to_owned())).await {
+                Verdict::Decided(outcome) => outcomes.decided = Some((id.call, outcome)),
+                Verdict::Lost(reason) => outcomes.lost = Some(reason),
+            }
+            id.call.0 += 1;
+        }
+        let hint = format!("{}/{LOST}", run_dir(id.run));
+        self.files.write_unsynced(&hint, encode(&reason)).await.ok();
+        outcomes
+    }
+
+    async fn end_call(&self, id: AttemptId, verdict: Verdict) -> Verdict {
+        let try_once =
+            async || match self.fill(&slot_path(id), Slot::Ended(verdict.clone())).await? {
+                None => Ok(Verdict::forgotten()),
+                Some(Slot::Ended(verdict)) => Ok(verdict),
+                Some(Slot::Saving(file, nonce)) => {
+                    let ticket = Ticket { attempt: id, nonce };
+                    if let Some(verdict) = self.result_of(ticket).await? {
+                        return Ok(verdict);
+                    }
+                    self.change(&file, ticket)?.fail(verdict.clone()).await
+                }
+                Some(Slot::Revising(draft, since)) => {
+                    self.settle_revision(id, draft, since, verdict.clone()).await
+                }
+            };
+        self.persist(&try_once).await
+    }
+
+    /// Says where the save of a call is. Fails with the call's outcome if that is decided already.
+    pub(super) async fn announce(&self, file: &FileName, ticket: Ticket) -> Result<(), SheafError> {
+        self.claim(ticket.attempt, Slot::Saving(file.clone(), ticket.nonce)).await
+    }
+
+    /// As [`Self::announce`], for a save that is about to revise `draft`, whose name is `name`.
+    pub async fn announce_revision(
+        &self,
+        id: AttemptId,
+        name: RunId,
+        draft: &StoredDraft,
+    ) -> Result<(), SheafError> {
+        self.claim(id, Slot::Revising(name, draft.number)).await
+    }
+
+    /// Fails if ranks that have lost their coordinator are finding out whether `id` has revised a draft.
+    pub(super) async fn check_not_stopped(&self, id: AttemptId) -> Result<(), SheafError> {
+        if self.exists(&stop_path(id)).await? {
+            return Err(given_up(id));
+        }
+        Ok(())
+    }
+
+    /// Records the result of a save to a draft. Only its coordinator proposes an outcome, and knows it.
+    async fn settle_revision(
+        &self,
+        id: AttemptId,
+        draft: RunId,
+        since: u64,
+        mut verdict: Verdict,
+    ) -> Result<Verdict, SheafError> {
+        let ticket = Ticket { attempt: id, nonce: 0 };
+        if let Verdict::Lost(_) = verdict {
+            if let Some(recorded) = self.result_of(ticket).await? {
+                return Ok(recorded);
+            }
+            self.fill(&stop_path(id), true).await?;
+            if let Some(report) = self.last_word_on(id, draft, since).await? {
+                verdict = Verdict::Decided(Ok(report));
+            }
+        }
+        self.record_result(ticket, verdict).await
+    }
+
+    async fn claim(&self, id: AttemptId, saving: Slot) -> Result<(), SheafError> {
+        match self.fill(&slot_path(id), saving.clone()).await? {
+            Some(slot) if slot == saving => Ok(()),
+            _ => Err(given_up(id)),
+        }
+    }
+
+    /// The file that was [announced](Self::announce) for `ticket`, if its run still has that record.
+    pub(super) async fn announced_file(
+        &self,
+        ticket: Ticket,
+    ) -> Result<Option<FileName>, SheafError> {
+        let bytes = self.read(&slot_path(ticket.attempt)).await?;
+        Ok(match bytes.and_then(|bytes| decode(&bytes).ok()) {
+            Some(Slot::Saving(file, _)) => Some(file),
+            _ => None,
+        })
+    }
+
+    /// The result of a save, if it has one.
+    pub(super) async fn result_of(&self, ticket: Ticket) -> Result<Option<Verdict>, SheafError> {
+        self.read_slot(&result_path(ticket)).await
+    }
+
+    /// The failure that a save is to have unless it has committed, if one was left before its abort.
+    pub(super) async fn reason_of(&self, ticket: Ticket) -> Result<Option<Verdict>, SheafError> {
+        self.read_slot(&reason_path(ticket)).await
+    }
+
+    /// Leaves that failure, unless another has been left.
+    pub(super) async fn record_reason(
+        &self,
+        ticket: Ticket,
+        why: Verdict,
+    ) -> Result<(), SheafError> {
+        self.fill(&reason_path(ticket), why).await.map(drop)
+    }
+
+    /// Records the result of a save, unless it has one, and gives the one that it has.
+    pub(super) async fn record_result(
+        &self,
+        ticket: Ticket,
+        verdict: Verdict,
+    ) -> Result<Verdict, SheafError> {
+        let recorded = self.fill(&result_path(ticket), verdict.clone()).await?;
+        // Without a directory nobody can have been told anything else.
+        Ok(recorded.unwrap_or(verdict))
+    }
+
+    /// Prepares [`Self::record_proposed`], which then has nothing to sync.
+    pub(super) async fn propose_result(
+        &self,
+        ticket: Ticket,
+        verdict: Verdict,
+    ) -> Result<Option<Proposal<Verdict>>, SheafError> {
+        self.propose(&result_path(ticket), verdict).await
+    }
+
+    /// As [`Self::record_result`].
+    pub(super) async fn record_proposed(
+        &self,
+        ticket: Ticket,
+        proposal: &Proposal<Verdict>,
+    ) -> Result<Verdict, SheafError> {
+        let recorded = self.link_first(&result_path(ticket), proposal).await?;
+        Ok(recorded.unwrap_or_else(|| proposal.record.clone()))
+    }
+
+    /// Puts `record` in the slot at `path` if that is free, and gives what the slot then holds.
+    /// Gives nothing if the run has no directory.
+    async fn fill<T>(&self, path: &str, record: T) -> Result<Option<T>, SheafError>
+    where
+        T: Clone + Serialize + DeserializeOwned,
+    {
+        // Thousands of ranks may ask for one outcome at once, and then only the first few write.
+        if let Some(found) = self.read_slot(path).await? {
+            return Ok(Some(found));
+        }
+        match self.propose(path, record).await? {
+            Some(proposal) => self.link_first(path, &proposal).await,
+            None => Ok(None),
+        }
+    }
+
+    /// The record is synced, or it could die with this node's cache after others have been told.
+    async fn propose<T: Serialize>(
+        &self,
+        slot: &str,
+        record: T,
+    ) -> Result<Option<Proposal<T>>, SheafError> {
+        let bytes = encode(&record);
+        let write = async || {
+            let private = format!("{slot}-{:016x}", self.host.random());
+            let Err(error) = self.files.write_new(&private, bytes.clone()).await else {
+                return Ok(Some(private));
+            };
+            self.files.remove(&private).await.ok();
+            if may_be_stale(&error) && !self.exists(sheaf_net::parent_dir(slot)).await? {
+                return Ok(None);
+            }
+            Err(self.write_error("write", slot, &error))
+        };
+        let private = self.with_room(&write).await?;
+        Ok(private.map(|private| Proposal { record, private }))
+    }
+
+    async fn link_first<T: Clone + DeserializeOwned>(
+        &self,
+        path: &str,
+        proposal: &Proposal<T>,
+    ) -> Result<Option<T>, SheafError> {
+        self.host.step(Step::Proposed).await;
+        // A name takes room too, and some file systems count it as a file.
+        let link = async || {
+            self.files.link(&proposal.private, path).await.map_err(self.cannot("write", path))
+        };
+        let Err(error) = self.with_room(&link).await else {
+            return Ok(Some(proposal.record.clone()));
+        };
+        // Whatever the error says, this link may have won, or another.
+        match self.read_slot(path).await? {
+            None if self.exists(sheaf_net::parent_dir(path)).await? => Err(error),
+            found => Ok(found),
+        }
+    }
+
+    pub(super) async fn read_slot<T: DeserializeOwned>(
+        &self,
+        path: &str,
+    ) -> Result<Option<T>, SheafError> {
+        // For a moment after a file is linked, Gluster can show its new name as empty.
+        let unreadable = |_| {
+            Status::Unavailable.because(format!("{} cannot be read yet", self.files.show(path)))
+        };
+        self.read(path).await?.map(|bytes| decode(&bytes).map_err(unreadable)).transpose()
+    }
+
+    /// Every rank has returned from the call before `id`, but a node may still pass its outcome on.
+    pub(super) async fn remove_old_slots(&self, id: AttemptId) -> Result<(), SheafError> {
+        let dir = run_dir(id.run);
+        for name in self.list(&dir).await? {
+            let is_old = |call: Call| call.0 + if is_private(&name) { 0 } else { 1 } < id.call.0;
+            if call_of(&name).is_some_and(is_old) {
+                self.files.remove(&format!("{dir}/{name}")).await.ok();
+            }
+        }
+        Ok(())
+    }
+
+    /// Tries until the file system does what is asked, and logs now and then why it has not. A
+    /// missing answer never becomes an outcome.
+    pub async fn persist<T, F: Future<Output = Result<T, SheafError>>>(
+        &self,
+        try_once: impl Fn() -> F,
+    ) -> T {
+        let mut backoff = Backoff::up_to(timeouts::FOLDER_RETRY_PAUSE);
+        let mut next_log = self.host.now() + timeouts::FOLDER_WAIT_LOG / 10;
+        loop {
+            let error = match try_once().await {
+                Ok(done) => return done,
+                Err(error) => error,
+            };
+            if error.status == Status::NoSpace {
+                self.empty_all_trash().await.ok();
+            }
+            if self.host.now() >= next_log {
+                tracing::warn!("waiting to learn the outcome, because {}", error.message);
+                next_log = self.host.now() + timeouts::FOLDER_WAIT_LOG;
+            }
+            backoff.wait(&self.host).await;
+        }
+    }
+}

@@ -1,0 +1,361 @@
+//! Building a checkpoint in a directory of its own, and committing it by renaming that directory.
+//!
+//! 1. [`Folder::begin_save`] makes the directory, and the writers fill it.
+//! 2. [`Save::gather`] links what is inherited into it, so that it stands alone.
+//! 3. [`Save::describe`] adds the description, and makes all of it durable.
+//! 4. [`Save::rename`] takes the file's turn, checks the base, and gives the directory its number.
+//! 5. [`Save::finish`] makes that durable, lets old checkpoints expire, and records the outcome.
+//!
+//! Each step may be repeated after an error. Until the fourth nothing can be seen of the save, and
+//! after it anybody can finish it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::{join, try_join};
+use parking_lot::Mutex;
+use sheaf_core::folder::{
+    Condition, DESCRIPTION, Description, Expiry, FolderOptions, Format, Found, Ticket, work_dir,
+};
+use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, ObjectId, Outcome, SheafError, Status};
+use sheaf_format::folder::to_file;
+use sheaf_net::{InjectedBug, Step};
+
+use super::Folder;
+use super::change::{Change, prepared_tickets};
+use super::objects::{dirs_of, for_all};
+use super::runs::{Proposal, Verdict};
+
+/// Of the checkpoints that a commit keeps, so many are looked at. The rest are taken to be whole, or
+/// a file that keeps thousands would read them all in every save.
+const MOST_INSPECTED: usize = 8;
+
+/// A checkpoint that this process is building.
+pub struct Save {
+    pub(super) change: Change,
+    /// The [identity](Found::identity) of the checkpoint that must still be the newest.
+    base: Option<(Checkpoint, Option<AttemptId>)>,
+    /// What its job has asked for.
+    pub(super) options: FolderOptions,
+    progress: Mutex<Progress>,
+}
+
+/// What one step leaves for a later one.
+#[derive(Default)]
+struct Progress {
+    is_announced: bool,
+    /// The record of success, written ahead so that nothing is synced for it after the commit.
+    success: Option<Proposal<Verdict>>,
+    /// The other saves of the file that had begun before this one committed.
+    rivals: Vec<Ticket>,
+}
+
+fn ended_by_another() -> SheafError {
+    Status::Conflict.because("another job has ended this save")
+}
+
+impl Folder {
+    /// Begins a save of `file` over `base`, which the caller has found to be the newest. It must
+    /// have done that first, since any save that has a directory is taken to have its base.
+    pub async fn begin_save(
+        &self,
+        attempt: AttemptId,
+        file: &FileName,
+        base: Option<&Found>,
+        options: FolderOptions,
+    ) -> Result<Save, SheafError> {
+        let change = self.begin_change(file, attempt).await?;
+        Ok(Save { change, base: base.map(Found::identity), options, progress: Mutex::default() })
+    }
+
+    /// Fails if a save of the flat `file` could not replace what is at its path. Writes nothing.
+    pub async fn check_flat_target(
+        &self,
+        file: &FileName,
+        options: FolderOptions,
+    ) -> Result<(), SheafError> {
+        let change = self.no_change(file)?;
+        let newest =
+            async || change.checkpoints.newest().await.map(|it| it.as_ref().map(Found::identity));
+        let base = newest().await?;
+        let save = Save { change: change.clone(), base, options, progress: Mutex::default() };
+        match save.check_target().await {
+            // A commit in between explains the file, and the caller has no base to lose yet.
+            Err(_) if newest().await? != base => Ok(()),
+            checked => checked,
+        }
+    }
+
+    /// Finishes the commit of the `newest` checkpoint of `file`, if its job has not. A flat file is
+    /// otherwise still the checkpoint before.
+    pub async fn finish_commit(
+        &self,
+        file: &FileName,
+        newest: AttemptId,
+    ) -> Result<(), SheafError> {
+        let holders = self.list(&format!("{}/turn", work_dir(file))).await?;
+        let mut holders = holders.iter().filter_map(|name| Ticket::parse(name));
+        match holders.find(|ticket| ticket.attempt == newest) {
+            Some(ticket) => self.change(file, ticket)?.overtake().await,
+            None => Ok(()),
+        }
+    }
+}
+
+impl Save {
+    /// The directory in which its objects are written.
+    pub fn dir(&self) -> String {
+        self.change.dir()
+    }
+
+    /// Tells ranks that lose their coordinator where the save is. [`Self::rename`] does this
+    /// if it has not been done beside the writing.
+    pub async fn announce(&self) -> Result<(), SheafError> {
+        let Change { folder, checkpoints, ticket, .. } = &self.change;
+        if !self.progress.lock().is_announced {
+            folder.announce(&checkpoints.file, *ticket).await?;
+            self.progress.lock().is_announced = true;
+        }
+        Ok(())
+    }
+
+    /// Leaves the directory with exactly these `objects`. Those that it lacks are linked from the
+    /// directory `source`. It fails if one that is inherited is shorter than its length here.
+    pub async fn gather(
+        &self,
+        lengths: &BTreeMap<ObjectId, u64>,
+        source: &str,
+    ) -> Result<(), SheafError> {
+        let (folder, dir) = (&self.change.folder, self.dir());
+        let objects = &lengths.keys().copied().collect();
+        let present = folder.objects_in(&dir, objects).await?;
+        let own = |object: &ObjectId| object.attempt == self.change.ticket.attempt;
+        let (lost, inherited): (BTreeSet<_>, BTreeSet<_>) =
+            objects.difference(&present).copied().partition(own);
+        // Sites purge files, and people make mistakes. No checkpoint is damaged by that yet.
+        let vanished = |error: SheafError| Status::Unavailable.because(error.message);
+        if !lost.is_empty() {
+            folder.check_objects(&dir, &lost).await.map_err(vanished)?;
+        }
+        let link = folder.link_objects(source, &dir, inherited.into_iter());
+        let remove = folder.remove_objects(&dir, present.difference(objects).copied());
+        try_join(link, remove).await?;
+        // Otherwise the new checkpoint would be damaged from the start, and a whole one would expire.
+        let inherited = Vec::from_iter(lengths.iter().filter(|(object, _)| !own(object)));
+        folder.check_lengths(&dir, inherited).await
+    }
+
+    /// Removes what was written under the `revoked` epochs, to make room.
+    pub async fn remove_revoked(&self, revoked: &BTreeSet<Epoch>) -> Result<(), SheafError> {
+        let (folder, dir, attempt) = (&self.change.folder, self.dir(), self.change.ticket.attempt);
+        let firsts = revoked.iter().map(|&epoch| ObjectId { attempt, epoch, serial: 0 });
+        let mut objects = folder.objects_in(&dir, &firsts.collect()).await?;
+        objects.retain(|object| object.attempt == attempt && revoked.contains(&object.epoch));
+        folder.remove_objects(&dir, objects.into_iter()).await
+    }
+
+    /// Writes the `description`, and makes every name in the directory durable.
+    pub async fn describe(&self, description: &Description) -> Result<(), SheafError> {
+        let Change { folder, ticket, .. } = &self.change;
+        let success = Verdict::Decided(Ok(description.checkpoint.report.clone()));
+        let write = self.write_description(description);
+        let ((), success) = try_join(write, folder.propose_result(*ticket, success)).await?;
+        self.progress.lock().success = success;
+        if !folder.host.has_bug(InjectedBug::UnsyncedNames) {
+            let sync = async |dir: String| folder.sync_dir(&dir).await;
+            for_all(dirs_of(&self.dir(), &description.objects.keys().copied().collect()), sync)
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn write_description(&self, description: &Description) -> Result<(), SheafError> {
+        let folder = &self.change.folder;
+        let path = format!("{}/{DESCRIPTION}", self.dir());
+        // On CephFS, the first other client to open a file that has been renamed waits up to 5 s.
+        if folder.files.write_new(&path, to_file(description)).await.is_ok() {
+            return Ok(());
+        }
+        // A sync that has failed cannot be tried again, so a new file replaces whatever is there.
+        let private = format!("{}/{:016x}", self.change.dir_before_turn(), folder.host.random());
+        let written = folder.files.write_new(&private, to_file(description)).await;
+        written.map_err(folder.cannot("write", &path))?;
+        folder.files.rename(&private, &path).await.map_err(folder.cannot("write", &path))
+    }
+
+    /// Commits, unless the base is no longer the newest checkpoint. After an error the save may yet
+    /// commit, until [`Folder::decide`] has settled it.
+    pub async fn rename(&self, description: &Description) -> Result<(), SheafError> {
+        let Err(error) = self.try_rename(description).await else { return Ok(()) };
+        if self.change.folder.exists(&self.dir()).await? {
+            return Err(error);
+        }
+        // Either a reply was lost, or another process has aborted the save and recorded why.
+        self.change.committed().await?.map(drop).ok_or_else(ended_by_another)
+    }
+
+    async fn try_rename(&self, description: &Description) -> Result<(), SheafError> {
+        let Change { folder, checkpoints, .. } = &self.change;
+        self.announce().await?;
+        self.change.take_turn(|| self.check_base()).await?;
+        let ((), names) = try_join(self.check_base(), folder.list(self.change.work())).await?;
+        let rivals = prepared_tickets(&names).filter(|ticket| *ticket != self.change.ticket);
+        self.progress.lock().rivals = rivals.collect();
+        if description.policy.format == Format::Flat {
+            try_join(self.check_target(), self.change.check_staged_lists()).await?;
+        }
+        if self.base.is_none() {
+            let made = folder.files.make_dirs(&checkpoints.dir).await;
+            made.map_err(folder.cannot("make", &checkpoints.dir))?;
+        }
+        let success = self.progress.lock().success.clone();
+        if let Some(success) = success {
+            self.change.claim_next(&success).await?;
+        }
+        let target = checkpoints.dir_of(description.checkpoint.number);
+        folder.files.rename(&self.dir(), &target).await.map_err(folder.cannot("make", &target))
+    }
+
+    /// Fails if the save can no longer commit, because its base is not the newest checkpoint.
+    pub async fn check_base(&self) -> Result<(), SheafError> {
+        let checkpoints = &self.change.checkpoints;
+        let is_newest = match (checkpoints.newest().await?, self.base) {
+            (Some(newest), Some(base)) => newest.may_be(base),
+            (newest, base) => newest.is_none() && base.is_none(),
+        };
+        if is_newest {
+            return Ok(());
+        }
+        let file = &checkpoints.file;
+        Err(Status::Conflict
+            .because(format!("another job committed to {file}, or removed it, during this save")))
+    }
+
+    /// Why another process has aborted the save, if one has. It must not have been renamed.
+    pub async fn why_aborted(&self) -> Result<Option<SheafError>, SheafError> {
+        let Change { folder, ticket, .. } = &self.change;
+        if folder.exists(&self.dir()).await? {
+            return Ok(None);
+        }
+        // Whoever has aborted it may have died before it recorded why.
+        let recorded = folder.result_of(*ticket).await?.and_then(|it| it.into_outcome().err());
+        Ok(Some(recorded.unwrap_or_else(ended_by_another)))
+    }
+
+    pub(super) fn is_first(&self) -> bool {
+        self.base.is_none()
+    }
+
+    /// Gives the outcome of a save whose [`Self::rename`] has succeeded.
+    pub async fn finish(&self, description: &Description) -> Outcome {
+        let Change { folder, ticket, .. } = &self.change;
+        folder.host.step(Step::Renamed).await;
+        let complete = folder.persist(|| self.change.complete(description.policy.format));
+        let ((), expiring) = join(complete, self.expiring(description)).await;
+        // Only now is the new checkpoint durable, and a flat file no longer one of the old.
+        if let Err(why) = self.expire(expiring).await {
+            tracing::info!("old checkpoints are left to the next save: {why}");
+        }
+        let success = Verdict::Decided(Ok(description.checkpoint.report.clone()));
+        let proposal = self.progress.lock().success.take();
+        let verdict = match proposal {
+            Some(proposal) => folder.record_proposed(*ticket, &proposal).await.ok(),
+            None => None,
+        };
+        let verdict = match verdict {
+            Some(verdict) => verdict,
+            None => folder.persist(|| folder.record_result(*ticket, success.clone())).await,
+        };
+        let rivals = std::mem::take(&mut self.progress.lock().rivals);
+        let change = self.change.clone();
+        folder.in_background(async move {
+            change.end_turn().await?;
+            change.end_rivals(rivals).await;
+            change.clear_up().await?;
+            change.folder.remove_old_slots(change.ticket.attempt).await
+        });
+        verdict.into_outcome()
+    }
+
+    /// The checkpoints that expire under the one that has this `description`.
+    async fn expiring(&self, description: &Description) -> Result<Vec<Checkpoint>, SheafError> {
+        let checkpoints = &self.change.checkpoints;
+        let mut older = checkpoints.numbers().await?;
+        older.retain(|number| *number < description.checkpoint.number);
+        let keep = description.policy.keep.get() as usize;
+        if older.len() < keep {
+            return Ok(Vec::new());
+        }
+        let inspect = async |(age, &number): (usize, &Checkpoint)| match age {
+            age if (MOST_INSPECTED..keep - 1).contains(&age) => Ok((number, Condition::Whole)),
+            _ => match checkpoints.condition(number).await {
+                // What cannot be read neither expires, nor counts as one of those that are kept.
+                Err(why) if why.status == Status::Denied => {
+                    self.warn_cannot_expire(number, &why);
+                    Ok((number, Condition::Unknown))
+                }
+                condition => Ok((number, condition?)),
+            },
+        };
+        let conditions = for_all(older.iter().rev().enumerate(), inspect).await?;
+        let may_have_raised_keep = |(number, condition): &&(Checkpoint, Condition)| {
+            let is_unheard = *condition == Condition::Unknown && !description.follows(*number);
+            description.keep_lost_with == Some(*number) || is_unheard && self.options.keep.is_none()
+        };
+        if let Some((lost, _)) = conditions.iter().find(may_have_raised_keep) {
+            let dir = self.change.folder.files.show(&checkpoints.dir_of(*lost));
+            tracing::warn!(
+                "no checkpoint of {} expires, since a damaged description may have asked to keep \
+                 more than {keep}. Set SHEAF_KEEP, or remove {dir}",
+                checkpoints.file
+            );
+            return Ok(Vec::new());
+        }
+        let mut expiry = Expiry::new(description.policy);
+        let expiring = conditions.into_iter().filter(|(_, condition)| expiry.expires(*condition));
+        Ok(expiring.map(|(number, _)| number).collect())
+    }
+
+    async fn expire(&self, numbers: Result<Vec<Checkpoint>, SheafError>) -> Result<(), SheafError> {
+        for number in numbers?.into_iter().rev() {
+            self.change.folder.host.step(Step::Expiring).await;
+            match self.change.remove_checkpoint(number).await {
+                // This does not pass by itself, so stopping here would keep all later ones for good.
+                Err(why) if why.status == Status::Denied => self.warn_cannot_expire(number, &why),
+                removed => removed?,
+            }
+        }
+        Ok(())
+    }
+
+    fn warn_cannot_expire(&self, number: Checkpoint, why: &SheafError) {
+        let Change { folder, checkpoints, .. } = &self.change;
+        let file = &checkpoints.file;
+        let dir = folder.files.show(&checkpoints.dir_of(number));
+        tracing::warn!(
+            "checkpoint {number} of {file} cannot expire until this user may read and write {dir}: {why}"
+        );
+    }
+
+    /// Frees the space of a save that has not been [finished](Self::finish), in the background.
+    pub fn abandon(&self, why: SheafError) {
+        let change = self.change.clone();
+        self.change.folder.in_background(async move {
+            change.fail(Verdict::Decided(Err(why))).await?;
+            change.clear_up().await?;
+            change.folder.refill_reserve().await;
+            Ok(())
+        });
+    }
+}
+
+impl Change {
+    /// Aborts the saves that had their bases before this change, and so can no longer commit. The
+    /// usual one is that of the job which crashed before this one began.
+    pub(super) async fn end_rivals(&self, rivals: Vec<Ticket>) {
+        for ticket in rivals {
+            if let Ok(rival) = self.folder.change(&self.checkpoints.file, ticket) {
+                rival.overtake().await.ok();
+            }
+        }
+    }
+}

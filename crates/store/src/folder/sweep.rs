@@ -1,0 +1,236 @@
+//! Freeing what dead jobs have left. Nothing here touches a checkpoint.
+//!
+//! The usual dead job was saving the file that its successor saves, and that one's commit aborts it.
+//! This is for the rest. Nothing can tell a dead job from one whose file system client hangs, so a
+//! save is aborted, or a draft ended, only when:
+//!
+//! - its run has been silent for ten minutes, twice over, by [dates](sheaf_core::last_seen); or
+//! - the folder is full, and a save that needs the room has watched it be silent for one lease.
+//!
+//! Only that one call fails. If the job is alive after all, it can go on.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sheaf_core::folder::{DRAFTS_DIR, FILES_DIR, RUNS_DIR, Ticket, parse_run, run_dir};
+use sheaf_core::last_seen::{LastSeen, Liveness};
+use sheaf_core::{RunId, SheafError, Status, timeouts};
+
+use super::change::prepared_tickets;
+use super::objects::for_all;
+use super::runs::{ALIVE, SUSPECTED, Verdict};
+use super::{Folder, StoredDraft};
+
+/// A sweep looks at so many directories of a kind, drawn at random. If each of hundreds of jobs
+/// looked at all the others, their requests would grow with the square of their number.
+const MOST_VISITED: usize = 16;
+
+/// The dates of a run's signs of life, each with that of a suspicion if there is one beyond `slack`.
+fn signs_of_life(names: &[String], slack: Duration) -> Vec<LastSeen> {
+    let suspicions = names.iter().filter_map(|name| {
+        let (date, today) = name.strip_prefix(SUSPECTED)?.split_once('-')?;
+        Some((date.parse::<u64>().ok()?, today.parse::<u64>().ok()?))
+    });
+    let dates =
+        names.iter().filter_map(|name| name.strip_prefix(ALIVE)?.split_once('-')?.0.parse().ok());
+    let last_seen = |date: u64| {
+        let counts =
+            |&(of, today): &(u64, u64)| of == date && today.abs_diff(date) > slack.as_secs();
+        LastSeen {
+            date,
+            suspected: suspicions.clone().filter(counts).map(|(_, today)| today).min(),
+        }
+    };
+    dates.map(last_seen).collect()
+}
+
+fn ended_in_silence(ticket: Ticket, when: &str) -> SheafError {
+    Status::Unavailable.because(format!(
+        "another job ended attempt {}, which had not been able to reach the folder {when}",
+        ticket.attempt
+    ))
+}
+
+impl Folder {
+    /// As [`Self::sweep`], in the background.
+    pub fn sweep_soon(&self) {
+        let folder = self.clone();
+        self.in_background(async move { folder.sweep().await });
+    }
+
+    /// Frees some of what dead jobs have left, and notes which runs look dead.
+    pub async fn sweep(&self) -> Result<(), SheafError> {
+        // What another user's job has left may not be this one's to remove.
+        let tolerate = |result: Result<(), SheafError>| match result {
+            Err(error) if matches!(error.status, Status::Denied | Status::NoSpace) => Ok(()),
+            result => result,
+        };
+        for name in self.some_of(FILES_DIR).await? {
+            tolerate(self.sweep_file(&format!("{FILES_DIR}/{name}")).await)?;
+        }
+        for name in self.some_of(DRAFTS_DIR).await? {
+            // A record that cannot be read must not keep the rest from being swept.
+            self.sweep_draft(&name).await.ok();
+        }
+        tolerate(self.sweep_runs().await)?;
+        self.remove_job_files(|_| false).await;
+        self.refill_reserve().await;
+        Ok(())
+    }
+
+    /// Only the runs that may be alive count toward the limit, or dead ones could pile up faster than
+    /// they are found.
+    async fn sweep_runs(&self) -> Result<(), SheafError> {
+        let mut alive = 0;
+        for run in self.shuffled(RUNS_DIR).await?.iter().filter_map(|name| parse_run(name)) {
+            match self.liveness(run, timeouts::FOLDER_IDLE_RUN).await? {
+                // It may be another user's.
+                Some(Liveness::Dead) => _ = self.forget_run(run).await,
+                // A run whose empty directory was tidied away makes it again.
+                Some(Liveness::Suspect) | None => {}
+                Some(Liveness::MayBeAlive) => alive += 1,
+            }
+            if alive == MOST_VISITED {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// The names in `dir`, from a random one on.
+    async fn shuffled(&self, dir: &str) -> Result<Vec<String>, SheafError> {
+        let mut names = self.list(dir).await?;
+        names.sort();
+        let start = self.host.random() as usize % names.len().max(1);
+        names.rotate_left(start);
+        Ok(names)
+    }
+
+    pub(super) async fn some_of(&self, dir: &str) -> Result<Vec<String>, SheafError> {
+        let mut names = self.shuffled(dir).await?;
+        names.truncate(MOST_VISITED);
+        Ok(names)
+    }
+
+    async fn sweep_file(&self, work: &str) -> Result<(), SheafError> {
+        let is_dead = async |ticket: Ticket| {
+            self.is_dead(ticket.attempt.run, timeouts::FOLDER_SAVE_SILENCE).await
+        };
+        let abort_if_dead = async |ticket| match is_dead(ticket).await? {
+            true => self.abort_silent(work, ticket, "for twenty minutes").await,
+            false => Ok(()),
+        };
+        // The saves are listed first: one that begins later has shown life by then. A job whose client
+        // was failing may have left dozens, and a short job must get through them before it ends.
+        for_all(Vec::from_iter(prepared_tickets(&self.list(work).await?)), abort_if_dead).await?;
+        if let Some(holder) = self.holder_in(work).await?
+            && is_dead(holder).await?
+        {
+            self.overtake_in(work, holder, ended_in_silence(holder, "for twenty minutes")).await?;
+        }
+        self.empty_trash(work).await?;
+        self.remove_if_idle(work).await;
+        Ok(())
+    }
+
+    /// Aborts a save. No result is recorded unless that is known to be a failure, which takes the
+    /// sight of its directory in the trash: it may have committed instead.
+    async fn abort_silent(&self, work: &str, ticket: Ticket, when: &str) -> Result<(), SheafError> {
+        let failure = Verdict::Decided(Err(ended_in_silence(ticket, when)));
+        self.explain_abort_in(work, ticket, &failure).await?;
+        self.abort_in(work, ticket).await?;
+        if self.is_aborted_in(work, ticket).await? {
+            self.record_result(ticket, failure).await.ok();
+        }
+        Ok(())
+    }
+
+    /// Whether `run` has been silent for `slack`, twice over. The first time, that is noted.
+    pub(super) async fn is_dead(&self, run: RunId, slack: Duration) -> Result<bool, SheafError> {
+        Ok(self.liveness(run, slack).await?.is_none_or(|it| it == Liveness::Dead))
+    }
+
+    /// Gives nothing if the run has no directory.
+    async fn liveness(&self, run: RunId, slack: Duration) -> Result<Option<Liveness>, SheafError> {
+        let dir = run_dir(run);
+        let Some(names) = self.list_if_present(&dir).await? else { return Ok(None) };
+        let today = self.host.date();
+        let signs = signs_of_life(&names, slack);
+        // A run that is only just beginning makes its directory again.
+        if names.is_empty() && self.files.remove_dir(&dir).await.is_ok() {
+            return Ok(Some(Liveness::Suspect));
+        }
+        if signs.is_empty() {
+            // The run has only just begun, or its date has been purged. If it counted as having the
+            // earliest, one wrong clock could end it.
+            self.files.write_unsynced(&self.new_sign_of_life(run), b"\n".into()).await.ok();
+            return Ok(Some(Liveness::Suspect));
+        }
+        let mut liveliest = Liveness::Dead;
+        for seen in signs {
+            let liveness = seen.liveness(today, slack);
+            if liveness == Liveness::Suspect {
+                let path = format!("{dir}/{SUSPECTED}{}-{today}", seen.date);
+                self.files.write_unsynced(&path, b"\n".into()).await.ok();
+            }
+            liveliest = liveliest.min(liveness);
+        }
+        Ok(Some(liveliest))
+    }
+
+    /// Deletes the trash of every file, and the drafts that have ended.
+    pub async fn empty_all_trash(&self) -> Result<(), SheafError> {
+        for name in self.list(FILES_DIR).await? {
+            self.empty_trash(&format!("{FILES_DIR}/{name}")).await.ok();
+        }
+        self.empty_draft_trash().await
+    }
+
+    /// Watches the saves and drafts of other runs than `own`, until each run has shown life or has been silent
+    /// for a `lease`, and aborts the latter. Only time in which the folder answers counts.
+    pub async fn evict_silent(&self, own: RunId, lease: Duration) -> Result<(), SheafError> {
+        /// Looks at each run during the lease.
+        const LOOKS: u32 = 30;
+        let mut saves = Vec::new();
+        for name in self.list(FILES_DIR).await? {
+            let work = format!("{FILES_DIR}/{name}");
+            let names = self.list(&work).await?;
+            let others = prepared_tickets(&names).filter(|ticket| ticket.attempt.run != own);
+            saves.extend(others.map(|ticket| (work.clone(), ticket)));
+        }
+        let mut silent = BTreeMap::new();
+        let mut drafts = self.all_drafts().await?;
+        drafts.retain(|draft| !draft.runs().contains(&own));
+        let of_saves = saves.iter().map(|(_, ticket)| ticket.attempt.run);
+        for run in Vec::from_iter(of_saves.chain(drafts.iter().flat_map(StoredDraft::runs))) {
+            silent.insert(run, self.last_signs(run).await?);
+        }
+        for _ in 0..LOOKS {
+            if silent.is_empty() {
+                return Ok(());
+            }
+            self.host.sleep(lease / LOOKS).await;
+            for (run, signs) in silent.clone() {
+                if self.last_signs(run).await? != signs {
+                    silent.remove(&run);
+                }
+            }
+        }
+        for (work, ticket) in saves.iter().filter(|(_, it)| silent.contains_key(&it.attempt.run)) {
+            self.abort_silent(work, *ticket, "while its room was needed").await?;
+        }
+        for draft in &drafts {
+            if draft.runs().iter().all(|run| silent.contains_key(run)) {
+                draft.end().await?;
+            }
+        }
+        self.empty_all_trash().await
+    }
+
+    async fn last_signs(&self, run: RunId) -> Result<Vec<String>, SheafError> {
+        let mut names = self.list(&run_dir(run)).await?;
+        names.retain(|name| name.starts_with(ALIVE));
+        names.sort();
+        Ok(names)
+    }
+}

@@ -1,0 +1,167 @@
+//! Turns, settling and expiry.
+
+use std::fs;
+use std::future::ready;
+
+use sheaf_core::arrays::Contents;
+use sheaf_core::folder::Format::{Flat, Segments};
+use sheaf_core::folder::object_path;
+use sheaf_core::{Checkpoint, Status};
+
+use super::file;
+use crate::testing::{TempFolder, attempt};
+
+#[test]
+fn of_two_saves_over_one_base_only_the_first_to_rename_commits() {
+    let temp = TempFolder::new();
+    temp.run(async {
+        let first = temp.prepare(1, Segments).await;
+        let second = temp.prepare(2, Segments).await;
+        first.rename().await.unwrap();
+        assert_eq!(second.rename().await.unwrap_err().status, Status::Conflict);
+        first.save.finish(&first.description).await.unwrap();
+        temp.folder.finish_chores().await;
+        assert_eq!(temp.numbers().await, [1]);
+        assert!(temp.is_tidy().await);
+    });
+}
+
+#[test]
+fn a_holder_that_pauses_loses_its_turn_and_can_then_neither_commit_nor_remove() {
+    let temp = TempFolder::new();
+    temp.run(async {
+        temp.save(1, Segments).await;
+        let paused = temp.prepare(3, Segments).await;
+        paused.save.change.take_turn(|| ready(Ok(()))).await.unwrap();
+        temp.save(2, Segments).await;
+
+        assert_eq!(paused.rename().await.unwrap_err().status, Status::Conflict);
+        paused.save.change.remove_checkpoint(Checkpoint(2)).await.unwrap_err();
+        assert_eq!(temp.numbers().await, [1, 2]);
+        let told = temp.folder.give_up(paused.id, "its coordinator is silent").await;
+        assert_eq!(told.decided.unwrap().1.unwrap_err().status, Status::Conflict);
+    });
+}
+
+#[test]
+fn a_save_that_was_given_up_cannot_commit() {
+    let temp = TempFolder::new();
+    temp.run(async {
+        let late = temp.prepare(1, Segments).await;
+        let told = temp.folder.give_up(late.id, "its coordinator is silent").await;
+        assert_eq!(told.decided, None);
+
+        let error = late.rename().await.unwrap_err();
+        let outcome = temp.folder.decide(late.id, Err(error)).await;
+        assert_eq!(outcome.unwrap_err().status, Status::PeerLost);
+        assert!(temp.numbers().await.is_empty());
+    });
+}
+
+#[test]
+fn a_rank_that_gives_up_after_the_rename_finishes_the_commit() {
+    let temp = TempFolder::new();
+    temp.run(async {
+        let dead = temp.prepare(7, Flat).await;
+        dead.rename().await.unwrap();
+        assert_eq!(temp.published(), None);
+        let told = temp.folder.give_up(dead.id, "its coordinator has died").await;
+        assert_eq!(told.decided.unwrap().1.unwrap().checkpoint, Checkpoint(7));
+        assert_eq!(temp.published(), Some(7));
+    });
+}
+
+#[test]
+fn a_commit_whose_description_is_lost_before_its_outcome_is_recorded_is_no_failure() {
+    let temp = TempFolder::new();
+    temp.run(async {
+        let dead = temp.prepare(7, Flat).await;
+        dead.rename().await.unwrap();
+        fs::remove_file(temp.path("out/f.sheaf/7/description")).unwrap();
+        let told = temp.folder.give_up(dead.id, "its coordinator has died").await;
+        assert_eq!(told.decided.unwrap().1.unwrap().checkpoint, Checkpoint(7));
+        assert_eq!(temp.published(), Some(7));
+    });
+}
+
+#[test]
+fn a_commit_is_still_a_success_after_its_checkpoint_has_expired_and_publishes_nothing_late() {
+    let temp = TempFolder::new();
+    temp.run(async {
+        let paused = temp.prepare(1, Flat).await;
+        paused.rename().await.unwrap();
+        for number in 2..=4 {
+            temp.save(number, Flat).await;
+        }
+        let told = temp.folder.give_up(paused.id, "its coordinator is silent").await;
+        told.decided.unwrap().1.unwrap();
+        paused.save.finish(&paused.description).await.unwrap();
+        assert_eq!(temp.published(), Some(4));
+        assert_eq!(temp.numbers().await, [3, 4]);
+    });
+}
+
+#[test]
+fn a_checkpoint_expires_only_under_enough_that_are_whole() {
+    let temp = TempFolder::new();
+    temp.run(async {
+        temp.save(1, Segments).await;
+        let purged = *temp.save(2, Segments).await.description.objects.keys().next().unwrap();
+        fs::remove_file(temp.path(&object_path("out/f.sheaf/2", purged))).unwrap();
+        temp.save(3, Segments).await;
+        assert_eq!(temp.numbers().await, [1, 2, 3]);
+
+        fs::write(temp.path("out/f.sheaf/1/description"), "damage").unwrap();
+        temp.save(4, Segments).await;
+        assert_eq!(temp.numbers().await, [1, 3, 4]);
+    });
+}
+
+#[test]
+fn going_back_publishes_the_older_image_and_ends_the_saves_that_had_begun() {
+    let temp = TempFolder::new();
+    temp.run(async {
+        temp.save(1, Flat).await;
+        temp.save(2, Flat).await;
+        let running = temp.prepare(3, Flat).await;
+        temp.folder.remove(&file(), Some(Checkpoint(1))).await.unwrap();
+        assert_eq!(temp.published(), Some(1));
+
+        temp.save(2, Flat).await;
+        assert_eq!(running.rename().await.unwrap_err().status, Status::Conflict);
+        temp.folder.remove(&file(), None).await.unwrap();
+        assert_eq!(temp.published(), None);
+        assert!(temp.is_tidy().await);
+    });
+}
+
+#[test]
+fn a_directory_in_the_way_of_a_flat_file_is_found_before_the_commit() {
+    let temp = TempFolder::new();
+    fs::create_dir_all(temp.path("out/f")).unwrap();
+    temp.run(async {
+        let save = temp
+            .folder
+            .begin_save(attempt(1), &file(), None, sheaf_core::folder::FolderOptions::default())
+            .await
+            .unwrap();
+        let error = save.create_image(10, &Contents::default()).await.unwrap_err();
+        assert_eq!(error.status, Status::Invalid);
+        assert!(temp.is_tidy().await);
+    });
+}
+
+#[test]
+fn a_directory_in_the_place_of_a_checkpoints_file_is_damage() {
+    let temp = TempFolder::new();
+    temp.run(async {
+        let mut saved = temp.save(1, Segments).await.description;
+        let dir = "out/f.sheaf/1";
+        let (manifest, _) = saved.objects.pop_first().unwrap();
+        let path = temp.path(&object_path(dir, manifest));
+        fs::remove_file(&path).unwrap();
+        fs::create_dir(&path).unwrap();
+        let error = temp.folder.reader(dir).manifest(&saved.checkpoint.root).await.unwrap_err();
+        assert_eq!(error.status, Status::Corrupt);
+    });
+}

@@ -1,0 +1,84 @@
+//! Making the readers and writers of whichever store a process has opened.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use sheaf_core::folder::Format;
+use sheaf_core::{ObjectId, ServerId};
+use sheaf_net::Host;
+
+use crate::{Folder, OthersWait, Reader, SegmentReader, SegmentWriter, Servers, Writer};
+
+/// How an attempt writes. Each store heeds the fields that mean something to it.
+#[derive(Debug, Clone, Default)]
+pub struct WriteOptions {
+    /// The directory of the attempt's save.
+    pub dir: String,
+    /// The format of its file.
+    pub format: Format,
+    /// Servers that must not be written to.
+    pub avoid: BTreeSet<ServerId>,
+    /// Parity stripes in each group.
+    pub parity: u8,
+    /// Whether full servers may be worked around with narrower groups.
+    pub may_narrow: bool,
+}
+
+/// Where bytes are kept.
+pub trait Storage: Send + Sync {
+    /// A reader of the checkpoint that was found in `dir`.
+    fn reader(&self, dir: &str) -> Arc<dyn SegmentReader> {
+        self.task_reader(dir, BTreeSet::new(), Arc::new(|| false))
+    }
+
+    /// The same for an aggregator's task. It does without the servers to `avoid` as far as it can,
+    /// and does not wait long for one that is down while `others_wait`.
+    fn task_reader(
+        &self,
+        dir: &str,
+        avoid: BTreeSet<ServerId>,
+        others_wait: OthersWait,
+    ) -> Arc<dyn SegmentReader>;
+
+    /// A writer of `object`.
+    fn writer(&self, object: ObjectId, options: WriteOptions) -> Arc<dyn SegmentWriter>;
+}
+
+/// The folder that `host` saves to, or else these `servers`.
+pub fn open_storage(host: &Host, servers: &Arc<Servers>) -> Arc<dyn Storage> {
+    match Folder::of(host, servers.cluster().stripe) {
+        Some(folder) => Arc::new(folder),
+        None => Arc::new(servers.clone()),
+    }
+}
+
+impl Storage for Folder {
+    fn task_reader(
+        &self,
+        dir: &str,
+        _: BTreeSet<ServerId>,
+        _: OthersWait,
+    ) -> Arc<dyn SegmentReader> {
+        Self::reader(self, dir)
+    }
+
+    fn writer(&self, object: ObjectId, options: WriteOptions) -> Arc<dyn SegmentWriter> {
+        Self::writer(self, &options.dir, object, options.format)
+    }
+}
+
+impl Storage for Arc<Servers> {
+    fn task_reader(
+        &self,
+        _: &str,
+        avoid: BTreeSet<ServerId>,
+        others_wait: OthersWait,
+    ) -> Arc<dyn SegmentReader> {
+        Arc::new(Reader::new(self, avoid).making_way(others_wait))
+    }
+
+    fn writer(&self, object: ObjectId, options: WriteOptions) -> Arc<dyn SegmentWriter> {
+        let writer = Writer::new(self, object, options.avoid).with_parity(options.parity);
+        Arc::new(writer.narrowing(options.may_narrow))
+    }
+}

@@ -1,0 +1,195 @@
+//! Opens that share a draft in a folder, where a commit and the draft's note of it are two steps.
+
+use std::fs;
+use std::path::PathBuf;
+
+use sheaf::{Format, Status};
+use sheaf_coordinator::{Draft, DraftAccess, DraftChange, OpenFlags};
+use sheaf_core::draft::{JobDraft, Revision};
+use sheaf_core::extents::Extents;
+use sheaf_core::folder::{DRAFTS_DIR, run_dir};
+use sheaf_core::records::KeptCheckpoint;
+use sheaf_core::{ByteRange, FileName, Rank, RunId, SheafError};
+use sheaf_local::CommandClient;
+use sheaf_net::os::Site;
+
+use crate::rig::{Rig, eventually, files_under, refused};
+
+const WRITER: JobDraft = JobDraft { id: RunId(7), since: 0, writes: true };
+const READER: JobDraft = JobDraft { writes: false, ..WRITER };
+
+/// One open of the file `f`, in a process of its own as far as Sheaf can tell.
+struct Open {
+    draft: Draft,
+    access: DraftAccess,
+    revision: Revision,
+    client: CommandClient,
+}
+
+fn name() -> FileName {
+    FileName::new("f").unwrap()
+}
+
+fn client(rig: &Rig) -> CommandClient {
+    CommandClient::new(Site::open(&rig.location()).unwrap(), 1).unwrap()
+}
+
+impl Open {
+    fn new(rig: &Rig, job: JobDraft) -> Self {
+        let client = client(rig);
+        let flags = OpenFlags { create: job.writes, ..OpenFlags::default() };
+        let file = name();
+        let begin = client.store.draft_in(Some(job), &file, flags);
+        let (draft, ticket) = client.runtime.block_on(begin).unwrap();
+        let access = client.store.clone().access(&ticket, Rank(0));
+        Self { draft, access, revision: ticket.revision, client }
+    }
+
+    /// Writes one byte, and syncs.
+    fn put(&mut self, offset: u64, byte: u8) {
+        let write = async {
+            let writer = self.access.writer();
+            let extents = Extents::from_iter([ByteRange::at(offset, 1)]);
+            let stored = self.access.put(&*writer, extents, vec![byte].into()).await?;
+            let segments = vec![self.access.finish(&*writer, vec![stored]).await?];
+            let mut change = DraftChange { segments, syncs: true, ..DraftChange::default() };
+            self.access.revise(self.revision.clone(), &mut change).await
+        };
+        self.revision = self.client.runtime.block_on(write).unwrap().0;
+    }
+
+    fn read(&self) -> Vec<u8> {
+        read(&self.client, &self.revision.checkpoint)
+    }
+
+    fn follow(&mut self) {
+        self.revision = self.client.runtime.block_on(self.access.follow(&name(), READER)).unwrap();
+    }
+
+    fn close(self) -> Result<(), SheafError> {
+        self.client.runtime.block_on(self.draft.commit(0))
+    }
+
+    /// Ends as a process that has died, and whose run has since been forgotten.
+    fn vanish(self, rig: &Rig) {
+        let run = rig.store().join(run_dir(self.draft.owner()));
+        drop(self);
+        fs::remove_dir_all(run).unwrap();
+    }
+}
+
+fn read(client: &CommandClient, kept: &KeptCheckpoint) -> Vec<u8> {
+    let mut bytes = vec![0; kept.size as usize];
+    let read = async { client.store.checked_image(&kept.root).await?.read(0, &mut bytes).await };
+    client.runtime.block_on(read).unwrap();
+    bytes
+}
+
+fn newest(rig: &Rig) -> Vec<u8> {
+    let client = client(rig);
+    read(&client, client.file(&name()).unwrap().checkpoints.last().unwrap())
+}
+
+fn drafts(rig: &Rig) -> PathBuf {
+    rig.store().join(DRAFTS_DIR)
+}
+
+fn rig() -> Rig {
+    Rig::folder_keeping(Format::Segments, 1)
+}
+
+#[test]
+fn opens_that_begin_and_close_at_any_moment_all_succeed_and_lose_nothing() {
+    const OPENS: u64 = 8;
+    const ROUNDS: u64 = 6;
+    let rig = rig();
+    let open_repeatedly = |index| {
+        for round in 0..ROUNDS {
+            let mut open = Open::new(&rig, WRITER);
+            open.put(round * OPENS + index, b'x');
+            open.close().unwrap();
+        }
+    };
+    std::thread::scope(|threads| {
+        (0..OPENS).for_each(|index| _ = threads.spawn(move || open_repeatedly(index)));
+    });
+    assert_eq!(newest(&rig), [b'x'; (OPENS * ROUNDS) as usize]);
+    assert_eq!(files_under(&drafts(&rig)), Vec::<PathBuf>::new());
+}
+
+#[test]
+fn members_catch_up_with_a_commit_that_the_draft_has_no_note_of() {
+    let rig = rig();
+    let mut first = Open::new(&rig, WRITER);
+    let mut second = Open::new(&rig, WRITER);
+    first.put(0, b'a');
+    let before = files_under(&drafts(&rig));
+    first.client.runtime.block_on(first.draft.commit_and_leave(0)).unwrap();
+    // Without its last record, the draft is as if the first had paused just after its commit.
+    let mut added = files_under(&drafts(&rig));
+    added.retain(|path| !before.contains(path));
+    assert_eq!(added.len(), 1);
+    fs::remove_file(&added[0]).unwrap();
+
+    let mut third = Open::new(&rig, WRITER);
+    second.put(1, b'b');
+    third.put(2, b'c');
+    second.close().unwrap();
+    assert_eq!(newest(&rig), b"abc");
+    third.close().unwrap();
+}
+
+#[test]
+fn a_reader_keeps_its_snapshot_until_it_follows() {
+    let rig = rig();
+    let mut writer = Open::new(&rig, WRITER);
+    writer.put(0, b'a');
+    let mut reader = Open::new(&rig, READER);
+    writer.put(0, b'b');
+    writer.close().unwrap();
+    assert_eq!(reader.read(), b"a");
+    reader.follow();
+    reader.client.runtime.block_on(reader.client.store.remove(&name())).unwrap();
+    assert_eq!(reader.read(), b"b");
+}
+
+#[test]
+fn a_member_that_has_vanished_fails_the_close_of_the_others() {
+    let rig = rig();
+    let mut survivor = Open::new(&rig, WRITER);
+    let mut dead = Open::new(&rig, WRITER);
+    dead.put(0, b'a');
+    survivor.put(1, b'b');
+    dead.vanish(&rig);
+    refused(survivor.close(), Status::PeerLost);
+    assert_eq!(client(&rig).file(&name()).unwrap().checkpoints, []);
+}
+
+#[test]
+fn a_sweep_frees_a_draft_only_when_all_its_members_are_dead() {
+    let rig = rig();
+    let sweeper = client(&rig);
+    let is_left_by_a_sweep = || {
+        sweeper.runtime.block_on(sweeper.store.reclaim()).unwrap();
+        !files_under(&drafts(&rig)).is_empty()
+    };
+    let mut first = Open::new(&rig, WRITER);
+    let second = Open::new(&rig, WRITER);
+    first.put(0, b'a');
+    first.vanish(&rig);
+    assert!(is_left_by_a_sweep());
+    second.vanish(&rig);
+    eventually("the draft is freed", || !is_left_by_a_sweep());
+}
+
+#[test]
+fn a_job_does_not_join_the_draft_of_an_earlier_one_of_its_name() {
+    let rig = rig();
+    let mut earlier = Open::new(&rig, WRITER);
+    earlier.put(1, b'a');
+    let mut later = Open::new(&rig, JobDraft { since: u64::MAX, ..WRITER });
+    later.put(0, b'b');
+    refused(earlier.close(), Status::PeerLost);
+    later.close().unwrap();
+    assert_eq!(newest(&rig), b"b");
+}

@@ -1,0 +1,110 @@
+//! How long promise 7 lets a call take, after the faults in the log.
+//!
+//! | a call | has |
+//! | --- | --- |
+//! | that the faults cannot fail | 30 s, however long a server or an aggregator is away |
+//! | that they can | 60 s from its start, or from the fault that left too few servers |
+//!
+//! It may wait longer only for a late rank, for its own nodes and the catalog, and for a quorum of
+//! servers if it may have committed. It then has 30 s from when that quorum is back. A call that is
+//! not refused may also take as much longer as a server was slow.
+
+use std::time::Duration;
+
+use sheaf_core::{SheafError, Status};
+
+use super::{Effect, FaultLog, LoggedFault, Span};
+use crate::site::Site;
+use crate::times::REFUSAL;
+
+/// Ample for working around all tolerable faults at once, and far less than a fault can last.
+pub const LONGEST_CALL: Duration = Duration::from_secs(30);
+/// What [`LONGEST_CALL`] has room for: an election in the catalog, and pauses of the job's ranks.
+const ELECTION: Duration = Duration::from_secs(2);
+const PAUSES: Duration = Duration::from_secs(18);
+/// The longest that a save may take at full size, by `docs/benchmarking.md`.
+const CEILING: Duration = Duration::from_secs(240);
+
+/// How a call has ended, as far as that decides how long it could take.
+#[derive(Clone, Copy)]
+pub enum Ended {
+    /// It was refused for lack of servers, or of what they had stored.
+    Refused,
+    /// It has committed, and until then the catalog did not say that this was durable.
+    CommitInDoubtUntil(Duration),
+    Otherwise,
+}
+
+impl Ended {
+    pub fn with(error: &SheafError) -> Self {
+        match error.status {
+            Status::Unavailable | Status::NoSpace | Status::Corrupt => Self::Refused,
+            _ => Self::Otherwise,
+        }
+    }
+}
+
+impl FaultLog {
+    /// By when a call in `span` had to return, if its last caller `entered` then.
+    pub fn deadline(
+        &self,
+        span: Span,
+        entered: Duration,
+        ending: Ended,
+        now: Duration,
+    ) -> Option<Duration> {
+        if self.cluster.folder.is_some() {
+            return Some(entered + self.time_allowed_in_folder(span));
+        }
+        let working = match ending {
+            Ended::Refused => LONGEST_CALL,
+            _ => CEILING.min(LONGEST_CALL + self.time_slowed(entered, now)),
+        };
+        let waiting = self.waiting(span) + *self.queue.lock();
+        let may_lose_ranks = self.excuse(Status::PeerLost, span);
+        if !may_lose_ranks && !self.excuse(Status::Unavailable, span) {
+            return Some(entered + working + waiting);
+        }
+        let quorum_back = match ending {
+            Ended::CommitInDoubtUntil(end) => {
+                self.last_without_quorum(end).max(self.last_unverifiable(now))
+            }
+            // A rank that has lost its coordinator must learn from the catalog what the others were
+            // told, by promise 2. One that has just started may have lost a success.
+            _ if may_lose_ranks => self.last_unverifiable(now),
+            _ => None,
+        };
+        let short_since = self.last_shortage(span, now).unwrap_or_default().max(entered);
+        let refused_by = short_since + working.max(REFUSAL);
+        let told_by = quorum_back.map(|back| back + working).unwrap_or_default();
+        Some(refused_by.max(told_by) + waiting)
+    }
+
+    /// For how long servers were slow between two moments. Two that were both count twice.
+    fn time_slowed(&self, from: Duration, until: Duration) -> Duration {
+        let all = self.all.lock();
+        let slow =
+            all.iter().filter(|it| matches!(it.site, Site::Server(_)) && !it.delay().is_zero());
+        slow.map(|fault| fault.until.min(until).saturating_sub(fault.from.max(from))).sum()
+    }
+
+    /// How long a call may wait for its own nodes and for the catalog.
+    fn waiting(&self, span: Span) -> Duration {
+        let since = span.call_began;
+        let is_pause = |fault: &LoggedFault| fault.effect == Effect::Paused;
+        let is_stranded = self.is_ever_short(span, true);
+        self.total(since, |fault| fault.site == Site::Catalog).saturating_sub(ELECTION)
+            + self.total(since, |it| span.has(it.site) && is_pause(it)).saturating_sub(PAUSES)
+            + self.total(since, |it| span.has(it.site) && !is_pause(it))
+            + self.total(since, |it| is_stranded && it.lane == Some(span.lane))
+    }
+
+    /// When a server or an aggregator last failed and left too few. An earlier shortage does not
+    /// count, because some calls can do with fewer servers than parity covers.
+    fn last_shortage(&self, span: Span, now: Duration) -> Option<Duration> {
+        let mut faults = self.all.lock().clone();
+        faults.retain(|fault| matches!(fault.site, Site::Server(_) | Site::Aggregator(_)));
+        let onsets = faults.iter().map(|fault| fault.from).filter(|onset| *onset <= now);
+        onsets.filter(|onset| self.is_short_at(*onset, Some(span.lane))).max()
+    }
+}

@@ -1,0 +1,256 @@
+//! More servers fail than parity covers, and stay away for long. Every call must still end in time,
+//! while maintenance does what it can. Maintenance must then come to rest.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use sheaf_coordinator::{OpenFlags, StoreClient};
+use sheaf_core::image::{Part, Root};
+use sheaf_core::{ByteRange, Checkpoint, Cluster, ServerId, Status};
+use sheaf_net::{Budget, DiskAccess, Host, Step};
+use sheaf_server::format::Kind;
+use sheaf_store::{Reader, SegmentReader, Servers};
+
+use super::{in_blocks, run};
+use crate::Promise;
+use crate::check::check_promptness;
+use crate::fault_log::{Effect, Ended, Span};
+use crate::job::{Job, Script};
+use crate::owner::{Ending, Owner};
+use crate::pattern::{File, Plan, Verb};
+use crate::rng::SharedRng;
+use crate::times::SECOND;
+use crate::world::{Condition, Death, Site, Trigger, World, plain_cluster};
+
+const RANKS: u64 = 4;
+/// The faults do end, because a call that may have committed must wait for a quorum until then.
+const OUTAGE: Duration = Duration::from_secs(1000);
+/// Long enough for maintenance to give a server up, and to mend all that it can.
+const UNTIL_REPAIRED: Duration = Duration::from_secs(300);
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Fault {
+    /// Connections are refused.
+    Dead,
+    /// Nothing answers.
+    Dark,
+    Hung(Option<DiskAccess>),
+    /// All that the server has of the newest checkpoint's bytes has rotted.
+    Rotted,
+    /// Only its last segment has.
+    RottedAtEnd,
+}
+
+const FAULTS: [Fault; 8] = {
+    use DiskAccess::{Read, Sync};
+    use Fault::*;
+    [Dead, Dead, Dark, Hung(None), Hung(Some(Read)), Hung(Some(Sync)), Rotted, RottedAtEnd]
+};
+
+#[derive(Debug, Clone, Copy)]
+enum Work {
+    Load,
+    SmallSave,
+    FullSave,
+    Draft,
+    /// What `sheaf mount` does.
+    DirectRead,
+    /// The first step of `sheaf export`.
+    Listing,
+    Verify,
+    Remove,
+}
+
+/// The cluster that `sheaf up` starts.
+pub fn cluster(rng: &SharedRng) -> Cluster {
+    plain_cluster(10, 4, 1, 64 << rng.below(3))
+}
+
+pub async fn play(world: &Arc<World>, host: &Host) {
+    let rng = &world.rng;
+    let file = File::dense("climate", rng.pick(&[8, 48, 192]) * world.cluster.stripe);
+    run(world, save(world, &file, 1, file.limit)).await;
+    run(world, save(world, &file, 2, file.limit)).await;
+    let segments = newest_segments(world, host, &file).await;
+    if rng.one_in(8) {
+        return fall_back(world, &file, &segments).await;
+    }
+    let faults = draw_faults(world);
+    let step = rng.pick(&[Step::Opened, Step::WindowFilled, Step::Written, Step::Sealed]);
+    let is_in_call = rng.one_in(2);
+    let fail = async {
+        if is_in_call {
+            world.triggers.wait_for(Trigger::Step(step), 0).await;
+        }
+        join_all(faults.iter().map(|(id, fault)| inject(world, *id, *fault, &segments))).await;
+        std::future::pending().await
+    };
+    let work = async {
+        // Maintenance may or may not have given the servers up by the first call.
+        world.sleep(rng.pick(&[0, 0, 15, 45]) * SECOND).await;
+        for number in 3..5 {
+            work(world, &file, number).await;
+        }
+        if rng.one_in(8) && world.now() + 2 * UNTIL_REPAIRED < OUTAGE {
+            require_rest(world, host).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = fail => {}
+        () = work => {}
+    }
+}
+
+/// Mostly one server more than parity covers. Otherwise many, which all fail in the same way.
+fn draw_faults(world: &World) -> Vec<(ServerId, Fault)> {
+    let rng = &world.rng;
+    let mut servers: Vec<_> = world.cluster.servers.iter().map(|server| server.id).collect();
+    rng.shuffle(&mut servers);
+    let least = u64::from(world.cluster.parity) + 1;
+    if rng.one_in(4) {
+        let fault = rng.pick(&FAULTS);
+        servers.truncate(rng.within(least..=servers.len() as u64) as usize);
+        return servers.into_iter().map(|id| (id, fault)).collect();
+    }
+    servers.truncate(least as usize);
+    servers.into_iter().map(|id| (id, rng.pick(&FAULTS))).collect()
+}
+
+async fn inject(world: &World, id: ServerId, fault: Fault, segments: &[Vec<Part>]) {
+    let site = Site::Server(id);
+    tracing::info!("FAULT: {fault:?} at {site}");
+    world.count(format!("fault {fault:?}"));
+    let (effect, conditions) = match fault {
+        Fault::Dead => (Effect::Impaired, vec![Condition::Down(site)]),
+        Fault::Dark => {
+            (Effect::Impaired, vec![Condition::Down(site), Condition::Cut(Some(site), None)])
+        }
+        Fault::Hung(access) => (Effect::Paused, vec![Condition::Hung(site, access)]),
+        Fault::Rotted | Fault::RottedAtEnd => (Effect::Rotted, Vec::new()),
+    };
+    world.fault_log.add(site, effect, world.now(), OUTAGE);
+    let _imposed = world.impose(&conditions);
+    match fault {
+        Fault::Dead => {
+            let processes = world.executor.living(|other| other == site);
+            processes.iter().for_each(|process| process.kill(Death::Killed));
+        }
+        Fault::Dark => world.switch_off(site),
+        Fault::Hung(_) => {}
+        Fault::Rotted => rot(world, id, segments),
+        Fault::RottedAtEnd => rot(world, id, &segments[segments.len() - 1..]),
+    }
+    world.sleep(OUTAGE).await;
+}
+
+fn rot(world: &World, id: ServerId, segments: &[Vec<Part>]) {
+    for part in segments.iter().flatten().filter(|part| part.server == id) {
+        world.disk(id).rot_file(&Kind::Sealed.name(part.object));
+    }
+}
+
+/// The parts of each segment of the newest checkpoint, in the order of the file.
+async fn newest_segments(world: &World, host: &Host, file: &File) -> Vec<Vec<Part>> {
+    let reader = Reader::new(&Servers::new(host, &world.cluster, 0, 1), Default::default());
+    let mut kept = world.snapshot(host).files[&file.key()].checkpoints.clone();
+    let newest = kept.pop().expect("the file has been saved");
+    let manifest = reader.manifest(&newest.root).await.expect("nothing has failed yet");
+    let members = manifest.bands().flat_map(|band| band.members());
+    members.map(|member| member.segment.parts.clone()).collect()
+}
+
+/// The newest checkpoint has rotted beyond parity. A job is told so, and reads the one before.
+async fn fall_back(world: &Arc<World>, file: &File, segments: &[Vec<Part>]) {
+    let last = &segments[segments.len() - 1..];
+    for part in &last[0] {
+        world.fault_log.add(Site::Server(part.server), Effect::Rotted, world.now(), Duration::ZERO);
+        rot(world, part.server, last);
+    }
+    let kept = world.history.kept(&file.name);
+    let plans = kept.iter().rev().map(|image| load(world, file, Some(image.number)));
+    let job = Job::start(world, 0, Script::Fixed(plans.collect()));
+    job.ended().await;
+    let statuses = job.statuses();
+    world.count("fallbacks");
+    if statuses != [Some(Err(Status::Corrupt)), Some(Ok(()))][..kept.len()] {
+        world.violate(Promise::Progress, format!("reading back gave {statuses:?}"));
+    }
+}
+
+async fn work(world: &Arc<World>, file: &File, number: u64) {
+    use Work::*;
+    let work = match world.rng.one_in(3) {
+        true => world.rng.pick(&[DirectRead, Listing, Verify, Remove]),
+        false => world.rng.pick(&[Load, Load, SmallSave, SmallSave, FullSave, Draft]),
+    };
+    tracing::info!("the work is {work:?}");
+    world.count(format!("work {work:?}"));
+    match work {
+        Load => run(world, load(world, file, None)).await,
+        SmallSave => run(world, save(world, file, number, 8 * RANKS)).await,
+        FullSave => run(world, save(world, file, number, file.limit)).await,
+        Draft => {
+            let opening = OpenFlags::default();
+            let Some(owner) = Owner::begin(world, 0, file.clone(), opening).await else { return };
+            run(world, save(world, &owner.draft, 100, 8 * RANKS)).await;
+            owner.end(Ending::Commit).await;
+        }
+        DirectRead | Listing | Verify | Remove => run_command(world, file, work).await,
+    }
+}
+
+/// Only the time that a command takes is judged.
+async fn run_command(world: &Arc<World>, file: &File, work: Work) {
+    let (alive, ended) = futures::channel::oneshot::channel::<()>();
+    let inside = world.clone();
+    let name = file.key();
+    let began = world.now();
+    world.launch("command".into(), Site::Node { lane: 0, node: 0 }, |host| async move {
+        let _alive = alive;
+        let client = StoreClient::new(&host, inside.cluster.clone(), inside.ledger(&host));
+        let read = async {
+            let open = client.open(&name, None).await?;
+            let mut bytes = vec![0; open.size() as usize];
+            open.read(0, &mut bytes, &Budget::new(1 << 30)).await
+        };
+        let result = match work {
+            Work::Listing => client.extents(&name, None, |_| std::future::ready(Ok(()))).await,
+            Work::Verify => client.verify(&name, |_, _| {}).await.map(drop),
+            Work::Remove => client.remove(&name).await,
+            _ => read.await,
+        };
+        tracing::info!("the command returns {result:?}");
+    });
+    ended.await.ok();
+    let span = Span { lane: 0, job_began: began, call_began: began, is_join: false };
+    check_promptness(world, span, began, Ended::Refused);
+}
+
+/// Once maintenance has mended all that it can, it must commit nothing more.
+async fn require_rest(world: &World, host: &Host) {
+    let roots = || -> Vec<Root> {
+        let files = world.snapshot(host).files.into_values();
+        files.flat_map(|file| file.checkpoints).map(|kept| kept.root).collect()
+    };
+    world.sleep(UNTIL_REPAIRED).await;
+    let before = roots();
+    world.sleep(UNTIL_REPAIRED).await;
+    world.count("rests");
+    if roots() != before {
+        world.violate(Promise::Healing, "repair commits, and mends nothing".to_owned());
+    }
+}
+
+/// A save of the first `bytes` of the file, which inherits the rest.
+fn save(world: &World, file: &File, number: u64, bytes: u64) -> Plan {
+    let verb = Verb::Save { number: Checkpoint(number), inherit: true };
+    let block = bytes / RANKS;
+    let layout = (0..RANKS).map(|rank| vec![ByteRange::at(rank * block, block)]).collect();
+    Plan { verb, layout, ..in_blocks(world, file, RANKS) }
+}
+
+fn load(world: &World, file: &File, number: Option<Checkpoint>) -> Plan {
+    Plan { verb: Verb::Load(number), ..in_blocks(world, file, RANKS) }
+}
