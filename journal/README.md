@@ -21,7 +21,8 @@ Older entries use words that the code has since dropped:
 | --- | --- |
 | [domains](domains.md) | The file is cut into cells of equal work, which are granted to aggregators a few at a time |
 | [exchange](exchange.md) | An aggregator pulls piece lists and bytes when it has room for them, and there are no rounds |
-| [gathering](gathering.md) | A large save stores each node's bytes together, and finds overlaps by adding up fingerprints |
+| [gathering](gathering.md) | A large save stores each node's bytes together, and finds overlaps by fingerprints |
+| [fingerprints](fingerprints.md) | A keyed product modulo a prime, so that no crafted list of pieces can pass for another |
 | [aggregator-placement](aggregator-placement.md) | Separate aggregators are best run on the compute nodes |
 | [aggregators-in-the-job](aggregators-in-the-job.md) | By default each node's leader hosts the aggregator, so a compute node needs no daemon |
 | [inside-a-node](inside-a-node.md) | A rank copies its own bytes, since `process_vm_readv` could touch a buffer after its call |
@@ -30,6 +31,7 @@ Older entries use words that the code has since dropped:
 | [restart](restart.md) | What made restarts slow, and what one costs with a server gone |
 | [transport](transport.md) | Requests travel under TLS, and checkpoint bytes beside them with a checksum |
 | [footprint](footprint.md) | The library's memory is counted as proportional set sizes, so shared code counts once |
+| [no-memory](no-memory.md) | What is large may fail, and must leave room for what is small |
 
 ## Storing them
 
@@ -38,10 +40,12 @@ Older entries use words that the code has since dropped:
 | [redundancy](redundancy.md) | Writers add parity and choose servers, and the coordinator has them synced. Repair is the same code |
 | [parity-width](parity-width.md) | Groups of 16+2 are the default from 19 failure domains up |
 | [storage-server](storage-server.md) | A server writes new objects with direct I/O, syncs each once, and never retries a sync |
+| [bands](bands.md) | A band lists its segments once however it is cut, and a reader holds a bounded stretch of each index |
 | [layers](layers.md) | A partial save adds a layer, and compacts old ones in proportion to its size |
 | [stored-formats](stored-formats.md) | What is stored has Protocol Buffers schemas, versions and golden files |
 | [catalog](catalog.md) | One compare-and-swap decides each outcome, in etcd or an embedded store |
 | [recovery](recovery.md) | Servers keep copies of the catalog, and nothing is reported until a quorum has it |
+| [two-of-three](two-of-three.md) | Each start of etcd from its disks is a new incarnation, which no other can talk to |
 | [maintenance](maintenance.md) | Reclaiming and repair follow the catalog's log, so they cost only what has changed |
 | [reclaiming-state-machine](reclaiming-state-machine.md) | What may be deleted is one state machine for both backends, which the model runs too |
 
@@ -49,7 +53,10 @@ Older entries use words that the code has since dropped:
 
 | entry | decision |
 | --- | --- |
+| [going-back](going-back.md) | On servers, going back is one swap that takes effect once, however often it is tried |
+| [refusing](refusing.md) | A call has one clock for lack of servers, and only progress stops it |
 | [hung-disks](hung-disks.md) | A server times its own disk, and counts as paused while that hangs |
+| [failed-disks](failed-disks.md) | Each confirmation reads from the disk itself, and a probe tells a failed disk from a bad object |
 | [lost-and-slow-servers](lost-and-slow-servers.md) | A late sync races a rebuild, and a slow disk is given few writes |
 | [full-disk](full-disk.md) | Servers and the catalog reserve room, so that a full disk refuses saves and nothing else |
 | [isolating-jobs](isolating-jobs.md) | A job that has stopped gives an aggregator's memory back to those that need it |
@@ -64,8 +71,11 @@ Older entries use words that the code has since dropped:
 | entry | decision |
 | --- | --- |
 | [folder](folder.md) | One seam for three backends, and a catalog that is a log of hard links |
+| [folder-directories](folder-directories.md) | A checkpoint is a directory, committed by a rename in a turn that anybody may end. It replaces the folder's log |
 | [joining](joining.md) | Ranks meet through one private file for each run |
+| [folder-drafts](folder-drafts.md) | A draft is a directory with numbered records, and its close is an ordinary save |
 | [folder-faults](folder-faults.md) | The simulator has a file system with stale caches and lost replies. What that found |
+| [folder-file-system](folder-file-system.md) | No link is followed, reading never writes, and every writer hears of an error that the kernel tells once |
 | [folder-speed](folder-speed.md) | Both formats against ROMIO and OMPIO, on CephFS and a local disk |
 
 ## Interfaces
@@ -89,10 +99,11 @@ Older entries use words that the code has since dropped:
 | [simulator](simulator.md) | Seeded faults in virtual time, which strike at steps of the protocol |
 | [model-and-fuzzing](model-and-fuzzing.md) | An exhaustive model of commit, fencing and reclaiming, and fuzzers for the decoders |
 | [chaos](chaos.md) | Real processes under faults, judged only by what their clients recorded |
-| reviews [1](review-1.md), [2](review-2.md), [3](review-3.md), [4](review-4.md), [5](review-5.md) | What people who wrote none of the code found |
+| reviews [1](review-1.md), [2](review-2.md), [3](review-3.md), [4](review-4.md), [5](review-5.md), [6](review-6.md), [7](review-7.md) | What people who wrote none of the code found |
+| [changed-tests](changed-tests.md) | Which of the tests that were replaced for 0.3 became weaker |
 | [new-user](new-user.md) | The README, followed on a machine with nothing installed |
 | [plain-tree](plain-tree.md) | The field's words, the checks apart from the product, and where a newcomer stumbled |
-| [test-time](test-time.md) | `make test` runs real processes in two rounds, and the simulator beside them at idle priority |
+| [test-time](test-time.md) | `make test` runs real processes in rounds, and the simulator beside them at idle priority |
 
 ## Measurements
 

@@ -62,6 +62,8 @@ nobody, but would leave keys to clean up. A swap that ends in `Unknown` can stil
 
 ## A member that returns
 
+The rule for a start without a quorum has since changed, and two members now go on: see [two-of-three.md](two-of-three.md).
+
 Raft assumes that a disk remembers. Let A and M acknowledge a write while B lags. If M returns with an old disk
 while A is away, M and B elect one of themselves, and the write is gone. Nothing on those two disks shows it: they
 look just like an honest pair.
@@ -73,7 +75,7 @@ look just like an honest pair.
 | **wait for all three; the last in line stays out** | safe | waits | waits for A's empty replacement |
 | that, but after 10 s files that are no copy go on | safe | **write lost**, unless M is seen to be a copy | goes on after 10 s |
 
-The chosen rule is in `etcd/muster.rs`. While the other two have a quorum, a starting member does not ask whether
+The rule is in `etcd/startup_check.rs`. While the other two have a quorum, a starting member does not ask whether
 its disk is old: it sets the disk aside, is removed, and is added under a new identity. Learners add nothing here,
 since the removal needs both other members and the new identity has promised nothing. Without a quorum, the
 waiting members compare the ends of their logs, and the one furthest behind stays out until the others have
@@ -101,8 +103,6 @@ The first two of these lost commits in 0.2. They now cost a `sheaf recover`: see
 - If two of the three disks are old or blank, a write may have no copy left. With two blank ones there is no
   quorum, and a person must restore the catalog from the third.
 - If a member dies in the few milliseconds between another's removal and its addition, the catalog waits for it.
-- If the leader dies just as another member rejoins, it may come back to two that run and have no quorum. It then waits,
-  and logs that one of them should be restarted. We have reasoned this, and not seen it.
 - Reading the end of a log depends on etcd's file format, and the flags on its version. Only 3.4.23 was tested.
 
 ## Keys

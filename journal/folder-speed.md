@@ -60,8 +60,8 @@ catalog. In `flat` it costs 1.0 to 1.25 times a full save, since the whole file 
 | the catalog's appends | a save of 1 MiB takes 10 ms locally and 100 ms on CephFS | left. It is the likely reason that small `flat` restarts trail ROMIO's there |
 
 A gap is filled only if it has no whole block, which is `st_blksize` but at most 64 KiB. That is safe because the image is new, and a
-window has every byte that belongs between its ends. The filling is below the seam that the simulator replaces, so only the end-to-end tests cover it.
-The simulator was tried with it, and its check of flat files failed, since that allows no write at all to a hole, not even of zeros.
+window has every byte that belongs between its ends. The simulated folder fills gaps by the same rule, so it would notice if that stopped being true.
+Its check of flat files allows a write to a hole only if that is zeros and covers no whole block.
 
 **Why one shared file is slow on ceph-fuse.** Once two clients have it open for writing, each write waits for the OSD, and the kernel
 sends one request of 128 KiB at a time. More tasks and direct I/O changed little. One client alone keeps its cache, and writes 484 MB/s. So a
@@ -75,7 +75,7 @@ is ignored. The constants are from `lustre_user.h`. **This code has never run.**
 - **ceph-fuse loses names.** A client that renames a file over a hard link takes the replaced file's other name to be gone, in lookups and in
   listings, until that directory changes. Every flat checkpoint is replaced that way. So reading the previous checkpoint gave `SHEAF_CORRUPT`, and its
   space was not freed. Touching the directory cured it only if another client had looked there. Creating and removing a file, and then
-  listing, always did, and Sheaf now does that before it believes that a data file is missing. `rm -r` on such a client can fail once for the same reason.
+  listing, always did, and Sheaf does that [after such a rename](folder-file-system.md). `rm -r` on such a client can fail once for the same reason.
 - **Gluster shows a new link as an empty file**, for a moment. The log took such an entry for damage. It is now waited for, like a missing one.
 
 ## Not solved

@@ -1,5 +1,8 @@
 # Saving to a folder
 
+**The log, the staged names and the reclaiming that this entry describes have been [replaced](folder-directories.md).** Its last version is
+5b18440. The seam for bytes and the two formats stand.
+
 A new user at a computing centre could not get past the first step of 0.2: it wanted ten storage hosts, three for etcd, root,
 and one key for everybody's files. That user has a shared folder and a batch job. [The guide](../docs/folder.md) says what they
 get now. These are the decisions behind it. Options without numbers were weighed by reasoning, and only the chosen one was built.

@@ -17,7 +17,7 @@ is walked, pulled, fenced and raced like any other, so the aggregator hardly cha
 | --- | --- |
 | Merge the lists in a pass of its own, every time | Right, but every aggregator talks to every node again, which is what broke the links at full size |
 | Compare the declared bytes with the file's size | Wrong: a hole hides an overlap |
-| **Add up `hash(end) - hash(start)` over all pieces** | Chosen. Neighbours cancel, so the sum is that of the whole file exactly if each byte is covered once, but for a chance of 2^-128. It rides on the census, at 16 bytes a node |
+| **Add up `hash(end) - hash(start)` over all pieces** | Chosen. Neighbours cancel, so the sum is that of the whole file exactly if each byte is covered once, but for a chance of 2^-128. It rides on the census, at 16 bytes a node. That chance held only for lists that nobody had crafted, and [a keyed product](fingerprints.md) has replaced the sum |
 
 A file with holes has another sum, so its first save still needs the merge. That runs beside the transfer, and is skipped
 when the sum is that of a save which was checked. The same sum tells that a save with holes replaces the layer before it,

@@ -56,7 +56,34 @@ The last row is from a debug build on a machine that was busy with other work. I
 The script's first versions were wrong, not the rule. Its calls were so large that eight of them took over 30 s with no
 fault at all, and it gave the bystander a fixed 0.5 s, which is too little when every message takes 10 ms.
 
+## Tasks that wait for servers
+
+The rule above sees only silent nodes. The [sixth review](review-6.md) had twenty jobs read a file that needed a dead and a paused server.
+Each of their tasks asked the paused one as a last resort, and kept its turn for 4 s. Another job's save took 102 s.
+
+| option | |
+| --- | --- |
+| Never ask a server that is down | Only reasoned about. It may be back, and a disk whose syncs hang can still be read |
+| Preempt a task that waits for one | Only reasoned about. With one fault, parity is about to stand in. And 0.5 s for each task still adds up over a queue |
+| **While another job has tasks, all reads of that server share 0.5 s in every 4 s, and otherwise fail at once** | chosen: `core/hedge/last_resort.rs` |
+
+Only the fetch fails, so parity still makes up for it. If it cannot, the task fails, and its coordinator's clock runs. An answer from the server
+starts a new wait. A job that is alone waits as before. A healthy read pays for one more timer and two locks, which was not measured.
+
+| real processes, debug build, busy machine | before | after |
+| --- | --- | --- |
+| a save of 100 MiB beside the twenty | 102 and 50 s | 4.8 s, and then 64 saves of at most 2.1 s |
+| 20 MiB, with a hung disk for the paused server | 52 s | 3.9 s, and then under 1 s |
+| the readers are refused after | 48 to 58 s | 25 to 32 s |
+
+The first 4 s go on finding that the server is down.
+
+One seed of `too-few` in 3,000 (2977: rot and a hung disk, beside a repair) was refused 0.9 s late with this rule, and in time without it. The cause was
+not found. With the later changes to [refusing](refusing.md) it is refused after 37 s, so it can no longer be replayed.
+
 ## What is left
+
+Three or more disks that stall together do not count as down for 40 s, since they may only be overloaded. Reads keep their turns for that long.
 
 A job that crawls, with some answer in every half second, is never preempted. Others still get their turn, first come
 first served, but only as its tasks end. Equal shares among running jobs would fix that.

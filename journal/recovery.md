@@ -40,10 +40,10 @@ were left. A new scenario, `partition`, cuts off some servers, rolls the catalog
 Now **a change is reported only once a quorum has it, and a catalog is believed only once a quorum has been compared with it**
 (`core/quorum/`). A recovery needs the same answers, and names the servers that it lacks.
 
-- A quorum is `(D + parity) / 2 + 1` of the `D` failure domains, but at most `D - parity`: 2 of 3, 6 of 10, 130 of 256. A domain counts if
-  most of its servers do. Counting servers would let one large rack stop all commits.
+- A quorum is `(D + parity) / 2 + 1` of the `D` failure domains, but at most `D - parity`: 2 of 3, 6 of 10, 130 of 256. A domain's servers
+  [share its vote](#racks-of-two). Counting servers would let one large rack stop all commits.
 - A server that has just started may be a holder that lost its disk, so up to parity of them are [not counted](#old-disks-in-a-small-cluster). The tests try every set of servers in
-  every layout of up to seven.
+  every layout of up to eight.
 - A healthy commit waits for no more than it did, and on three servers for two syncs in place of three.
 - A save needs its quorum when it opens, and looks at its links again before the swap. So too few servers give
   `SHEAF_UNAVAILABLE`, and not a wait.
@@ -54,7 +54,7 @@ Now **a change is reported only once a quorum has it, and a catalog is believed 
 | nobody objects | the old rule. Those who could object may be cut off |
 | **a quorum confirms the answer, or has confirmed this incarnation of the catalog** | a catalog can go back only by starting anew, so once is enough |
 
-The embedded catalog draws its incarnation when it starts, and etcd's is its Raft term. The first server or keeper to see a new one
+The embedded catalog draws its incarnation when it starts, and [so does etcd](two-of-three.md). The first server or keeper to see a new one
 asks the others, and records the result in the catalog's head (`ledger/verification.rs`).
 
 **Two wrong guesses.** We thought that a server which was away with a change that never became durable was too rare to matter. In
@@ -153,27 +153,153 @@ Three more holes belonged to the same class.
 
 **A reader saw a save that then failed.** With those closed, `rollbacks 3 4 old` found one more, which any cluster had. A commit was swapped
 just as the quorum was lost, a reader took the verified catalog's word and read it, and a rollback then lost it. A verified catalog has lost
-nothing, but may still. Without a quorum, a checkpoint is now read only if the catalog says that its commit is durable, or its job has gone on.
+nothing, but may still. That led to [the gate](#one-gate-for-answers).
+
+## Racks of two
+
+A domain used to count if most of its servers did. In a rack of two that is both, so with racks of 2+2, or 2+2+2 and parity 2, one dead
+server stopped all saves. The exhaustive tests asked for a durable quorum only where there were domains to spare. The simulator always drew a spare one,
+and its excuses counted a rack as out if any of its servers was. Two new scenarios draw racks of one to three, mostly with none to spare. The old rule
+failed 16 of 300 seeds of `racks` and 15 of 300 of `old-racks`. The new one fails none of 3,000 of either.
+
+| who may hold a change | why not, or why |
+| --- | --- |
+| a domain counts if any of its servers does | in 2+2, two such sets need share no server |
+| most of all servers, in more domains than parity | losing the large rack of 4+1+1 stops all saves, although a domain is to spare |
+| half a rack is half a vote | mends racks of two, but 3+3 still stops when one rack loses two servers |
+| **a domain's servers share its vote. Over half of the votes, in more domains than parity** | chosen |
+
+Only the last was built. `core/quorum/` lists the needs, and now derives every other answer from this one: a set may verify if the rest could
+not have held. With one server in each domain, the quorums are the same as before. Placement, rebuilding and repair had no such fault. They already put a
+lost stripe on its server's neighbour, which `e2e/quorum.rs` now shows by then destroying all other racks.
+
+With parity 2 and just three racks, losses in *two* racks can still stop saves, if they add up to one and a half racks. That takes racks of four or more.
+
+**The log did not say what to do.** A small cluster that waited for a server told its callers to ask `sheaf recover`, and its servers logged nothing. They now name the
+missing servers and the remedies, every 10 s.
 
 ## A death without a quorum
 
 After a restart, a catalog that no quorum has verified may have lost a success, so a rank cannot take its word that a call failed (finding 12).
 But the coordinator knows whether it has proposed an outcome. If it has not, no catalog can have one. It then ends the run without any copies, and
 writes the previous call's outcome into the record with a mark. That record is true in whichever catalog it is found, so ranks that have lost
-their way to the coordinator believe it too. `no-quorum` failed 62 of 100 seeds before. If the coordinator is the one that died, nobody else knows, and the ranks wait.
+their way to the coordinator believe it too. `no-quorum` failed 62 of 100 seeds before. If the coordinator is the one that died, nobody else knows, and the ranks wait, unless [the roll calls tell them](#a-catalog-that-is-not-yet-verified).
+
+## Four wrong answers that we had only written down
+
+This page used to list them as left. A scenario, `lost-changes`, now plays each. Of the options below only those in bold were built.
+
+### One gate for answers
+
+Only reads checked that their commit was durable, each caller by itself. A removal that no server had still emptied `sheaf ls`, and gave
+`SHEAF_NOT_COMMITTED`.
+
+| option | why not, or why |
+| --- | --- |
+| answer from the last state that is known to be durable | a later change may be durable too and reported, so this breaks promise 3 |
+| refuse all answers without a quorum | one server of two could give nothing back |
+| **answer if the files that were read have not changed since that state** | chosen. Both states then agree |
+
+The ledger knows which keys a rule has read, so `Ledger::confirm` checks this for every rule, and no rule can forget to. Maintenance records
+how far the log is durable only once a second. So a process that has seen more says so with its next change, which writes the head anyway.
+Where a quorum can be too few to commit, with at most two failure domains for each parity stripe, a commit records it before it is reported.
+That costs those clusters one more swap, and others nothing. `recover --without` counts the servers that were given up as having copies.
+
+### One outcome without copies
+
+A refusal for want of servers can have no copies, and nor can `SHEAF_PEER_LOST` for a death at that time. If the catalog loses either, a
+rank that asks later finds no record, and cannot tell which it was.
+
+| option | why not, or why |
+| --- | --- |
+| give only `SHEAF_PEER_LOST` without copies | a job would end for good because servers were away, and could not even join |
+| give only `SHEAF_UNAVAILABLE` | a rank that has given up says `SHEAF_PEER_LOST` in all later calls, without asking anyone |
+| any rank that finds no record in a restarted catalog waits | a death after a harmless restart would never have an outcome |
+| **warn every rank first; only warned ranks wait** | chosen (`core/tree/roll_call.rs`) |
+
+So the ranks hold what the servers cannot: that the call may have an outcome which no copy shows. A rank that was not warned knows that there
+is none, and takes `SHEAF_PEER_LOST` in time. The mirror case was not on our list: ranks take `SHEAF_PEER_LOST` while their coordinator is paused,
+the catalog loses that, and the coordinator commits. So after each restart of the catalog the coordinator calls the roll before it proposes anything.
+
+Without roll calls (`NoRollCall`), 14 of 60 seeds give two ranks different outcomes. Our first version hung in 1 seed of 300 of `old-disk`: the catalog
+lost the whole run after the warning, and the coordinator waited like any rank. It now calls the roll again, and offers the same outcome.
+
+A healthy save makes no more requests than it did. A join pays one round of the tree. A join, a read and a failure each ask the servers once more, before the swap.
+
+### The cluster's own list
+
+With a file that listed three servers of ten, a save succeeded on those three. The list is now in the policy, and changes by joint
+consensus (`core/roster.rs`). A command to change it would be more explicit, but an operator could forget it, and the guide's steps would change.
+A new server changes its neighbours' shares of their vote, but each list is counted with its own, which a test checks for every change among 48 small layouts.
+The list follows the files of a quorum of servers. A recovery counts in the list and the parity of the newest copy, where it used its own file's.
+
+Placement had a twin. A server accepted a caller that knew the failure domain which it had at its start, although its file had changed. It no
+longer does, and a coordinator whose file splits one of the cluster's failure domains writes nothing.
+
+### Setting aside
+
+A server that is overruled keeps its old copy, if that has a checkpoint which the new one lacks. It cannot read manifests, so it cannot tell which
+objects a lost checkpoint inherits, and keeps all that it has. It cannot move them at once either, since the cluster's checkpoints share some. So it
+marks their attempts, and renames an object when it is told to delete it (`server/aside.rs`).
+
+## A catalog that is not yet verified
+
+Long runs of `partition` and `jobs` found four needless waits. The scenario `unverified` now plays each. With the fixes taken out, its cases
+fail in 39 of 39, 40 of 40, 12 of 45 and 8 of 36 seeds, in the order below.
+
+**Two verifications chose the same generation.** One server followed the first, the catalog lost it, and the others began the second without
+that server. It stopped the catalog when it returned, although the operator had recovered. We first blamed a quorum of empty copies, but any cluster could do this.
+
+| option | why not, or why |
+| --- | --- |
+| servers promise a generation before it is used, as in Paxos | a sync and a round more for each verification, and an old disk forgets its promise |
+| a server that objects asks the others to overrule it | on three servers two can never overrule one, and a wrong catalog would be stopped later |
+| **a generation is at least the date** | chosen. Safety still needs only that it rises. A wrong clock can cost a second recovery, as before |
+
+Only the last was built.
+
+**A server answered from an empty disk, and then got its own back.** All had been heard, so no generation began. Now all must also have caught up.
+The price is beyond the promises: if the catalog and *all* disks go back together, and only the disks return, the servers set their copies aside and do not object.
+
+**A slow server was never heard.** It had 1 s to be dialled and to answer. A longer limit would delay every verification with a silent server.
+So when the short one fails, another runs beside the next, with 16 s.
+
+**Ranks waited for a quorum when their coordinator had died, with nothing committed.** A catalog that is not verified may have lost a success.
+But an outcome goes only to an incarnation whose roll call every rank has answered. A rank that has answered only for the present one needs no quorum.
+That exposed a hole, found by reading and not by a seed: a recovery drops outcomes without copies, and was no new incarnation. For roll calls it now is.
+
+**A job that was alive was declared lost** (one seed of `partition` in 3,000). The catalog went back to the middle of a call that had ended. Nobody
+renews such a lease, so maintenance took the job for dead, and its next call got `SHEAF_PEER_LOST`.
+
+| option | why not, or why |
+| --- | --- |
+| let no lease lapse until the catalog is verified | a read or a refusal may end without copies, so a verified catalog can have lost that too |
+| treat such an attempt as a recovery does | a job that really was suspended would be told that the catalog had been restored |
+| **a lease from an earlier incarnation ends only its own call** | chosen (`Run::note_lapse`). A job that is still in that call gets `SHEAF_PEER_LOST`, as before |
+
+Only the last was built. The case `RevivedAttempt` plays it with a verified catalog.
+
+**A save that had lost a race waited for a quorum for 400 s** (one seed of `jobs` in 23,700). It had sent a swap, so we took it that it might have
+committed, and recorded its conflict. But an incarnation that shows no outcome and a changed file can never apply that swap. The conflict is now refused
+like any other that finds no quorum. The same seed then lost its lease during that refusal, so each try renews it.
+
+**A job gave up on the word of an emptied catalog** (seed 2082 of `recovery`). Its commit stored "no record of the job" there, which no server confirmed,
+but the leader's probe for a silent neighbour read that and ended the job. The probe now believes such a record only in a verified catalog that is in use.
+
+A root that writes its address again after a recovery adds nothing to the log, so a restore can lose the address and need no recovery (`old-racks`, seed 768).
+The root therefore also writes it again if the catalog has restarted and has no address for the job.
 
 ## What is left
 
-- A commit waits if the quorum is lost just after its swap, as argued above. So do the ranks if the catalog has restarted, no quorum
-  has been up since, and the coordinator has died or has proposed an outcome.
-- An outcome that saves nothing is given without copies if no quorum can take one, since promise 7 wants it given. If the catalog then
-  loses it, a rank that asks later may get another status. A job whose joining is lost in that way gets `SHEAF_PEER_LOST`.
+- A commit waits if the quorum is lost just after its swap, as argued above. So does any other outcome, if a rank dies in that moment too. So do the
+  ranks if the catalog has restarted, no quorum has been up since, and the coordinator has died or has proposed an outcome.
+  That does not hold for a call that began after a roll call in the new incarnation.
+- A warned rank that finds no record waits for ever if every rank that knew the outcome has ended.
+- If the catalog loses a job that joined without a quorum, all its ranks get `SHEAF_PEER_LOST` from their next call.
 - A small cluster waits for an absent server if the catalog and another server start together, as argued above.
-- A server that was named in `--without` and returns after all gives up what only it had, and logs that. So does one that was away while
-  more disks went back than parity covers, together with the catalog, in a cluster with slack. Nothing merges the two histories.
-- Without a quorum, `sheaf ls` and the status of a refused call can still rest on a change that is not durable. So can a read, in a
-  cluster that has a quorum but too few failure domains up to commit, such as one server of two.
-- A caller counts its quorum in its own cluster file. With one that lacks most servers, its commit is on too few of them until the
-  others have followed, which they do within a second.
+- Nothing merges what was set aside with the cluster's history. A server whose disk is too full to set its copy aside does not catch up until there is room.
+- A separate aggregator places stripes by its own file. Servers check its failure domains against their own files, and only when a link opens.
 - If two histories of one generation may both have been reported, a recovery refuses and asks the operator.
 - A server reads its whole copy into memory to rewrite it, once the changes add up to its size. With 8,000 files that is a few MB.
+- A quorum of empty copies begins no new generation, so that servers with checkpoints can object if the others have only lost their disks. If the catalog
+  is lost before most servers have ever copied it, a server that had therefore stops it on its return, until `sheaf recover` is run. Nothing was saved by then.

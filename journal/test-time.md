@@ -42,6 +42,13 @@ second round, 300 s were the timeout of a test that hung on [a real bug](#a-hang
 With a load of over 200, a second run had two failures besides a stale unit test. A swap of 4 MB in etcd passed Sheaf's limit of 5 s. The MPI-IO tests were running too, and may or may not have been the cause, so the crates' tests now have a round
 to themselves, as they had before. And MPICH's `mpiexec` failed after its job had given the right answer, because the test closed its input just as the job ended. That input now stays open.
 
+## The release build
+
+What ships has no hooks for faults and no overflow checks, so the end-to-end tests now run on it too, as a round of their own. Only the
+command and its end-to-end tests are built for that, at low priority beside the first two rounds. Tests that need hooks are listed as ignored, with the reason.
+Chaos runs, and says that it has no faults at named steps. The build takes 21 minutes of processor time. With a load of over 200 from other work, the round took 386 s with
+ten tests at a time. The whole of `make test` has not been timed since.
+
 ## A hang that the load showed
 
 In an ordinary path, a rank copies inherited bytes under a lock, which is a file. If removing that file failed, a rank that was waiting

@@ -1,0 +1,75 @@
+# The tests that were changed
+
+Someone who wrote none of these changes compared each test at 5b18440 and at cc3a819 with the contract. This was done by reading. Nothing was run.
+Most of the folder's checks were then [made strict again](folder-directories.md), and the end of [review 7](review-7.md) says which. The disks of `crawling` still
+take their calls in order.
+
+## Weaker, and not justified
+
+**A draft may get `SHEAF_CORRUPT` if any checkpoint of its file was ever damaged** (`has_damage`, in `check/history/directories.rs`). Promise 10: damage
+"costs only the checkpoints whose directories hold it". The excuse counts checkpoints that are not the draft's base, and those that expired rounds ago.
+So an open, write or close that fails on a whole base passes for the rest of the seed. An equally strict check requires damage in the draft's base, or in a
+file that the draft's own directory holds. A truncating open needs no bytes of its base. `folder-faults.md` says that `SHEAF_CORRUPT` "needs damage in that
+very directory", which is not true of drafts.
+
+**A save may get `SHEAF_CONFLICT` although no rival commits** (`follow_turns`, in `world/folder/watch.rs`). The contract gives that status when "the number is
+not above the newest, or another job committed first", and to "a running save that was based on a removed one". There are three new cases.
+
+- *After 2 s in the turn.* This is fair if whoever ends the turn goes on to commit. But the check asks neither that, nor who aborted the save. A save that is
+  paused for 2 s may be aborted by a reader, a sweep, itself, or a rival that then fails. Promise 7 says that "one job's trouble does not hold up another's
+  call", which is a reason to end the turn, but a rank counts as dead only after 20 s. An equally strict check requires that a rival commits, or that the
+  base is removed. Otherwise the save must try again. If that is not wanted, the contract must name the case, and the check must require that another job's
+  save or an `rm` was waiting.
+- *A rival records the failure first.* A save that failed for lack of room or of rights is told that "another job changed" the file. The contract has
+  `SHEAF_NO_SPACE` and `SHEAF_DENIED` for those. An equally strict check has no such excuse. The save can record its reason before it aborts itself.
+- *`sheaf rm` ends it.* This is allowed where the save's base is removed. The check also lets it pass for a first save, which has no base, and for an `rm` that
+  dies before it removes anything. Those two need a line in the contract.
+
+**Purges under running jobs spare the description of a save whose outcome is not yet recorded** (`damage_a_checkpoint`, in `folder/people.rs`). No old test
+purged anything, but this exemption hides what looks like a real failure. That description is in `FILE.sheaf/N/`, where promise 10 has no exception.
+`Change::committed` takes an unreadable description for "not committed". So `settle` records a failure while directory N stays as the newest checkpoint.
+Restarts then get `SHEAF_CORRUPT`, and the number cannot be tried again. Promise 2: "A failed attempt never becomes visible." A strict check has no such
+exemption.
+
+**After a purge under a save, any call may get `SHEAF_UNAVAILABLE`** (`Effect::Purged`, in `fault_log/folder.rs`). The purge is logged for the whole folder,
+so for a while it also excuses reads, other jobs and other files. Promise 7: "One job's trouble does not hold up another's call." An equally strict check
+excuses only the attempt whose file was taken.
+
+**`NoTurn` must break `NoMixing`, and only in `flat`.** The bug is new in this round, but what was expected of it shrank twice: 674d217 dropped `segments`,
+and c56a166 changed the promise. The second is right, since a flat file is replaced "never by an older one". The first is not. The turn exists so that two
+rivals do not both commit over one base, which promise 4 and "another job committed first" require. Nothing now shows that the simulator would notice that
+in the default format. An equally strict check has `NoTurn` caught in `segments` too, if need be by a scripted race with one save paused between its look
+at the base and its rename. `docs/guarantees.md` still lists `NoTurn` under promise 2.
+
+**In `crawling`, disks take calls in order.** The first version was never committed, so this rests on the journal and on the comments. The old throttle could
+starve a call without limit, and that is fairly called a hang. But the replacement has no overtaking at all, and real disks have some. The scenario says that
+"a disk that finishes nothing for 4 s has hung", whereas a server times its *oldest* call. So a call that is refused because slow, working disks reorder
+their queues now passes, against promise 7's "the call still succeeds". An equally strict scenario lets each call be overtaken a bounded number of times.
+Also, `refusing.md` says that 2 of 500 seeds never end, and `seeds.rs` requires 500 to pass. That must be mended in the system, and not in the scenario.
+
+## Weaker, but required or allowed by the contract
+
+| change | why |
+| --- | --- |
+| `crawling` has stripes of 4 KiB, not 128 bytes | One write of an index took a disk about a minute, which no real stripe size gives. Promise 7: "A server whose disk hangs counts as paused", and "when too little is left to keep promise 1, the call is refused". The scenario must still reach a minute in which no task ends |
+| In the simulator, a read may get `SHEAF_EXPIRED` if its checkpoint goes meanwhile | Promise 3: "the whole image or an error, also while N is being written, repaired or reclaimed". Promise 11 leaves those who only look no way to hold a checkpoint. That very checkpoint must have gone during the call, and each expiry is judged by itself |
+| In chaos, a load of the newest may get `SHEAF_EXPIRED` (bf0d658) | The same. It holds only in a folder, and only if `keep` later saves may exist. A new test shows that one save fewer, or a cluster of servers, still fails |
+| Late writes may leave stray files in a checkpoint's directory, and a power cut may leave `turn/` | "A file system cannot refuse a replaced writer", which "can reach only files that no checkpoint names". The excuse is wider than its reason: it passes any file named after the root's first part, whoever made it, and `turn/` after any power cut in the seed. It should ask that the writer was dead or replaced |
+| "Exactly `keep`" became "never expires early", and a count after one last save | Under promise 9 a commit and an expiry are separate renames, and under promise 10 "no damage makes Sheaf delete anything". No promise says how soon a checkpoint expires. But only one file is counted, once, so saves that often skip expiry would pass. A count whenever a job leaves without a fault would close that |
+| A draft's revisions are not read back after a power cut | Promise 12: a close commits "nothing that a dead job wrote", and "until then the previous file stays whole". Closes are read back, and must be durable at the moment of success |
+| Purges under running jobs spare the slots of outcomes | Promise 9: `DIR/.sheaf/` "may be deleted whenever no job runs". That is tested between rounds |
+
+## As strict, or stricter
+
+| change | verdict | why |
+| --- | --- | --- |
+| The model skips `TrustsStat` | as strict | The bug is new. It is in `InjectedBug::ALL`, so `seeds.rs` requires the simulator to catch it as a breach of promise 1, "a server whose disk no longer gives back what it stores confirms nothing" |
+| `nor_is_such_a_commit_read_through_a_draft` | stricter | It still forbids an answer from a commit that may not be durable, and still requires the right one afterwards. It now requires an error where any wait passed, and on a second try too. Promise 7: "Once too few servers are left, the error comes within 60 s", and these calls commit nothing |
+| Time limits and excuses on servers | stricter | A call that might fail had no limit, and now has 60 s. A slow server gave any call 240 s. It now gives a refusal nothing, and other calls only the time for which it was slow. A repaired loss excuses nothing, and a domain that still has a server counts as left. One thing is still looser than promise 7: the 60 s start again at each further fault during a shortage |
+| `a_healthy_confirmation_reads_only_one_part` counts one more | as strict | The count is still exact, and still for one part. The added call is the read of a block that promise 1's "gives back what it stores" needs |
+| `ls` in bursts of up to 8 commands | stricter | The 20 to 100 were there to compact a log that is gone. Listings, verifications and exports are now held against the model, and must not write (promise 11) |
+| Chaos in a folder has 64 and 72 faults | stricter | That is still each kind once, with one more step. Every run must now show a conflict |
+| `with_a_damaged_catalog` | stricter | There is no catalog to damage. `folder_damage.rs` removes and flips each file of each checkpoint, in both formats, and requires exactly promise 10's cost. The old layout may be refused, since promise 8 begins "from 0.3 on", and it must be left untouched |
+| `damage_is_never_read` empties the directory | as strict | Promise 10: "A directory that is wholly gone counts as removed", which has its own test. The assertions are the same |
+| Two tests of hangs block on `description` | as strict | They block a call that the command needs, as before, and the assertions are the same |
+| The renamed test in `clients.rs` | as strict | The load is the same. It requires that checkpoint 1 has gone, where it required that of an entry in the log |
