@@ -19,6 +19,7 @@ struct comm {
 struct mode {
     bool is_valid, reads, writes, create, exclusive, truncate, append, delete_on_close, sequential;
     bool has_collective_barriers;
+    uint64_t job;
 };
 
 struct transfer {
@@ -80,10 +81,6 @@ struct description {
     size_t part_count;
     struct number fields[2];
 };
-
-/* Whether SHEAF_PATHS covers a path, and whether this job has uncommitted writes to that. */
-bool core_is_in_paths(const char *path);
-bool core_is_being_written(const char *path);
 
 /* The functions that return an int give zero for success, or else a number that mpi_class() turns
  * into MPI's error class. */

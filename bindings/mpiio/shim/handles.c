@@ -18,7 +18,7 @@ const char *sheaf_name(const char *path) {
 }
 
 bool is_taken_over(const char *path) {
-    return sheaf_name(path) || (path && core_is_in_paths(path));
+    return sheaf_name(path);
 }
 
 /* The list's pointer to the file with this handle, or else the null pointer at the list's end. The
@@ -109,9 +109,8 @@ static int open_core(struct file *file, const char *path) {
     struct comm comm = {MPI_Comm_c2f(file->comm), rank, size, false};
     struct mode mode = read_mode(file->mode);
     mode.has_collective_barriers = file->has_collective_barriers;
-    if (mode.create && !sheaf_name(path))
-        mode.truncate |= !on_all_ranks(file->comm, !take_deferred_truncation(path));
-    return mpi_class(core_open(comm, path, mode, &file->core));
+    mode.job = job_name(file->comm);
+    return mpi_class(core_open(comm, sheaf_name(path), mode, &file->core));
 }
 
 static bool is_intracommunicator(MPI_Comm comm) {
@@ -193,7 +192,7 @@ void finalize_files(void) {
 EXPORT(File_delete, (const char *path, MPI_Info info)) {
     if (!is_taken_over(path)) return NATIVE(File_delete)(path, info);
     if (is_being_created(path)) return MPI_SUCCESS;
-    int class = mpi_class(core_delete(path));
+    int class = mpi_class(core_delete(sheaf_name(path)));
     return class == MPI_SUCCESS ? class : conclude_and_close(open_stand_in(), class);
 }
 

@@ -82,7 +82,7 @@ static int is_pnetcdf(struct dl_phdr_info *object, size_t size __attribute__((un
 static bool defer_truncation(const char *path, void *caller) {
     bool was_asked_about = path == last_asked_about;
     last_asked_about = NULL;
-    if (!was_asked_about || follows_prefix(path) || !core_is_in_paths(path) ||
+    if (!was_asked_about || follows_prefix(path) || true ||
         !dl_iterate_phdr(is_pnetcdf, caller))
         return false;
     free(deferred_truncation);

@@ -57,7 +57,7 @@ static int read_format(MPI_File handle, int *format) {
 /* ncmpi_open calls this first. PnetCDF's own version reads the local file, so for a file in Sheaf,
  * or one that this job is writing, the format is read through MPI-IO instead. */
 int ncmpi_inq_file_format(const char *path, int *format) {
-    if (!sheaf_name(path) && !(path && core_is_being_written(path))) {
+    if (!sheaf_name(path)) {
         __typeof__(ncmpi_inq_file_format) *inquire =
             in_pnetcdf(__func__, __builtin_return_address(0));
         return inquire ? inquire(path, format) : NC_EFILE;

@@ -40,6 +40,11 @@ enum { PREFIX_LENGTH = sizeof SHEAF_PREFIX - 1 };
 const char *sheaf_name(const char *path);
 /* Whether the path has the prefix, or is under SHEAF_PATHS. */
 bool is_taken_over(const char *path);
+/* Collective. A random name that the job's processes share, or zero if MPI cannot give them one. */
+uint64_t job_name(MPI_Comm comm);
+uint64_t random_name(void);
+/* Whether `comm` has every rank of MPI_COMM_WORLD. */
+bool is_whole_job(MPI_Comm comm);
 /* Null unless the handle is that of an open file in Sheaf. */
 struct file *find_file(MPI_File handle);
 /* Closes the files that are still open, and commits those whose writes were all synced. */

@@ -14,7 +14,6 @@ use crate::draft;
 use crate::error::{Class, Result};
 use crate::file::Mode;
 use crate::mpi::Comm;
-use crate::paths::{self, FileLocation, PathFile};
 use crate::view::ViewAccess;
 
 /// What a program has asked to open.
@@ -22,8 +21,6 @@ use crate::view::ViewAccess;
 pub enum FileAddress {
     /// A file that has the prefix `sheaf:`.
     Stored(FileName),
-    /// A file under `SHEAF_PATHS`.
-    Path(FileLocation),
 }
 
 impl FileAddress {
@@ -32,7 +29,6 @@ impl FileAddress {
     pub fn stored(&self) -> Option<&FileName> {
         match self {
             Self::Stored(name) => Some(name),
-            Self::Path(_) => None,
         }
     }
 }
@@ -41,7 +37,6 @@ impl fmt::Display for FileAddress {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Stored(name) => name.fmt(formatter),
-            Self::Path(location) => location.fmt(formatter),
         }
     }
 }
@@ -139,17 +134,8 @@ pub fn open(comm: Comm, name: &FileAddress, mode: Mode) -> Result<Box<dyn FileCo
     Ok(match name {
         FileAddress::Stored(name) => {
             comm.lead(|| check_no_local_namesake(name, mode))?;
-            let location = paths::flat_location(comm, name, mode)?;
-            match location.map(|location| PathFile::open(comm, &location, mode)) {
-                Some(Ok(file)) => Box::new(file),
-                Some(Err(error)) if mode.writes || error.class != Class::NO_SUCH_FILE => {
-                    return Err(error);
-                }
-                // The draft that a reader has found may have just been committed.
-                _ => Box::new(draft::DraftContents::open(comm, name, mode)?),
-            }
+            Box::new(draft::DraftContents::open(comm, name, mode)?)
         }
-        FileAddress::Path(location) => Box::new(PathFile::open(comm, location, mode)?),
     })
 }
 
@@ -176,6 +162,5 @@ fn check_no_local_namesake(name: &FileName, mode: Mode) -> Result<()> {
 pub fn delete(name: &FileAddress) -> Result<()> {
     match name {
         FileAddress::Stored(name) => draft::delete(name),
-        FileAddress::Path(location) => paths::delete(location),
     }
 }

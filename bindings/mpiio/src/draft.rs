@@ -27,7 +27,7 @@ use std::sync::Arc;
 
 use sheaf::RankMemory;
 use sheaf::drafts::{ByteRange, Draft, FIRST_REVISION, FileName, MAX_DEPTH, OpenFlags, RunId};
-use sheaf::drafts::{decode, encode};
+use sheaf::drafts::{Session, decode, encode};
 
 use self::buffer::WriteBuffer;
 use self::order::WriteOrder;
@@ -84,7 +84,7 @@ impl DraftContents {
         let (session, mut owned) = (comm.agree(session())?, None);
         let ticket = comm.lead_with_bytes(|| {
             let Mode { create, exclusive, truncate, writes, .. } = mode;
-            let (store, job) = (session.store(), session.job_draft(name, writes));
+            let (store, job) = (session.store(), Some(Session::job_draft(mode.job, name, writes)));
             let begun = store.draft_in(job, name, OpenFlags { create, exclusive, truncate });
             let (draft, ticket) = session.wait(begun).map_err(|error| match error.into() {
                 Error { class: Class::FILE_IN_USE, .. } => Class::FILE_EXISTS.quietly(),
@@ -329,7 +329,7 @@ impl FileContents for DraftContents {
             return self.publish_to(comm, PublishGoal::Synced);
         }
         self.ahead = ReadAhead::default();
-        self.stored.follow(comm, &self.name)
+        self.stored.follow(comm, &self.name, self.mode.job)
     }
 
     fn sync_for_close(&mut self, comm: Comm) -> Result<()> {

@@ -19,7 +19,6 @@ use crate::error::{Class, Result};
 use crate::file::{Mode, OpenFile, Transfer};
 use crate::handle::{self, StartAt, Whence};
 use crate::mpi::{Comm, Datatype, note_reason};
-use crate::paths::{self, FileLocation};
 use crate::user_buffer::BufferArguments;
 use crate::view::ViewArguments;
 
@@ -57,28 +56,12 @@ fn guarded(body: impl FnOnce() -> Result<()>) -> c_int {
 /// `path` must be a terminated string.
 unsafe fn file_name(path: *const c_char) -> Result<FileAddress> {
     // SAFETY: the caller sees to it.
-    let path = unsafe { CStr::from_ptr(path) }.to_bytes();
-    let Some(name) = path.strip_prefix(b"sheaf:") else {
-        let moved = || Class::BAD_FILE.because("a path has just stopped being one of SHEAF_PATHS");
-        return FileLocation::of(path).map(FileAddress::Path).ok_or_else(moved);
-    };
+    let name = unsafe { CStr::from_ptr(path) }.to_bytes();
     let text =
         str::from_utf8(name).map_err(|_| Class::BAD_FILE.because("a file name is not UTF-8"))?;
     FileName::new(text)
         .map(FileAddress::Stored)
         .map_err(|error| Class::BAD_FILE.because(error.message))
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn core_is_in_paths(path: *const c_char) -> bool {
-    // SAFETY: the shim passes a terminated string.
-    matches!(unsafe { file_name(path) }, Ok(FileAddress::Path(_)))
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn core_is_being_written(path: *const c_char) -> bool {
-    // SAFETY: the shim passes a terminated string.
-    matches!(unsafe { file_name(path) }, Ok(FileAddress::Path(it)) if paths::is_being_written(&it))
 }
 
 #[unsafe(no_mangle)]

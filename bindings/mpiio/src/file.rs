@@ -36,6 +36,8 @@ pub struct Mode {
     pub sequential: bool,
     /// Whether the ranks can publish together at a barrier, which other threads could prevent.
     pub has_collective_barriers: bool,
+    /// A random name that the processes of this job have agreed on through MPI.
+    pub job: u64,
 }
 
 /// Which ranks make a call, and which way its bytes go.

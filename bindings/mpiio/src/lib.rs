@@ -34,7 +34,6 @@ mod layout;
 mod mapped;
 mod memory;
 mod mpi;
-mod paths;
 mod user_buffer;
 mod view;
 

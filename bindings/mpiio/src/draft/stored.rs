@@ -142,11 +142,9 @@ impl StoredBytes {
     }
 
     /// Moves a read-only open on to what its job has synced since.
-    pub fn follow(&mut self, comm: Comm, name: &FileName) -> Result<()> {
-        self.adopt_from(comm, |it| match it.session.job_draft(name, false) {
-            Some(job) => Ok(it.session.wait(it.access.follow(name, job))?),
-            None => Ok(it.revision.clone()),
-        })
+    pub fn follow(&mut self, comm: Comm, name: &FileName, job: u64) -> Result<()> {
+        let job = Session::job_draft(job, name, false);
+        self.adopt_from(comm, |it| Ok(it.session.wait(it.access.follow(name, job))?))
     }
 
     pub fn size(&mut self) -> Result<u64> {

@@ -14,7 +14,6 @@ mod batch;
 mod cache;
 mod direct;
 mod fetch;
-mod launch;
 mod ranges;
 mod session;
 mod stream;

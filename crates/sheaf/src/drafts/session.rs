@@ -15,12 +15,11 @@ use sheaf_core::table::Table;
 use sheaf_core::{FileName, RunId, timeouts};
 use sheaf_net::os::{Runtime, Site};
 use sheaf_net::{Backoff, JoinHandle};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::allowance::Allowance;
 use super::batch::SpanBatch;
 use super::cache::{self, Cache};
-use super::launch::JobLaunch;
 use super::stream::ReadStream;
 use crate::exiting::{block_on, on_a_live_thread};
 use crate::permits::{PermitHolder, TransferPermit, TransferPermits};
@@ -39,7 +38,6 @@ pub struct Session {
     pub(super) stream: Mutex<Option<ReadStream>>,
     /// What is still being done for files that have been closed, the oldest first.
     closing: Mutex<VecDeque<JoinHandle<()>>>,
-    launch: Option<JobLaunch>,
     site: Site,
     settings: Settings,
     // Declared last, so that it is dropped last.
@@ -61,7 +59,7 @@ impl Session {
         let permits = TransferPermits::new(host, name, timeout);
         // The aggregators take permits too, named after the group. Those must not be the same ones.
         let settings = Settings { memory_group: Some(!name), ..settings };
-        let (allowance, launch) = (Allowance::from_env(), JobLaunch::from_env());
+        let allowance = Allowance::from_env();
         let cache = Arc::new(Cache::new(allowance.window));
         Ok(Self {
             store,
@@ -71,7 +69,6 @@ impl Session {
             cache,
             stream: Mutex::default(),
             closing: Mutex::default(),
-            launch,
             site,
             settings,
             runtime,
@@ -105,9 +102,10 @@ impl Session {
         closing.drain(..excess).for_each(|work| self.wait(work));
     }
 
-    /// The name by which the job's opens of `file` find each other, if the launcher names the job.
-    pub fn job_draft(&self, file: &FileName, writes: bool) -> Option<JobDraft> {
-        self.launch.as_ref().map(|launch| launch.draft_of(file, writes))
+    /// The name by which the opens of `file` within one `job` find each other. The job's name must
+    /// be random, so that no other job has ever had it.
+    pub fn job_draft(job: u64, file: &FileName, writes: bool) -> JobDraft {
+        JobDraft { id: RunId(xxh3_64(&encode(&(job, file)))), since: 0, writes }
     }
 
     /// Gives back the memory that is kept only to make later calls faster.

@@ -1,0 +1,145 @@
+/* A random name for the job, by which its separate opens of a file find each other.
+ *
+ * It comes through MPI alone, so no dead job can have had it. A collective call on MPI_COMM_WORLD
+ * would hang in a coupled run where only one program has loaded this library. So one is made only
+ * when all ranks open a file together. Before that, the ranks that need the name elect one of
+ * themselves to choose it, through MPI's name service. */
+#include "shim.h"
+
+#include <inttypes.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/random.h>
+#include <unistd.h>
+
+/* The wait for a rank that is in the middle of an election. After it the job has no name. */
+enum { POLL_MICROSECONDS = 2000, MOST_POLLS = 30000 };
+
+static _Atomic uint64_t known_name;
+
+uint64_t random_name(void) {
+    uint64_t name = 0;
+    while (getrandom(&name, sizeof name, 0) != sizeof name) continue;
+    /* Never zero, and positive for MPI's signed maximum. */
+    return name >> 1 | 1;
+}
+
+/* The name service, as numbers that are each written once, by one rank. Nothing more can be asked
+ * of it: MPICH refuses a second value for a key, and Open MPI overwrites the first. */
+struct board {
+    MPI_Info scope;
+    int ranks;
+    bool has_failed;
+};
+
+enum subject { LEFT_HAS_COME, RIGHT_HAS_COME, WINNING_SIDE, NAME };
+
+static void write_key(char key[64], const struct board *board, long match, enum subject subject) {
+    snprintf(key, 64, "sheaf-%d-%ld-%d", board->ranks, match, subject);
+}
+
+static void post(struct board *board, long match, enum subject subject, uint64_t value) {
+    char key[64], text[MPI_MAX_PORT_NAME];
+    write_key(key, board, match, subject);
+    snprintf(text, sizeof text, "%" PRIu64, value);
+    if (!board->has_failed) board->has_failed = PMPI_Publish_name(key, board->scope, text);
+}
+
+/* Zero if nothing has been posted. */
+static uint64_t look(struct board *board, long match, enum subject subject) {
+    char key[64], text[MPI_MAX_PORT_NAME];
+    write_key(key, board, match, subject);
+    if (board->has_failed || PMPI_Lookup_name(key, board->scope, text) != MPI_SUCCESS) return 0;
+    return strtoull(text, NULL, 10);
+}
+
+static uint64_t await(struct board *board, long match, enum subject subject) {
+    for (int polls = 0; polls < MOST_POLLS && !board->has_failed; polls++) {
+        uint64_t value = look(board, match, subject);
+        if (value) return value;
+        usleep(POLL_MICROSECONDS);
+    }
+    board->has_failed = true;
+    return 0;
+}
+
+/* One match between two sides, either of which may never come. Each posts before it looks, so at
+ * least one sees the other. If both do, the right side yields. */
+static bool wins(struct board *board, long match, bool is_right) {
+    enum { LEFT = 1, RIGHT };
+    post(board, match, is_right ? RIGHT_HAS_COME : LEFT_HAS_COME, true);
+    bool is_alone = !look(board, match, is_right ? LEFT_HAS_COME : RIGHT_HAS_COME);
+    if (!is_right) return is_alone || await(board, match, WINNING_SIDE) == LEFT;
+    post(board, match, WINNING_SIDE, is_alone ? RIGHT : LEFT);
+    return is_alone;
+}
+
+/* A tournament on a binary heap whose leaves are the ranks. Its winner posts the name. */
+static uint64_t elect(struct board *board, int rank) {
+    long place = (long)board->ranks + rank;
+    /* A process comes only once. So this mark is an earlier job's, on a name server that several
+     * jobs share, and so is any name there. */
+    if (look(board, place, LEFT_HAS_COME)) return 0;
+    post(board, place, LEFT_HAS_COME, true);
+    if (!look(board, 0, NAME)) {
+        while (place > 1 && wins(board, place / 2, place % 2)) place /= 2;
+        if (place == 1) post(board, 0, NAME, random_name());
+    }
+    return await(board, 0, NAME);
+}
+
+static MPI_Errhandler swap_handler(MPI_Comm comm, MPI_Errhandler handler) {
+    MPI_Errhandler old;
+    PMPI_Comm_get_errhandler(comm, &old);
+    PMPI_Comm_set_errhandler(comm, handler);
+    return old;
+}
+
+static uint64_t elected_name;
+
+static void hold_election(void) {
+    struct board board = {0};
+    int rank;
+    PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    PMPI_Comm_size(MPI_COMM_WORLD, &board.ranks);
+    PMPI_Info_create(&board.scope);
+    /* Open MPI's word for this job alone. */
+    PMPI_Info_set(board.scope, "range", "nspace");
+
+    /* A key that is missing is an error, which MPI 3 raises on the first and MPI 4 on the second. */
+    MPI_Comm raisers[] = {MPI_COMM_WORLD, MPI_COMM_SELF};
+    MPI_Errhandler handlers[2];
+    for (int i = 0; i < 2; i++) handlers[i] = swap_handler(raisers[i], MPI_ERRORS_RETURN);
+    elected_name = elect(&board, rank);
+    for (int i = 0; i < 2; i++) {
+        PMPI_Comm_set_errhandler(raisers[i], handlers[i]);
+        PMPI_Errhandler_free(&handlers[i]);
+    }
+    PMPI_Info_free(&board.scope);
+}
+
+bool is_whole_job(MPI_Comm comm) {
+    int likeness;
+    PMPI_Comm_compare(comm, MPI_COMM_WORLD, &likeness);
+    return likeness != MPI_UNEQUAL;
+}
+
+uint64_t job_name(MPI_Comm comm) {
+    static pthread_once_t election = PTHREAD_ONCE_INIT;
+    uint64_t name = known_name;
+    PMPI_Allreduce(MPI_IN_PLACE, &name, 1, MPI_INT64_T, MPI_MAX, comm);
+    if (!name) {
+        int rank;
+        PMPI_Comm_rank(comm, &rank);
+        if (is_whole_job(comm)) {
+            name = random_name();
+        } else if (rank == 0) {
+            pthread_once(&election, hold_election);
+            name = elected_name;
+        }
+        PMPI_Bcast(&name, 1, MPI_INT64_T, 0, comm);
+    }
+    if (name) known_name = name;
+    return name;
+}
