@@ -8,7 +8,7 @@
 
 static const char BUFFER_HINT[] = "sheaf_buffer_size";
 
-TAKE_OVER(sync, (MPI_File handle), (handle), mpi_class(core_sync(file->core)))
+TAKE_OVER_BOTH(sync, (MPI_File handle), (handle), mpi_class(core_sync(file->core)), sync_path(file))
 
 /* Hints. */
 
@@ -113,12 +113,19 @@ TAKE_OVER(get_byte_offset, (MPI_File handle, MPI_Offset offset, MPI_Offset *byte
 
 TAKE_OVER(get_size, (MPI_File handle, MPI_Offset *size), (handle, size),
           mpi_class(core_size(file->core, (int64_t *)size)))
-TAKE_OVER(set_size, (MPI_File handle, MPI_Offset size), (handle, size),
-          mpi_class(core_resize(file->core, size, false)))
-TAKE_OVER(preallocate, (MPI_File handle, MPI_Offset size), (handle, size),
-          mpi_class(core_resize(file->core, size, true)))
-TAKE_OVER(get_amode, (MPI_File handle, int *mode), (handle, mode),
-          (*mode = file->mode, MPI_SUCCESS))
+TAKE_OVER_ACCESS(set_size, (MPI_File handle, MPI_Offset size), (handle, size),
+                 mpi_class(core_resize(file->core, size, false)), true, true, &(int64_t){size})
+TAKE_OVER_ACCESS(preallocate, (MPI_File handle, MPI_Offset size), (handle, size),
+                 mpi_class(core_resize(file->core, size, true)), true, true, NULL)
+
+/* MPI has not been told if a draft is to be deleted at the close. */
+static int get_amode(struct file *file, int *mode) {
+    *mode = file->mode;
+    return MPI_SUCCESS;
+}
+
+TAKE_OVER_BOTH(get_amode, (MPI_File handle, int *mode), (handle, mode), get_amode(file, mode),
+               get_amode(file, mode))
 TAKE_OVER(get_group, (MPI_File handle, MPI_Group *group), (handle, group),
           PMPI_Comm_group(file->comm, group))
 TAKE_OVER(set_atomicity, (MPI_File handle, int is_atomic), (handle, is_atomic),

@@ -3,7 +3,9 @@
 
 #include <stdatomic.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
 
 int mpi_class(int outcome) {
     /* In the order of src/error.rs. */
@@ -61,6 +63,44 @@ int conclude(MPI_File handle, int class) {
     PMPI_File_call_errhandler(handle, class);
     handled_code = outer;
     return class;
+}
+
+MPI_File open_stand_in(void) {
+    const char *folder = getenv("TMPDIR");
+    char path[4096];
+    snprintf(path, sizeof path, "%s/sheaf-XXXXXX", folder && *folder ? folder : "/tmp");
+    MPI_File handle = MPI_FILE_NULL;
+    int descriptor = mkstemp(path);
+    if (descriptor < 0) {
+        fprintf(stderr, "sheaf: cannot make %s: %m; see TMPDIR\n", path);
+        return handle;
+    }
+    NATIVE(File_open)(MPI_COMM_SELF, path, MPI_MODE_RDONLY, MPI_INFO_NULL, &handle);
+#ifdef MPICH
+    /* MPICH 4.0 takes no reference to the error handler that a file inherits, yet drops one at the
+     * close. Getting the handler takes the missing reference. */
+    MPI_Errhandler referenced;
+    if (handle != MPI_FILE_NULL) PMPI_File_get_errhandler(handle, &referenced);
+#endif
+    close(descriptor);
+    unlink(path);
+    return handle;
+}
+
+int conclude_and_close(MPI_File stand_in, int class) {
+    class = conclude(stand_in, class);
+    if (stand_in != MPI_FILE_NULL) NATIVE(File_close)(&stand_in);
+    return class;
+}
+
+int fail_without_file(int class) {
+    return conclude_and_close(open_stand_in(), class);
+}
+
+int fail_with_handler(MPI_Errhandler handler, int class) {
+    MPI_File stand_in = open_stand_in();
+    if (stand_in != MPI_FILE_NULL) PMPI_File_set_errhandler(stand_in, handler);
+    return conclude_and_close(stand_in, class);
 }
 
 /* In MPICH, a call returns the code as its error handler has changed it. MPI_File_call_errhandler

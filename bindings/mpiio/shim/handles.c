@@ -1,13 +1,9 @@
-/* Opening, closing and deleting, and the list of the files that are open. */
+/* Routing each open, and the list of the files that are open and Sheaf's. */
 #include "shim.h"
 
 #include <pthread.h>
-#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <unistd.h>
-
-_Thread_local enum creation next_creation;
 
 /* The oldest first, so that ranks list the files that they share in the same order. */
 static struct file *files;
@@ -15,10 +11,6 @@ static pthread_rwlock_t files_lock = PTHREAD_RWLOCK_INITIALIZER;
 
 const char *sheaf_name(const char *path) {
     return path && strncmp(path, SHEAF_PREFIX, PREFIX_LENGTH) == 0 ? path + PREFIX_LENGTH : NULL;
-}
-
-bool is_taken_over(const char *path) {
-    return sheaf_name(path);
 }
 
 /* The list's pointer to the file with this handle, or else the null pointer at the list's end. The
@@ -36,9 +28,13 @@ static struct file *find_open_or_finalized(MPI_File handle) {
     return file;
 }
 
+static bool is_open(const struct file *file) {
+    return file->core || file->path;
+}
+
 struct file *find_file(MPI_File handle) {
     struct file *file = find_open_or_finalized(handle);
-    return file && file->core ? file : NULL;
+    return file && is_open(file) ? file : NULL;
 }
 
 static void set_link(MPI_File handle, struct file *const *to) {
@@ -47,122 +43,97 @@ static void set_link(MPI_File handle, struct file *const *to) {
     pthread_rwlock_unlock(&files_lock);
 }
 
-/* Opens a stand-in (see shim.h), which has the default error handler for files. Gives MPI_FILE_NULL
- * if it cannot be made. */
-static MPI_File open_stand_in(void) {
-    const char *folder = getenv("TMPDIR");
-    char path[4096];
-    snprintf(path, sizeof path, "%s/sheaf-XXXXXX", folder && *folder ? folder : "/tmp");
-    MPI_File handle = MPI_FILE_NULL;
-    int descriptor = mkstemp(path);
-    if (descriptor < 0) {
-        fprintf(stderr, "sheaf: cannot make %s: %m; see TMPDIR\n", path);
-        return handle;
-    }
-    NATIVE(File_open)(MPI_COMM_SELF, path, MPI_MODE_RDONLY, MPI_INFO_NULL, &handle);
-#ifdef MPICH
-    /* MPICH 4.0 takes no reference to the error handler that a file inherits, yet drops one at the
-     * close. Getting the handler takes the missing reference. */
-    MPI_Errhandler referenced;
-    if (handle != MPI_FILE_NULL) PMPI_File_get_errhandler(handle, &referenced);
-#endif
-    close(descriptor);
-    unlink(path);
-    return handle;
-}
-
-static int conclude_and_close(MPI_File stand_in, int class) {
-    class = conclude(stand_in, class);
-    if (stand_in != MPI_FILE_NULL) NATIVE(File_close)(&stand_in);
-    return class;
-}
-
-static struct mode read_mode(int bits) {
-    int access = bits & (MPI_MODE_RDONLY | MPI_MODE_WRONLY | MPI_MODE_RDWR);
-    bool is_valid = access == MPI_MODE_WRONLY || access == MPI_MODE_RDWR ||
-                    (access == MPI_MODE_RDONLY && !(bits & (MPI_MODE_CREATE | MPI_MODE_EXCL)));
-    return (struct mode){
-        .is_valid = is_valid && !(access == MPI_MODE_RDWR && bits & MPI_MODE_SEQUENTIAL),
-        .reads = access != MPI_MODE_WRONLY,
-        .writes = access != MPI_MODE_RDONLY,
-        .create = bits & MPI_MODE_CREATE,
-        .exclusive = (bits & MPI_MODE_CREATE && bits & MPI_MODE_EXCL) || next_creation == NEW,
-        .truncate = next_creation == EMPTIED,
-        .append = bits & MPI_MODE_APPEND,
-        .delete_on_close = bits & MPI_MODE_DELETE_ON_CLOSE,
-        .sequential = bits & MPI_MODE_SEQUENTIAL,
-    };
-}
-
-static bool on_all_ranks(MPI_Comm comm, int holds) {
-    PMPI_Allreduce(MPI_IN_PLACE, &holds, 1, MPI_INT, MPI_LAND, comm);
-    return holds;
-}
-
-/* Fills in a file that has its communicator and its stand-in. */
-static int open_core(struct file *file, const char *path) {
-    int rank, size, threads;
-    PMPI_Comm_rank(file->comm, &rank);
-    PMPI_Comm_size(file->comm, &size);
-    PMPI_Query_thread(&threads);
-    file->has_collective_barriers = on_all_ranks(file->comm, threads != MPI_THREAD_MULTIPLE);
-    struct comm comm = {MPI_Comm_c2f(file->comm), rank, size, false};
-    struct mode mode = read_mode(file->mode);
-    mode.has_collective_barriers = file->has_collective_barriers;
-    mode.job = job_name(file->comm);
-    return mpi_class(core_open(comm, sheaf_name(path), mode, &file->core));
-}
-
 static bool is_intracommunicator(MPI_Comm comm) {
     int is_inter = comm == MPI_COMM_NULL;
     if (!is_inter) PMPI_Comm_test_inter(comm, &is_inter);
     return !is_inter;
 }
 
+MPI_Comm private_copy(MPI_Comm comm) {
+    PMPI_Comm_dup(comm, &comm);
+    PMPI_Comm_set_errhandler(comm, MPI_ERRORS_ARE_FATAL);
+    return comm;
+}
+
+struct route route_together(MPI_Comm comm, const char *path) {
+    struct route route = {LEFT_TO_MPI, ""};
+    if (!path || !is_intracommunicator(comm)) return route;
+    int rank;
+    PMPI_Comm_rank(comm, &rank);
+    if (rank == 0) find_route(path, &route);
+    PMPI_Bcast(&route, sizeof route, MPI_BYTE, 0, comm);
+    return route;
+}
+
+static int open_by_route(struct file *file, MPI_Comm comm, const char *path, MPI_Info info) {
+    struct route route = route_together(comm, path);
+    if (route.kind == REFUSED) return fail_without_file(MPI_ERR_BAD_FILE);
+    if (route.kind == LEFT_TO_MPI) return NATIVE(File_open)(comm, path, file->mode, info, &file->handle);
+    count_file(file->tally, MATCHED);
+
+    int clobber = take_deferred_clobber(path);
+    PMPI_Allreduce(MPI_IN_PLACE, &clobber, 1, MPI_INT, MPI_MAX, comm);
+    /* With the prefix each rank gives its own name, so that a difference is noticed. */
+    if (route.kind == STORED)
+        return open_stored(file, comm, sheaf_name(path) ?: route.name, info, clobber);
+    file->is_to_be_emptied = clobber == TRUNCATE;
+    return open_path(file, comm, path, info, clobber);
+}
+
 EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI_File *handle)) {
-    if (!is_taken_over(path)) return NATIVE(File_open)(comm, path, mode, info, handle);
-    *handle = MPI_FILE_NULL;
-    struct file opened = {.mode = mode, .elementary = MPI_BYTE, .tile = MPI_BYTE};
-    opened.representation = "native";
-    opened.handle = open_stand_in();
-    if (!is_intracommunicator(comm)) return conclude_and_close(opened.handle, MPI_ERR_COMM);
+    if (sheaf_name(path) && !is_intracommunicator(comm)) return fail_without_file(MPI_ERR_COMM);
+    if (!path || !is_intracommunicator(comm)) return NATIVE(File_open)(comm, path, mode, info, handle);
+    /* All ranks are here, so all have loaded this library. */
+    if (is_whole_job(comm)) meet_whole_job(comm);
 
-    PMPI_Comm_dup(comm, &opened.comm);
-    PMPI_Comm_set_errhandler(opened.comm, MPI_ERRORS_ARE_FATAL);
-    struct file *file = malloc(sizeof *file);
-    bool is_ready = on_all_ranks(opened.comm, file && opened.handle != MPI_FILE_NULL);
-    int class = is_ready ? open_core(&opened, path) : MPI_ERR_IO;
-    if (class != MPI_SUCCESS) {
-        free(file);
-        PMPI_Comm_free(&opened.comm);
-        return conclude_and_close(opened.handle, class);
+    int rank, size;
+    PMPI_Comm_rank(comm, &rank);
+    PMPI_Comm_size(comm, &size);
+    struct file opened = {.handle = MPI_FILE_NULL, .mode = mode, .tally = tally_of(path)};
+    opened.group = (struct group){.rank = rank, .count = size};
+    opened.is_main_handle = pnetcdf_call == OPENING;
+    int code = open_by_route(&opened, comm, path, info);
+    *handle = opened.handle;
+    if (code != MPI_SUCCESS) return code;
+
+    if (is_open(&opened)) {
+        struct file *file = allocate(1, sizeof *file);
+        *file = opened;
+        set_link(file->handle, &file);
+    } else if (rank == 0 && !(mode & MPI_MODE_RDONLY)) {
+        count_file(opened.tally, WRITTEN_BY_MPI);
     }
-    *file = opened;
-    take_hints(file, info);
-    set_link(file->handle, &file);
-    *handle = file->handle;
-    return MPI_SUCCESS;
+    if (opened.is_to_be_emptied && (code = PMPI_File_set_size(*handle, 0)) != MPI_SUCCESS)
+        PMPI_File_close(handle);
+    return code;
 }
 
-static void free_handles(struct file *file) {
-    complete_requests();
-    PMPI_Comm_free(&file->comm);
-    drop_type(file->elementary);
-    drop_type(file->tile);
+/* The same on all the ranks of a file, and for all the handles on one draft. */
+static uint64_t draft_of(const struct file *file) {
+    return file->core ? core_draft(file->core) : path_draft(file->path);
 }
 
-static int close_open_file(struct file *file) {
-    int class = conclude_and_close(file->handle, mpi_class(core_close(file->core)));
-    free_handles(file);
-    return class;
+/* Whether this process has another handle that was opened by the same path. */
+static bool has_twin(const struct file *file) {
+    pthread_rwlock_rdlock(&files_lock);
+    struct file *other = files;
+    while (other && !(is_open(other) && other->tally == file->tally)) other = other->next;
+    pthread_rwlock_unlock(&files_lock);
+    return other;
 }
 
 EXPORT(File_close, (MPI_File *handle)) {
     struct file *file = handle ? find_open_or_finalized(*handle) : NULL;
     if (!file) return NATIVE(File_close)(handle);
     set_link(file->handle, &file->next);
+    /* PnetCDF closes each rank's own handle, and then the one that the ranks share. Only a rank that
+     * is alone may decide by itself to leave the commit to that. */
+    bool is_second_handle = !file->is_main_handle && file->group.count == 1;
+    bool is_one_of_several = pnetcdf_call == CLOSING && is_second_handle && has_twin(file);
     /* An exit handler may come after MPI_Finalize, when any call to MPI would abort. */
-    int class = file->core ? close_open_file(file) : file->final_class;
+    int class = file->core   ? close_stored(file, is_one_of_several)
+                : file->path ? close_path(file, is_one_of_several)
+                             : file->final_class;
     free(file);
     *handle = MPI_FILE_NULL;
     return class;
@@ -173,27 +144,25 @@ EXPORT(File_close, (MPI_File *handle)) {
 static struct file *next_to_finalize(void) {
     struct file *lowest = NULL;
     for (struct file *file = files; file; file = file->next)
-        if (file->core && (!lowest || core_draft(file->core) < core_draft(lowest->core)))
-            lowest = file;
+        if (is_open(file) && (!lowest || draft_of(file) < draft_of(lowest))) lowest = file;
     return lowest;
 }
 
-/* No other thread may be using MPI by now. The stand-ins are left to MPI, whose own I/O layer may
- * already have shut down. */
+/* No other thread may be using MPI by now. */
 void finalize_files(void) {
-    for (struct file *file; (file = next_to_finalize());) {
-        file->final_class = mpi_class(core_finalize(file->core));
-        file->core = NULL;
-        free_handles(file);
-    }
+    for (struct file *file; (file = next_to_finalize());)
+        file->final_class = file->core ? finalize_stored(file) : finalize_path(file);
     core_finish();
 }
 
 EXPORT(File_delete, (const char *path, MPI_Info info)) {
-    if (!is_taken_over(path)) return NATIVE(File_delete)(path, info);
-    if (is_being_created(path)) return MPI_SUCCESS;
-    int class = mpi_class(core_delete(sheaf_name(path)));
-    return class == MPI_SUCCESS ? class : conclude_and_close(open_stand_in(), class);
+    struct route route = route_together(MPI_COMM_SELF, path);
+    if (route.kind == LEFT_TO_MPI) return NATIVE(File_delete)(path, info);
+    if (route.kind == REFUSED) return fail_without_file(MPI_ERR_BAD_FILE);
+    if (defer_clobber_in_create(path, REMOVE)) return MPI_SUCCESS;
+    if (route.kind == ORDINARY) return delete_path(path, info);
+    int class = mpi_class(core_delete(route.name));
+    return class == MPI_SUCCESS ? class : fail_without_file(class);
 }
 
 /* MPI promises that one rank sees another's writes only after a sync. HDF5 makes do with a

@@ -17,6 +17,7 @@
 enum { POLL_MICROSECONDS = 2000, MOST_POLLS = 30000 };
 
 static _Atomic uint64_t known_name;
+static _Atomic bool has_met, has_won;
 
 uint64_t random_name(void) {
     uint64_t name = 0;
@@ -84,7 +85,8 @@ static uint64_t elect(struct board *board, int rank) {
     post(board, place, LEFT_HAS_COME, true);
     if (!look(board, 0, NAME)) {
         while (place > 1 && wins(board, place / 2, place % 2)) place /= 2;
-        if (place == 1) post(board, 0, NAME, random_name());
+        has_won = place == 1;
+        if (has_won) post(board, 0, NAME, random_name());
     }
     return await(board, 0, NAME);
 }
@@ -96,9 +98,8 @@ static MPI_Errhandler swap_handler(MPI_Comm comm, MPI_Errhandler handler) {
     return old;
 }
 
-static uint64_t elected_name;
-
-static void hold_election(void) {
+/* Runs `errand` for this rank, with MPI's errors returned. */
+static uint64_t at_board(uint64_t errand(struct board *board, int rank)) {
     struct board board = {0};
     int rank;
     PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -111,12 +112,18 @@ static void hold_election(void) {
     MPI_Comm raisers[] = {MPI_COMM_WORLD, MPI_COMM_SELF};
     MPI_Errhandler handlers[2];
     for (int i = 0; i < 2; i++) handlers[i] = swap_handler(raisers[i], MPI_ERRORS_RETURN);
-    elected_name = elect(&board, rank);
+    uint64_t result = errand(&board, rank);
     for (int i = 0; i < 2; i++) {
         PMPI_Comm_set_errhandler(raisers[i], handlers[i]);
         PMPI_Errhandler_free(&handlers[i]);
     }
     PMPI_Info_free(&board.scope);
+    return result;
+}
+
+static void hold_election(void) {
+    uint64_t name = at_board(elect);
+    if (name) known_name = name;
 }
 
 bool is_whole_job(MPI_Comm comm) {
@@ -125,21 +132,44 @@ bool is_whole_job(MPI_Comm comm) {
     return likeness != MPI_UNEQUAL;
 }
 
-uint64_t job_name(MPI_Comm comm) {
-    static pthread_once_t election = PTHREAD_ONCE_INIT;
+/* All ranks that know a name know the same one. */
+static uint64_t known_to_any(MPI_Comm comm) {
     uint64_t name = known_name;
     PMPI_Allreduce(MPI_IN_PLACE, &name, 1, MPI_INT64_T, MPI_MAX, comm);
-    if (!name) {
-        int rank;
-        PMPI_Comm_rank(comm, &rank);
-        if (is_whole_job(comm)) {
-            name = random_name();
-        } else if (rank == 0) {
-            pthread_once(&election, hold_election);
-            name = elected_name;
-        }
-        PMPI_Bcast(&name, 1, MPI_INT64_T, 0, comm);
-    }
     if (name) known_name = name;
     return name;
+}
+
+void meet_whole_job(MPI_Comm comm) {
+    if (has_met) return;
+    if (!known_to_any(comm)) {
+        uint64_t name = random_name();
+        PMPI_Bcast(&name, 1, MPI_UINT64_T, 0, comm);
+        known_name = name;
+    }
+    has_met = true;
+}
+
+bool has_met_whole_job(void) {
+    return has_met;
+}
+
+uint64_t job_name(MPI_Comm comm) {
+    static pthread_once_t election = PTHREAD_ONCE_INIT;
+    uint64_t name = known_to_any(comm);
+    if (name) return name;
+    int rank;
+    PMPI_Comm_rank(comm, &rank);
+    if (rank == 0) pthread_once(&election, hold_election);
+    return known_to_any(comm);
+}
+
+static uint64_t look_for_name(struct board *board, int rank __attribute__((unused))) {
+    return look(board, 0, NAME);
+}
+
+bool speaks_for_job(void) {
+    int rank;
+    PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    return has_won || (rank == 0 && !at_board(look_for_name));
 }

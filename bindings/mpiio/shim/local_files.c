@@ -1,7 +1,8 @@
-/* Keeps PnetCDF from clobbering the local file NAME when it creates sheaf:NAME.
+/* Keeps PnetCDF from destroying a local file as it creates one of Sheaf's.
  *
- * PnetCDF steps over the prefix, and calls truncate or unlink on the rest of the same string.
- * Under SHEAF_PATHS the same calls would destroy the previous checkpoint before there is a new one.
+ * To clobber, it calls truncate or unlink before it opens. For an ordinary path that would destroy
+ * the previous version before there is a new one, so the open does it, to the draft. For sheaf:NAME,
+ * PnetCDF may step over the prefix, and hit the unrelated local file NAME.
  * Every other call of those functions is passed on. */
 #include "shim.h"
 
@@ -16,22 +17,36 @@ _Thread_local const char *being_created;
 
 /* The string that this thread last asked `access` about. */
 static _Thread_local const char *last_asked_about;
-static _Thread_local char *deferred_truncation;
+static _Thread_local struct {
+    enum clobber clobber;
+    char *path;
+} deferred;
 
-const char *without_prefix(const char *path) {
+/* The path as PnetCDF may give it to the operating system: what follows its first colon. */
+static const char *without_prefix(const char *path) {
     const char *colon = strchr(path, ':');
     return colon ? colon + 1 : path;
 }
 
-bool is_being_created(const char *path) {
-    return being_created && strcmp(without_prefix(path), being_created) == 0;
+static bool is_same_file(const char *given, const char *path) {
+    return strcmp(given, path) == 0 || strcmp(without_prefix(given), path) == 0;
 }
 
-bool take_deferred_truncation(const char *path) {
-    bool is_deferred = deferred_truncation && strcmp(without_prefix(path), deferred_truncation) == 0;
-    free(deferred_truncation);
-    deferred_truncation = NULL;
-    return is_deferred;
+static bool defer(const char *path, enum clobber clobber) {
+    free(deferred.path);
+    deferred.clobber = clobber;
+    return (deferred.path = strdup(path));
+}
+
+bool defer_clobber_in_create(const char *path, enum clobber clobber) {
+    return being_created && is_same_file(being_created, path) && defer(path, clobber);
+}
+
+enum clobber take_deferred_clobber(const char *path) {
+    bool is_deferred = deferred.path && is_same_file(path, deferred.path);
+    free(deferred.path);
+    deferred.path = NULL;
+    return is_deferred ? deferred.clobber : NO_CLOBBER;
 }
 
 int access(const char *path, int mode) {
@@ -82,17 +97,17 @@ static int is_pnetcdf(struct dl_phdr_info *object, size_t size __attribute__((un
 static bool defer_truncation(const char *path, void *caller) {
     bool was_asked_about = path == last_asked_about;
     last_asked_about = NULL;
-    if (!was_asked_about || follows_prefix(path) || true ||
-        !dl_iterate_phdr(is_pnetcdf, caller))
+    if (!was_asked_about || follows_prefix(path) || !dl_iterate_phdr(is_pnetcdf, caller))
         return false;
-    free(deferred_truncation);
-    return (deferred_truncation = strdup(path));
+    struct route route;
+    find_route(path, &route);
+    return route.kind != LEFT_TO_MPI && defer(path, TRUNCATE);
 }
 
 /* Whether a call that would destroy `path` must not be made. If so, `result` is its result. */
 static bool is_spared(const char *path, bool empties, void *caller, int *result) {
     if (!path) return false;
-    if ((being_created && strcmp(path, being_created) == 0) ||
+    if (defer_clobber_in_create(path, empties ? TRUNCATE : REMOVE) ||
         (empties && defer_truncation(path, caller))) {
         *result = 0;
         return true;

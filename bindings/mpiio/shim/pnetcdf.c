@@ -1,6 +1,8 @@
-/* The two functions in which PnetCDF goes round MPI-IO, and asks the local file system instead. */
+/* The places in which PnetCDF goes round MPI-IO, and uses the local file system instead. */
 #include "shim.h"
 
+#include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 
 /* From pnetcdf.h, which need not be installed. */
@@ -20,19 +22,76 @@ static void *in_pnetcdf(const char *name, void *caller) {
     return function;
 }
 
-/* NC_NOCLOBBER and NC_CLOBBER are carried out when Sheaf opens the file's draft, through
- * next_creation. PnetCDF itself is always told to clobber, so that it does not fail on finding a
- * local file, and local_files.c keeps it from destroying that file. Under SHEAF_PATHS the local
- * file is the previous checkpoint. */
+_Thread_local enum creation next_creation;
+_Thread_local enum pnetcdf_call pnetcdf_call;
+
+/* From version 1.15 on, PnetCDF writes through a driver of its own unless it has this hint. The
+ * variable also reaches a PnetCDF that is linked statically, and its last value for a hint wins.
+ * It is set whatever the other settings say, because ranks with different drivers would hang. */
+__attribute__((constructor)) static void choose_mpi_driver(void) {
+    static const char hint[] = "nc_driver=mpiio";
+    const char *given = getenv("PNETCDF_HINTS") ?: "";
+    size_t length = strlen(given);
+    if (length >= strlen(hint) && strcmp(given + length - strlen(hint), hint) == 0) return;
+    char *hints;
+    if (asprintf(&hints, "%s%s%s", given, length ? ";" : "", hint) < 0) return;
+    setenv("PNETCDF_HINTS", hints, true);
+    free(hints);
+}
+
+/* For a stored file, NC_NOCLOBBER and NC_CLOBBER are carried out when Sheaf opens its draft. PnetCDF
+ * itself is always told to clobber, so that it does not fail on finding a local file. For any file of
+ * Sheaf's, local_files.c keeps it from destroying what is at the path. */
 int ncmpi_create(MPI_Comm comm, const char *path, int mode, MPI_Info info, int *id) {
     __typeof__(ncmpi_create) *create = in_pnetcdf(__func__, __builtin_return_address(0));
     if (!create) return NC_EFILE;
-    if (!is_taken_over(path)) return create(comm, path, mode, info, id);
-    next_creation = mode & NC_NOCLOBBER ? NEW : EMPTIED;
-    being_created = without_prefix(path);
-    int status = create(comm, path, mode & ~NC_NOCLOBBER, info, id);
-    next_creation = AS_THE_MODE_SAYS;
+    /* The program may have set its own hints since this library was loaded. */
+    choose_mpi_driver();
+    struct route route = route_together(comm, path);
+    if (route.kind == LEFT_TO_MPI) return create(comm, path, mode, info, id);
+    if (route.kind == REFUSED) return NC_EFILE;
+    if (route.kind == STORED) {
+        next_creation = mode & NC_NOCLOBBER ? NEW : EMPTIED;
+        mode &= ~NC_NOCLOBBER;
+    }
+    being_created = path;
+    pnetcdf_call = OPENING;
+    int status = create(comm, path, mode, info, id);
+    pnetcdf_call = NO_CALL;
     being_created = NULL;
+    next_creation = AS_THE_MODE_SAYS;
+    /* If PnetCDF has failed before its open, a later open must not clobber. */
+    take_deferred_clobber(path);
+    return status;
+}
+
+int ncmpi_open(MPI_Comm comm, const char *path, int mode, MPI_Info info, int *id) {
+    __typeof__(ncmpi_open) *open = in_pnetcdf(__func__, __builtin_return_address(0));
+    if (!open) return NC_EFILE;
+    choose_mpi_driver();
+    pnetcdf_call = OPENING;
+    int status = open(comm, path, mode, info, id);
+    pnetcdf_call = NO_CALL;
+    return status;
+}
+
+/* PnetCDF 1.15 removes the local file itself. */
+int ncmpi_delete(const char *path, MPI_Info info) {
+    if (route_together(MPI_COMM_SELF, path).kind != STORED) {
+        __typeof__(ncmpi_delete) *delete = in_pnetcdf(__func__, __builtin_return_address(0));
+        return delete ? delete(path, info) : NC_EFILE;
+    }
+    int class = PMPI_File_delete(path, info);
+    return class == MPI_SUCCESS ? NC_NOERR : class == MPI_ERR_NO_SUCH_FILE ? NC_ENOENT : NC_EFILE;
+}
+
+/* After independent calls each rank has a second handle. All are to be committed at one stroke. */
+int ncmpi_close(int id) {
+    __typeof__(ncmpi_close) *close = in_pnetcdf(__func__, __builtin_return_address(0));
+    if (!close) return NC_EFILE;
+    pnetcdf_call = CLOSING;
+    int status = close(id);
+    pnetcdf_call = NO_CALL;
     return status;
 }
 
@@ -54,10 +113,18 @@ static int read_format(MPI_File handle, int *format) {
     return NC_NOERR;
 }
 
-/* ncmpi_open calls this first. PnetCDF's own version reads the local file, so for a file in Sheaf,
- * or one that this job is writing, the format is read through MPI-IO instead. */
+/* ncmpi_open calls this first. PnetCDF's own version reads the local file. So a stored file is read
+ * through MPI-IO instead, and one that this job is writing is read from its draft. */
 int ncmpi_inq_file_format(const char *path, int *format) {
-    if (!sheaf_name(path)) {
+    /* PnetCDF allows this call without MPI. */
+    int is_running;
+    PMPI_Initialized(&is_running);
+    struct route route = {LEFT_TO_MPI, ""};
+    if (path && is_running) find_route(path, &route);
+    if (route.kind != STORED) {
+        char draft[4096];
+        if (route.kind == ORDINARY && path_of_draft(path, job_name(MPI_COMM_SELF), draft))
+            path = draft;
         __typeof__(ncmpi_inq_file_format) *inquire =
             in_pnetcdf(__func__, __builtin_return_address(0));
         return inquire ? inquire(path, format) : NC_EFILE;

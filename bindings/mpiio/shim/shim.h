@@ -1,8 +1,10 @@
 /* Taking over MPI's functions.
  *
- * The handle of a file in Sheaf is a real one of MPI's, a stand-in that is open on an empty file.
+ * The handle of a stored file is a real one of MPI's, a stand-in that is open on an empty file.
  * So Fortran's handles and error handlers work as they are. Every other function that takes a
- * handle must be taken over, or it would act on the stand-in. */
+ * handle must be taken over, or it would act on the stand-in.
+ *
+ * The handle of an ordinary path is MPI's own, and its calls are passed on: see paths.c. */
 #ifndef SHEAF_MPIIO_SHIM_H
 #define SHEAF_MPIIO_SHIM_H
 
@@ -11,14 +13,26 @@
 #include <mpi.h>
 
 #include "core.h"
+#include "routing.h"
 
 struct file {
     MPI_File handle;
-    /* Null once MPI_Finalize has closed the file, with `final_class` as the result. */
+    /* A stored file has the first, and an ordinary path the second. Both are null once
+     * MPI_Finalize has closed the file, with `final_class` as the result. */
     struct core_file *core;
+    struct path_handle *path;
     int final_class;
     MPI_Comm comm;
+    struct group group;
     int mode;
+    uintptr_t tally;
+    /* Whether it was opened by ncmpi_create or ncmpi_open, and is no second handle of PnetCDF's. */
+    bool is_main_handle;
+    /* Whether PnetCDF has been kept from emptying the ordinary file before this open. */
+    bool is_to_be_emptied;
+
+    /* The rest is only for a stored file. */
+
     /* Whether the file's ranks may publish together at a barrier. That is so if none has
      * MPI_THREAD_MULTIPLE, since no other call on the file can then race with the barrier. */
     bool has_collective_barriers;
@@ -38,21 +52,62 @@ enum { PREFIX_LENGTH = sizeof SHEAF_PREFIX - 1 };
 
 /* The name within Sheaf, or null if the path is not Sheaf's. */
 const char *sheaf_name(const char *path);
-/* Whether the path has the prefix, or is under SHEAF_PATHS. */
-bool is_taken_over(const char *path);
+/* Collective. The first rank's route for the path. The others may lack its settings. */
+struct route route_together(MPI_Comm comm, const char *path);
+/* Null unless the handle is that of an open file which is stored or protected. */
+struct file *find_file(MPI_File handle);
+/* Closes the files that are still open, and commits those whose writes were all synced. */
+void finalize_files(void);
+/* A duplicate, on which an error ends the job. */
+MPI_Comm private_copy(MPI_Comm comm);
+
+/* stored.c and paths.c. An open sets the file's handle if it succeeds. */
+int open_stored(struct file *file, MPI_Comm comm, const char *name, MPI_Info info, enum clobber);
+int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info, enum clobber);
+int close_stored(struct file *file, bool is_one_of_several);
+int close_path(struct file *file, bool is_one_of_several);
+int finalize_stored(struct file *file);
+int finalize_path(struct file *file);
+int sync_path(struct file *file);
+int delete_path(const char *path, MPI_Info info);
+/* Around a call of MPI's on an ordinary path. If the first fails, that call must not be made. */
+int before_access(struct file *file, struct transfer transfer, const int64_t *size);
+int after_change(struct file *file, int code);
+
+/* job.c */
+
 /* Collective. A random name that the job's processes share, or zero if MPI cannot give them one. */
 uint64_t job_name(MPI_Comm comm);
 uint64_t random_name(void);
 /* Whether `comm` has every rank of MPI_COMM_WORLD. */
 bool is_whole_job(MPI_Comm comm);
-/* Null unless the handle is that of an open file in Sheaf. */
-struct file *find_file(MPI_File handle);
-/* Closes the files that are still open, and commits those whose writes were all synced. */
-void finalize_files(void);
+/* Collective over such a `comm`. From then on the job has a name, and is known to have this library
+ * on every rank. */
+void meet_whole_job(MPI_Comm comm);
+bool has_met_whole_job(void);
+/* In a job that has not met, true for the rank that chose its name, or else for rank zero. */
+bool speaks_for_job(void);
+
+/* summary.c */
+enum fate { MATCHED, COMMITTED, WRITTEN_BY_MPI, FATES };
+uintptr_t tally_of(const char *path);
+void count_file(uintptr_t tally, enum fate fate);
+void print_summary(void);
+
+/* errors.c */
+
+/* Opens a stand-in, which has the default error handler for files. Gives MPI_FILE_NULL if it cannot
+ * be made. */
+MPI_File open_stand_in(void);
+int conclude_and_close(MPI_File stand_in, int class);
+/* For an error that has no open file: calls the default handler for files, or the given one. */
+int fail_without_file(int class);
+int fail_with_handler(MPI_Errhandler handler, int class);
 /* MPI's class for what a function of core.h returned. */
 int mpi_class(int outcome);
 /* Has the error handler called, if `class` is an error, and gives it back. */
 int conclude(MPI_File handle, int class);
+
 /* Fills in the status of a transfer, unless it is ignored. */
 void report(uint64_t moved, MPI_Status *status);
 /* Starts a nonblocking collective call. */
@@ -69,20 +124,19 @@ void take_hints(struct file *file, MPI_Info info);
 MPI_Datatype keep_type(MPI_Datatype datatype);
 void drop_type(MPI_Datatype datatype);
 
-/* Set by ncmpi_create: whether the next file that this thread opens must be emptied, or must not
- * exist yet, besides what its mode says. */
+/* pnetcdf.c and local_files.c */
+
+/* Set by ncmpi_create: whether the next stored file that this thread opens must be emptied, or must
+ * not exist yet, besides what its mode says. */
 enum creation { AS_THE_MODE_SAYS, EMPTIED, NEW };
 extern _Thread_local enum creation next_creation;
-
-/* The path as PnetCDF gives it to the operating system: what follows its first colon. */
-const char *without_prefix(const char *path);
-/* The file that this thread is having PnetCDF create, without any prefix, or null. */
+extern _Thread_local enum pnetcdf_call { NO_CALL, OPENING, CLOSING } pnetcdf_call;
+/* The path of Sheaf's that this thread is having PnetCDF create, or null. */
 extern _Thread_local const char *being_created;
-/* Whether PnetCDF is about to create this path, and so must be kept from destroying it first. */
-bool is_being_created(const char *path);
-/* Whether a statically linked PnetCDF has just been kept from emptying this path. Asking clears
- * that record. */
-bool take_deferred_truncation(const char *path);
+/* If PnetCDF is about to create this path, leaves `clobber` to its open, and returns true. */
+bool defer_clobber_in_create(const char *path, enum clobber clobber);
+/* What PnetCDF has just been kept from doing to this path. Asking clears that record. */
+enum clobber take_deferred_clobber(const char *path);
 
 /* The function of this name that the program would have called without this library. */
 #define NEXT(function)                                                                            \
@@ -105,12 +159,25 @@ bool take_deferred_truncation(const char *path);
  * so that a profiler that comes later still sees the call. */
 #define BOTH_NAMES(define, name, ...) define(MPI_##name, __VA_ARGS__) define(PMPI_##name, __VA_ARGS__)
 
-/* Takes over a function with a `handle`. If that is Sheaf's, `action` is done with its `file`. */
-#define TAKE_OVER(name, parameters, arguments, action)                                            \
+/* Takes over a function with a `handle`. For a stored `file` it does `action`. For an ordinary path
+ * it does `on_path`, and otherwise it calls MPI. */
+#define TAKE_OVER_BOTH(name, parameters, arguments, action, on_path)                              \
     EXPORT(File_##name, parameters) {                                                             \
         struct file *file = find_file(handle);                                                    \
-        return file ? conclude(handle, action) : NATIVE(File_##name) arguments;                   \
+        if (!file) return NATIVE(File_##name) arguments;                                          \
+        return file->core ? conclude(handle, action) : on_path;                                   \
     }
+
+/* For a function that touches no bytes of the file. */
+#define TAKE_OVER(name, parameters, arguments, action)                                            \
+    TAKE_OVER_BOTH(name, parameters, arguments, action, NATIVE(File_##name) arguments)
+
+/* For a function that reads the file or `writes` it. `size` is null unless it sets the size. */
+#define TAKE_OVER_ACCESS(name, parameters, arguments, action, writes, together, size)             \
+    TAKE_OVER_BOTH(name, parameters, arguments, action,                                           \
+                   before_access(file, (struct transfer){writes, together}, size)                 \
+                       ?: (writes ? after_change(file, NATIVE(File_##name) arguments)             \
+                                  : NATIVE(File_##name) arguments))
 
 /* MPI 4 has a second function wherever there is a count, for counts past an int. */
 #if MPI_VERSION >= 4

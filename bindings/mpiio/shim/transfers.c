@@ -72,26 +72,32 @@ static int end_split(struct file *file, MPI_Status *status) {
 #define CALL(writes, together, offset, is_shared)                                                  \
     ((struct call){{writes, together}, offset, is_shared, {buffer, count, MPI_Type_c2f(type)}})
 
+/* Whether the ranks of an ordinary path may wait for each other in a call of this form. */
+#define MAY_WAIT_blocking true
+#define MAY_WAIT_nonblocking false
+
 #define AT_POINTER(name, Count, Buffer, writes, together, is_shared, form, Result)                 \
-    TAKE_OVER(name,                                                                                \
-              (MPI_File handle, Buffer buffer, Count count, MPI_Datatype type, Result *result),    \
-              (handle, buffer, count, type, result),                                               \
-              form(file, CALL(writes, together, NULL, is_shared), result))
+    TAKE_OVER_ACCESS(                                                                              \
+        name, (MPI_File handle, Buffer buffer, Count count, MPI_Datatype type, Result *result),    \
+        (handle, buffer, count, type, result),                                                     \
+        form(file, CALL(writes, together, NULL, is_shared), result), writes,                       \
+        together && MAY_WAIT_##form, NULL)
 #define AT_OFFSET(name, Count, Buffer, writes, together, is_shared, form, Result)                  \
-    TAKE_OVER(name,                                                                                \
-              (MPI_File handle, MPI_Offset at, Buffer buffer, Count count, MPI_Datatype type,      \
-               Result *result),                                                                    \
-              (handle, at, buffer, count, type, result),                                           \
-              form(file, CALL(writes, together, &(int64_t){at}, is_shared), result))
+    TAKE_OVER_ACCESS(name,                                                                         \
+                     (MPI_File handle, MPI_Offset at, Buffer buffer, Count count,                  \
+                      MPI_Datatype type, Result *result),                                          \
+                     (handle, at, buffer, count, type, result),                                    \
+                     form(file, CALL(writes, together, &(int64_t){at}, is_shared), result),        \
+                     writes, together && MAY_WAIT_##form, NULL)
 #define BEGIN_AT_POINTER(name, Count, Buffer, writes, is_shared)                                   \
-    TAKE_OVER(name, (MPI_File handle, Buffer buffer, Count count, MPI_Datatype type),              \
-              (handle, buffer, count, type),                                                       \
-              begin_split(file, CALL(writes, true, NULL, is_shared)))
+    TAKE_OVER_ACCESS(name, (MPI_File handle, Buffer buffer, Count count, MPI_Datatype type),       \
+                     (handle, buffer, count, type),                                                \
+                     begin_split(file, CALL(writes, true, NULL, is_shared)), writes, true, NULL)
 #define BEGIN_AT_OFFSET(name, Count, Buffer, writes, is_shared)                                    \
-    TAKE_OVER(name,                                                                                \
-              (MPI_File handle, MPI_Offset at, Buffer buffer, Count count, MPI_Datatype type),     \
-              (handle, at, buffer, count, type),                                                   \
-              begin_split(file, CALL(writes, true, &(int64_t){at}, is_shared)))
+    TAKE_OVER_ACCESS(                                                                              \
+        name, (MPI_File handle, MPI_Offset at, Buffer buffer, Count count, MPI_Datatype type),     \
+        (handle, at, buffer, count, type),                                                         \
+        begin_split(file, CALL(writes, true, &(int64_t){at}, is_shared)), writes, true, NULL)
 #define END(name, Buffer)                                                                          \
     TAKE_OVER(name, (MPI_File handle, Buffer buffer, MPI_Status *status),                          \
               (handle, buffer, status), end_split(file, status))

@@ -44,7 +44,7 @@ impl TransferArguments<'_> {
     }
 }
 
-fn guarded(body: impl FnOnce() -> Result<()>) -> c_int {
+pub fn guarded(body: impl FnOnce() -> Result<()>) -> c_int {
     let result = catch_unwind(AssertUnwindSafe(body)).unwrap_or(Err(Class::INTERNAL.quietly()));
     let Err(error) = result else { return 0 };
     error.print();

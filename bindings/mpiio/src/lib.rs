@@ -34,6 +34,7 @@ mod layout;
 mod mapped;
 mod memory;
 mod mpi;
+mod routing;
 mod user_buffer;
 mod view;
 

@@ -1,15 +1,13 @@
 """A job under SHEAF_PATHS is killed, paused or refused at each of its changes to the file system."""
 
-import itertools
 import os
-import shutil
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from rig import BUILD, CLIENTS, TIMEOUT, Rig, library
-from test_paths import MIB, PathRig, Writers
+from rig import CLIENTS, TIMEOUT, library
+from test_paths import MIB, PathRig
 
 OLD = b"old" * MIB
 # What path_writer.c is given. Each of two ranks changes a part of one chunk, and a third is left.
@@ -27,6 +25,8 @@ class Trial:
         self.file.write_bytes(OLD)
         settings = [f"LD_PRELOAD={library(mpi)}:{rig.dir}/trap.so", f"TRAP={trap}"]
         settings += [f"TRAP_LOG={self.log}", f"TRAP_FOLDER={self.dir}"]
+        if rig.keeps_inode:
+            os.link(self.file, self.dir.with_suffix(".twin"))
         self.job = rig.launch(mpi, 2, "env", *settings, "./client", self.file, *arguments)
 
     def calls(self):
@@ -37,7 +37,10 @@ class Trial:
         return calls and "\nState:\tT" in Path(f"/proc/{calls[-1][2]}/status").read_text()
 
 
-class Crashes(PathRig):
+class Trials(PathRig):
+    # A file with a second name keeps its inode, and that is replaced by a copy for a while.
+    keeps_inode = False
+
     def setUp(self):
         super().setUp()
         self.env["OMPI_MCA_odls_base_sigkill_timeout"] = "0"
@@ -59,6 +62,8 @@ class Crashes(PathRig):
             return "o"
         return "n" if read(trial.file) == read(self.whole.file) else "?"
 
+
+class Clobbering(Trials):
     def clobbers(self, mpi, compiler, *flags, **how):
         self.compile(compiler, "clobber.c", *flags)
         found = self.at_each_step(mpi, 0, "kill", [], lambda trial: self.survivor(trial, **how))
@@ -92,6 +97,8 @@ class Crashes(PathRig):
             self.assertEqual(printed.split(), ["NC_NOERR"])
             self.assertTrue((self.dir / "file").read_bytes() == OLD)
 
+
+class Updates(Trials):
     def assert_holds(self, trial, expected):
         found = trial.file.read_bytes()
         if found != expected:
@@ -120,8 +127,8 @@ class Crashes(PathRig):
 
         # A loss of power also needs these in order: the last write, a sync, the rename, a sync.
         calls = [(call, os.path.basename(path)) for call, path, _ in self.whole.calls()]
-        at = calls.index(("rename", "file"))
-        changes = ["pwrite64", "copy_file_range", "ftruncate64", "fchmod", "fsync"]
+        at = len(calls) - 1 - calls[::-1].index(("rename", "file"))
+        changes = ["pwrite", "pwrite64", "copy_file_range", "ftruncate64", "fchmod", "fsync"]
         self.assertEqual([call for call, _ in calls[:at] if call in changes][-1], "fsync")
         self.assertEqual(calls[at + 1], ("fsync", self.whole.dir.name))
 
@@ -144,64 +151,25 @@ class Crashes(PathRig):
         self.assertRegex("".join(self.at_each_step("mpich", 0, "stop", UPDATE, check)), "^s+i+s+$")
 
     def test_an_update_is_refused_a_call(self):
-        def check(trial):
-            (outcome,) = set(self.finish(trial.job).split())
-            expected = UPDATED if outcome == "success" else OLD
-            self.assert_holds(trial, expected)
-            return outcome
-
         self.compile("mpicc.mpich", "path_writer.c")
         for rank in [0, 1]:
-            self.assertIn("other", self.at_each_step("mpich", rank, "fail", UPDATE, check))
+            self.assertIn("other", self.at_each_step("mpich", rank, "fail", UPDATE, self.outcome))
 
-
-class FullDisk(Writers):
-    def test_a_dead_jobs_draft_makes_room_for_every_kind_of_write(self):
-        self.succeeds("cc", "-shared", "-fPIC", CLIENTS / "trap.c", "-o", "trap.so")
-        self.succeeds("mpicc.mpich", CLIENTS / "columns.c", "-o", "columns")
-        trap = [f"LD_PRELOAD={library('mpich')}:{self.dir}/trap.so", "TRAP=0 0 full"]
-        # The first begins by copying from the old file. The last is exchanged.
-        writers = [[self.client, "state", "a", 0, 8], [self.client, "blocks", "a", 0, 8]]
-        for writer in [*writers, ["./columns", "tiny", 1000, "blocking"]]:
-            with self.subTest(writer):
-                self.file.write_bytes(OLD)
-                self.crash("dead")
-                self.age(120)
-                hog = next(self.dir.glob(".sheaf*/*/new/*"))
-                settings = [*trap, f"TRAP_FOLDER={self.dir}", f"TRAP_HOG={hog}"]
-                self.assertNotIn("no-space", self.job("mpich", 2, "env", *settings, *writer))
-                self.assertEqual(self.leftovers(), [])
-
-
-class FlatCrashes(Rig):
-    folder_format = "flat"
-
-    def trial(self, step):
-        """Kills rank 0 of an update in a store of its own. Says what is left, or that it ended first."""
-        store, log = self.dir / f"store-{step}", self.dir / f"{step}.log"
-        store.mkdir()
-        within = ["env", f"SHEAF_STORE={store}"]
-        self.succeeds(*within, BUILD / "sheaf", "import", "old", "file")
-        trap = [f"LD_PRELOAD={library('mpich')}:{self.dir}/trap.so", f"TRAP=0 {step} kill"]
-        trap += [f"TRAP_LOG={log}", f"TRAP_FOLDER={store}"]
-        job = self.launch("mpich", 2, *within, *trap, "./client", "sheaf:file", *UPDATE)
-        job.communicate(timeout=TIMEOUT)
-        self.assertIn((store / "file").read_bytes(), [OLD, UPDATED])
-        printed = self.job("mpich", 1, *within, "./client", "sheaf:file", "b", 0, 2)
-        self.assertEqual(printed.split(), ["success"])
-        self.succeeds(*within, BUILD / "sheaf", "verify", "file")
-        self.assertEqual(os.listdir(store / ".sheaf/open"), [])
-        found = {OLD[2:]: "o", UPDATED[2:]: "n"}.get((store / "file").read_bytes()[2:], "?")
-        shutil.rmtree(store)
-        return found if job.returncode else found.upper()
-
-    def test_an_update_is_killed_and_the_next_job_carries_on(self):
-        self.succeeds("cc", "-shared", "-fPIC", CLIENTS / "trap.c", "-o", "trap.so")
+    def test_a_call_is_stale_or_acts_and_fails_or_is_sent_twice(self):
         self.compile("mpicc.mpich", "path_writer.c")
-        (self.dir / "old").write_bytes(OLD)
-        found, steps = "", itertools.count()
-        with ThreadPoolExecutor(6) as pool:
-            while found == found.lower():
-                found += "".join(pool.map(self.trial, itertools.islice(steps, 12)))
-        # The catalog's threads make the number of steps vary a little.
-        self.assertRegex(found, "^o{20}[on]+n[nN]*$")
+        for action in ["stale", "late", "twice"]:
+            self.at_each_step("mpich", 0, action, UPDATE, self.outcome)
+
+    def test_empty_directories_are_removed_at_any_moment(self):
+        self.compile("mpicc.mpich", "path_writer.c")
+        outcomes = self.at_each_step("mpich", 0, "tidy", UPDATE, self.outcome)
+        self.assertEqual(set(outcomes), {"success"})
+
+    def outcome(self, trial):
+        (outcome,) = set(self.finish(trial.job).split())
+        self.assert_holds(trial, UPDATED if outcome == "success" else OLD)
+        return outcome
+
+
+class UpdatesThatKeepTheInode(Updates):
+    keeps_inode = True

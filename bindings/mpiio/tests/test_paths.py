@@ -2,10 +2,11 @@
 
 import os
 import signal
+import struct
+import subprocess
 import sys
-import time
 
-from rig import MPIS, Rig, library
+from rig import LAUNCH, MPIS, TIMEOUT, Rig, library
 
 MIB = 1 << 20
 
@@ -14,7 +15,18 @@ class PathRig(Rig):
     has_paths = True
 
     def leftovers(self):
-        return sorted(path.name for path in self.dir.rglob(".sheaf*"))
+        """All that the layer has left, its directories included."""
+        tops = list(self.dir.rglob("sheaf-incomplete"))
+        return sorted(str(path) for top in tops for path in [top, *top.rglob("*")])
+
+    def drafts(self, name="state"):
+        return sorted(self.dir.glob(f"sheaf-incomplete/{name}.{'?' * 16}"))
+
+    def said(self, job):
+        """What a job that must succeed prints, and the layer's lines on standard error."""
+        output, errors = job.communicate(timeout=TIMEOUT)
+        self.assertEqual(job.returncode, 0, errors)
+        return set(output.split()), [it for it in errors.splitlines() if it.startswith("sheaf:")]
 
 
 class Clients(PathRig):
@@ -53,7 +65,7 @@ class Clients(PathRig):
         for mpi in MPIS:
             self.job(mpi, 4, self.compile(f"mpicc.{mpi}", "path_handles.c"))
             self.assertEqual(self.leftovers(), [])
-            self.succeeds("rm", "each", "last", "seen")
+            self.succeeds("rm", "each", "last", "seen", "kept", "header")
 
     def test_an_open_that_fails_does_not_drop_what_another_has_closed(self):
         self.job("mpich", 2, self.compile("mpicc.mpich", "failed_open.c", "-rdynamic"))
@@ -79,9 +91,6 @@ class Clients(PathRig):
         self.job("openmpi", 4, sys.executable, "-c", script)
 
     def test_random_calls_match_an_image_in_memory(self):
-        if self.mounts:
-            # CephFS takes several milliseconds for each piece that has a gap after it.
-            self.env["MOST_PIECES"] = "100"
         for seed, mpi in enumerate(MPIS, 1):
             self.job(mpi, 4, self.compile(f"mpicc.{mpi}", "path_model.c", "-O2"), seed, 150, "model")
             self.succeeds("rm", "model")
@@ -95,25 +104,20 @@ class Writers(PathRig):
     def write(self, path, letter, start, length, *before):
         return set(self.job("mpich", 2, *before, self.client, path, letter, start, length).split())
 
-    def begin(self, path, letter, start, length):
+    def begin(self, path, letter, start, length, *settings):
         """Has a job write, and wait before it closes. Gives it, and rank 0's process."""
-        job = self.launch("mpich", 2, "env", "WAIT=1", self.client, path, letter, start, length)
+        writer = [self.client, path, letter, start, length]
+        job = self.launch("mpich", 2, "env", "WAIT=1", *settings, *writer)
         return job, int(job.stdout.readline())
 
     def close(self, job):
         job.stdin.write("\n")
         return set(self.finish(job).split())
 
-    def crash(self, path):
-        job, victim = self.begin(path, "x", 0, MIB)
-        os.kill(victim, signal.SIGKILL)
+    def crash(self, path, *settings, how=signal.SIGKILL):
+        job, victim = self.begin(path, "x", 0, MIB, *settings)
+        os.kill(victim, how)
         job.wait()
-
-    def age(self, seconds=3600):
-        """Makes all drafts look as if they had been silent for so long."""
-        for hidden in self.dir.glob(".sheaf*"):
-            for path in [hidden, *hidden.rglob("*")]:
-                os.utime(path, (time.time() - seconds,) * 2, follow_symlinks=False)
 
 
 class Promises(Writers):
@@ -213,35 +217,140 @@ class Promises(Writers):
         printed = self.job("openmpi", 1, sys.executable, "-c", script)
         self.assertEqual((printed, self.file.read_text()), ("failed\n", "before"))
 
-    def test_a_dead_jobs_draft_goes_with_the_next_close_or_with_age(self):
-        self.crash("state")
-        self.crash("never-again")
-        live, _ = self.begin("live", "a", 0, 2)
-        self.write("state", "b", 0, 2)
-        self.assertEqual((self.file.read_text(), len(self.leftovers())), ("bb", 2))
-        self.assertEqual(self.close(live), {"success"})
-        self.age()
-        self.write("state", "c", 0, 2)
-        self.assertEqual(self.leftovers(), [])
-        self.assertFalse((self.dir / "never-again").exists())
-
-    def test_a_job_that_was_taken_for_dead_commits_nothing(self):
+    def test_other_hard_links_see_the_new_bytes_as_they_would_without_sheaf(self):
         self.file.write_text("before")
-        job, owner = self.begin("state", "a", 0, 2)
-        os.kill(owner, signal.SIGSTOP)
-        self.age()
-        self.write("other", "b", 0, 2)
-        os.kill(owner, signal.SIGCONT)
-        self.assertEqual((self.close(job), self.file.read_text()), ({"other"}, "before"))
+        os.link(self.file, self.dir / "twin")
+        job, _ = self.begin("state", "a", 0, 2)
+        self.assertEqual(self.file.read_text(), "before")
+        self.assertEqual(self.close(job), {"success"})
+        self.assertEqual((self.file.read_text(), self.leftovers()), ("aafore", []))
+        self.assertTrue(self.file.samefile(self.dir / "twin"))
 
-    def test_a_job_does_not_join_the_draft_of_a_dead_one_with_its_name(self):
-        self.env["SHEAF_JOB"] = "again"
-        dead = self.start("env", "WAIT=1", *self.alone("state", "x", 0, 4))
+    def test_removing_empty_directories_does_not_disturb_an_open_file(self):
+        job, _ = self.begin("state", "a", 0, 2)
+        self.succeeds("find", ".", "-type", "d", "-empty", "-delete")
+        self.assertEqual((self.close(job), self.file.read_text()), ({"success"}, "aa"))
+
+    def test_a_close_fails_if_the_user_has_removed_the_draft(self):
+        self.file.write_text("before")
+        job, _ = self.begin("state", "a", 0, 2)
+        self.succeeds("rm", "-r", "sheaf-incomplete")
+        self.assertEqual((self.close(job), self.file.read_text()), ({"in-use"}, "before"))
+
+    def test_an_access_control_list_gives_the_owning_group_no_more_than_it_had(self):
+        if self.mounts:
+            self.skipTest("ceph-fuse has no access control lists")
+        # The owner and user 1234 may write. The group may only look, although the mask is rwx.
+        entries = [(1, 7, -1), (2, 7, 1234), (4, 5, -1), (16, 7, -1), (32, 0, -1)]
+        acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+        self.file.write_text("before")
+        for path in [self.dir, self.file]:
+            os.setxattr(path, "system.posix_acl_access", acl)
+        job, _ = self.begin("state", "a", 0, 2)
+        for path in [*self.drafts(), self.dir / "sheaf-incomplete", self.dir / "sheaf-incomplete/.state"]:
+            self.assertEqual(os.getxattr(path, "system.posix_acl_access"), acl, path)
+        self.assertEqual(self.close(job), {"success"})
+        self.assertEqual(os.getxattr(self.file, "system.posix_acl_access"), acl)
+
+
+class DeadJobs(Writers):
+    def next_job(self):
+        return self.said(self.launch("mpich", 2, self.client, "state", "b", 0, 2))
+
+    def test_what_was_synced_stays_in_sight_until_the_user_removes_it(self):
+        for how, settings in [(signal.SIGKILL, []), (signal.SIGTERM, ["APART=1"])]:
+            self.file.write_text("before")
+            self.crash("state", "SYNC=1", *settings, how=how)
+            (draft,) = self.drafts()
+            self.assertEqual(self.file.read_text(), "before")
+            for _ in range(2):
+                outcomes, said = self.next_job()
+                self.assertEqual((outcomes, self.file.read_text()), ({"success"}, "bbfore"))
+                self.assertEqual(len([line for line in said if draft.name in line]), 1, said)
+                self.assertTrue(draft.read_bytes() == b"x" * MIB)
+            draft.unlink()
+            self.assertEqual(self.next_job()[1], ["sheaf: 1 file committed, 0 left to MPI"])
+            self.assertEqual(self.leftovers(), [])
+
+    def test_what_was_never_synced_is_named_and_goes_with_the_next_commit(self):
+        self.crash("state")
+        self.crash("another")
+        (draft,) = self.drafts()
+        self.assertIn(draft.name, self.next_job()[1][0])
+        self.assertEqual((self.file.read_text(), self.drafts()), ("bb", []))
+        self.assertEqual(len(self.drafts("another")), 1)
+
+    def test_a_second_try_in_one_batch_script_commits_only_its_own_bytes(self):
+        self.env.update(SHEAF_JOB="again", SLURM_JOB_ID="7", SLURM_PROCID="0", SLURM_NTASKS="1")
+        alone = ["env", f"LD_PRELOAD={library('mpich')}", self.client, "state"]
+        dead = self.start("env", "WAIT=1", "SYNC=1", *alone, "x", 0, 4)
         os.kill(int(dead.stdout.readline()), signal.SIGKILL)
         dead.wait()
-        self.succeeds(*self.alone("state", "b", 0, 2))
-        self.assertEqual((self.file.read_text(), self.leftovers()), ("bb", []))
+        self.assertEqual(self.succeeds(*alone, "b", 0, 2), "success\n")
+        self.assertEqual(self.file.read_text(), "bb")
 
-    def alone(self, *arguments):
-        """A job of one rank, which no launcher names."""
-        return ["env", f"LD_PRELOAD={library('mpich')}", self.client, *arguments]
+    def test_launches_that_look_alike_share_nothing_even_while_both_live(self):
+        self.env.update(SHEAF_JOB="again", MPIEXEC_PORT_RANGE="15000:15100")
+        first, _ = self.begin("state", "x", 0, 8, "APART=1", "SYNC=1")
+        self.assertEqual(self.write("state", "b", 0, 2, "env", "APART=1"), {"success"})
+        self.assertEqual(self.file.read_text(), "bb")
+        self.assertNotIn("success", self.close(first))
+        self.assertEqual((self.file.read_text(), self.drafts()[0].read_text()), ("bb", "x" * 8))
+
+
+class Settings(Writers):
+    def lines(self, *settings, path="state"):
+        job = self.launch("mpich", 2, "env", *settings, self.client, path, "a", 0, 2)
+        outcomes, said = self.said(job)
+        self.assertEqual((outcomes, (self.dir / path).read_text()), ({"success"}, "aa"))
+        return said
+
+    def test_a_pattern_chooses_the_files_and_one_line_counts_them(self):
+        pattern = "SHEAF_PATHS=rst_*"
+        self.assertEqual(self.lines(pattern, path="rst_1"), ["sheaf: 1 file committed, 0 left to MPI"])
+        (line,) = self.lines(pattern, path="history")
+        self.assertRegex(line, "^sheaf: no file matched .*; 1 left to MPI$")
+        self.assertEqual(self.lines(pattern, "SHEAF_LOG=error"), [])
+        (line,) = self.lines("APART=1")
+        self.assertRegex(line, "^sheaf: as rank [01] saw it, ")
+        self.assertRegex(self.lines("APART=1", "SHEAF_EVERY_RANK=1")[0], "^sheaf: [12] files? committed")
+
+    def test_ranks_follow_the_first_if_the_setting_reaches_only_some(self):
+        for lacking, counted in [(1, "1 file committed"), (0, "no file matched")]:
+            unset = f'[ $PMI_RANK = {lacking} ] && unset SHEAF_PATHS; exec "$@"'
+            (line,) = self.lines("sh", "-c", unset, "sh")
+            self.assertIn(counted, line)
+
+    def test_a_file_that_cannot_be_protected_is_left_to_mpi_with_one_notice(self):
+        (self.dir / "sheaf-incomplete").symlink_to(self.dir / "elsewhere", target_is_directory=True)
+        (self.dir / "elsewhere").mkdir()
+        notice, counts = self.lines()
+        self.assertIn("state is left to MPI", notice)
+        self.assertEqual(counts, "sheaf: 0 files committed, 1 left to MPI")
+        self.assertEqual(os.listdir(self.dir / "elsewhere"), [])
+        (self.dir / "sheaf-incomplete").unlink()
+        self.assertIn("is left to MPI", self.lines(path="n" * 240)[0])
+
+    def test_in_a_coupled_run_one_program_may_load_the_layer(self):
+        """Its ranks each open the file alone. The other program takes any message for its own."""
+        for mpi in MPIS:
+            client = self.compile(f"mpicc.{mpi}", "coupled.c")
+            loaded = ["-n", 5, "env", f"LD_PRELOAD={library(mpi)}", client, mpi]
+            for first, second in [(["-n", 2, client], loaded), (loaded, ["-n", 2, client])]:
+                _, said = self.said(self.start(*LAUNCH[mpi], *first, ":", *second))
+                self.assertEqual((len(said), self.leftovers()), (1, []), said)
+                (self.dir / mpi).unlink()
+
+    def test_a_name_server_that_jobs_share_gives_no_second_job_a_name(self):
+        server = self.start("hydra_nameserver", "-port", 15200 + os.getpid() % 800)
+        address = f"localhost:{server.args[-1]}"
+        is_up = lambda: subprocess.run(["ss", "-Hltn", f"sport = :{server.args[-1]}"], capture_output=True).stdout
+        self.eventually("the name server listened", is_up)
+        writer = ["env", "APART=1", f"LD_PRELOAD={library('mpich')}", self.client, "state"]
+        launch = ["mpiexec.mpich", "-nameserver", address, "-n", 2]
+        dead = self.start(*launch, "env", "WAIT=1", "SYNC=1", *writer, "x", 0, 8)
+        os.kill(int(dead.stdout.readline()), signal.SIGKILL)
+        dead.wait()
+        outcomes, said = self.said(self.start(*launch, *writer, "b", 0, 2))
+        self.assertEqual((outcomes, self.file.read_text()), ({"success"}, "bb"))
+        self.assertIn("SHEAF_EVERY_RANK", "".join(said))

@@ -1,6 +1,6 @@
 /* failed_open: rank 1's own open of "file" fails while rank 0 closes its own, which has written.
  *
- * This program takes over open64. Rank 1's open stops at the draft's bytes, and then is refused. */
+ * This program takes over open. Rank 1's open stops at the draft, and then is refused. */
 #define _GNU_SOURCE
 #include "check.h"
 #include <dlfcn.h>
@@ -11,11 +11,12 @@ static void meet(void) {
     MPI_Allreduce(MPI_IN_PLACE, &(int){0}, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
 }
 
-int refusing_open(const char *path, int flags, int mode) __asm__("open64");
+int refusing_open(const char *path, int flags, int mode) __asm__("open");
 int refusing_open(const char *path, int flags, int mode) {
-    if (rank != 1 || !strstr(path, "/new/") || flags & O_CREAT)
-        return ((__typeof__(refusing_open) *)dlsym(RTLD_NEXT, "open64"))(path, flags, mode);
-    meet(), meet();
+    if (rank != 1 || !strstr(path, "sheaf-incomplete/file."))
+        return ((__typeof__(refusing_open) *)dlsym(RTLD_NEXT, "open"))(path, flags, mode);
+    static int has_met;
+    if (!has_met++) meet();
     return errno = EMFILE, -1;
 }
 
@@ -29,7 +30,6 @@ int main(void) {
     if (rank == 0) {
         meet();
         OK(MPI_File_close(&file));
-        meet();
     } else {
         CHECK(MPI_File_open(MPI_COMM_SELF, "file", mode, MPI_INFO_NULL, &file) != MPI_SUCCESS);
     }

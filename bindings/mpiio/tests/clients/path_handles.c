@@ -48,23 +48,53 @@ static void each_rank_opens_by_itself(void) {
     for (int at = 0; at < TURNS * RANKS; at++) CHECK(peek("each", at * 50000) == at + 1);
 }
 
-static void the_last_close_commits(void) {
+static void the_first_close_commits_and_the_others_write_in_place(void) {
     MPI_File file = opened(MPI_COMM_SELF, "last", CREATE);
-    put(file, 4 * rank, rank + 1);
+    MPI_Barrier(WORLD);
+    CHECK(access("last", F_OK) != 0);
     for (int turn = 0; turn < RANKS; turn++) {
         MPI_Barrier(WORLD);
-        CHECK(access("last", F_OK) != 0);
-        MPI_Barrier(WORLD);
+        if (turn == rank) put(file, 4 * rank, rank + 1);
         if (turn == rank) OK(MPI_File_close(&file));
+        MPI_Barrier(WORLD);
+        for (int at = 0; at <= turn; at++) CHECK(peek("last", 4 * at) == at + 1);
     }
-    MPI_Barrier(WORLD);
-    for (int at = 0; at < RANKS; at++) CHECK(peek("last", 4 * at) == at + 1);
 }
 
-static void sync_barrier_sync(MPI_File file) {
-    OK(MPI_File_sync(file));
+/* As VTK's writers do. The descriptor is rank 0's, which need not be among those that open. */
+static void a_descriptor_that_was_open_before_still_works(MPI_Comm comm, int opens) {
+    FILE *plain = rank == 0 ? fopen("kept", "w") : NULL;
+    if (plain) CHECK(fwrite(&(int){1}, 4, 1, plain) == 1 && !fflush(plain));
     MPI_Barrier(WORLD);
-    OK(MPI_File_sync(file));
+    if (opens) {
+        MPI_File file = opened(comm, "kept", MPI_MODE_WRONLY);
+        put(file, 4 + 4 * rank, 2);
+        OK(MPI_File_close(&file));
+    }
+    MPI_Barrier(WORLD);
+    if (plain) CHECK(!fseek(plain, 0, SEEK_END) && fwrite(&(int){3}, 4, 1, plain) == 1 && !fclose(plain));
+    MPI_Barrier(WORLD);
+    CHECK(peek("kept", 0) == 1 && peek("kept", 4 * RANKS) == 2 && peek("kept", 4 * RANKS + 4) == 3);
+    MPI_Barrier(WORLD);
+}
+
+/* The header's handle is never closed. */
+static void a_handle_that_stays_open_holds_up_no_commit(void) {
+    if (rank == 0) put(opened(MPI_COMM_SELF, "header", CREATE), 0, 9);
+    MPI_Barrier(WORLD);
+    MPI_File file = opened(WORLD, "header", CREATE);
+    put(file, 4 + 4 * rank, rank);
+    OK(MPI_File_close(&file));
+    CHECK(peek("header", 0) == 9 && peek("header", 4 * RANKS) == RANKS - 1);
+}
+
+/* Neither MPI syncs a handle that only reads. */
+static void sync_barrier_sync(MPI_File file) {
+    int mode;
+    OK(MPI_File_get_amode(file, &mode));
+    if (mode != MPI_MODE_RDONLY) OK(MPI_File_sync(file));
+    MPI_Barrier(WORLD);
+    if (mode != MPI_MODE_RDONLY) OK(MPI_File_sync(file));
 }
 
 static void other_handles_see_synced_writes(void) {
@@ -124,7 +154,11 @@ static void an_open_that_changes_nothing_leaves_the_very_file(void) {
 int main(void) {
     begin();
     each_rank_opens_by_itself();
-    the_last_close_commits();
+    the_first_close_commits_and_the_others_write_in_place();
+    a_descriptor_that_was_open_before_still_works(WORLD, 1);
+    a_descriptor_that_was_open_before_still_works(MPI_COMM_SELF, 1);
+    a_descriptor_that_was_open_before_still_works(MPI_COMM_SELF, rank > 0);
+    a_handle_that_stays_open_holds_up_no_commit();
     other_handles_see_synced_writes();
     modes_and_deleting();
     an_open_that_changes_nothing_leaves_the_very_file();

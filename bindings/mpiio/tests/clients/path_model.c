@@ -1,6 +1,5 @@
 /* path_model SEED STEPS PATH: random calls on a file, which must match an image in memory.
- * After each close it is read as an ordinary file, at READ_BACK if that is set.
- * MOST_PIECES limits the pieces of a rank in one call. */
+ * After each close it is read as an ordinary file, at READ_BACK if that is set. */
 #include "check.h"
 #include <stdlib.h>
 
@@ -29,7 +28,7 @@ static struct pattern draw_pattern(void) {
     static const long lengths[] = {1, 4, 8, 8, 100, 4096, 47008, MIB};
     struct pattern it = {.length = lengths[draw(8)], .gap = draw(2) ? 0 : draw(3) ? draw(20) : draw(MIB)};
     long stride = RANKS * it.length + it.gap, most = 6 * MIB / stride;
-    long limit = atol(getenv("MOST_PIECES") ?: "50000");
+    long limit = 50000;
     it.count = 1 + draw(most > limit ? limit : most);
     it.start = draw(LARGEST - it.count * stride);
     if (draw(2)) it.start -= it.start % MIB;

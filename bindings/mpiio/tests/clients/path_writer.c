@@ -1,5 +1,6 @@
 /* path_writer PATH LETTER START LENGTH: the ranks fill that range with the letter, and say how that
- * went. If WAIT is set, rank 0 first prints its process, and waits for a line before it closes. */
+ * went. If WAIT is set, rank 0 first prints its process, and waits for a line before it closes.
+ * With SYNC the ranks sync before that. With APART each opens the file by itself. */
 #include "check.h"
 #include <stdlib.h>
 #include <unistd.h>
@@ -21,14 +22,17 @@ int main(int count, char **arguments) {
     char *bytes = memset(malloc(each + 1), arguments[2][0], each);
     MPI_File file;
     int mode = MPI_MODE_CREATE | MPI_MODE_WRONLY;
-    int code = MPI_File_open(MPI_COMM_WORLD, arguments[1], mode, MPI_INFO_NULL, &file);
+    int code = MPI_File_open(getenv("APART") ? MPI_COMM_SELF : MPI_COMM_WORLD, arguments[1], mode, MPI_INFO_NULL, &file);
     if (code == MPI_SUCCESS) {
         MPI_File_write_at_all(file, start + rank * each, bytes, each, MPI_BYTE, MPI_STATUS_IGNORE);
+        if (getenv("SYNC")) MPI_File_sync(file);
+        if (getenv("APART") && getenv("WAIT")) MPI_Barrier(MPI_COMM_WORLD);
         if (rank == 0 && getenv("WAIT")) {
             printf("%d\n", getpid());
             fflush(stdout);
             getchar();
         }
+        if (getenv("APART") && getenv("WAIT")) MPI_Barrier(MPI_COMM_WORLD);
         code = MPI_File_close(&file);
     }
     /* One write, so that the ranks' lines do not mix. */

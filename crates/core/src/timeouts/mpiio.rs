@@ -10,26 +10,15 @@ pub const HUB_CONNECT: Duration = Duration::from_secs(20);
 /// usual skew between ranks, and running out of it costs only speed.
 pub const NONBLOCKING_START: Duration = Duration::from_secs(10);
 
-/// How often a job dates the drafts that it has open at ordinary paths.
-pub const PATH_DRAFT_KEEP_ALIVE: Duration = Duration::from_secs(10);
+/// How long a process waits for another of its job to release the lock on an ordinary file of `size`
+/// bytes. The holder may be copying the file, at worst at a megabyte a second.
+pub fn path_lock(size: u64) -> Duration {
+    super::DEFAULT_LATENESS + Duration::from_micros(size)
+}
 
-/// A draft that has not been dated for this long belongs to a dead job. This is long because a job
-/// whose file system client hangs is silent too.
-pub const PATH_DRAFT_SILENCE: Duration = Duration::from_secs(20 * 60);
+/// The longest pause between two tries for that lock.
+pub const PATH_POLL: Duration = Duration::from_millis(500);
 
-/// The same, for a job that finds the file system full and would otherwise fail.
-pub const PATH_DRAFT_SILENCE_WHEN_FULL: Duration = Duration::from_secs(60);
-
-/// How long a write waits for space on a full file system, after dead jobs' drafts were removed.
-/// Freeing the blocks of a large file takes a while, and another rank may be doing it.
-pub const PATH_SPACE_FREED: Duration = Duration::from_secs(5);
-
-/// How long another job may be about to replace a file, before its right to do so is revoked.
-/// Replacing is one rename, so a job that takes longer is dead or paused.
-pub const PATH_REPLACE: Duration = Duration::from_secs(1);
-
-/// A job that other jobs have kept from replacing a file for this long fails.
-pub const PATH_BUSY: Duration = PATH_REPLACE.saturating_mul(60);
-
-/// How long a node may fail to see what rank zero sees. NFS remembers a name for up to a minute.
-pub const PATH_CACHE_STALE: Duration = Duration::from_secs(70);
+/// How often a job tries to replace an ordinary file, when other jobs keep stopping it without
+/// replacing the file themselves, or the file system fails. That takes a few seconds.
+pub const PATH_REPLACE_TRIES: u32 = 64;

@@ -36,8 +36,6 @@ fn a_lease_outlasts_its_renewals() {
         shorter(job_link_silence(silence), lease, "maintenance gives up before the ranks do");
         shorter(owner_renewal(cluster) * 2, owner_takeover(cluster), "one failure loses ownership");
     });
-    shorter(PATH_DRAFT_KEEP_ALIVE * 5, PATH_DRAFT_SILENCE_WHEN_FULL, "live drafts are removed");
-    shorter(PATH_DRAFT_SILENCE_WHEN_FULL, PATH_DRAFT_SILENCE, "a full disk waits longer");
 }
 
 #[test]

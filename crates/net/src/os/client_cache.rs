@@ -1,6 +1,7 @@
 //! What this machine's client of a file system remembers of names, and how to make it ask again.
 
 use std::io::{self, ErrorKind};
+use std::path::Path;
 
 use nix::sys::statfs::{self, FUSE_SUPER_MAGIC, FsType, fstatfs};
 use parking_lot::Mutex;
@@ -90,6 +91,30 @@ impl ClientCache {
 
     fn is_fuse(&self, root: &Dir) -> bool {
         self.type_of(root).is_ok_and(|found| found == FUSE_SUPER_MAGIC)
+    }
+}
+
+/// Whether every node is known to see at once the names that another has changed in `dir`.
+pub fn is_coherent(dir: &Path) -> bool {
+    statfs::statfs(dir).is_ok_and(|found| match found.filesystem_type() {
+        FUSE_SUPER_MAGIC => is_ceph_fuse(dir).unwrap_or(false),
+        other => COHERENT.contains(&other),
+    })
+}
+
+fn is_ceph_fuse(dir: &Path) -> io::Result<bool> {
+    let device = fs::stat(dir)?.st_dev;
+    let device = format!("{}:{}", fs::major(device), fs::minor(device));
+    let is_it = |mount: &str| {
+        mount.split(' ').nth(2) == Some(&device) && mount.contains(" - fuse.ceph-fuse ")
+    };
+    Ok(std::fs::read_to_string("/proc/self/mountinfo")?.lines().any(is_it))
+}
+
+/// As [`ClientCache::find_lost_names`], for a directory that is in no store.
+pub fn find_lost_names(dir: &Path) {
+    if let Ok(dir) = Dir::open(dir) {
+        ClientCache::default().find_lost_names(&dir, "");
     }
 }
 

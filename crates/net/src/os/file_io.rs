@@ -8,11 +8,10 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::os::unix::fs::{FileExt, MetadataExt};
 
 use nix::errno::Errno;
-use nix::sys::statfs::{EXT4_SUPER_MAGIC, FsType, XFS_SUPER_MAGIC, fstatfs, statfs};
+use nix::sys::statfs::{EXT4_SUPER_MAGIC, FsType, XFS_SUPER_MAGIC, fstatfs};
 use nix::sys::uio::pwritev;
 use rustix::fs::OFlags;
 use sheaf_core::ByteRange;
@@ -49,13 +48,6 @@ pub struct FileIo {
 }
 
 /// Creates a file that many nodes will write. Lustre's default may be to put it on one target.
-pub fn create_shared(path: &Path) -> io::Result<()> {
-    let is_lustre = |dir| statfs(dir).is_ok_and(|found| found.filesystem_type() == LUSTRE);
-    create_striped(path.parent().is_some_and(is_lustre), |flags| {
-        File::options().write(true).create_new(true).custom_flags(flags).open(path)
-    })
-}
-
 fn create_shared_in(dir: &Dir, path: &str) -> io::Result<()> {
     let is_lustre = fstatfs(dir).is_ok_and(|found| found.filesystem_type() == LUSTRE);
     create_striped(is_lustre, |flags| {

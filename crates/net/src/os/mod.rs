@@ -36,8 +36,8 @@ mod write_turn;
 mod writer;
 
 pub use address::{ip_for_job, listening_place};
+pub use client_cache::{find_lost_names, is_coherent};
 pub use descriptors::{descriptor_limit, explain_shortage, raise_descriptor_limit};
-pub use file_io::create_shared;
 pub use frame::Protection;
 pub use keys::Keys;
 pub use location::{Location, environment, parse_variable};

@@ -1,0 +1,129 @@
+/* Ordinary paths. The program has MPI's own handle, which is open on a draft. Every call is passed
+ * on to MPI, and the crate sheaf-paths is told of it. */
+#include "shim.h"
+
+#include <errno.h>
+
+struct native_open {
+    MPI_Comm comm;
+    const char *path;
+    int mode;
+    MPI_Info info;
+    MPI_File handle;
+    int code;
+};
+
+bool shim_open_native(struct native_open *it, const char *draft, bool is_protected) {
+    int mode = is_protected ? it->mode & ~MPI_MODE_DELETE_ON_CLOSE : it->mode;
+    it->code = NATIVE(File_open)(it->comm, draft ? draft : it->path, mode, it->info, &it->handle);
+    return it->code == MPI_SUCCESS;
+}
+
+void shim_close_native(struct native_open *it) {
+    NATIVE(File_close)(&it->handle);
+}
+
+static struct group group_of(MPI_Comm comm) {
+    int rank, count;
+    PMPI_Comm_rank(comm, &rank);
+    PMPI_Comm_size(comm, &count);
+    return (struct group){MPI_Comm_c2f(comm), rank, count};
+}
+
+int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
+              enum clobber clobber) {
+    struct group group = group_of(comm);
+    struct path_request request = {
+        .job = job_name(comm),
+        .is_whole_job = is_whole_job(comm),
+        .writes = !(file->mode & MPI_MODE_RDONLY),
+        .creates = file->mode & MPI_MODE_CREATE,
+        .is_exclusive = file->mode & MPI_MODE_CREATE && file->mode & MPI_MODE_EXCL,
+        .clobber = clobber,
+    };
+    struct native_open native = {comm, path, file->mode, info, MPI_FILE_NULL, MPI_SUCCESS};
+    int class = mpi_class(path_open(group, path, request, &native, &file->path));
+    if (class != MPI_SUCCESS) return fail_without_file(class);
+    file->handle = native.handle;
+    if (file->path) {
+        /* An MPI has only so many communicators, and a rank that is alone needs none. */
+        file->comm = MPI_COMM_SELF;
+        if (group.count > 1) file->comm = private_copy(comm);
+        file->group = group_of(file->comm);
+    }
+    return native.code;
+}
+
+int before_access(struct file *file, struct transfer transfer, const int64_t *size) {
+    const struct group *group = transfer.together ? &file->group : NULL;
+    int class = mpi_class(path_before(file->path, group, transfer.writes, size));
+    errno = 0;
+    return conclude(file->handle, class);
+}
+
+/* MPI's error class does not say whether a write was made in part. ROMIO gives MPI_ERR_IO for some
+ * bad arguments too, and OMPIO reports success after some failed writes. So errno decides. */
+int after_change(struct file *file, int code) {
+    int number = errno, class = MPI_SUCCESS;
+    if (code != MPI_SUCCESS) PMPI_Error_class(code, &class);
+    bool is_disk_error = number == EIO || number == ENOSPC || number == EDQUOT ||
+                         number == EFBIG || number == ESTALE || number == ESHUTDOWN;
+    bool has_failed = is_disk_error || class == MPI_ERR_NO_SPACE || class == MPI_ERR_QUOTA ||
+                      (class == MPI_ERR_IO && number != 0);
+    path_after(file->path, code != MPI_SUCCESS, has_failed);
+    return code;
+}
+
+int sync_path(struct file *file) {
+    errno = 0;
+    int code = after_change(file, NATIVE(File_sync)(file->handle));
+    /* A rank whose own sync has failed takes part too, since the others wait for it. */
+    int class = mpi_class(path_after_sync(file->path, file->group));
+    return code == MPI_SUCCESS ? conclude(file->handle, class) : code;
+}
+
+static int end_path(struct file *file, enum ending ending) {
+    bool has_committed = false;
+    if (file->mode & MPI_MODE_DELETE_ON_CLOSE) ending = DELETE;
+    int class = mpi_class(path_end(file->path, file->group, ending, &has_committed));
+    file->path = NULL;
+    if (has_committed && file->group.rank == 0) count_file(file->tally, COMMITTED);
+    if (file->comm != MPI_COMM_SELF) PMPI_Comm_free(&file->comm);
+    return class;
+}
+
+int close_path(struct file *file, bool is_one_of_several) {
+    /* The program's handler is called once, with the outcome that all ranks have agreed on. */
+    MPI_Errhandler handler;
+    PMPI_File_get_errhandler(file->handle, &handler);
+    PMPI_File_set_errhandler(file->handle, MPI_ERRORS_RETURN);
+
+    bool is_wanted = !(file->mode & MPI_MODE_DELETE_ON_CLOSE);
+    bool has_failed = false;
+    if (is_wanted && path_needs_sync(file->path, file->group)) {
+        errno = 0;
+        has_failed = after_change(file, NATIVE(File_sync)(file->handle)) != MPI_SUCCESS;
+        path_note_synced(file->path);
+    }
+    /* Some file systems report a failed write only now, so the commit comes after this. */
+    errno = 0;
+    has_failed |= after_change(file, NATIVE(File_close)(&file->handle)) != MPI_SUCCESS;
+    path_after(file->path, false, has_failed);
+
+    int class = end_path(file, is_one_of_several ? WITH_OTHERS : COMMIT);
+    if (class != MPI_SUCCESS) class = fail_with_handler(handler, class);
+    PMPI_Errhandler_free(&handler);
+    return class;
+}
+
+/* MPI's own I/O may have shut down by now. It is not needed, since only a file that is synced counts. */
+int finalize_path(struct file *file) {
+    return end_path(file, WITH_OTHERS);
+}
+
+int delete_path(const char *path, MPI_Info info) {
+    bool had_draft = false;
+    int class = mpi_class(path_delete(path, job_name(MPI_COMM_SELF), &had_draft));
+    if (class != MPI_SUCCESS) return fail_without_file(class);
+    return had_draft ? MPI_SUCCESS : NATIVE(File_delete)(path, info);
+}

@@ -1,0 +1,56 @@
+/* Where the shim meets src/routing.rs. The types of the crate sheaf-paths must agree too. */
+#ifndef SHEAF_MPIIO_ROUTING_H
+#define SHEAF_MPIIO_ROUTING_H
+
+#include <stdbool.h>
+#include <stdint.h>
+
+struct route {
+    enum { LEFT_TO_MPI, ORDINARY, STORED, REFUSED } kind;
+    /* Of a stored file. */
+    char name[1032];
+};
+
+/* By this process's settings. It says why, if the path is refused. */
+void find_route(const char *path, struct route *route);
+
+struct path_handle;
+struct native_open;
+
+struct group {
+    int handle;
+    uint32_t rank, count;
+};
+
+enum clobber { NO_CLOBBER, TRUNCATE, REMOVE };
+
+struct path_request {
+    uint64_t job;
+    bool is_whole_job, writes, creates, is_exclusive;
+    enum clobber clobber;
+};
+
+enum ending { COMMIT, WITH_OTHERS, DELETE };
+
+/* The functions that return an int give a number for mpi_class(). Those that take a group are
+ * collective. */
+
+/* Opens through shim_open_native(). The handle stays null unless the file is open and protected. */
+int path_open(struct group group, const char *path, struct path_request request,
+              struct native_open *native, struct path_handle **handle);
+uint64_t path_draft(struct path_handle *handle);
+/* `group` is null in an independent call. `size` is null unless the call sets the size. */
+int path_before(struct path_handle *handle, const struct group *group, bool writes,
+                const int64_t *size);
+void path_after(struct path_handle *handle, bool was_refused, bool has_failed);
+bool path_needs_sync(struct path_handle *handle, struct group group);
+void path_note_synced(struct path_handle *handle);
+int path_after_sync(struct path_handle *handle, struct group group);
+/* Frees the handle. */
+int path_end(struct path_handle *handle, struct group group, enum ending ending,
+             bool *has_committed);
+int path_delete(const char *path, uint64_t job, bool *had_draft);
+/* Whether the job's bytes of the file are in a draft, and if so the path of that. */
+bool path_of_draft(const char *path, uint64_t job, char draft[4096]);
+
+#endif

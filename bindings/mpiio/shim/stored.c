@@ -1,0 +1,94 @@
+/* Opening and closing a file of the store. */
+#include "shim.h"
+
+#include <stdatomic.h>
+
+static struct mode read_mode(int bits, enum clobber clobber) {
+    int access = bits & (MPI_MODE_RDONLY | MPI_MODE_WRONLY | MPI_MODE_RDWR);
+    bool is_valid = access == MPI_MODE_WRONLY || access == MPI_MODE_RDWR ||
+                    (access == MPI_MODE_RDONLY && !(bits & (MPI_MODE_CREATE | MPI_MODE_EXCL)));
+    return (struct mode){
+        .is_valid = is_valid && !(access == MPI_MODE_RDWR && bits & MPI_MODE_SEQUENTIAL),
+        .reads = access != MPI_MODE_WRONLY,
+        .writes = access != MPI_MODE_RDONLY,
+        .create = bits & MPI_MODE_CREATE || next_creation != AS_THE_MODE_SAYS,
+        .exclusive = (bits & MPI_MODE_CREATE && bits & MPI_MODE_EXCL) || next_creation == NEW,
+        .truncate = next_creation == EMPTIED || clobber != NO_CLOBBER,
+        .append = bits & MPI_MODE_APPEND,
+        .delete_on_close = bits & MPI_MODE_DELETE_ON_CLOSE,
+        .sequential = bits & MPI_MODE_SEQUENTIAL,
+    };
+}
+
+static bool on_all_ranks(MPI_Comm comm, int holds) {
+    PMPI_Allreduce(MPI_IN_PLACE, &holds, 1, MPI_INT, MPI_LAND, comm);
+    return holds;
+}
+
+/* The job's name. Without one, only the opens that this process leads find each other. */
+static uint64_t name_for_drafts(MPI_Comm comm) {
+    static _Atomic uint64_t own_name;
+    uint64_t name = job_name(comm);
+    if (name) return name;
+    atomic_compare_exchange_strong(&own_name, &name, random_name());
+    name = own_name;
+    PMPI_Bcast(&name, 1, MPI_UINT64_T, 0, comm);
+    return name;
+}
+
+/* Fills in a file that has its communicator and its stand-in. */
+static int open_core(struct file *file, const char *name, enum clobber clobber) {
+    int rank, size, threads;
+    PMPI_Comm_rank(file->comm, &rank);
+    PMPI_Comm_size(file->comm, &size);
+    PMPI_Query_thread(&threads);
+    file->has_collective_barriers = on_all_ranks(file->comm, threads != MPI_THREAD_MULTIPLE);
+    struct comm comm = {MPI_Comm_c2f(file->comm), rank, size, false};
+    struct mode mode = read_mode(file->mode, clobber);
+    mode.has_collective_barriers = file->has_collective_barriers;
+    mode.job = name_for_drafts(file->comm);
+    return mpi_class(core_open(comm, name, mode, &file->core));
+}
+
+int open_stored(struct file *file, MPI_Comm comm, const char *name, MPI_Info info,
+                enum clobber clobber) {
+    file->elementary = file->tile = MPI_BYTE;
+    file->representation = "native";
+    MPI_File stand_in = open_stand_in();
+    file->comm = private_copy(comm);
+    bool is_ready = on_all_ranks(file->comm, stand_in != MPI_FILE_NULL);
+    int class = is_ready ? open_core(file, name, clobber) : MPI_ERR_IO;
+    if (class != MPI_SUCCESS) {
+        PMPI_Comm_free(&file->comm);
+        return conclude_and_close(stand_in, class);
+    }
+    file->handle = stand_in;
+    take_hints(file, info);
+    return MPI_SUCCESS;
+}
+
+static void free_handles(struct file *file, bool has_committed) {
+    file->core = NULL;
+    if (has_committed && file->group.rank == 0) count_file(file->tally, COMMITTED);
+    complete_requests();
+    PMPI_Comm_free(&file->comm);
+    drop_type(file->elementary);
+    drop_type(file->tile);
+}
+
+int close_stored(struct file *file, bool is_one_of_several) {
+    bool has_committed = true;
+    (void)is_one_of_several;
+    int class = mpi_class(core_close(file->core));
+    class = conclude_and_close(file->handle, class);
+    free_handles(file, has_committed);
+    return class;
+}
+
+/* The stand-in is left to MPI, whose own I/O layer may already have shut down. */
+int finalize_stored(struct file *file) {
+    bool has_committed = true;
+    int class = mpi_class(core_finalize(file->core));
+    free_handles(file, has_committed);
+    return class;
+}

@@ -1,0 +1,249 @@
+//! What the shim calls to route a path, and to protect an ordinary file. `shim/routing.h` declares it.
+
+#![allow(unsafe_code)]
+
+use std::collections::BTreeSet;
+use std::ffi::{CStr, CString, OsStr, c_char, c_int, c_void};
+use std::io::Write;
+use std::os::unix::ffi::OsStrExt;
+use std::sync::LazyLock;
+
+use parking_lot::Mutex;
+use sheaf_paths::{Access, Ending, ErrorKind, MpiFile, Place, Ranks, Request, Route, Routes};
+
+use crate::error::{Class, Error, Result};
+use crate::ffi::guarded;
+
+static ROUTES: LazyLock<Routes> = LazyLock::new(Routes::from_env);
+
+type Handle = Mutex<sheaf_paths::Handle>;
+
+unsafe extern "C" {
+    fn shim_max_each(comm: c_int, values: *mut u64, count: usize);
+    fn shim_open_native(native: *mut c_void, draft: *const c_char, is_protected: bool) -> bool;
+    fn shim_close_native(native: *mut c_void);
+}
+
+/// A communicator, by its Fortran handle.
+#[repr(C)]
+#[derive(Clone, Copy)]
+struct Group {
+    handle: c_int,
+    rank: u32,
+    count: u32,
+}
+
+impl Ranks for Group {
+    fn rank(&self) -> u32 {
+        self.rank
+    }
+
+    fn count(&self) -> u32 {
+        self.count
+    }
+
+    fn max_each(&self, values: &mut [u64]) {
+        if self.count > 1 {
+            // SAFETY: there are that many values.
+            unsafe { shim_max_each(self.handle, values.as_mut_ptr(), values.len()) }
+        }
+    }
+}
+
+/// The shim's record of the arguments and the result of MPI's own open.
+struct NativeOpen(*mut c_void);
+
+impl MpiFile for NativeOpen {
+    fn open(&mut self, draft: Option<&OsStr>, is_protected: bool) -> bool {
+        let draft = draft.map(|path| CString::new(path.as_bytes()).expect("it came from a string"));
+        let path = draft.as_deref().map_or(std::ptr::null(), CStr::as_ptr);
+        // SAFETY: the record lasts for the whole of `path_open`, and the path is null or terminated.
+        unsafe { shim_open_native(self.0, path, is_protected) }
+    }
+
+    fn close(&mut self) {
+        // SAFETY: as above.
+        unsafe { shim_close_native(self.0) }
+    }
+}
+
+fn translate(error: sheaf_paths::Error) -> Error {
+    let class = match error.kind {
+        ErrorKind::Io => Class::IO,
+        ErrorKind::NoSpace => Class::NO_SPACE,
+        ErrorKind::Denied => Class::ACCESS,
+        ErrorKind::Conflict => Class::FILE_IN_USE,
+    };
+    error.message.map_or(class.quietly(), |message| class.because(message))
+}
+
+/// Prints `notice` on standard error, unless this process has done so before.
+fn say_once(notice: String) {
+    static SAID: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
+    if SAID.lock().insert(xxhash_rust::xxh3::xxh3_64(notice.as_bytes())) {
+        std::io::stderr().write_all(format!("sheaf: {notice}\n").as_bytes()).ok();
+    }
+}
+
+fn say_unprotected(place: &Place, obstacle: Option<String>) {
+    if let Some(why) = obstacle {
+        say_once(format!("{place} is left to MPI, and a crash may leave half of it: {why}"));
+    }
+}
+
+/// # Safety
+/// `path` must be a terminated string.
+unsafe fn place_of(path: *const c_char) -> Result<Place> {
+    // SAFETY: the caller sees to it.
+    let path = unsafe { CStr::from_ptr(path) };
+    Place::of(path.to_bytes())
+        .ok_or_else(|| Class::BAD_FILE.because(format!("{path:?} is no file")))
+}
+
+/// Copies `text` and a terminator, or as much as fits.
+fn copy_out(text: &[u8], into: &mut [u8]) {
+    let length = text.len().min(into.len() - 1);
+    into[..length].copy_from_slice(&text[..length]);
+    into[length] = 0;
+}
+
+#[repr(C)]
+enum RouteKind {
+    LeftToMpi,
+    Ordinary,
+    Stored,
+    Refused,
+}
+
+#[repr(C)]
+struct FoundRoute {
+    kind: RouteKind,
+    /// A name that does not fit is too long for the store anyway.
+    name: [u8; sheaf_core::FileName::MAX_LENGTH + 8],
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn find_route(path: *const c_char, found: &mut FoundRoute) {
+    // SAFETY: the shim passes a terminated string.
+    let path = unsafe { CStr::from_ptr(path) };
+    found.kind = match ROUTES.route(path.to_bytes()) {
+        Ok(Route::LeftToMpi) => RouteKind::LeftToMpi,
+        Ok(Route::Ordinary) => RouteKind::Ordinary,
+        Ok(Route::Stored(name)) => {
+            copy_out(&name, &mut found.name);
+            RouteKind::Stored
+        }
+        Err(error) => {
+            error.message.into_iter().for_each(say_once);
+            RouteKind::Refused
+        }
+    };
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn path_open(
+    group: Group,
+    path: *const c_char,
+    request: Request,
+    native: *mut c_void,
+    handle: &mut Option<Box<Handle>>,
+) -> c_int {
+    guarded(|| {
+        // SAFETY: MPI requires a terminated string.
+        let place = unsafe { place_of(path) };
+        let mut native = NativeOpen(native);
+        let mut is_missing = [place.is_err().into()];
+        group.max_each(&mut is_missing);
+        let (Ok(place), [0]) = (place, is_missing) else {
+            // MPI has its own error for such a path.
+            native.open(None, false);
+            return Ok(());
+        };
+        let opened = sheaf_paths::open(&group, &place, request, &mut native).map_err(translate)?;
+        for leftover in opened.leftovers {
+            let leftover = leftover.display();
+            say_once(format!("a job has written to {place}, and not closed it: see {leftover}"));
+        }
+        say_unprotected(&place, opened.obstacle);
+        *handle = opened.handle.map(|handle| Box::new(handle.into()));
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn path_draft(handle: &Handle) -> u64 {
+    handle.lock().draft()
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn path_before(
+    handle: &Handle,
+    group: Option<&Group>,
+    writes: bool,
+    size: Option<&u64>,
+) -> c_int {
+    guarded(|| {
+        let access = match size {
+            Some(size) => Access::Resize(*size),
+            None if writes => Access::Write,
+            None => Access::Read,
+        };
+        let mut handle = handle.lock();
+        let ready = handle.before(group.map(|group| group as _), access);
+        let obstacle = handle.obstacle.take();
+        say_unprotected(handle.place(), obstacle);
+        ready.map_err(translate)
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn path_after(handle: &Handle, was_refused: bool, has_failed: bool) {
+    handle.lock().after(was_refused, has_failed);
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn path_needs_sync(handle: &Handle, group: Group) -> bool {
+    handle.lock().needs_sync(&group)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn path_note_synced(handle: &Handle) {
+    handle.lock().note_synced();
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn path_after_sync(handle: &Handle, group: Group) -> c_int {
+    guarded(|| handle.lock().after_sync(&group).map_err(translate))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn path_end(
+    handle: Box<Handle>,
+    group: Group,
+    ending: Ending,
+    has_committed: &mut bool,
+) -> c_int {
+    guarded(|| {
+        *has_committed = handle.into_inner().end(&group, ending).map_err(translate)?;
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn path_delete(path: *const c_char, job: u64, had_draft: &mut bool) -> c_int {
+    guarded(|| {
+        // SAFETY: MPI requires a terminated string.
+        if let Ok(place) = unsafe { place_of(path) } {
+            *had_draft = sheaf_paths::delete(&place, job).map_err(translate)?;
+        }
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn path_of_draft(path: *const c_char, job: u64, draft: &mut [u8; 4096]) -> bool {
+    // SAFETY: the shim passes a terminated string.
+    let place = unsafe { place_of(path) }.ok();
+    let found = place.and_then(|place| sheaf_paths::draft_path(&place, job));
+    found.inspect(|found| copy_out(found.as_bytes(), draft)).is_some()
+}

@@ -1,0 +1,69 @@
+//! Why a call fails.
+
+use std::io;
+
+/// The result of a call.
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// What a program can tell apart.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// None of the others.
+    Io = 1,
+    /// The disk or the quota is full.
+    NoSpace,
+    /// The user may not do that.
+    Denied,
+    /// Another job or program has replaced or changed the file.
+    Conflict,
+}
+
+impl ErrorKind {
+    pub(crate) const ALL: [Self; 4] = [Self::Io, Self::NoSpace, Self::Denied, Self::Conflict];
+
+    pub(crate) fn because(self, message: impl Into<String>) -> Error {
+        Error { kind: self, message: Some(message.into()) }
+    }
+}
+
+/// An error that all the ranks of a call have.
+#[derive(Debug, Clone)]
+pub struct Error {
+    /// The same on all ranks.
+    pub kind: ErrorKind,
+    /// Only one rank has it, so that it is printed once.
+    pub message: Option<String>,
+}
+
+impl Error {
+    /// Rewrites the message, on the rank that has it.
+    pub(crate) fn explained(self, explain: impl FnOnce(String) -> String) -> Self {
+        Self { kind: self.kind, message: self.message.map(explain) }
+    }
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        use io::ErrorKind::{PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+        let kind = match error.kind() {
+            StorageFull | QuotaExceeded => ErrorKind::NoSpace,
+            PermissionDenied | ReadOnlyFilesystem => ErrorKind::Denied,
+            _ => ErrorKind::Io,
+        };
+        kind.because(error.to_string())
+    }
+}
+
+/// Turns "there is no such file" into `None`. Nothing else counts as absence: `ESTALE` may only mean
+/// that the client's handle of a directory is old.
+pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// Makes a call that is safe to repeat, up to three times.
+pub(crate) fn insist<T>(mut call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    call().or_else(|_| call()).or_else(|_| call())
+}

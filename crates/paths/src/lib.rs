@@ -1,0 +1,34 @@
+//! Ordinary files that a close replaces at one stroke: `SHEAF_PATHS`.
+//!
+//! This crate moves none of a program's bytes. It chooses the path that MPI opens, which is that of
+//! a *draft* in `sheaf-incomplete/`, and at the close it gives the draft the file's name.
+//!
+//! - [`Routes`] says which paths are protected.
+//! - [`open`] begins the job's draft of a file, or joins it. The job's opens of one file keep a
+//!   `record` of it, under a lock.
+//! - A [`Handle`] is told of each access, sync and close. Before the first change to a file that is
+//!   not emptied it has to `copy` the file, so that the previous version stays whole.
+//! - `rivals` decides between jobs, and deals with what dead ones have left.
+//!
+//! Every name that is kept beside a file contains a random number, of the job or of the draft. So no
+//! job ever takes another's draft for its own, and nobody has to decide whether a job is alive.
+
+mod copy;
+mod error;
+mod handle;
+mod opening;
+mod permissions;
+mod place;
+mod ranks;
+mod record;
+mod rivals;
+mod routes;
+#[cfg(test)]
+mod tests;
+
+pub use self::error::{Error, ErrorKind, Result};
+pub use self::handle::{Access, Ending, Handle};
+pub use self::opening::{Clobber, MpiFile, Opened, Request, delete, draft_path, open};
+pub use self::place::Place;
+pub use self::ranks::Ranks;
+pub use self::routes::{Route, Routes};

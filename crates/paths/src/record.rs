@@ -1,0 +1,197 @@
+//! What the opens of one file within one job tell each other.
+//!
+//! Invariants:
+//! - A record changes only under its job's lock, and at one stroke, so it can be read without the lock.
+//! - Only processes of the job take that lock. If its holder dies, so does the job. So the lock is
+//!   never broken, and no other job ever waits for it.
+//! - A draft is in the record for as long as any handle is open on it.
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::symlink;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use sheaf_core::codec::{decode, encode};
+use sheaf_core::timeouts;
+
+use crate::error::{if_present, insist};
+use crate::place::{Note, Place, Version, random, remove};
+
+/// How a draft stands to the file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// The draft is a new inode, and one hole. The file must be copied into it before any access.
+    Hollow,
+    /// The draft is a second name of the file's own inode, which keeps descriptors and hard links
+    /// working. A copy must take the file's name before any change.
+    Linked,
+    /// The draft and the file are apart, and a commit will rename one onto the other.
+    Apart,
+    /// The draft is the file, and writes change that in place.
+    InPlace,
+    /// The job has removed the file, and the draft has no name.
+    Removed,
+}
+
+impl Stage {
+    pub const ALL: [Self; 5] =
+        [Self::Hollow, Self::Linked, Self::Apart, Self::InPlace, Self::Removed];
+}
+
+/// One version of the file that the job is writing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Draft {
+    pub id: u64,
+    pub inode: u64,
+    pub stage: Stage,
+    /// What a commit expects to replace.
+    pub base: Option<Version>,
+    /// Whether the draft has bytes of the base. If so, a change to that in place is a conflict too.
+    pub inherits: bool,
+    /// How many opens have it.
+    pub handles: u32,
+    /// Whether a handle has ended, and has left its changes for another to commit.
+    pub has_orphaned_changes: bool,
+    /// Whether it must never be committed, because it lacks writes.
+    pub is_spoiled: bool,
+}
+
+/// A job's drafts of one file. Only the last can be joined.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Record {
+    pub drafts: Vec<Draft>,
+}
+
+impl Record {
+    pub fn read(place: &Place, job: u64) -> io::Result<Self> {
+        let bytes = match insist(|| if_present(fs::read(place.note(job, Note::Record)))) {
+            // The job cannot have made a record in such a place.
+            Err(error) if is_unusable_place(&error) => None,
+            read => read?,
+        };
+        let damaged = |_| io::Error::other("the job's record of the file is damaged");
+        bytes.map_or(Ok(Self::default()), |bytes| decode(&bytes).map_err(damaged))
+    }
+
+    pub fn draft(&mut self, id: u64) -> Option<&mut Draft> {
+        self.drafts.iter_mut().find(|draft| draft.id == id)
+    }
+
+    /// The draft that stands for the file's name within the job.
+    pub fn current(&mut self, place: &Place) -> io::Result<Option<&mut Draft>> {
+        let Some(draft) = self.drafts.last_mut() else { return Ok(None) };
+        let is_current = match draft.stage {
+            Stage::Hollow | Stage::Apart => !draft.is_spoiled,
+            Stage::Linked | Stage::InPlace => place.holds(draft.inode)?,
+            Stage::Removed => false,
+        };
+        Ok(is_current.then_some(draft))
+    }
+}
+
+fn is_unusable_place(error: &io::Error) -> bool {
+    use ErrorKind::{InvalidFilename, NotADirectory, PermissionDenied};
+    matches!(error.kind(), InvalidFilename | NotADirectory | PermissionDenied)
+}
+
+/// A job's record, with the right to change it.
+pub struct Locked {
+    pub record: Record,
+    place: Place,
+    job: u64,
+    /// What the lock, which is a symbolic link, says while this process holds it.
+    token: PathBuf,
+}
+
+impl Locked {
+    pub fn take(place: &Place, job: u64) -> io::Result<Self> {
+        let mut wait = Wait::beside(place);
+        loop {
+            match Self::try_take(place, job)? {
+                Some(locked) => return Ok(locked),
+                None => wait.pause()?,
+            }
+        }
+    }
+
+    /// `None` if it may work a moment later.
+    pub fn try_take(place: &Place, job: u64) -> io::Result<Option<Self>> {
+        let lock = place.note(job, Note::Lock);
+        let token = PathBuf::from(format!("{:016x}", random()));
+        let try_once = || {
+            // The directories go whenever they are empty, by another close or by the user's hand.
+            let made = place.make_dirs().and_then(|()| symlink(&token, &lock));
+            match made {
+                Ok(()) => Ok(true),
+                // A request that was sent twice reports a failure although it has made the link.
+                Err(_) if fs::read_link(&lock).is_ok_and(|found| found == token) => Ok(true),
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
+                Err(error) if error.kind() == ErrorKind::NotFound && place.dir().is_dir() => {
+                    Ok(false)
+                }
+                Err(error) => Err(error),
+            }
+        };
+        if !insist(try_once)? {
+            return Ok(None);
+        }
+        let mut locked = Self { record: Record::default(), place: place.clone(), job, token };
+        locked.record = Record::read(place, job)?;
+        Ok(Some(locked))
+    }
+
+    /// Stores the record. It is not synced, since it means nothing once the job is dead.
+    pub fn save(&mut self) -> io::Result<()> {
+        self.record.drafts.retain(|draft| draft.handles > 0);
+        let path = self.place.note(self.job, Note::Record);
+        if self.record.drafts.is_empty() {
+            return remove(&path);
+        }
+        let new = self.place.note(self.job, Note::NewRecord);
+        let write = || fs::write(&new, encode(&self.record)).and_then(|()| fs::rename(&new, &path));
+        insist(write).inspect_err(|_| _ = remove(&new))
+    }
+}
+
+impl Drop for Locked {
+    fn drop(&mut self) {
+        let lock = self.place.note(self.job, Note::Lock);
+        // After a removal that only seemed to fail, the lock may be another process's already.
+        let unlock = || match if_present(fs::read_link(&lock))? {
+            Some(found) if found == self.token => fs::remove_file(&lock),
+            _ => Ok(()),
+        };
+        insist(unlock).ok();
+        if self.record.drafts.is_empty() {
+            self.place.remove_empty_dirs();
+        }
+    }
+}
+
+/// The wait for a lock. It adds up its own pauses, so a job that was suspended does not give up.
+pub struct Wait<'a> {
+    place: &'a Place,
+    waited: Duration,
+}
+
+impl<'a> Wait<'a> {
+    pub fn beside(place: &'a Place) -> Self {
+        Self { place, waited: Duration::ZERO }
+    }
+
+    pub fn pause(&mut self) -> io::Result<()> {
+        let size = || self.place.version().ok().flatten().map_or(0, |version| version.size);
+        if self.waited > timeouts::path_lock(0) && self.waited > timeouts::path_lock(size()) {
+            let why = "another process of this job has not released its lock on the file";
+            return Err(io::Error::new(ErrorKind::TimedOut, why));
+        }
+        // At random, so that thousands of waiting ranks do not all ask at once.
+        let longest = (self.waited / 4).clamp(Duration::from_micros(200), timeouts::PATH_POLL);
+        let pause = longest.mul_f64(random() as f64 / u64::MAX as f64);
+        std::thread::sleep(pause);
+        self.waited += pause;
+        Ok(())
+    }
+}

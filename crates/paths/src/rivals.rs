@@ -1,0 +1,109 @@
+//! Other jobs that write the same file, alive or dead.
+//!
+//! Invariants:
+//! - The file's name changes only by a rename from a `.next` name.
+//! - A job first makes its own `.next`, then removes all others, then checks the file, and then renames.
+//!   Of two jobs, one therefore sees the other. Either it removes the other's `.next` in time, and that
+//!   rename fails however long its job was paused, or its own check finds the other's file.
+//! - A draft of another job is removed only by whoever has removed its `.unsynced` note, and only after
+//!   a commit that the draft would conflict with.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use sheaf_core::timeouts;
+
+use crate::error::{Error, ErrorKind, Result, if_present, insist};
+use crate::place::{Note, Place, Version, remove, sync_dir};
+use crate::record::Wait;
+
+pub fn conflict() -> Error {
+    ErrorKind::Conflict
+        .because("another job or program has replaced or changed it since it was opened")
+}
+
+/// The names in the hidden directory, as they were just before a replacement.
+pub struct Overtaken(Vec<(u64, Note)>);
+
+/// Gives the file's name to the inode at `source`, if what has that name `is_expected`. The caller
+/// then syncs the directory.
+pub fn replace(
+    place: &Place,
+    draft: u64,
+    source: &Path,
+    is_expected: impl Fn(Option<Version>) -> bool,
+) -> Result<Overtaken> {
+    let next = place.note(draft, Note::Next);
+    let inode = Version::at(source)?.ok_or_else(conflict)?.inode;
+    let try_once = || -> Result<Overtaken> {
+        remove(&next)?;
+        if_present(fs::hard_link(source, &next))?.ok_or_else(conflict)?;
+        let notes = place.notes()?;
+        for (rival, _) in notes.iter().filter(|(id, note)| *note == Note::Next && *id != draft) {
+            remove(&place.note(*rival, Note::Next))?;
+        }
+        if !is_expected(place.version()?) {
+            return Err(conflict());
+        }
+        match fs::rename(&next, &place.file) {
+            // A request that was sent twice reports a failure although it has renamed.
+            Err(error) if !place.holds(inode)? => Err(error.into()),
+            _ => Ok(Overtaken(notes)),
+        }
+    };
+    let mut wait = Wait::beside(place);
+    let mut outcome = try_once();
+    // Two jobs may have removed each other's `.next`, and then neither has won yet.
+    for _ in 1..timeouts::PATH_REPLACE_TRIES {
+        if !outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Io) {
+            break;
+        }
+        wait.pause()?;
+        outcome = try_once();
+    }
+    outcome.inspect_err(|_| _ = remove(&next))
+}
+
+impl Overtaken {
+    /// Removes what a commit has made useless, except for drafts that were synced. `is_own` says
+    /// which numbers are those of the committing job and of its open drafts.
+    pub fn clear(self, place: &Place, is_own: impl Fn(u64) -> bool) {
+        for (number, note) in self.0.into_iter().filter(|(number, _)| !is_own(*number)) {
+            let path = place.note(number, note);
+            match note {
+                // If the draft's job is alive and syncs just now, only one of us gets the note.
+                Note::Unsynced => {
+                    if fs::remove_file(path).is_ok() {
+                        remove(&place.draft(number)).ok();
+                    }
+                }
+                Note::Synced if !matches!(Version::at(&place.draft(number)), Ok(None)) => {}
+                // These were removed before the rename. One that is there again is a later try's.
+                Note::Next => {}
+                _ => _ = remove(&path),
+            }
+        }
+    }
+}
+
+/// Makes sure that only the user removes `draft`, and that it outlasts a loss of power.
+pub fn keep_for_user(place: &Place, draft: u64) -> Result<()> {
+    let synced = place.note(draft, Note::Synced);
+    let rename = || if_present(fs::rename(place.note(draft, Note::Unsynced), &synced));
+    if insist(rename)?.is_none() && Version::at(&synced)?.is_none() {
+        return Err(conflict());
+    }
+    // Without this, a loss of power could bring the note `.unsynced` back.
+    sync_dir(&place.hidden_dir())?;
+    sync_dir(&place.incomplete_dir())?;
+    Ok(sync_dir(place.dir())?)
+}
+
+/// The drafts of the file, apart from the job's `own`.
+pub fn leftovers(place: &Place, own: &[u64]) -> Vec<PathBuf> {
+    let notes = place.notes().unwrap_or_default();
+    let drafts =
+        notes.into_iter().filter(|(_, note)| matches!(note, Note::Unsynced | Note::Synced));
+    let others = drafts.filter(|(draft, _)| !own.contains(draft));
+    others.map(|(draft, _)| place.draft(draft)).filter(|path| path.is_file()).collect()
+}

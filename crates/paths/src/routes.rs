@@ -1,0 +1,195 @@
+//! Which paths reach Sheaf: the prefix `sheaf:`, `SHEAF_FILES` and `SHEAF_PATHS`.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Component, Path, PathBuf};
+use std::{env, fs};
+
+use glob::{MatchOptions, Pattern};
+
+use crate::error::{ErrorKind, Result};
+use crate::place::Place;
+
+/// As in a shell, except that `*` also matches a leading dot.
+const GLOBBING: MatchOptions = MatchOptions {
+    case_sensitive: true,
+    require_literal_separator: true,
+    require_literal_leading_dot: false,
+};
+
+/// Where a path leads.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Route {
+    /// To the file of this name in the store.
+    Stored(Vec<u8>),
+    /// To an ordinary file, which is to be protected.
+    Ordinary,
+    /// It is none of Sheaf's business.
+    LeftToMpi,
+}
+
+/// A process's settings.
+#[derive(Default)]
+pub struct Routes {
+    /// Of `SHEAF_FILES`.
+    names: Vec<Pattern>,
+    /// Of `SHEAF_PATHS`. These are absolute.
+    paths: Vec<Pattern>,
+    /// `SHEAF_STORE`.
+    store: Option<PathBuf>,
+}
+
+impl Routes {
+    /// Reads the settings. Relative ones start at the present working directory.
+    pub fn from_env() -> Self {
+        let setting = |name| env::var_os(name).unwrap_or_default().to_string_lossy().into_owned();
+        let store = env::var_os("SHEAF_STORE").filter(|store| !store.is_empty());
+        Self::new(&setting("SHEAF_FILES"), &setting("SHEAF_PATHS"), store.as_deref().map(Path::new))
+    }
+
+    fn new(names: &str, paths: &str, store: Option<&Path>) -> Self {
+        let items = |list| str::split(list, ':').filter(|item| !item.is_empty());
+        let escaped = |text: &str| Pattern::new(&Pattern::escape(text)).ok();
+        let names = items(names).flat_map(|name| [Pattern::new(name).ok(), escaped(name)]);
+        Self {
+            names: names.flatten().collect(),
+            paths: items(paths).flat_map(|path| spellings(Path::new(path))).collect(),
+            store: store.map(resolved),
+        }
+    }
+
+    /// Where the `path` that a program gives MPI leads.
+    ///
+    /// # Errors
+    /// If `SHEAF_FILES` matches a path that is outside the store's folder.
+    pub fn route(&self, path: &[u8]) -> Result<Route> {
+        if let Some(name) = path.strip_prefix(b"sheaf:") {
+            return Ok(Route::Stored(name.to_vec()));
+        }
+        let given = Path::new(OsStr::from_bytes(Place::split_driver(path).1));
+        let Some(name) = given.file_name().filter(|_| !path.ends_with(b"/")) else {
+            return Ok(Route::LeftToMpi);
+        };
+        if self.names.iter().any(|pattern| pattern.matches(&name.to_string_lossy())) {
+            return self.stored_name(given).map(Route::Stored);
+        }
+        let is_covered = !self.paths.is_empty() && self.covers(path, given);
+        Ok(if is_covered { Route::Ordinary } else { Route::LeftToMpi })
+    }
+
+    fn stored_name(&self, given: &Path) -> Result<Vec<u8>> {
+        let whole = with_resolved_parent(given);
+        let Some(store) = &self.store else { return Ok(whole.as_os_str().as_bytes().to_vec()) };
+        let name = whole.strip_prefix(store).map_err(|_| {
+            ErrorKind::Denied.because(format!(
+                "{} matches SHEAF_FILES, but is not in {}. Set SHEAF_STORE to a folder above it",
+                whole.display(),
+                store.display()
+            ))
+        })?;
+        Ok(name.as_os_str().as_bytes().to_vec())
+    }
+
+    /// A path is covered as it is written, with its directory's links resolved, or by its target.
+    fn covers(&self, path: &[u8], given: &Path) -> bool {
+        let is_plain = given.components().all(|part| part != Component::ParentDir);
+        let written = std::path::absolute(given).ok().filter(|_| is_plain);
+        let target = Place::of(path).map(|place| with_resolved_parent(&place.file));
+        let matches = |path: &Path| {
+            let text = path.to_string_lossy();
+            self.paths.iter().any(|pattern| pattern.matches_with(&text, GLOBBING))
+        };
+        let mut spellings = [written, Some(with_resolved_parent(given)), target].into_iter();
+        spellings.any(|path| path.is_some_and(|path| path.ancestors().any(matches)))
+    }
+}
+
+/// The absolute patterns that one item of `SHEAF_PATHS` stands for: as a glob and as plain text,
+/// each with and without the symbolic links of its leading directories.
+fn spellings(item: &Path) -> Vec<Pattern> {
+    let is_literal =
+        |part: &Component| !part.as_os_str().to_string_lossy().contains(['*', '?', '[']);
+    let leading: PathBuf = item.components().take_while(is_literal).collect();
+    let rest: PathBuf = item.components().skip_while(is_literal).collect();
+    let leading = Path::new(".").join(leading);
+    let escaped = |path: &Path| PathBuf::from(Pattern::escape(&path.to_string_lossy()));
+
+    let mut patterns = Vec::new();
+    for start in [std::path::absolute(&leading).unwrap_or_default(), resolved(&leading)] {
+        for end in [rest.clone(), escaped(&rest)] {
+            // Collecting the components drops a trailing slash, which no ancestor of a path has.
+            let whole: PathBuf = escaped(&start).join(end).components().collect();
+            patterns.extend(Pattern::new(&whole.to_string_lossy()));
+        }
+    }
+    patterns.dedup();
+    patterns
+}
+
+/// The absolute path without symbolic links, as far as it exists.
+fn resolved(path: &Path) -> PathBuf {
+    fs::canonicalize(path).unwrap_or_else(|_| with_resolved_parent(path))
+}
+
+fn with_resolved_parent(path: &Path) -> PathBuf {
+    let path = std::path::absolute(path).unwrap_or_else(|_| path.to_owned());
+    match path.parent().zip(path.file_name()) {
+        Some((parent, name)) => resolved(parent).join(name),
+        None => path,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    fn tree() -> (tempfile::TempDir, String) {
+        let dir = tempfile::tempdir().unwrap();
+        let root = dir.path().canonicalize().unwrap();
+        for subdir in ["in", "in/sub", "inside", "run[1]"] {
+            fs::create_dir(root.join(subdir)).unwrap();
+        }
+        for (link, to) in [("alias", "in"), ("to", "in/f"), ("in/out", "../f")] {
+            symlink(to, root.join(link)).unwrap();
+        }
+        (dir, root.display().to_string())
+    }
+
+    #[test]
+    fn a_path_is_covered_if_it_or_a_folder_above_it_matches() {
+        let (_dir, root) = tree();
+        let covers = |pattern: &str, path: &str| {
+            let routes = Routes::new("", &format!(":{root}/{pattern}"), None);
+            routes.route(format!("ufs:{root}/{path}").as_bytes()).unwrap() == Route::Ordinary
+        };
+        for path in ["in/f", "alias/f", "to", "in/sub/../f", "inside/../in/./f", "in/out"] {
+            assert!(covers("alias/", path), "{path}");
+        }
+        for path in ["f", "inside/f", "alias/../f", "in/f/"] {
+            assert!(!covers("alias", path), "{path}");
+        }
+        assert!(covers("alias/wrfrst_*", "in/wrfrst_d01_00:00"));
+        assert!(!covers("alias/wrfrst_*", "in/wrfout_d01"));
+        assert!(covers("i?/s*", "in/sub/f"));
+        assert!(!covers("*.nc", "in/f.nc"));
+        assert!(covers("run[1]", "run[1]/f"));
+    }
+
+    #[test]
+    fn a_file_that_matches_by_name_is_stored_under_its_path() {
+        let (_dir, root) = tree();
+        let route = |store: Option<&str>, path: &str| {
+            let store = store.map(|store| PathBuf::from(format!("{root}/{store}")));
+            let routes = Routes::new("*.nc:rst", &root, store.as_deref());
+            routes.route(format!("{root}/{path}").as_bytes()).ok()
+        };
+        let stored = |name: &str| Some(Route::Stored(name.into()));
+        assert_eq!(route(Some("alias"), "in/sub/a.nc"), stored("sub/a.nc"));
+        assert_eq!(route(Some("in"), "alias/new/rst"), stored("new/rst"));
+        assert_eq!(route(None, "alias/rst"), stored(&format!("{root}/in/rst")));
+        assert_eq!(route(Some("in"), "inside/a.nc"), None);
+        assert_eq!(route(Some("in"), "in/a.nc/other"), Some(Route::Ordinary));
+    }
+}
