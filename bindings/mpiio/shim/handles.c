@@ -66,12 +66,12 @@ struct route route_together(MPI_Comm comm, const char *path) {
 }
 
 static int open_by_route(struct file *file, MPI_Comm comm, const char *path, MPI_Info info) {
+    int clobber = take_deferred_clobber(path);
     struct route route = route_together(comm, path);
     if (route.kind == REFUSED) return fail_without_file(MPI_ERR_BAD_FILE);
     if (route.kind == LEFT_TO_MPI) return NATIVE(File_open)(comm, path, file->mode, info, &file->handle);
-    count_file(file->tally, MATCHED);
+    has_matched = true;
 
-    int clobber = take_deferred_clobber(path);
     PMPI_Allreduce(MPI_IN_PLACE, &clobber, 1, MPI_INT, MPI_MAX, comm);
     /* With the prefix each rank gives its own name, so that a difference is noticed. */
     if (route.kind == STORED)

@@ -11,12 +11,18 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 _Thread_local const char *being_created;
 
-/* The string that this thread last asked `access` about. */
-static _Thread_local const char *last_asked_about;
+/* A PnetCDF that is linked statically bypasses pnetcdf.c. It shows that it is creating a file by
+ * three steps in a row: it reads PNETCDF_HINTS, asks whether the path exists, and clobbers that very
+ * string. These are what is known after the first step, and after the second. */
+static _Thread_local bool has_read_hints;
+static _Thread_local const char *asked_about;
+static _Thread_local bool was_asked_by_access;
+
 static _Thread_local struct {
     enum clobber clobber;
     char *path;
@@ -46,12 +52,9 @@ enum clobber take_deferred_clobber(const char *path) {
     bool is_deferred = deferred.path && is_same_file(path, deferred.path);
     free(deferred.path);
     deferred.path = NULL;
+    has_read_hints = false;
+    asked_about = NULL;
     return is_deferred ? deferred.clobber : NO_CLOBBER;
-}
-
-int access(const char *path, int mode) {
-    last_asked_about = mode == F_OK ? path : NULL;
-    return NEXT(access)(path, mode);
 }
 
 /* Whether "sheaf:" lies just before `path` in memory. If that is on another page, which may be
@@ -59,7 +62,7 @@ int access(const char *path, int mode) {
 static bool follows_prefix(const char *path) {
     const char *start = (const char *)((uintptr_t)path - PREFIX_LENGTH);
     bool crosses_a_page = (uintptr_t)path % 4096 < PREFIX_LENGTH;
-    if (crosses_a_page && access(start, F_OK) != 0 && errno == EFAULT) return false;
+    if (crosses_a_page && NEXT(access)(start, F_OK) != 0 && errno == EFAULT) return false;
     return memcmp(start, SHEAF_PREFIX, PREFIX_LENGTH) == 0;
 }
 
@@ -91,50 +94,94 @@ static int is_pnetcdf(struct dl_phdr_info *object, size_t size __attribute__((un
     return false;
 }
 
-/* A statically linked PnetCDF creates a file with access, truncate and MPI_File_open. The first two
- * calls are the only sign of that. If this truncate is one of them, it is skipped, and the open
- * empties the draft instead, so that the previous file survives a crash. */
-static bool defer_truncation(const char *path, void *caller) {
-    bool was_asked_about = path == last_asked_about;
-    last_asked_about = NULL;
-    if (!was_asked_about || follows_prefix(path) || !dl_iterate_phdr(is_pnetcdf, caller))
-        return false;
-    struct route route;
-    find_route(path, &route);
-    return route.kind != LEFT_TO_MPI && defer(path, TRUNCATE);
+/* The path as the program gave it to PnetCDF. */
+static const char *with_prefix(const char *path) {
+    return follows_prefix(path) ? path - PREFIX_LENGTH : path;
 }
 
-/* Whether a call that would destroy `path` must not be made. If so, `result` is its result. */
-static bool is_spared(const char *path, bool empties, void *caller, int *result) {
-    if (!path) return false;
-    if (defer_clobber_in_create(path, empties ? TRUNCATE : REMOVE) ||
-        (empties && defer_truncation(path, caller))) {
-        *result = 0;
-        return true;
+int MPI_Info_set(MPI_Info info, const char *key, const char *value) {
+    if (key && strcmp(key, MARKING_HINT) == 0) {
+        has_read_hints = pnetcdf_call == NO_CALL;
+        return MPI_SUCCESS;
     }
-    /* A statically linked PnetCDF bypasses pnetcdf.c, so the prefix before the path is the only
-     * sign that Sheaf's file is meant. That sign can be wrong, since a linker may store one string
-     * constant as the end of another. So the call fails and says why, instead of pretending to
-     * succeed. */
+    return NEXT(MPI_Info_set)(info, key, value);
+}
+
+/* Whether this is a static PnetCDF's question about a stored file. If so, `result` is the answer. */
+static bool is_answered_by_store(const char *path, void *caller, int *result) {
+    asked_about = NULL;
+    if (!has_read_hints || !path || !dl_iterate_phdr(is_pnetcdf, caller)) return false;
+    /* This library's own questions are not PnetCDF's. */
+    has_read_hints = false;
+    struct route route;
+    find_route(with_prefix(path), &route);
+    if (route.kind == STORED) {
+        MPI_File handle;
+        int mode = MPI_MODE_RDONLY;
+        int class = PMPI_File_open(MPI_COMM_SELF, with_prefix(path), mode, MPI_INFO_NULL, &handle);
+        if (class == MPI_SUCCESS) PMPI_File_close(&handle);
+        /* A file that cannot be opened may still exist, and must not be written over by mistake. */
+        *result = class == MPI_ERR_NO_SUCH_FILE ? -1 : 0;
+        errno = ENOENT;
+    }
+    has_read_hints = true;
+    was_asked_by_access = false;
+    asked_about = route.kind == LEFT_TO_MPI ? NULL : path;
+    return route.kind == STORED;
+}
+
+int access(const char *path, int mode) {
+    int result;
+    bool is_answered = is_answered_by_store(path, __builtin_return_address(0), &result);
+    was_asked_by_access = true;
+    return is_answered ? result : NEXT(access)(path, mode);
+}
+
+#define ASK(function, Status)                                                                      \
+    int asked_##function(const char *path, Status *status) __asm__(#function);                     \
+    int asked_##function(const char *path, Status *status) {                                       \
+        int result;                                                                                \
+        if (!is_answered_by_store(path, __builtin_return_address(0), &result))                     \
+            return NEXT(function)(path, status);                                                   \
+        *status = (Status){.st_mode = S_IFREG};                                                    \
+        return result;                                                                             \
+    }
+
+ASK(lstat, struct stat)
+ASK(lstat64, struct stat64)
+
+/* Whether a call that would destroy `path` must not be made. If so, `result` is its result. */
+static bool is_spared(const char *path, enum clobber clobber, void *caller, int *result) {
+    /* No PnetCDF follows access with unlink, but a program whose ncmpi_create has failed well may. */
+    bool was_asked_about = path == asked_about && !(was_asked_by_access && clobber == REMOVE);
+    asked_about = NULL;
+    if (!path) return false;
+    *result = 0;
+    if (clobber != NO_CLOBBER && defer_clobber_in_create(path, clobber)) return true;
+    if (clobber != NO_CLOBBER && was_asked_about) return defer(path, clobber);
+
+    /* This may be a static PnetCDF's ncmpi_delete. The prefix before the path is the only sign of
+     * that, and can be wrong, since a linker may store one string constant as the end of another.
+     * So the call fails and says why, instead of pretending to succeed. */
     if (!follows_prefix(path) || !dl_iterate_phdr(is_pnetcdf, caller)) return false;
     *result = -1;
-    if (access(path, F_OK) != 0) return true;
+    if (NEXT(access)(path, F_OK) != 0) return true;
     fprintf(stderr,
-            "sheaf: refusing to let PnetCDF clobber the local file %s in place of " SHEAF_PREFIX
+            "sheaf: refusing to let PnetCDF destroy the local file %s in place of " SHEAF_PREFIX
             "%s; move that file, or link PnetCDF dynamically\n",
             path, path);
     errno = EPERM;
     return true;
 }
 
-#define GUARD(function, parameters, arguments, empties)                                           \
+#define GUARD(function, parameters, arguments, clobber)                                           \
     int guarded_##function parameters __asm__(#function);                                         \
     int guarded_##function parameters {                                                           \
         int result;                                                                               \
-        if (is_spared(path, empties, __builtin_return_address(0), &result)) return result;        \
+        if (is_spared(path, clobber, __builtin_return_address(0), &result)) return result;        \
         return NEXT(function) arguments;                                                          \
     }
 
-GUARD(unlink, (const char *path), (path), false)
-GUARD(truncate, (const char *path, off_t length), (path, length), length == 0)
-GUARD(truncate64, (const char *path, off64_t length), (path, length), length == 0)
+GUARD(unlink, (const char *path), (path), REMOVE)
+GUARD(truncate, (const char *path, off_t length), (path, length), length ? NO_CLOBBER : TRUNCATE)
+GUARD(truncate64, (const char *path, off64_t length), (path, length), length ? NO_CLOBBER : TRUNCATE)

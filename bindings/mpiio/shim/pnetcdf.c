@@ -29,7 +29,7 @@ _Thread_local enum pnetcdf_call pnetcdf_call;
  * variable also reaches a PnetCDF that is linked statically, and its last value for a hint wins.
  * It is set whatever the other settings say, because ranks with different drivers would hang. */
 __attribute__((constructor)) static void choose_mpi_driver(void) {
-    static const char hint[] = "nc_driver=mpiio";
+    static const char hint[] = MARKING_HINT "=1;nc_driver=mpiio";
     const char *given = getenv("PNETCDF_HINTS") ?: "";
     size_t length = strlen(given);
     if (length >= strlen(hint) && strcmp(given + length - strlen(hint), hint) == 0) return;

@@ -25,7 +25,7 @@ struct file {
     MPI_Comm comm;
     struct group group;
     int mode;
-    uintptr_t tally;
+    uint64_t tally;
     /* Whether it was opened by ncmpi_create or ncmpi_open, and is no second handle of PnetCDF's. */
     bool is_main_handle;
     /* Whether PnetCDF has been kept from emptying the ordinary file before this open. */
@@ -89,9 +89,10 @@ bool has_met_whole_job(void);
 bool speaks_for_job(void);
 
 /* summary.c */
-enum fate { MATCHED, COMMITTED, WRITTEN_BY_MPI, FATES };
-uintptr_t tally_of(const char *path);
-void count_file(uintptr_t tally, enum fate fate);
+extern _Atomic bool has_matched;
+enum fate { COMMITTED, WRITTEN_BY_MPI, FATES };
+uint64_t tally_of(const char *path);
+void count_file(uint64_t tally, enum fate fate);
 void print_summary(void);
 
 /* errors.c */
@@ -118,6 +119,8 @@ void complete_requests(void);
 void describe_fields(MPI_Datatype type, int combiner, int size, struct number fields[2]);
 /* Zeroed, and never null: as in MPI itself, finding no memory for so little is fatal. */
 void *allocate(size_t count, size_t size);
+/* The `lengths` are every rank's. */
+void shim_gather_bytes(int comm, const void *mine, const int *lengths, void *all, bool to_all);
 void take_hints(struct file *file, MPI_Info info);
 /* keep_type gives a copy of a datatype that stays valid after the application frees its own.
  * drop_type frees that copy. */
@@ -131,6 +134,8 @@ void drop_type(MPI_Datatype datatype);
 enum creation { AS_THE_MODE_SAYS, EMPTIED, NEW };
 extern _Thread_local enum creation next_creation;
 extern _Thread_local enum pnetcdf_call { NO_CALL, OPENING, CLOSING } pnetcdf_call;
+/* A hint that means nothing, by which local_files.c sees that PnetCDF reads its hints. */
+#define MARKING_HINT "sheaf_mark"
 /* The path of Sheaf's that this thread is having PnetCDF create, or null. */
 extern _Thread_local const char *being_created;
 /* If PnetCDF is about to create this path, leaves `clobber` to its open, and returns true. */

@@ -1,36 +1,76 @@
 /* The line with which MPI_Finalize tells the user what was protected. */
 #include "shim.h"
 
-#include <inttypes.h>
 #include <pthread.h>
-#include <search.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <strings.h>
 
-/* A file counts once however often it is opened, by the hash of the path that the program gave. */
-static struct {
-    void *seen;
-    uint64_t count;
-} tallies[FATES];
+/* Beyond this many in the job, a file that several ranks have opened by themselves counts for each. */
+enum { MOST_GATHERED = 1 << 20 };
+
+_Atomic bool has_matched;
+
+/* The hashes of the paths that this process has led an open of. */
+struct tallies {
+    uint64_t *hashes;
+    size_t count, capacity;
+};
+
+static struct tallies by_fate[FATES];
 static pthread_mutex_t tallies_lock = PTHREAD_MUTEX_INITIALIZER;
 
-uintptr_t tally_of(const char *path) {
-    uintptr_t hash = 0;
+uint64_t tally_of(const char *path) {
+    uint64_t hash = 0;
     for (; *path; path++) hash = (hash ^ (unsigned char)*path) * 1099511628211u + 1;
     return hash;
 }
 
 static int compare(const void *a, const void *b) {
-    return ((uintptr_t)a > (uintptr_t)b) - ((uintptr_t)a < (uintptr_t)b);
+    uint64_t left = *(const uint64_t *)a, right = *(const uint64_t *)b;
+    return (left > right) - (left < right);
 }
 
-void count_file(uintptr_t tally, enum fate fate) {
+static void drop_repeats(struct tallies *it) {
+    if (it->count) qsort(it->hashes, it->count, sizeof *it->hashes, compare);
+    size_t kept = 0;
+    for (size_t i = 0; i < it->count; i++)
+        if (kept == 0 || it->hashes[i] != it->hashes[kept - 1]) it->hashes[kept++] = it->hashes[i];
+    it->count = kept;
+}
+
+void count_file(uint64_t tally, enum fate fate) {
     pthread_mutex_lock(&tallies_lock);
-    void **seen = &tallies[fate].seen;
-    if (!tfind((void *)tally, seen, compare) && tsearch((void *)tally, seen, compare))
-        tallies[fate].count++;
+    struct tallies *it = &by_fate[fate];
+    if (it->count == it->capacity) {
+        drop_repeats(it);
+        uint64_t *larger = realloc(it->hashes, (2 * it->count + 16) * sizeof *larger);
+        if (larger) *it = (struct tallies){larger, it->count, 2 * it->count + 16};
+    }
+    if (it->count < it->capacity) it->hashes[it->count++] = tally;
     pthread_mutex_unlock(&tallies_lock);
+}
+
+/* Collective. On rank zero, how many different files the ranks have counted. */
+static long count_together(MPI_Comm comm, struct tallies *own) {
+    drop_repeats(own);
+    long total = own->count;
+    PMPI_Allreduce(MPI_IN_PLACE, &total, 1, MPI_LONG, MPI_SUM, comm);
+    if (total <= 1 || total > MOST_GATHERED) return total;
+
+    int rank, size, length = own->count * sizeof *own->hashes;
+    PMPI_Comm_rank(comm, &rank);
+    PMPI_Comm_size(comm, &size);
+    int *lengths = allocate(size, sizeof *lengths);
+    struct tallies all = {allocate(rank == 0 ? total : 0, sizeof *all.hashes), 0, 0};
+    PMPI_Allgather(&length, 1, MPI_INT, lengths, 1, MPI_INT, comm);
+    shim_gather_bytes(MPI_Comm_c2f(comm), own->hashes, lengths, all.hashes, false);
+    all.count = rank == 0 ? total : 0;
+    drop_repeats(&all);
+    free(lengths);
+    free(all.hashes);
+    return all.count;
 }
 
 static bool is_silenced(void) {
@@ -39,29 +79,22 @@ static bool is_silenced(void) {
 }
 
 void print_summary(void) {
-    uint64_t counts[FATES];
-    for (int fate = 0; fate < FATES; fate++) counts[fate] = tallies[fate].count;
-    int rank;
+    /* Unless all ranks are known to have loaded this library, a collective call could hang. */
+    MPI_Comm comm = has_met_whole_job() ? MPI_COMM_WORLD : MPI_COMM_SELF;
+    long committed = count_together(comm, &by_fate[COMMITTED]);
+    long left = count_together(comm, &by_fate[WRITTEN_BY_MPI]);
+    int rank, any_has_matched = has_matched;
+    PMPI_Allreduce(MPI_IN_PLACE, &any_has_matched, 1, MPI_INT, MPI_LOR, comm);
     PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    if (is_silenced() || !(has_met_whole_job() ? rank == 0 : speaks_for_job())) return;
 
-    /* Unless all ranks are known to have loaded this library, a sum over them could hang. */
     char scope[40] = "";
-    if (has_met_whole_job()) {
-        PMPI_Allreduce(MPI_IN_PLACE, counts, FATES, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
-        if (rank != 0) return;
-    } else {
-        if (is_silenced() || !speaks_for_job()) return;
-        snprintf(scope, sizeof scope, "as rank %d saw it, ", rank);
-    }
-    if (is_silenced()) return;
-
-    uint64_t committed = counts[COMMITTED], left = counts[WRITTEN_BY_MPI];
-    if (counts[MATCHED] == 0)
-        fprintf(stderr,
-                "sheaf: %sno file matched sheaf:, SHEAF_FILES or SHEAF_PATHS; %" PRIu64
-                " left to MPI\n",
-                scope, left);
+    if (!has_met_whole_job()) snprintf(scope, sizeof scope, "as rank %d saw it, ", rank);
+    if (any_has_matched)
+        fprintf(stderr, "sheaf: %s%ld file%s committed, %ld left to MPI\n", scope, committed,
+                committed == 1 ? "" : "s", left);
     else
-        fprintf(stderr, "sheaf: %s%" PRIu64 " file%s committed, %" PRIu64 " left to MPI\n", scope,
-                committed, committed == 1 ? "" : "s", left);
+        fprintf(stderr,
+                "sheaf: %sno file matched sheaf:, SHEAF_FILES or SHEAF_PATHS; %ld left to MPI\n",
+                scope, left);
 }

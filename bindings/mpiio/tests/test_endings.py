@@ -8,7 +8,7 @@ KEPT = "previous checkpoint"
 class Endings(Rig):
     def end(self, mpi, client, how, text):
         """Runs a client that must succeed. Gives the file, and what Sheaf said on stderr."""
-        job = self.launch(mpi, 4, client, how, text)
+        job = self.launch(mpi, 4, "env", "SHEAF_LOG=warn", client, how, text)
         _, errors = job.communicate(timeout=TIMEOUT)
         self.assertEqual(job.returncode, 0, errors)
         said = [line for line in errors.splitlines() if "sheaf:" in line or "panicked" in line]

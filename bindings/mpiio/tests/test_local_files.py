@@ -1,6 +1,6 @@
 """A path in Sheaf never harms the local file that has the same name without the prefix."""
 
-from rig import MPIS, TIMEOUT, Rig
+from rig import MPIS, Rig
 
 PRECIOUS = "a year of results"
 
@@ -15,7 +15,13 @@ class LocalFiles(Rig):
         return self.job("openmpi", 2, client, path, *steps).split()
 
     def test_pnetcdf(self):
-        client = self.compile("mpicc.openmpi", "pnetcdf_create.c", "-lpnetcdf")
+        self.creates_and_deletes("-lpnetcdf")
+
+    def test_pnetcdf_linked_statically(self):
+        self.creates_and_deletes("-l:libpnetcdf.a")
+
+    def creates_and_deletes(self, library):
+        client = self.compile("mpicc.openmpi", "pnetcdf_create.c", library)
         for step, status, kept in [
             ("clobber", "NC_NOERR", {"out": [1]}),
             ("noclobber", "NC_EEXIST", {"out": [1]}),
@@ -26,16 +32,6 @@ class LocalFiles(Rig):
             self.assertEqual(self.pnetcdf(client, "sheaf:out", step), [status])
             self.assertEqual(self.local.read_text(), PRECIOUS, step)
             self.assertEqual(self.checkpoints(), kept)
-
-    def test_pnetcdf_linked_statically_is_refused_if_it_would_do_harm(self):
-        client = self.compile("mpicc.openmpi", "pnetcdf_create.c", "-l:libpnetcdf.a")
-        job = self.launch("openmpi", 2, client, "sheaf:out", "clobber")
-        output, errors = job.communicate(timeout=TIMEOUT)
-        self.assertEqual(self.local.read_text(), PRECIOUS)
-        self.assertEqual(output.split(), ["NC_EFILE"])
-        self.assertIn("the local file out", errors)
-        self.assertEqual(self.pnetcdf(client, "sheaf:other", "clobber"), ["NC_NOERR"])
-        self.assertEqual(self.checkpoints(), {"other": [1]})
 
     def test_pnetcdf_still_clobbers_a_local_file_that_it_is_asked_to(self):
         for library in ["-lpnetcdf", "-l:libpnetcdf.a"]:

@@ -9,8 +9,9 @@ from pathlib import Path
 from rig import CLIENTS, TIMEOUT, library
 from test_paths import MIB, PathRig
 
-OLD = b"old" * MIB
-# What path_writer.c is given. Each of two ranks changes a part of one chunk, and a third is left.
+# Large enough for both ranks to have a share in copying it.
+OLD = b"old" * 2 * MIB
+# What path_writer.c is given.
 UPDATE = ("a", MIB - 8, 16)
 UPDATED = OLD[: MIB - 8] + b"a" * 16 + OLD[MIB + 8 :]
 

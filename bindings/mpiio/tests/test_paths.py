@@ -67,6 +67,16 @@ class Clients(PathRig):
             self.assertEqual(self.leftovers(), [])
             self.succeeds("rm", "each", "last", "seen", "kept", "header")
 
+    def test_each_kind_of_call_can_be_the_first_on_a_file_that_exists(self):
+        for mpi in MPIS:
+            self.job(mpi, 4, self.compile(f"mpicc.{mpi}", "first_access.c"))
+            self.assertEqual(self.leftovers(), [])
+
+    def test_fortran(self):
+        for mpi in MPIS:
+            self.both_ways(mpi, self.compile(f"mpifort.{mpi}", "field.f90"), mpi)
+            self.succeeds("cmp", mpi, f"native-{mpi}")
+
     def test_an_open_that_fails_does_not_drop_what_another_has_closed(self):
         self.job("mpich", 2, self.compile("mpicc.mpich", "failed_open.c", "-rdynamic"))
         self.assertEqual(((self.dir / "file").read_text(), self.leftovers()), ("kept", []))
@@ -313,7 +323,8 @@ class Settings(Writers):
         self.assertEqual(self.lines(pattern, "SHEAF_LOG=error"), [])
         (line,) = self.lines("APART=1")
         self.assertRegex(line, "^sheaf: as rank [01] saw it, ")
-        self.assertRegex(self.lines("APART=1", "SHEAF_EVERY_RANK=1")[0], "^sheaf: [12] files? committed")
+        counts = self.lines("APART=1", "SHEAF_EVERY_RANK=1")
+        self.assertEqual(counts, ["sheaf: 1 file committed, 0 left to MPI"])
 
     def test_ranks_follow_the_first_if_the_setting_reaches_only_some(self):
         for lacking, counted in [(1, "1 file committed"), (0, "no file matched")]:

@@ -62,16 +62,6 @@ class FolderRules(Rig):
     test_every_kind_of_call_in_a_random_order = Rules.test_every_kind_of_call_in_a_random_order
 
 
-class PathRules(Rules):
-    has_paths = True
-
-    def prefix(self, mpi):
-        return f"{mpi}-"
-
-    def written(self, mpi, name):
-        return (self.dir / f"{mpi}-{name}").read_bytes()
-
-
 class Faults(Rig):
     def test_calls_of_every_kind_outlast_the_loss_of_a_server(self):
         job = self.launch("mpich", 4, self.compile("mpicc.mpich", "mixed.c", "-O2"), "sheaf:", 2, 80)

@@ -14,7 +14,7 @@ use crate::ranks::Ranks;
 /// is kept on a file system that does not say where its holes are.
 const STEP: u64 = 1 << 20;
 /// Ranks share a copy in multiples of this, so that no two write to one stripe or object.
-const LEAST_SHARE: u64 = 16 << 20;
+const LEAST_SHARE: u64 = 4 << 20;
 
 /// Has `to` share all the blocks of `from`, if the file system can do that, as XFS and Btrfs can.
 pub fn share_blocks(from: &File, to: &File) -> bool {

@@ -8,6 +8,7 @@ enum { LARGEST = 20 << 20, MIB = 1 << 20 };
 static unsigned char image[LARGEST], *buffer;
 static long size;
 static MPI_File file;
+static int is_stored;
 
 /* The same on all ranks. */
 static long draw(long below) {
@@ -75,7 +76,8 @@ static void read_pattern(void) {
         expected += length;
     }
     MPI_Get_count(&status, MPI_BYTE, &found);
-    CHECK(found == expected);
+    /* On an ordinary path the count is MPI's own, and neither MPI shortens it at the end of the file. */
+    if (is_stored || expected == it.count * it.length) CHECK(found == expected);
 }
 
 static void resize(void) {
@@ -93,6 +95,7 @@ static void close_and_compare(const char *path) {
 
 int main(int count, char **arguments) {
     begin();
+    is_stored = strncmp(arguments[3], "sheaf:", 6) == 0;
     srandom(atoi(arguments[1]));
     buffer = aligned_alloc(4096, LARGEST);
     OK(MPI_File_open(WORLD, arguments[3], MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file));
@@ -107,6 +110,8 @@ int main(int count, char **arguments) {
         }
         MPI_Offset found;
         OK(MPI_File_sync(file));
+        /* The sync of a stored file waits for all ranks. MPI's own need not. */
+        if (!is_stored) MPI_Barrier(WORLD);
         OK(MPI_File_get_size(file, &found));
         CHECK(found == size);
         MPI_Barrier(WORLD);
