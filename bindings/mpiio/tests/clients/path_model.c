@@ -9,6 +9,15 @@ static unsigned char image[LARGEST], *buffer;
 static long size;
 static MPI_File file;
 static int is_stored;
+/* A stored file has zeros where nothing was written. MPI promises nothing there, and both MPIs put
+ * stray bytes in the gaps of a write that extends a file. */
+static unsigned char is_written[LARGEST];
+
+static int matches(const unsigned char *found, long offset, long length) {
+    for (long at = 0; at < length; at++)
+        if (found[at] != image[offset + at] && (is_stored || is_written[offset + at])) return 0;
+    return 1;
+}
 
 /* The same on all ranks. */
 static long draw(long below) {
@@ -56,6 +65,7 @@ static void write_pattern(int step) {
         for (long piece = 0; piece < it.count && owner != idle; piece++) {
             long offset = offset_of(it, owner, piece);
             for (long at = offset; at < offset + it.length; at++) image[at] = step % 5 ? at * 7 + at / 251 + step : 0;
+            memset(is_written + offset, 1, it.length);
             if (owner == rank) memcpy(buffer + piece * it.length, image + offset, it.length);
             if (offset + it.length > size) size = offset + it.length;
         }
@@ -72,7 +82,7 @@ static void read_pattern(void) {
     int expected = 0, found;
     for (long piece = 0; piece < it.count && offset_of(it, rank, piece) < size; piece++) {
         long offset = offset_of(it, rank, piece), length = size - offset < it.length ? size - offset : it.length;
-        CHECK(memcmp(buffer + expected, image + offset, length) == 0);
+        CHECK(matches(buffer + expected, offset, length));
         expected += length;
     }
     MPI_Get_count(&status, MPI_BYTE, &found);
@@ -83,13 +93,14 @@ static void read_pattern(void) {
 static void resize(void) {
     size = draw(4) ? draw(LARGEST) : draw(3) * MIB;
     memset(image + size, 0, LARGEST - size);
+    memset(is_written + size, 0, LARGEST - size);
     OK(MPI_File_set_size(file, size));
 }
 
 static void close_and_compare(const char *path) {
     OK(MPI_File_close(&file));
     FILE *plain = rank == 0 ? fopen(getenv("READ_BACK") ?: path, "r") : NULL;
-    if (plain) CHECK((long)fread(buffer, 1, LARGEST, plain) == size && !memcmp(buffer, image, size));
+    if (plain) CHECK((long)fread(buffer, 1, LARGEST, plain) == size && matches(buffer, 0, size));
     if (rank == 0) CHECK(plain && !fclose(plain));
 }
 
