@@ -13,7 +13,7 @@ use sheaf_net::os::Runtime;
 use sheaf_net::{Backoff, Host};
 
 use crate::cluster::lock;
-use crate::{CommandClient, Instance, LocalCluster, Process, ProcessState, Role, sys};
+use crate::{CommandClient, LocalCluster, Process, ProcessState, Role, sys};
 
 const START_LIMIT: Duration = Duration::from_secs(60);
 /// How long a process that was already there may be silent before it is left as it is.
@@ -136,14 +136,15 @@ impl LocalCluster {
     async fn settled(&self, host: &Host, process: Process) -> ProcessState {
         let mut backoff = Backoff::up_to(LONGEST_PAUSE);
         loop {
-            let instance = self.instance(process);
-            let state = instance.map_or(ProcessState::Dead, Instance::state);
-            if state != ProcessState::Running {
-                return state;
+            let Some(instance) = self.instance(process) else { return ProcessState::Dead };
+            // If the instance has died since, the process may yet live: an etcd member outlives
+            // its `etcd --version`, and each etcd that it starts again. The next round will tell.
+            if instance.state() == ProcessState::Paused {
+                return ProcessState::Paused;
             }
             let answerer = process.identify(host, self.site()).await.map(|identity| identity.pid);
-            if answerer == instance.map(Instance::pid) {
-                return state;
+            if answerer == Some(instance.pid()) {
+                return ProcessState::Running;
             }
             backoff.wait(host).await;
         }
@@ -155,5 +156,43 @@ impl LocalCluster {
         let lines: Vec<_> = log.lines().collect();
         let last = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n  ");
         format!("{} ends:\n  {last}", log_file.display())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::process::Command;
+
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::{ClusterShape, Instance};
+
+    #[test]
+    fn a_member_is_not_taken_for_dead_when_a_child_of_it_ends() {
+        let folder = tempfile::tempdir().unwrap();
+        let describe = || ClusterShape::default().on_loopback(folder.path());
+        let cluster = LocalCluster::open_or_make(folder.path(), describe).unwrap();
+        // This member never answers, and has one short-lived child after another.
+        let cluster = cluster.launching_with(|_| {
+            let mut shell = Command::new("sh");
+            shell.args(["-c", "while sleep 0; do :; done"]);
+            shell
+        });
+        let runtime = Runtime::new(cluster.site(), 1).unwrap();
+        let host = runtime.host();
+        let member = Role::Catalog.number(0);
+        cluster.start(member).unwrap();
+
+        let mut children = BTreeSet::new();
+        let mut verdict = None;
+        while verdict.is_none() && children.len() < 500 {
+            children.extend(cluster.instance(member).map(Instance::pid));
+            verdict = cluster.settled(&host, member).now_or_never();
+        }
+        cluster.kill(member).unwrap();
+        assert_eq!(verdict, None);
+        assert_eq!(runtime.block_on(cluster.settled(&host, member)), ProcessState::Dead);
     }
 }
