@@ -11,7 +11,7 @@ use sheaf_core::message::job::{EdgeId, Node, PingLeader};
 use sheaf_core::tree::LeaderEvent;
 use sheaf_core::{NodeId, SheafError, Status, timeouts};
 use sheaf_net::{
-    Budget, Incoming, Interface, JoinHandle, Link, Listener, Router, Service, Watched,
+    Budget, Incoming, Interface, JoinHandle, Link, LinkError, Listener, Router, Service, Watched,
 };
 
 use super::arenas::Arenas;
@@ -169,6 +169,11 @@ impl Leader {
     /// Keeps a rank's link open, and reports the rank as lost when the link closes.
     fn hold_rank_link(&self, link: Link) -> impl Future<Output = ()> {
         link.clone().hold().map(move |error| {
+            // If that was its last rank, the leader ends before it has told anyone why. The others
+            // then report only what follows, such as a broken pipe.
+            if let LinkError::Silent(_) = error {
+                tracing::warn!("a rank on node {} counts as dead: {error}", self.node.name);
+            }
             self.report_for(&link, |child| LeaderEvent::ChildLost(child, error.to_string()));
         })
     }
