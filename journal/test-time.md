@@ -54,3 +54,27 @@ ten tests at a time. The whole of `make test` has not been timed since.
 In an ordinary path, a rank copies inherited bytes under a lock, which is a file. If removing that file failed, a rank that was waiting
 for the lock waited for ever. The test that fails each call in turn showed it only when the failing rank took the lock first.
 The holder now says so in the draft's state file, and those who wait fail too. If that write fails as well, a thread goes on trying to remove the lock.
+
+## A process for each end-to-end test
+
+With a load of 50 to 100, two tests failed in healthy jobs: "rank 4 lost its node's leader: Broken pipe", and "node n1 does not serve its pieces:
+silent for 4s". That was no race in Sheaf. The tests play ranks on threads, and all of them shared one process of several gigabytes, which other tests
+forked to start servers. A fork holds the lock on the address space for up to a second, and leaves every page to fault again. A thread that touches
+memory then gets one step further for each fork, while a thread that only counts silence runs on time. So a leader gave up its own rank, as it should.
+
+These are 55 of the tests, 32 at a time on 8 busy cores, one run each. A stall is over a second in which a rank or a leader did not poll its sockets.
+
+| | time in about 100 forks | stalls | the longest |
+| --- | ---: | ---: | ---: |
+| one process | 31 s, in the first minute of another run | 403 | 18 s |
+| the same, with no lock of the buffer pool held across `mmap` | | 410 | 19 s |
+| that, and without the test of 4 GiB | 22 s | 181 | 9 s |
+| a process for each test | 0.4 s | 7 | 4 s |
+
+- The pool's locks were a wrong guess. Stalled threads did wait for them, but without them they waited as long in page faults, so they stay.
+- With one more thread that only forked, stalls reached 62 s, and a job lost a node in the same way. The two messages themselves did not come again.
+- Starting servers without a fork would take unsafe code in what ships, only for the tests' sake, and ranks are started with a fork too.
+- The leader said nothing when it gave up its last rank, which hid the cause. It now logs that.
+
+The same run found a real race: "catalog-2 ended as it started", with nothing in that member's log, because it had not ended. `sheaf up` looked at
+the member's child to see whether etcd was paused, found `etcd --version` just as that ended, and took this for the member's death.
