@@ -245,5 +245,5 @@ unsafe extern "C" fn path_of_draft(path: *const c_char, job: u64, draft: &mut [u
     // SAFETY: the shim passes a terminated string.
     let place = unsafe { place_of(path) }.ok();
     let found = place.and_then(|place| sheaf_paths::draft_path(&place, job));
-    found.inspect(|found| copy_out(found.as_bytes(), draft)).is_some()
+    found.inspect(|found| copy_out(found.as_os_str().as_bytes(), draft)).is_some()
 }

@@ -1,14 +1,21 @@
 //! Copying a file's previous version.
 
-use std::fs::File;
+use std::fs::{File, FileTimes};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use rustix::fs::{SeekFrom, ioctl_ficlone, seek};
 use rustix::io::Errno;
+use sheaf_net::os::find_lost_names;
 
+use crate::error::{Result, if_present, insist};
+use crate::permissions::make_file_like;
+use crate::place::{Note, Place, Version, sync_dir};
 use crate::ranks::Ranks;
+use crate::record::{Access, Draft, Stage};
+use crate::rivals::{self, conflict};
 
 /// How much goes through memory at a time. With the test for zeros, this is the smallest hole that
 /// is kept on a file system that does not say where its holes are.
@@ -16,20 +23,98 @@ const STEP: u64 = 1 << 20;
 /// Ranks share a copy in multiples of this, so that no two write to one stripe or object.
 const LEAST_SHARE: u64 = 4 << 20;
 
-/// Has `to` share all the blocks of `from`, if the file system can do that, as XFS and Btrfs can.
-pub fn share_blocks(from: &File, to: &File) -> bool {
-    ioctl_ficlone(to, from).is_ok()
+/// The leader's part in copying the file: into a hollow draft, or beside a linked one.
+pub struct Copy {
+    source: File,
+    target: File,
+    /// How many bytes of the file the draft keeps.
+    kept: u64,
+    /// How many bytes the ranks have to copy.
+    pub left: u64,
+}
+
+impl Copy {
+    pub fn begin(place: &Place, draft: &Draft, access: Access) -> Result<Self> {
+        let source = insist(|| if_present(File::open(&place.file)))?.ok_or_else(conflict)?;
+        let found = Version::of(&source.metadata()?);
+        let kept = match access {
+            Access::Resize(size) => size.min(found.size),
+            _ => found.size,
+        };
+        let (target, length) = if draft.stage == Stage::Hollow {
+            // The draft has the size of the base, so it can stand for no other version.
+            if kept > 0 && Some(found) != draft.base {
+                return Err(conflict());
+            }
+            (open_to_write(&place.draft(draft.id))?, kept)
+        } else {
+            let target = make_file_like(&place.note(draft.id, Note::Copy), &source)?;
+            // Only now: a rival that changes the inode after this check finds the copy, and removes it.
+            if found.inode != draft.inode || !place.holds(draft.inode)? {
+                return Err(conflict());
+            }
+            // The file may have had another size until just now.
+            let size = source.metadata()?.len();
+            target.set_len(size)?;
+            (target, size)
+        };
+        // XFS and Btrfs can share all the blocks at once.
+        let left = if length > 0 && ioctl_ficlone(&target, &source).is_ok() { 0 } else { length };
+        Ok(Self { source, target, kept, left })
+    }
+
+    /// Follows the ranks' shares. Afterwards the draft and the file are apart.
+    pub fn finish(self, place: &Place, draft: &mut Draft) -> Result<()> {
+        draft.inherits = self.kept > 0;
+        if draft.stage == Stage::Hollow {
+            // The ranks opened the file by its name, which may have changed hands meanwhile.
+            let is_whole = self.kept == 0 || place.version()? == draft.base;
+            return if is_whole { Ok(()) } else { Err(conflict()) };
+        }
+        self.target
+            .set_times(FileTimes::new().set_modified(self.source.metadata()?.modified()?))?;
+        self.target.sync_all()?;
+        let copy = place.note(draft.id, Note::Copy);
+        let is_expected = |found: Option<Version>| found.is_some_and(|it| it.inode == draft.inode);
+        draft.base = Version::at(&copy)?;
+        rivals::replace(place, draft.id, &copy, is_expected)?;
+        find_lost_names(&place.incomplete_dir());
+        // Otherwise a loss of power could give the name back to the inode that is about to change.
+        Ok(sync_dir(place.dir())?)
+    }
+}
+
+/// Copies this rank's share of the first `length` bytes of the file.
+pub fn copy_share(
+    ranks: &dyn Ranks,
+    place: &Place,
+    id: u64,
+    stage: Stage,
+    length: u64,
+) -> Result<()> {
+    let share = share_of(length, ranks);
+    if share.is_empty() {
+        return Ok(());
+    }
+    let target = if stage == Stage::Hollow { place.draft(id) } else { place.note(id, Note::Copy) };
+    let target = open_to_write(&target)?;
+    Ok(copy_range(&insist(|| File::open(&place.file))?, &target, share)?)
+}
+
+/// A name that is gone has been removed by a rival's commit.
+fn open_to_write(path: &Path) -> Result<File> {
+    insist(|| if_present(File::options().write(true).open(path)))?.ok_or_else(conflict)
 }
 
 /// This rank's part of the first `length` bytes. It is empty on most ranks of a large job.
-pub fn share_of(length: u64, ranks: &dyn Ranks) -> Range<u64> {
+fn share_of(length: u64, ranks: &dyn Ranks) -> Range<u64> {
     let each = length.div_ceil(ranks.count().into()).next_multiple_of(LEAST_SHARE);
     let start = each.saturating_mul(ranks.rank().into());
     start.min(length)..start.saturating_add(each).min(length)
 }
 
 /// Copies `range` to the same place in `to`, which must have only zeros there, and syncs it.
-pub fn copy_range(from: &File, to: &File, mut range: Range<u64>) -> io::Result<()> {
+fn copy_range(from: &File, to: &File, mut range: Range<u64>) -> io::Result<()> {
     let mut buffer = vec![0; STEP as usize];
     while let Some(data) = next_data(from, range.clone()) {
         for offset in data.clone().step_by(STEP as usize) {

@@ -1,48 +1,14 @@
 //! One open of a draft, on one rank.
 //!
-//! Invariants:
-//! - MPI changes a draft only once that is apart from the file, or has been committed.
-//! - A close that succeeds has seen the handle's changes synced, and at the file's name.
-//! - A draft that lacks a write is never committed. It stays in sight, like a dead job's.
+//! Invariant: MPI changes a draft only once that is apart from the file, or has been committed.
 
-use std::fs::{File, FileTimes};
-use std::io;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
-
-use sheaf_net::os::find_lost_names;
-
-use crate::copy::{copy_range, share_blocks, share_of};
-use crate::error::{Error, ErrorKind, Result, if_present, insist};
-use crate::permissions::make_file_like;
-use crate::place::{Note, Place, Version, remove, sync_dir};
+use crate::closing::{self, Changes, Ending};
+use crate::copy::{Copy, copy_share};
+use crate::error::{ErrorKind, Result};
+use crate::place::{Note, Place, Version, remove};
 use crate::ranks::{Alone, Ranks};
-use crate::record::{Draft, Locked, Record, Stage, Wait};
+use crate::record::{Access, Locked, Record, Stage, Wait};
 use crate::rivals::{self, conflict};
-
-/// What MPI is about to do.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Access {
-    /// Read.
-    Read,
-    /// Write, or allocate space.
-    Write,
-    /// Set the size. This is collective.
-    Resize(u64),
-}
-
-/// How a handle ends.
-#[repr(C)]
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Ending {
-    /// It is closed, and commits what it has changed.
-    Commit,
-    /// It leaves its changes to the draft's next commit, which it makes itself if it is the last
-    /// handle. So it is when several handles are closed in one call, as by `MPI_Finalize`.
-    WithOthers,
-    /// It is closed, and removes the file.
-    Delete,
-}
 
 /// One rank's part in an open. The methods that take `ranks` are collective over those of the open.
 #[derive(Debug)]
@@ -63,16 +29,6 @@ pub struct Handle {
     is_kept_for_user: bool,
     /// Why the file has had to be left unprotected, until the caller takes it.
     pub obstacle: Option<String>,
-}
-
-impl Stage {
-    fn allows(self, access: Access) -> bool {
-        match self {
-            Self::Hollow => false,
-            Self::Linked => access == Access::Read,
-            Self::Apart | Self::InPlace | Self::Removed => true,
-        }
-    }
 }
 
 impl Handle {
@@ -189,7 +145,7 @@ impl Handle {
                 Ok(()) => Stage::Apart,
                 Err(error) if draft.stage == Stage::Hollow => return Err(error),
                 // The draft is the file's own inode, so the program can go on as without Sheaf.
-                Err(error) if place.holds(draft.inode)? => {
+                Err(error) if error.kind != ErrorKind::Conflict && place.holds(draft.inode)? => {
                     self.obstacle = error.message.or_else(|| Some("a rank cannot copy it".into()));
                     Stage::InPlace
                 }
@@ -265,175 +221,17 @@ impl Handle {
     pub fn end(self, ranks: &dyn Ranks, ending: Ending) -> Result<bool> {
         let [has_changed, has_lost_write, is_unsynced] =
             ranks.any([self.has_changed, self.has_lost_write, self.is_unsynced]);
-        let flaw = match () {
-            () if ending == Ending::Delete => None,
-            () if has_lost_write => Some("a write or a sync has failed"),
-            () if is_unsynced => Some("it was still open at MPI_Finalize, and was not synced"),
-            () => None,
-        };
-        let outcome = ranks.lead(|| {
-            let left = self.leave(ending, has_changed, flaw);
-            left.map(|has_replaced| [has_replaced.into()]).map_err(|error| self.explain(error))
-        });
-        outcome.map(|[has_replaced]| has_replaced > 0)
-    }
-
-    fn leave(&self, ending: Ending, has_changed: bool, flaw: Option<&str>) -> Result<bool> {
-        let place = &self.place;
-        let mut locked = Locked::take(place, self.job)?;
-        let own: Vec<_> = locked.record.drafts.iter().map(|draft| draft.id).collect();
-        let Some(draft) = locked.record.draft(self.draft) else {
-            return if has_changed { Err(conflict()) } else { Ok(false) };
-        };
-        draft.handles -= 1;
-        let is_last = draft.handles == 0;
-        let has_changes = has_changed || draft.has_orphaned_changes;
-        let outcome = match (draft.stage, flaw) {
-            (Stage::Removed, _) => Ok(false),
-            _ if ending == Ending::Delete => {
-                discard(place, draft).and_then(|()| Ok(remove(&place.file)?)).map(|()| false)
-            }
-            // The bytes are where they would be without Sheaf, and MPI has reported any failure.
-            (Stage::InPlace, _) if ending == Ending::WithOthers => Ok(false),
-            (_, Some(flaw)) => Err(ErrorKind::Io.because(flaw)),
-            (Stage::Apart, None) if ending == Ending::WithOthers && !is_last => {
-                draft.has_orphaned_changes = has_changes;
-                Ok(false)
-            }
-            (Stage::Apart, None) if has_changes => {
-                commit(place, draft, |number| number == self.job || own.contains(&number))
-            }
-            _ => Ok(false),
-        };
-        // A close that has failed must not be made good, in part, by another handle's.
-        draft.is_spoiled |= outcome.is_err();
-        let is_worth_keeping = draft.stage == Stage::Apart && draft.is_spoiled;
-        if is_last && !is_worth_keeping && draft.stage != Stage::InPlace {
-            place.remove_draft(draft.id);
-        }
-        let is_left_to_others = draft.stage == Stage::Apart && has_changed;
-        match locked.save() {
-            Err(error) if is_left_to_others => outcome.and(Err(error.into())),
-            // The commit stands. A record that lacks it only makes later opens write in place.
-            _ => outcome,
-        }
-    }
-
-    fn explain(&self, error: Error) -> Error {
-        let draft = self.place.draft(self.draft);
-        let rest = match draft.is_file() {
-            true => format!(". What was written is in {}", draft.display()),
-            false => String::new(),
-        };
-        error.explained(|why| format!("cannot commit {}: {why}{rest}", self.place))
-    }
-}
-
-/// Gives the draft the file's name.
-fn commit(place: &Place, draft: &mut Draft, is_own: impl Fn(u64) -> bool) -> Result<bool> {
-    if draft.is_spoiled {
-        return Err(ErrorKind::Io.because("another of this job's handles on it has failed"));
-    }
-    let path = place.draft(draft.id);
-    let gone = || conflict().explained(|why| format!("its draft is gone, or {why}"));
-    // While this is open, no other file can get the number of its inode.
-    let opened = insist(|| if_present(open_to_sync(&path)))?.ok_or_else(gone)?;
-    if opened.metadata()?.ino() != draft.inode {
-        return Err(gone());
-    }
-    // MPI syncs only on the ranks that have written, so perhaps not the size and the rights.
-    opened.sync_all()?;
-    let is_expected = |found: Option<Version>| match (found, draft.base) {
-        (None, _) => true,
-        (Some(found), Some(base)) if !draft.inherits => found.inode == base.inode,
-        (found, base) => found == base,
-    };
-    rivals::replace(place, draft.id, &path, is_expected)?.clear(place, is_own);
-    draft.stage = Stage::InPlace;
-    // Until the new name is durable, the draft's may be the only one that a loss of power leaves.
-    sync_dir(place.dir())?;
-    place.remove_draft(draft.id);
-    Ok(true)
-}
-
-fn open_to_sync(path: &Path) -> io::Result<File> {
-    File::open(path).or_else(|_| File::options().write(true).open(path))
-}
-
-/// The leader's part in copying the file: into a hollow draft, or beside a linked one.
-struct Copy {
-    source: File,
-    target: File,
-    /// How many bytes of the file the draft keeps.
-    kept: u64,
-    /// How many bytes the ranks have to copy.
-    left: u64,
-}
-
-impl Copy {
-    fn begin(place: &Place, draft: &Draft, access: Access) -> Result<Self> {
-        let source = insist(|| if_present(File::open(&place.file)))?.ok_or_else(conflict)?;
-        let found = Version::of(&source.metadata()?);
-        let kept = match access {
-            Access::Resize(size) => size.min(found.size),
-            _ => found.size,
-        };
-        let (target, length) = if draft.stage == Stage::Hollow {
-            // The draft has the size of the base, so it can stand for no other version.
-            if kept > 0 && Some(found) != draft.base {
-                return Err(conflict());
-            }
-            (insist(|| File::options().write(true).open(place.draft(draft.id)))?, kept)
+        let changes = if has_lost_write {
+            Changes::Flawed("a write or a sync has failed")
+        } else if is_unsynced {
+            Changes::Flawed("it was still open at MPI_Finalize, and was not synced")
+        } else if has_changed {
+            Changes::Synced
         } else {
-            if found.inode != draft.inode {
-                return Err(conflict());
-            }
-            (make_file_like(&place.note(draft.id, Note::Copy), &source)?, found.size)
+            Changes::None
         };
-        let left = if length > 0 && share_blocks(&source, &target) { 0 } else { length };
-        Ok(Self { source, target, kept, left })
+        let leave = || closing::leave(&self.place, self.job, self.draft, ending, changes);
+        let [has_replaced] = ranks.lead(|| Ok([leave()?.into()]))?;
+        Ok(has_replaced > 0)
     }
-
-    fn finish(self, place: &Place, draft: &mut Draft) -> Result<()> {
-        draft.inherits = self.kept > 0;
-        if draft.stage == Stage::Hollow {
-            // The ranks opened the file by its name, which may have changed hands meanwhile.
-            let is_whole = self.kept == 0 || place.version()? == draft.base;
-            return if is_whole { Ok(()) } else { Err(conflict()) };
-        }
-        self.target
-            .set_times(FileTimes::new().set_modified(self.source.metadata()?.modified()?))?;
-        self.target.sync_all()?;
-        let copy = place.note(draft.id, Note::Copy);
-        let is_expected = |found: Option<Version>| found.is_some_and(|it| it.inode == draft.inode);
-        draft.base = Version::at(&copy)?;
-        rivals::replace(place, draft.id, &copy, is_expected)?;
-        find_lost_names(&place.incomplete_dir());
-        // Otherwise a loss of power could give the name back to the inode that is about to change.
-        Ok(sync_dir(place.dir())?)
-    }
-}
-
-/// Copies this rank's share of the first `length` bytes of the file.
-fn copy_share(ranks: &dyn Ranks, place: &Place, id: u64, stage: Stage, length: u64) -> Result<()> {
-    let share = share_of(length, ranks);
-    if share.is_empty() {
-        return Ok(());
-    }
-    let target = if stage == Stage::Hollow { place.draft(id) } else { place.note(id, Note::Copy) };
-    let target = insist(|| File::options().write(true).open(&target))?;
-    Ok(copy_range(&insist(|| File::open(&place.file))?, &target, share)?)
-}
-
-/// Takes its name away from a `draft`, whose file is about to be removed. The caller has the lock.
-pub(crate) fn discard(place: &Place, draft: &mut Draft) -> Result<()> {
-    // Its handles can still read, and soon there is no file to copy.
-    if draft.stage == Stage::Hollow && draft.handles > 0 {
-        let copy = Copy::begin(place, draft, Access::Read)?;
-        copy_share(&Alone, place, draft.id, Stage::Hollow, copy.left)?;
-        copy.finish(place, draft)?;
-    }
-    draft.stage = Stage::Removed;
-    place.remove_draft(draft.id);
-    Ok(())
 }

@@ -13,6 +13,8 @@
 //! Every name that is kept beside a file contains a random number, of the job or of the draft. So no
 //! job ever takes another's draft for its own, and nobody has to decide whether a job is alive.
 
+mod beginning;
+mod closing;
 mod copy;
 mod error;
 mod handle;
@@ -26,9 +28,12 @@ mod routes;
 #[cfg(test)]
 mod tests;
 
+pub use self::beginning::{Clobber, Request};
+pub use self::closing::{Ending, delete};
 pub use self::error::{Error, ErrorKind, Result};
-pub use self::handle::{Access, Ending, Handle};
-pub use self::opening::{Clobber, MpiFile, Opened, Request, delete, draft_path, open};
+pub use self::handle::Handle;
+pub use self::opening::{MpiFile, Opened, draft_path, open};
 pub use self::place::Place;
 pub use self::ranks::Ranks;
+pub use self::record::Access;
 pub use self::routes::{Route, Routes};

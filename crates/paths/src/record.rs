@@ -19,6 +19,17 @@ use sheaf_core::timeouts;
 use crate::error::{if_present, insist};
 use crate::place::{Note, Place, Version, random, remove};
 
+/// What MPI is about to do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    /// Read.
+    Read,
+    /// Write, or allocate space.
+    Write,
+    /// Set the size. This is collective.
+    Resize(u64),
+}
+
 /// How a draft stands to the file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
@@ -38,6 +49,15 @@ pub enum Stage {
 impl Stage {
     pub const ALL: [Self; 5] =
         [Self::Hollow, Self::Linked, Self::Apart, Self::InPlace, Self::Removed];
+
+    /// Whether MPI may make the access with no copy before it.
+    pub fn allows(self, access: Access) -> bool {
+        match self {
+            Self::Hollow => false,
+            Self::Linked => access == Access::Read,
+            Self::Apart | Self::InPlace | Self::Removed => true,
+        }
+    }
 }
 
 /// One version of the file that the job is writing.
@@ -58,6 +78,14 @@ pub struct Draft {
     pub is_spoiled: bool,
 }
 
+impl Draft {
+    /// Whether MPI's open has yet to create it. That makes a new file, because hints such as
+    /// `striping_factor` count only then.
+    pub fn is_unborn(&self) -> bool {
+        self.inode == 0
+    }
+}
+
 /// A job's drafts of one file. Only the last can be joined.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Record {
@@ -73,6 +101,16 @@ impl Record {
         };
         let damaged = |_| io::Error::other("the job's record of the file is damaged");
         bytes.map_or(Ok(Self::default()), |bytes| decode(&bytes).map_err(damaged))
+    }
+
+    /// False only if the job is known to have no draft of the file.
+    pub fn may_exist(place: &Place, job: u64) -> bool {
+        !Self::read(place, job).is_ok_and(|record| record.drafts.is_empty())
+    }
+
+    /// The numbers of the job's drafts.
+    pub fn ids(&self) -> Vec<u64> {
+        self.drafts.iter().map(|draft| draft.id).collect()
     }
 
     pub fn draft(&mut self, id: u64) -> Option<&mut Draft> {

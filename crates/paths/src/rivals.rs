@@ -5,6 +5,8 @@
 //! - A job first makes its own `.next`, then removes all others, then checks the file, and then renames.
 //!   Of two jobs, one therefore sees the other. Either it removes the other's `.next` in time, and that
 //!   rename fails however long its job was paused, or its own check finds the other's file.
+//! - A commit also removes other jobs' `.copy` names before it renames. Those may be of this very inode,
+//!   from before it was changed, and the check of the inode would let them take its place.
 //! - A draft of another job is removed only by whoever has removed its `.unsynced` note, and only after
 //!   a commit that the draft would conflict with.
 
@@ -15,7 +17,7 @@ use sheaf_core::timeouts;
 
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::place::{Note, Place, Version, remove, sync_dir};
-use crate::record::Wait;
+use crate::record::{Record, Wait};
 
 pub fn conflict() -> Error {
     ErrorKind::Conflict
@@ -39,12 +41,20 @@ pub fn replace(
         remove(&next)?;
         if_present(fs::hard_link(source, &next))?.ok_or_else(conflict)?;
         let notes = place.notes()?;
-        for (rival, _) in notes.iter().filter(|(id, note)| *note == Note::Next && *id != draft) {
-            remove(&place.note(*rival, Note::Next))?;
+        let check = || if is_expected(place.version()?) { Ok(()) } else { Err(conflict()) };
+        // A job that has lost already must not stop others.
+        check()?;
+        let is_commit = source == place.draft(draft);
+        for (rival, note) in notes.iter().copied().filter(|(id, _)| *id != draft) {
+            if note == Note::Next || (note == Note::Copy && is_commit) {
+                // In this order, since the rival makes its `.next` as a link to its `.copy`.
+                if is_commit {
+                    remove(&place.note(rival, Note::Copy))?;
+                }
+                remove(&place.note(rival, Note::Next))?;
+            }
         }
-        if !is_expected(place.version()?) {
-            return Err(conflict());
-        }
+        check()?;
         match fs::rename(&next, &place.file) {
             // A request that was sent twice reports a failure although it has renamed.
             Err(error) if !place.holds(inode)? => Err(error.into()),
@@ -65,10 +75,10 @@ pub fn replace(
 }
 
 impl Overtaken {
-    /// Removes what a commit has made useless, except for drafts that were synced. `is_own` says
-    /// which numbers are those of the committing job and of its open drafts.
-    pub fn clear(self, place: &Place, is_own: impl Fn(u64) -> bool) {
-        for (number, note) in self.0.into_iter().filter(|(number, _)| !is_own(*number)) {
+    /// Removes what a commit has made useless, except for drafts that were synced. `own` has
+    /// the numbers of the committing job and of its open drafts.
+    pub fn clear(self, place: &Place, own: &[u64]) {
+        for (number, note) in self.0.into_iter().filter(|(number, _)| !own.contains(number)) {
             let path = place.note(number, note);
             match note {
                 // If the draft's job is alive and syncs just now, only one of us gets the note.
@@ -99,11 +109,14 @@ pub fn keep_for_user(place: &Place, draft: u64) -> Result<()> {
     Ok(sync_dir(place.dir())?)
 }
 
-/// The drafts of the file, apart from the job's `own`.
-pub fn leftovers(place: &Place, own: &[u64]) -> Vec<PathBuf> {
-    let notes = place.notes().unwrap_or_default();
-    let drafts =
-        notes.into_iter().filter(|(_, note)| matches!(note, Note::Unsynced | Note::Synced));
-    let others = drafts.filter(|(draft, _)| !own.contains(draft));
+/// The drafts of the file that the `job` does not have open.
+pub fn leftovers(place: &Place, job: u64) -> Vec<PathBuf> {
+    let mut notes = place.notes().unwrap_or_default();
+    notes.retain(|(_, note)| matches!(note, Note::Unsynced | Note::Synced));
+    if notes.is_empty() {
+        return Vec::new();
+    }
+    let own = Record::read(place, job).unwrap_or_default().ids();
+    let others = notes.into_iter().filter(|(draft, _)| !own.contains(draft));
     others.map(|(draft, _)| place.draft(draft)).filter(|path| path.is_file()).collect()
 }

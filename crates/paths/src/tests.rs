@@ -1,1 +1,154 @@
+//! Threads play the processes of jobs, and plain descriptors play MPI. The tests with real MPIs, and
+//! with a fault at each system call, are in `bindings/mpiio/tests`.
 
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::thread;
+
+use crate::ranks::Alone;
+use crate::{Access, Clobber, Ending, ErrorKind, Handle, MpiFile, Place, Request, Result};
+
+struct Descriptor {
+    path: PathBuf,
+    file: Option<File>,
+}
+
+impl MpiFile for Descriptor {
+    fn open(&mut self, draft: Option<&OsStr>, _: bool) -> bool {
+        let path = draft.map_or(&*self.path, Path::new);
+        self.file =
+            File::options().read(true).write(true).create(true).truncate(false).open(path).ok();
+        self.file.is_some()
+    }
+
+    fn close(&mut self) {
+        self.file = None;
+    }
+}
+
+/// One process's open of a file, by itself. Dropping it is a crash.
+struct Open {
+    file: File,
+    handle: Handle,
+}
+
+impl Open {
+    fn new(path: &Path, job: u64, is_whole_job: bool) -> Result<Self> {
+        let place = Place::of(path.as_os_str().as_bytes()).unwrap();
+        let request = Request {
+            job,
+            is_whole_job,
+            writes: true,
+            creates: true,
+            is_exclusive: false,
+            clobber: Clobber::Nothing,
+        };
+        let mut mpi = Descriptor { path: path.into(), file: None };
+        let opened = crate::open(&Alone, &place, request, &mut mpi)?;
+        // A rival's commit can remove a draft that is being made, and MPI is then given the file.
+        let handle = opened.handle.ok_or_else(crate::rivals::conflict)?;
+        Ok(Self { file: mpi.file.unwrap(), handle })
+    }
+
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.handle.before(None, Access::Write)?;
+        Ok(self.file.write_all_at(bytes, offset)?)
+    }
+
+    fn end(mut self, ending: Ending) -> Result<bool> {
+        self.handle.note_synced();
+        self.handle.end(&Alone, ending)
+    }
+}
+
+fn file_with(text: &str) -> (tempfile::TempDir, PathBuf) {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("state");
+    fs::write(&path, text).unwrap();
+    (dir, path)
+}
+
+fn text(path: &Path) -> String {
+    fs::read_to_string(path).unwrap()
+}
+
+#[test]
+fn a_jobs_opens_in_any_order_lose_no_write() {
+    const THREADS: u64 = 8;
+    const TURNS: u64 = 25;
+    let (dir, path) = file_with("");
+    thread::scope(|scope| {
+        for thread in 0..THREADS {
+            let path = &path;
+            scope.spawn(move || {
+                for turn in 0..TURNS {
+                    let mut open = Open::new(path, 1, false).unwrap();
+                    let offset = turn * THREADS + thread;
+                    open.write(offset, b"x").unwrap();
+                    open.end(Ending::Commit).unwrap();
+                    assert_eq!(fs::read(path).unwrap()[offset as usize], b'x');
+                }
+            });
+        }
+    });
+    assert_eq!(text(&path), "x".repeat((THREADS * TURNS) as usize));
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+}
+
+#[test]
+fn of_rival_jobs_exactly_those_that_succeed_are_in_the_file() {
+    const THREADS: u64 = 4;
+    const TURNS: u64 = 60;
+    for is_whole_job in [true, false] {
+        let (_dir, path) = file_with(&"-".repeat((THREADS * TURNS) as usize));
+        let job = |number: u64| {
+            let mut open = Open::new(&path, number + 1, is_whole_job)?;
+            open.write(number, b"x")?;
+            if number.is_multiple_of(5) {
+                return Err(ErrorKind::Io.because("it has crashed"));
+            }
+            open.end(Ending::Commit)
+        };
+        let jobs = |thread: u64| {
+            let numbers = thread * TURNS..(thread + 1) * TURNS;
+            numbers.map(|number| if job(number).is_ok() { 'x' } else { '-' }).collect::<String>()
+        };
+        let expected: String = thread::scope(|scope| {
+            let threads: Vec<_> = (0..THREADS).map(|at| scope.spawn(move || jobs(at))).collect();
+            threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+        });
+        assert!(expected.contains('x'));
+        assert_eq!(text(&path), expected);
+    }
+}
+
+#[test]
+fn handles_that_end_together_commit_once_or_not_at_all() {
+    for has_failed in [false, true] {
+        let (_dir, path) = file_with("before");
+        let mut first = Open::new(&path, 1, false).unwrap();
+        let second = Open::new(&path, 1, false).unwrap();
+        let mut third = Open::new(&path, 1, false).unwrap();
+        first.write(0, b"a").unwrap();
+        third.write(1, b"b").unwrap();
+        third.handle.after(false, has_failed);
+        assert!(!first.end(Ending::WithOthers).unwrap());
+        assert_eq!(third.end(Ending::WithOthers).is_err(), has_failed);
+        assert_eq!(text(&path), "before");
+        assert_eq!(second.end(Ending::Commit).is_err(), has_failed);
+        assert_eq!(text(&path), if has_failed { "before" } else { "abfore" });
+    }
+}
+
+#[test]
+fn a_resize_that_mpi_refuses_commits_no_file_that_lacks_its_tail() {
+    let (_dir, path) = file_with("before");
+    let mut open = Open::new(&path, 1, true).unwrap();
+    open.handle.before(Some(&Alone), Access::Resize(2)).unwrap();
+    open.handle.after(true, false);
+    assert!(open.end(Ending::Commit).is_err());
+    assert_eq!(text(&path), "before");
+}
