@@ -111,7 +111,9 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
     }
     if let Some(old) = &old {
         let space = statvfs(place.dir())?;
-        if space.f_bavail.saturating_mul(space.f_frsize) < old.blocks() * 512 {
+        // Some file systems do not know their size, and give zero.
+        let is_known = space.f_blocks > 0;
+        if is_known && space.f_bavail.saturating_mul(space.f_frsize) < old.blocks() * 512 {
             return Err(io::Error::other("there is no room for it twice"));
         }
     }

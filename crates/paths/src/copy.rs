@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use rustix::fs::{SeekFrom, ioctl_ficlone, seek};
+use rustix::fs::{FsWord, OFlags, SeekFrom, fcntl_setfl, fstatfs, ioctl_ficlone, seek};
 use rustix::io::Errno;
 use sheaf_net::os::find_lost_names;
 
@@ -17,6 +17,7 @@ use crate::ranks::Ranks;
 use crate::record::{Access, Draft, Stage};
 use crate::rivals::{self, conflict};
 
+const FUSE_SUPER_MAGIC: FsWord = 0x6573_5546;
 /// How much goes through memory at a time. With the test for zeros, this is the smallest hole that
 /// is kept on a file system that does not say where its holes are.
 const STEP: u64 = 1 << 20;
@@ -115,6 +116,11 @@ fn share_of(length: u64, ranks: &dyn Ranks) -> Range<u64> {
 
 /// Copies `range` to the same place in `to`, which must have only zeros there, and syncs it.
 fn copy_range(from: &File, to: &File, mut range: Range<u64>) -> io::Result<()> {
+    // ceph-fuse's page cache can keep bytes that other nodes have overwritten. Those must neither be
+    // copied, nor be left there for MPI to read. FUSE needs no alignment for direct I/O.
+    if fstatfs(from)?.f_type == FUSE_SUPER_MAGIC {
+        fcntl_setfl(from, OFlags::DIRECT).and_then(|()| fcntl_setfl(to, OFlags::DIRECT)).ok();
+    }
     let mut buffer = vec![0; STEP as usize];
     while let Some(data) = next_data(from, range.clone()) {
         for offset in data.clone().step_by(STEP as usize) {
