@@ -87,7 +87,8 @@ Older entries use words that the code has since dropped:
 | [mpiio](mpiio.md) | An open file is a hidden draft, which the close commits |
 | [mpiio-small-calls](mpiio-small-calls.md) | Each rank gathers its writes and stores its own segments, so a write is not a commit |
 | [mpiio-rules](mpiio-rules.md) | A thread in rank 0 serves the shared pointer, atomic mode and nonblocking collectives |
-| [ordinary-paths](ordinary-paths.md) | With `SHEAF_PATHS`, ranks write a hidden file, which the close renames |
+| [ordinary-paths](ordinary-paths.md) | With `SHEAF_PATHS`, MPI itself writes a draft, which the close renames |
+| [job-names](job-names.md) | A job's name is random, and agreed through MPI with no collective call that could hang |
 | [mount](mount.md) | `sheaf mount` reads ahead in blocks, and each open file holds its checkpoint |
 | [local-cluster](local-cluster.md) | `sheaf up` has no supervisor, and keeps all that it knows in the cluster's folder |
 

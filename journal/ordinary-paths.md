@@ -1,14 +1,88 @@
 # Ordinary paths
 
-This entry was written afterwards, from the code, its commits and the recorded results. An option with no figure was judged by
-reasoning, and there is no record that it was tried.
+A model's file stays where it is, and gains one thing: a close replaces it at one stroke. The first design did that with an engine of its own, in place of MPI's.
+It is [described below](#the-first-design-an-engine-of-our-own), and its last commit is 0756fae. The second passes every call through to MPI.
 
-## The problem
+## Why the first design had to go
+
+An outside trial found that it lost files which plain MPI keeps, and was 4 to 20 times as slow as ROMIO on CephFS. The causes had one root: we had replaced all of MPI-IO to gain a rename.
+
+| what went wrong | why |
+| --- | --- |
+| A close succeeded, and there was no file | Only the job's *last* close committed, and the job was [a guess](job-names.md) |
+| Stale bytes on NFS and Gluster | ROMIO knows how to lock and flush there, and we did not |
+| Pieces with gaps took minutes | ROMIO rewrites the gaps under a lock. We made a request for each piece |
+| A crash lost a history file that had been synced | Drafts were hidden, and removed by age |
+| A `FILE*` that was open before lost its writes | The close gave the name to a new inode |
+
+## The pass-through
+
+MPI opens `sheaf-incomplete/NAME.<number>`, and the program gets MPI's own handle. [The comparison](mpiio-against-romio.md) has both designs beside ROMIO. Four things were hard.
+
+### A file that is reopened
+
+The previous version must stay whole, so someone has to copy it. The first design copied each megabyte just before a write to it, which needs to know where MPI writes.
+
+| option | verdict |
+| --- | --- |
+| Copy at the open | HDF5 creates a file by opening it twice and then emptying it. That would copy it twice for nothing |
+| Open the file itself, and switch handles at the first change | The first change can be independent, and an open is collective |
+| Swap MPI's descriptors with `dup2` | It needs to know all that an MPI has open, and when |
+| **A draft that is one hole, filled at the first access** | Emptying it first costs nothing. A read through a writable handle pays for a copy, which the first design did not |
+
+### Descriptors that were open before
+
+VTK's writers keep a `FILE*` across an MPI-IO open. A handle that only reads is the same case: neither MPI lets it sync, so it must share the writer's inode from the start.
+If all ranks open the file, `/proc/self/fd` says exactly whether any has a descriptor. If only some do, nothing can.
+
+| option | verdict |
+| --- | --- |
+| Leave the file to MPI unless all ranks open it | ParallelIO opens on some ranks only, so E3SM would never be protected |
+| Have each reader leave a mark | It writes in the directories of input files, and misses a `FILE*` |
+| A lease, to find other processes that have the file open | It sees one node |
+| **Keep the inode.** The draft is a link to the file, and before the first change a copy takes the file's name | Descriptors, hard links and the owner all just work. It copies even a file that is then emptied |
+
+So there are two kinds of draft. The new inode is used whenever the job cannot tell the difference, since it is cheaper and also leaves other programs the version that they have open.
+
+### The opens of one job
+
+They keep a count of handles in a small record, under a lock that only that job takes. A lock that nobody else waits for needs no lease: if its holder dies, so does the job.
+The first close commits, so no handle that stays open can hold a commit up. That removed the heartbeat thread, the ages, and every wait for another job.
+
+### Two jobs
+
+A job links its draft to a private name, removes every other job's such name, checks the file, and renames. We first believed that checking the inode was enough for
+a draft that keeps it. A test with four threads of rival jobs lost a successful write in its first run: one job had copied the file, another had changed and committed
+the same inode, and the first then put its stale copy in place. A commit now removes rivals' copies too.
+
+## What we learned about the MPIs
+
+The first design was stricter than either MPI, and its tests relied on that. Run without the layer, both MPIs fail six of the eight clients in `test_rules.py`, and MPICH 4.0 hangs in one.
+Those now test stored files only. On an ordinary path a program gets just what its MPI gives:
+
+- Both put stray bytes in the gaps of a write that extends a file, and report a full count for a read past the end.
+- OMPIO's `MPI_File_preallocate` fills the new space with old bytes, and some of its failed writes report success. So the layer looks at `errno` too.
+- On ceph-fuse with its page cache, ROMIO's own rewriting of gaps reads stale pages, and damaged a quarter of the words in 7 of 7 runs. The tests on CephFS
+  turn that cache off (`fuse disable pagecache`), and have their 50,000 pieces a call again. The layer's own copy always bypasses it.
+
+A file system that reported a size of zero, as a new CephFS does, made the layer leave every file to MPI for lack of room. Only the tests on CephFS showed that.
+
+## PnetCDF
+
+Version 1.15 writes through a driver of its own. The layer adds `nc_driver=mpiio` to `PNETCDF_HINTS` when it is loaded, which reaches a static PnetCDF too.
+The hint is not enough: in either driver PnetCDF decides `NC_NOCLOBBER` with `lstat`, and clobbers with `unlink`. For a shared library the layer wraps `ncmpi_create`.
+A static one gives itself away by three steps in a row: it passes a hint of ours to `MPI_Info_set`, asks about a path, and removes that very string.
+
+## The first design: an engine of our own
+
+This part was written afterwards, from the code, its commits and the recorded results. An option with no figure was judged by reasoning.
+
+### The problem
 
 Through `sheaf:` a model's netCDF or HDF5 file was out of reach of `stat`, `rename`, `ncdump` and every serial program, unless it was
 exported. Users want the same file in the same place, and from Sheaf only that a crash leaves the previous one whole.
 
-## Where the record is
+### Where the record is
 
 | option | verdict |
 | --- | --- |
@@ -20,7 +94,7 @@ Races between jobs are decided by changes to directories, and none by a lock or 
 name that is never made again, so removing that name fences a job however long it was paused. `test_path_crashes.py` kills, pauses and
 refuses a job at each of its changes to the file system. That found a close which reported success for a draft that had been removed.
 
-## How bytes move
+### How bytes move
 
 These are seconds for 1 GiB from 8 ranks, synced, on ext4. All are medians of three, from [results/ordinary-paths.txt](results/ordinary-paths.txt).
 
@@ -38,7 +112,7 @@ FUSE is the exception. Its page cache showed bytes that other nodes had overwrit
 and an independent write of tiny pieces makes one for each: a test with up to 50,000 pieces a call had not ended after 5 minutes on an idle CephFS.
 ROMIO rewrites the gaps under a lock, which we cannot take. That test now has 100 pieces a call there, and the guide states the limit.
 
-## What reopening costs
+### What reopening costs
 
 A new file starts as a hole. A megabyte of the old one is copied just before a write to part of it, or else at the close, by all ranks.
 Copying all at the open would double the cost of the usual case, in which everything is overwritten.
@@ -52,7 +126,7 @@ Copying all at the open would double the cost of the usual case, in which everyt
 So a small change costs a copy of the file. That cannot be avoided while the old file must stay whole and the file system cannot share
 blocks. A close that copies for over 10 s says so. Creating and reading 200 small files took 0.59 s, where ROMIO took 0.33.
 
-## What an independent review found
+### What an independent review found
 
 Each now has a test in `test_paths.py` or `test_path_crashes.py`.
 
@@ -63,9 +137,3 @@ Each now has a test in `test_paths.py` or `test_path_crashes.py`.
 - **A short direct read left stale pages on ceph-fuse**, which a later job copied into the file. Reads now stop at the file's size, and
   what is inherited bypasses the cache too.
 - Only one kind of write freed a dead job's draft on a full disk, and a close without descriptors waited for ever.
-
-## A start time that was rounded the wrong way
-
-A job passes over drafts that are older than its own process, since a dead job may have had its name. The kernel gives a process's start only to 10 ms, rounded
-down. So a job that began within 10 ms of a dead one's draft joined that draft, and its close succeeded and committed nothing. The test of this case failed once, on an
-idle machine, and then in 25 of 80 tries by itself. The start is now rounded up, and 200 tries pass. Clocks that differ between nodes can still cause it if `SHEAF_JOB` is reused, and the guide says so.

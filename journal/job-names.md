@@ -1,0 +1,42 @@
+# Which processes are one job
+
+## The problem
+
+When each rank opens a file on `MPI_COMM_SELF`, the opens must share one draft. A later job must never join that draft. We told the two apart by
+the launcher's name for the run, and by comparing the draft's date with the process's start. That failed three times in one round:
+
+- `./model || ./model` in one Slurm script has one name. The second run joined the first one's draft, and its close committed nothing.
+- With `MPIEXEC_PORT_RANGE`, two launches of MPICH have one name. Within the 5 s allowed for clocks, the second committed the first one's bytes.
+- The kernel rounds a process's start down to 10 ms.
+
+We had fixed the last by rounding up. That was the wrong lesson: the rule was a guess, and each fix only made its window smaller.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| A broadcast in `MPI_Init` | Exact. But in a coupled run only one program may load the layer, and then it hangs. Kept as `SHEAF_EVERY_RANK=1` |
+| A message to rank 0 | A program without the layer may take it for its own, with `MPI_ANY_TAG` |
+| Join a draft only if its owner answers | A job that is dying still has ranks that answer, and two live jobs would merge |
+| Share nothing, and merge at the close | MPI promises that a sync, a barrier and a sync show one open another's writes |
+| **A broadcast at the first open by all ranks** | Exact and free, since all who open together have the layer. It does not cover the opens before it |
+| **An election through MPI's name service**, for those | Not collective, and its scope is the job |
+
+## The election
+
+Our first plan was that the first to call `MPI_Publish_name` wins. MPICH 4.0 works that way. Open MPI 4.1 lets a later call overwrite: six ranks
+that each published and then looked up saw three different values. So each key is now written once, by one rank. The ranks play a tournament on
+a binary tree, in which either side of a match may never come, and the winner publishes the name. It takes two or three calls for each
+level, about 0.3 ms each here, and only the first rank of an open plays. A job that only opens files on all its ranks never does.
+
+A launcher without a name service gives no name. An ordinary path is then left to MPI, with a notice. Separate opens of a stored file are
+then rivals, and all closes but the first fail. Neither is a wrong answer. We have not tried `srun` or Cray's launcher.
+
+A name server that several jobs share (`hydra_nameserver`) keeps a dead job's name. So each player first marks its own place, and one that finds its mark
+there already trusts nothing. That catches a job that is run again. It would miss a job of the same size, on the same shared server, in
+which a rank opens the file that opened nothing in any earlier job. `SHEAF_EVERY_RANK=1` never asks the server.
+
+## The last line
+
+The summary at `MPI_Finalize` has the same trouble: a sum over all ranks could hang. It is made only if all ranks have met. Otherwise the
+election's winner, or rank 0, gives its own counts, and says that they are only its own.
