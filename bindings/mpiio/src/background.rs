@@ -15,7 +15,7 @@ use parking_lot::MutexGuard;
 use crate::budget::LockedState;
 use crate::error::{Class, Error, Result};
 use crate::file_state::FileState;
-use crate::hub::{HubConnection, HubRequest, Peers};
+use crate::hub::{HubConnection, HubRequest};
 use crate::mpi::Comm;
 use crate::user_buffer::UserBuffer;
 use crate::view::ViewAccess;
@@ -26,7 +26,6 @@ const EACH_LOCK_TRY: Duration = Duration::from_millis(10);
 
 thread_local! {
     static CONNECTION: RefCell<Option<HubConnection>> = const { RefCell::new(None) };
-    static PEERS: RefCell<Option<Peers>> = const { RefCell::new(None) };
 }
 
 /// The result of a call, once it has ended: how many bytes of the caller's memory it moved.
@@ -93,28 +92,21 @@ impl Drop for Worker {
 }
 
 fn run(comm: Comm, state: &LockedState, messages: mpsc::Receiver<Message>) {
-    let mut has_sought_peers = false;
     for message in messages {
         match message {
             Message::Mark(mark) => _ = mark.set(()),
             Message::Call(call) => {
                 let (moved, completion) = (call.moved, call.completion.clone());
-                let made = caught(|| make_call(comm, state, call, &mut has_sought_peers));
+                let made = caught(|| make_call(comm, state, call));
                 completion.set(made.and_then(|made| Ok(moved + made?))).ok();
             }
         }
     }
-    PEERS.take();
     state.lock().contents.release(comm);
 }
 
 /// Makes a call together with the other ranks if that is possible, and otherwise alone.
-fn make_call(
-    comm: Comm,
-    state: &LockedState,
-    call: NonblockingCall,
-    has_sought_peers: &mut bool,
-) -> Result<u64> {
+fn make_call(comm: Comm, state: &LockedState, call: NonblockingCall) -> Result<u64> {
     let NonblockingCall { number, writes, access, prefers_alone, .. } = call;
     let needs_others = access.is_err() || !prefers_alone;
     let start = HubRequest::Start { call: number, needs_others };
@@ -122,12 +114,7 @@ fn make_call(
     let check_arguments = || comm.agree(access.as_ref().map(drop).map_err(Error::clone));
     let checked = is_together.then(|| caught(check_arguments).inspect_err(warn).ok()).flatten();
     match checked.transpose()?.and_then(|()| lock_together(comm, state)) {
-        Some(mut locked) => {
-            if locked.contents.is_ordinary() && !std::mem::replace(has_sought_peers, true) {
-                PEERS.set(with_hub(Peers::new).inspect_err(warn).ok().flatten());
-            }
-            transfer(&mut locked, comm, writes, access?)
-        }
+        Some(mut locked) => transfer(&mut locked, comm, writes, access?),
         None => transfer(&mut state.lock(), Comm::ALONE, writes, access?),
     }
 }
@@ -167,33 +154,16 @@ fn caught<T>(work: impl FnOnce() -> T) -> Result<T> {
         .map_err(|cause| error(cause).unwrap_or(Class::INTERNAL.quietly()))
 }
 
-/// Prints a warning once, and drops the connections, so that this thread makes all further calls
+/// Prints a warning once, and drops the connection, so that this thread makes all further calls
 /// alone.
 fn warn(Error { message, .. }: &Error) {
-    PEERS.take();
     if let (Some(_), Some(why)) = (CONNECTION.take(), message) {
         Class::IO.because(format!("{why}. Nonblocking collective calls will be slower")).print();
     }
 }
 
-fn with_hub<T>(work: impl FnOnce(&mut HubConnection) -> Result<T>) -> Result<T> {
-    CONNECTION.with_borrow_mut(|connection| work(connection.as_mut().ok_or(Class::IO.quietly())?))
-}
-
 fn ask(request: HubRequest, value: &[u8]) -> Result<Vec<u8>> {
-    with_hub(|hub| hub.ask(request, value))
-}
-
-/// Whether this thread may [`swap`]. It is the same on all ranks.
-pub fn has_peers() -> bool {
-    PEERS.with_borrow(Option::is_some)
-}
-
-/// As [`Peers::swap`]. An error unwinds the call.
-pub fn swap(sent: (u32, &[u8]), received: (u32, &mut [u8])) {
-    let swap = |peers: &mut Peers| with_hub(|hub| peers.swap(hub, sent, received));
-    let swapped = PEERS.with_borrow_mut(|peers| swap(peers.as_mut().ok_or(Class::IO.quietly())?));
-    swapped.unwrap_or_else(|error| resume_unwind(Box::new(error)))
+    CONNECTION.with_borrow_mut(|hub| hub.as_mut().ok_or(Class::IO.quietly())?.ask(request, value))
 }
 
 /// Sends `value` to the hub, and returns the combination of all ranks' values. The methods of a

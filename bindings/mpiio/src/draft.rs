@@ -34,7 +34,7 @@ use self::order::WriteOrder;
 use self::read_ahead::ReadAhead;
 use self::stored::{PublishGoal, StoredBytes};
 pub use self::team::leave_idle_jobs;
-use crate::contents::{AccessRuns, FileContents};
+use crate::contents::{AccessRuns, check_no_local_namesake};
 use crate::error::{Class, Error, Result};
 use crate::file::Mode;
 use crate::mpi::Comm;
@@ -81,6 +81,7 @@ fn hull_of(runs: &dyn AccessRuns) -> ByteRange {
 
 impl DraftContents {
     pub fn open(comm: Comm, name: &FileName, mode: Mode) -> Result<Self> {
+        comm.lead(|| check_no_local_namesake(name, mode))?;
         let (session, mut owned) = (comm.agree(session())?, None);
         let ticket = comm.lead_with_bytes(|| {
             let Mode { create, exclusive, truncate, writes, .. } = mode;
@@ -279,23 +280,28 @@ impl DraftContents {
     }
 }
 
-impl FileContents for DraftContents {
-    fn id(&self) -> RunId {
+impl DraftContents {
+    pub fn id(&self) -> RunId {
         self.stored.id()
     }
 
-    fn size(&mut self) -> Result<u64> {
+    pub fn size(&mut self) -> Result<u64> {
         Ok(self.stored.size()?.max(self.buffer.pending().end()).max(self.order.least_size()))
     }
 
-    fn resize(&mut self, comm: Comm, size: u64, only_grows: bool) -> Result<()> {
+    pub fn resize(&mut self, comm: Comm, size: u64, only_grows: bool) -> Result<()> {
         self.unless_ended()?;
         self.has_changed = true;
         self.publish_to(comm, PublishGoal::Visible)?;
         self.stored.resize(comm, size, only_grows)
     }
 
-    fn write(&mut self, comm: Comm, runs: &ViewAccess, memory: Arc<dyn RankMemory>) -> Result<()> {
+    pub fn write(
+        &mut self,
+        comm: Comm,
+        runs: &ViewAccess,
+        memory: Arc<dyn RankMemory>,
+    ) -> Result<()> {
         self.unless_ended()?;
         self.has_changed |= runs.length() > 0;
         if comm.size == 1 {
@@ -309,7 +315,12 @@ impl FileContents for DraftContents {
         self.publish_to(comm, PublishGoal::Visible)
     }
 
-    fn read(&mut self, comm: Comm, runs: &ViewAccess, memory: Arc<dyn RankMemory>) -> Result<u64> {
+    pub fn read(
+        &mut self,
+        comm: Comm,
+        runs: &ViewAccess,
+        memory: Arc<dyn RankMemory>,
+    ) -> Result<u64> {
         self.unless_ended()?;
         if comm.size > 1 && self.mode.writes {
             self.publish_to(comm, PublishGoal::Visible)?;
@@ -320,11 +331,11 @@ impl FileContents for DraftContents {
         Ok(pending::read_over(above, size, runs, stored, &*memory))
     }
 
-    fn publish(&mut self, comm: Comm) -> Result<()> {
+    pub fn publish(&mut self, comm: Comm) -> Result<()> {
         if self.mode.writes { self.publish_to(comm, PublishGoal::Visible) } else { Ok(()) }
     }
 
-    fn sync(&mut self, comm: Comm) -> Result<()> {
+    pub fn sync(&mut self, comm: Comm) -> Result<()> {
         if self.mode.writes {
             return self.publish_to(comm, PublishGoal::Synced);
         }
@@ -332,16 +343,16 @@ impl FileContents for DraftContents {
         self.stored.follow(comm, &self.name, self.mode.job)
     }
 
-    fn sync_for_close(&mut self, comm: Comm) -> Result<()> {
+    pub fn sync_for_close(&mut self, comm: Comm) -> Result<()> {
         if self.mode.writes { self.publish_to(comm, PublishGoal::Stored) } else { Ok(()) }
     }
 
-    fn commit(&mut self, comm: Comm, declared: u64) -> Result<()> {
+    pub fn commit(&mut self, comm: Comm, declared: u64) -> Result<()> {
         let session = self.stored.session;
         self.end(comm, |draft| Ok(session.wait(draft.commit_and_leave(declared))?))
     }
 
-    fn abandon(&mut self, comm: Comm) {
+    pub fn abandon(&mut self, comm: Comm) {
         let (session, spoils) = (self.stored.session, !self.mode.delete_on_close);
         let leave = |draft: &mut Draft| {
             session.wait(draft.leave(spoils));
@@ -350,16 +361,16 @@ impl FileContents for DraftContents {
         self.end(comm, leave).ok();
     }
 
-    fn release(&mut self, comm: Comm) {
+    pub fn release(&mut self, comm: Comm) {
         self.stored.release(comm);
     }
 
-    fn capacity(&mut self, wanted: Option<u64>) -> u64 {
+    pub fn capacity(&mut self, wanted: Option<u64>) -> u64 {
         self.buffer.capacity = wanted.unwrap_or(self.buffer.capacity);
         self.buffer.capacity
     }
 
-    fn shrink(&mut self) -> Result<()> {
+    pub fn shrink(&mut self) -> Result<()> {
         self.ahead = ReadAhead::default();
         self.buffer.flush(&mut self.stored)
     }

@@ -1,19 +1,18 @@
 //! Two-phase I/O among the ranks of a collective call, for pieces too small to move one by one.
 //!
-//! The range of the call is cut into one contiguous *domain* for each rank, in whole stripes. Each
+//! The range of the call is cut into one contiguous *domain* for each rank, in whole windows. Each
 //! rank reads or writes its own domain for all ranks, one *window* of [`WINDOW`] bytes in each
 //! round. In a round it swaps bytes with the other ranks one at a time. So it needs room for one
 //! window and two messages, whatever the pattern and however many ranks there are.
 
-pub mod direct;
 mod window;
 
 use std::ops::Range;
 
 use sheaf::RankMemory;
 
-pub use self::window::WINDOW;
-use self::window::{ExchangeWindow, Strided};
+use self::window::{ExchangeWindow, Strided, WINDOW};
+use crate::error::Result;
 use crate::mapped::MappedBuffer;
 use crate::mpi::Comm;
 use crate::view::ViewAccess;
@@ -23,22 +22,10 @@ const NONE: i64 = i64::MAX;
 
 /// The file that an exchange reads or writes.
 pub trait ExchangeFile {
-    type Error;
-
     /// Fills `into` as far as the file goes, and says how far that was.
-    fn read(&mut self, offset: u64, into: &mut [u8]) -> Result<usize, Self::Error>;
+    fn read(&mut self, offset: u64, into: &mut [u8]) -> Result<usize>;
 
-    fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Self::Error>;
-
-    /// Writes `count` pieces, which ascend from the start of `hull` to its end.
-    fn write_pieces<'a>(
-        &mut self,
-        _hull: Range<u64>,
-        _count: u64,
-        mut pieces: impl Iterator<Item = (u64, &'a [u8])> + Clone,
-    ) -> Result<(), Self::Error> {
-        pieces.try_for_each(|(offset, bytes)| self.write(offset, bytes))
-    }
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<()>;
 }
 
 pub struct Exchange<'a, T: ExchangeFile> {
@@ -55,27 +42,35 @@ pub struct Exchange<'a, T: ExchangeFile> {
     /// The bytes of those two lists' runs.
     packed: [MappedBuffer; 2],
     /// The first error. A rank that has failed goes on, since the others wait for it.
-    outcome: Result<(), T::Error>,
+    outcome: Result<()>,
 }
 
 impl<'a, T: ExchangeFile> Exchange<'a, T> {
-    /// Moves the first `length` bytes of each rank's access. Domains end at multiples of `stripe`.
+    /// Moves the bytes of each rank's access, which must ascend.
     pub fn run(
-        (comm, stripe): (Comm, u64),
+        comm: Comm,
         file: &'a mut T,
-        (access, length): (&'a ViewAccess, u64),
+        access: &'a ViewAccess,
         memory: &'a dyn RankMemory,
         writes: bool,
-    ) -> Result<(), T::Error> {
-        let (rest, window) = (domains(comm, stripe, access, length), ExchangeWindow::new());
-        let (lists, packed, outcome) = (<_>::default(), <_>::default(), Ok(()));
-        let mut exchange =
-            Self { comm, file, access, memory, writes, rest, window, lists, packed, outcome };
+    ) -> Result<()> {
+        let mut exchange = Self {
+            comm,
+            file,
+            access,
+            memory,
+            writes,
+            rest: domains(comm, access),
+            window: ExchangeWindow::new(),
+            lists: Default::default(),
+            packed: Default::default(),
+            outcome: Ok(()),
+        };
         while exchange.round() {}
         exchange.outcome
     }
 
-    fn note(&mut self, result: Result<(), T::Error>) {
+    fn note(&mut self, result: Result<()>) {
         if self.outcome.is_ok() {
             self.outcome = result;
         }
@@ -161,35 +156,23 @@ impl<'a, T: ExchangeFile> Exchange<'a, T> {
         }
     }
 
-    /// Lists the runs of `positions`, and says how many bytes they have. If the view does not
-    /// ascend they may not fit the window. This rank then moves them by itself, and lists none.
+    /// Lists the runs of `positions`, and says how many bytes they have.
     fn list(&mut self, window: u64, positions: Range<u64>) -> u64 {
-        let (list, mut fits) = (&mut self.lists[0], true);
+        let list = &mut self.lists[0];
         list.clear();
-        let floor = if positions.is_empty() { 0 } else { self.access.run_at(positions.start).0 };
-        self.access.walk(positions.clone(), |runs| {
-            fits = fits && runs.start as u64 >= floor && Strided::append(list, window, runs)
-        });
-        if fits {
-            return positions.end - positions.start;
-        }
-        list.clear();
-        let moved = match self.writes {
-            true => direct::write(self.file, self.access, positions, self.memory),
-            false => direct::read(self.file, self.access, positions, self.memory).map(drop),
-        };
-        self.note(moved);
-        0
+        self.access.walk(positions.clone(), |runs| Strided::append(list, window, runs));
+        positions.end - positions.start
     }
 }
 
-/// The positions of the first `length` bytes of `access` that are in each rank's domain.
-fn domains(comm: Comm, stripe: u64, access: &ViewAccess, length: u64) -> Vec<Range<u64>> {
+/// The positions of `access` that are in each rank's domain.
+fn domains(comm: Comm, access: &ViewAccess) -> Vec<Range<u64>> {
+    let length = access.length;
     let offset = |position| access.run_at(position).0 as i64;
     let mut hull = if length == 0 { [NONE, 0] } else { [offset(0), -offset(length - 1)] };
     comm.least(&mut hull);
-    let (start, last) = (hull[0] as u64 / stripe * stripe, -hull[1] as u64);
-    let each = (last.saturating_sub(start) + 1).div_ceil(comm.size.into()).next_multiple_of(stripe);
+    let (start, last) = (hull[0] as u64 / WINDOW * WINDOW, -hull[1] as u64);
+    let each = (last.saturating_sub(start) + 1).div_ceil(comm.size.into()).next_multiple_of(WINDOW);
     let mut done = 0;
     let domain = |number: u32| {
         let end = match number == comm.size {

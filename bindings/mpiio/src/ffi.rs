@@ -13,7 +13,6 @@ use sheaf::RankMemory;
 use sheaf::drafts::FileName;
 
 use crate::background::Completion;
-use crate::contents::{self, FileAddress};
 use crate::datatype::TypeLayout;
 use crate::error::{Class, Result};
 use crate::file::{Mode, OpenFile, Transfer};
@@ -54,14 +53,12 @@ pub fn guarded(body: impl FnOnce() -> Result<()>) -> c_int {
 
 /// # Safety
 /// `path` must be a terminated string.
-unsafe fn file_name(path: *const c_char) -> Result<FileAddress> {
+unsafe fn file_name(path: *const c_char) -> Result<FileName> {
     // SAFETY: the caller sees to it.
     let name = unsafe { CStr::from_ptr(path) }.to_bytes();
     let text =
         str::from_utf8(name).map_err(|_| Class::BAD_FILE.because("a file name is not UTF-8"))?;
-    FileName::new(text)
-        .map(FileAddress::Stored)
-        .map_err(|error| Class::BAD_FILE.because(error.message))
+    FileName::new(text).map_err(|error| Class::BAD_FILE.because(error.message))
 }
 
 #[unsafe(no_mangle)]
@@ -102,7 +99,7 @@ extern "C" fn core_draft(file: &Handle) -> u64 {
 #[unsafe(no_mangle)]
 unsafe extern "C" fn core_delete(name: *const c_char) -> c_int {
     // SAFETY: MPI requires a terminated string.
-    guarded(|| contents::delete(&unsafe { file_name(name) }?))
+    guarded(|| crate::draft::delete(&unsafe { file_name(name) }?))
 }
 
 #[unsafe(no_mangle)]
@@ -235,19 +232,5 @@ impl RankMemory for Addresses {
         let into = std::ptr::with_exposed_provenance_mut::<u8>(address as usize);
         // SAFETY: MPI requires those of a read to be writable; and `from` is the library's own.
         unsafe { into.copy_from_nonoverlapping(from.as_ptr(), from.len()) }
-    }
-
-    fn lend(&self, address: u64, length: u64) -> Option<&[u8]> {
-        let start = std::ptr::with_exposed_provenance::<u8>(address as usize);
-        // SAFETY: MPI requires those addresses to be readable, and to be left alone meanwhile.
-        (!start.is_null()).then(|| unsafe { std::slice::from_raw_parts(start, length as usize) })
-    }
-
-    fn lend_mut(&self, address: u64, length: u64, fill: &mut dyn FnMut(&mut [u8])) {
-        let start = std::ptr::with_exposed_provenance_mut::<u8>(address as usize);
-        if !start.is_null() {
-            // SAFETY: MPI requires those of a read to be writable, and to be left alone meanwhile.
-            fill(unsafe { std::slice::from_raw_parts_mut(start, length as usize) })
-        }
     }
 }

@@ -8,11 +8,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf::RankMemory;
-use sheaf::drafts::{MAX_FILE_SIZE, RunId};
+use sheaf::drafts::{FileName, MAX_FILE_SIZE, RunId};
 
 use crate::budget::{self, LockedState};
-use crate::contents::{self, FileAddress, FileContents};
-use crate::draft::leave_idle_jobs;
+use crate::draft::{self, DraftContents, leave_idle_jobs};
 use crate::error::{Class, Error, Result};
 use crate::file_state::FileState;
 use crate::mpi::Comm;
@@ -50,7 +49,7 @@ pub struct Transfer {
 
 /// What a process's handles on one draft have in common.
 struct Common {
-    name: FileAddress,
+    name: FileName,
     draft: RunId,
     state: Arc<LockedState>,
     handles: Mutex<Handles>,
@@ -78,12 +77,11 @@ pub struct OpenFile {
 }
 
 impl OpenFile {
-    pub fn open(comm: Comm, name: Result<FileAddress>, mode: Mode) -> Result<Self> {
+    pub fn open(comm: Comm, name: Result<FileName>, mode: Mode) -> Result<Self> {
         let valid = Class::MODE.unless(mode.is_valid, "the mode is contradictory");
         let name = comm.agree(valid.and(name))?;
-        let is_same = comm.all_have(xxhash_rust::xxh3::xxh3_64(
-            format!("{:?}{mode:?}", name.stored()).as_bytes(),
-        ));
+        let is_same =
+            comm.all_have(xxhash_rust::xxh3::xxh3_64(format!("{name}{mode:?}").as_bytes()));
         comm.agree(Class::ARGUMENT.unless(is_same, "ranks disagree on the name or the mode"))?;
 
         let shared = already_writing(comm, &name, mode);
@@ -91,7 +89,7 @@ impl OpenFile {
         let common = match shared {
             Some(_) if mode.exclusive => return Err(Class::FILE_EXISTS.quietly()),
             Some(common) => common,
-            None => Common::new(contents::open(comm, &name, mode)?, name, mode),
+            None => Common::new(DraftContents::open(comm, &name, mode)?, name, mode),
         };
         let mut file = Self { mode, comm, number: common.add_handle(comm), common };
         if !is_first {
@@ -120,7 +118,7 @@ impl OpenFile {
             Ok(())
         });
         if !is_kept {
-            ended = self.comm.lead(|| match contents::delete(&self.common.name) {
+            ended = self.comm.lead(|| match draft::delete(&self.common.name) {
                 Err(never_committed) if never_committed.class == Class::NO_SUCH_FILE => Ok(()),
                 result => result,
             });
@@ -145,7 +143,9 @@ impl OpenFile {
             return;
         }
         let mode = Mode { create: false, exclusive: false, truncate: false, ..self.mode };
-        if let (Some(next), Ok(contents)) = (successor, contents::open(comm, &common.name, mode)) {
+        if let (Some(next), Ok(contents)) =
+            (successor, DraftContents::open(comm, &common.name, mode))
+        {
             budget::open(contents.id(), Arc::downgrade(&common.state));
             let old = std::mem::replace(&mut *common.state.lock(), FileState::new(contents, mode));
             budget::close(old.contents.id());
@@ -281,14 +281,12 @@ impl Drop for OpenFile {
 }
 
 impl Common {
-    fn new(contents: Box<dyn FileContents>, name: FileAddress, mode: Mode) -> Arc<Self> {
-        // The opens of an ordinary file find each other through the file system.
-        let may_be_shared = mode.writes && !contents.is_ordinary();
+    fn new(contents: DraftContents, name: FileName, mode: Mode) -> Arc<Self> {
         let draft = contents.id();
         let state = Arc::new(Mutex::new(FileState::new(contents, mode)));
         budget::open(draft, Arc::downgrade(&state));
         let common = Arc::new(Self { name, draft, state, handles: Mutex::default() });
-        WRITING.lock().extend(may_be_shared.then(|| common.clone()));
+        WRITING.lock().extend(mode.writes.then(|| common.clone()));
         common
     }
 
@@ -315,7 +313,7 @@ impl Drop for Common {
 }
 
 /// The draft of `name` that every rank is writing, if there is one and `mode` writes too.
-fn already_writing(comm: Comm, name: &FileAddress, mode: Mode) -> Option<Arc<Common>> {
+fn already_writing(comm: Comm, name: &FileName, mode: Mode) -> Option<Arc<Common>> {
     let mine = WRITING.lock().iter().rfind(|common| mode.writes && common.name == *name).cloned();
     let is_common = comm.all_have(mine.as_ref().map_or(0, |common| common.draft.0));
     mine.filter(|_| is_common)

@@ -6,14 +6,14 @@ use std::sync::Arc;
 
 use sheaf::RankMemory;
 
-use crate::contents::FileContents;
+use crate::draft::DraftContents;
 use crate::error::{Error, Result};
 use crate::file::Mode;
 use crate::mpi::Comm;
 use crate::view::ViewAccess;
 
 pub struct FileState {
-    pub contents: Box<dyn FileContents>,
+    pub contents: DraftContents,
     /// How many bytes this process has written.
     pub declared: u64,
     /// Whether this process has changed the draft since it last synced.
@@ -22,7 +22,7 @@ pub struct FileState {
 }
 
 impl FileState {
-    pub fn new(contents: Box<dyn FileContents>, mode: Mode) -> Self {
+    pub fn new(contents: DraftContents, mode: Mode) -> Self {
         Self { contents, declared: 0, is_unsynced: mode.truncate, loss: None }
     }
 

@@ -14,8 +14,7 @@
 //! nonblocking collective calls to the [`background`], and agrees with other ranks through the
 //! [`hub`].
 //!
-//! Files under `SHEAF_PATHS` are ordinary files, and need no buffer: see [`paths`].
-//! Both kinds of file use an [`exchange`] between the ranks for collective calls of tiny pieces.
+//! Collective calls of tiny pieces use an [`exchange`] between the ranks.
 
 mod background;
 mod budget;

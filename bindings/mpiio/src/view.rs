@@ -30,6 +30,8 @@ pub struct FileView {
     /// The size of the file type, if copies of it overlap, so that an access must keep within one.
     /// Programs set such views, and then use only the first copy.
     lone_tile: Option<u64>,
+    /// Whether each byte of an access lies after the one before. Only a read-only view can differ.
+    ascends: bool,
     pub representation: Representation,
 }
 
@@ -40,13 +42,20 @@ pub struct ViewAccess {
     /// Where the bytes are in memory. The displacements of this layout are addresses.
     memory: Layout,
     pub length: u64,
+    pub ascends: bool,
 }
 
 impl FileView {
     /// The whole file, in bytes.
     pub fn whole() -> Self {
         let tiles = Layout::dense(2 * MAX_FILE_SIZE);
-        Self { tiles, unit: 1, lone_tile: None, representation: Representation::Native }
+        Self {
+            tiles,
+            unit: 1,
+            lone_tile: None,
+            ascends: true,
+            representation: Representation::Native,
+        }
     }
 
     /// Checks and builds a view. It may contain a byte of the file twice only if it is not
@@ -67,11 +76,19 @@ impl FileView {
             .iter()
             .flatten()
             .try_for_each(|it| check(it, loosest))?;
-        let overlaps =
-            outline.is_some_and(|it| it.followed_by(it.shift(tile.extent)).order > loosest);
+        let order_of_copies = outline.map(|it| it.followed_by(it.shift(tile.extent)).order);
+        let overlaps = order_of_copies > Some(loosest);
+        let order_in_access = if overlaps { outline.map(|it| it.order) } else { order_of_copies };
+        let ascends = order_in_access <= Some(RunOrder::Ascending);
         let count = 2 * MAX_FILE_SIZE / size.max(tile.extent.unsigned_abs()).max(1);
         let tiles = tile.times(count as i64).shift(displacement);
-        Ok(Self { tiles, unit: unit.max(1), lone_tile: overlaps.then_some(size), representation })
+        Ok(Self {
+            tiles,
+            unit: unit.max(1),
+            lone_tile: overlaps.then_some(size),
+            ascends,
+            representation,
+        })
     }
 
     /// Whether the view contains every byte of the file.
@@ -120,7 +137,7 @@ impl FileView {
             Class::IO
                 .unless(fits, "an access spans copies of a file type whose extent is too small")?;
         }
-        Ok(ViewAccess { file: self.tiles.clone(), start, memory, length })
+        Ok(ViewAccess { file: self.tiles.clone(), start, memory, length, ascends: self.ascends })
     }
 
     fn position(&self, offset: i64) -> Result<u64> {

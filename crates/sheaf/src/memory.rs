@@ -13,12 +13,6 @@ pub trait RankMemory: Send + Sync {
     fn read(&self, position: u64, into: &mut [u8]);
     /// Copies bytes in. Never called in a save.
     fn write(&self, position: u64, from: &[u8]);
-    /// The bytes themselves, if they can be used where they lie.
-    fn lend(&self, _position: u64, _length: u64) -> Option<&[u8]> {
-        None
-    }
-    /// Has `fill` write the bytes where they lie, if that can be done. Never called in a save.
-    fn lend_mut(&self, _position: u64, _length: u64, _fill: &mut dyn FnMut(&mut [u8])) {}
 }
 
 /// Some of this process's memory, by its address, so that another thread can be told of it.

@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use sheaf::{Piece, RankMemory};
 
 use super::DraftContents;
-use crate::error::{Error, Result};
-use crate::exchange::{Exchange, ExchangeFile, WINDOW};
+use crate::error::Result;
+use crate::exchange::{Exchange, ExchangeFile};
 use crate::memory::{DestinationBytes, SourceBytes};
 use crate::mpi::Comm;
 use crate::view::ViewAccess;
@@ -18,14 +18,15 @@ use crate::view::ViewAccess;
 /// rank 32 bytes a piece, and for this many pieces that covers the exchange's buffers.
 const LEAST_RUNS: usize = 1 << 17;
 
-/// Collective. Whether every rank has many pieces, and all of those together leave no gap.
+/// Collective. Whether every rank has many pieces, which ascend, and all of those together leave no gap.
 pub fn is_suitable(comm: Comm, access: &ViewAccess) -> bool {
     if !comm.can_exchange() || !DraftContents::may_interleave(comm) {
         return false;
     }
-    let (range, has_few) = (access.range(), access.spans().nth(LEAST_RUNS - 1).is_none());
-    let [any_has_few, not_start, end] = comm.max_each([has_few.into(), !range.start, range.end]);
-    any_has_few == 0 && comm.sum(access.length) >= end.saturating_sub(!not_start)
+    let range = access.range();
+    let is_unfit = !access.ascends || access.spans().nth(LEAST_RUNS - 1).is_none();
+    let [any_is_unfit, not_start, end] = comm.max_each([is_unfit.into(), !range.start, range.end]);
+    any_is_unfit == 0 && comm.sum(access.length) >= end.saturating_sub(!not_start)
 }
 
 impl DraftContents {
@@ -48,13 +49,11 @@ impl DraftContents {
         memory: &dyn RankMemory,
         writes: bool,
     ) -> Result<()> {
-        Exchange::run((comm, WINDOW), self, (access, access.length), memory, writes)
+        Exchange::run(comm, self, access, memory, writes)
     }
 }
 
 impl ExchangeFile for DraftContents {
-    type Error = Error;
-
     fn read(&mut self, offset: u64, into: &mut [u8]) -> Result<usize> {
         let span = (Piece { offset, length: into.len() as u64 }, 0);
         Ok(self.stored.read_directly(&span, &DestinationBytes(Mutex::new(into)))? as usize)

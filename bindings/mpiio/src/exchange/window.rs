@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable};
 
 use super::ExchangeFile;
+use crate::error::Result;
 use crate::layout::Strides;
 use crate::mapped::MappedBuffer;
 
@@ -22,18 +23,12 @@ pub struct Strided {
 }
 
 impl Strided {
-    /// Adds `runs` to a list for the window at offset `window`. Returns false, and adds nothing, if
-    /// they descend or do not lie within the window.
-    pub fn append(list: &mut Vec<Self>, window: u64, runs: Strides) -> bool {
-        let Strides { length, count, .. } = runs;
-        let (start, stride) = (runs.start - window as i64, if count > 1 { runs.stride } else { 0 });
-        let end =
-            i128::from(start) + i128::from(stride) * i128::from(count - 1) + i128::from(length);
-        if start < 0 || stride < 0 || end > WINDOW.into() {
-            return false;
-        }
-        let [start, length, stride, count] =
-            [start as u64, length, stride as u64, count].map(|it| it as u32);
+    /// Adds `runs`, which ascend within the window at offset `window`, to a list for that window.
+    pub fn append(list: &mut Vec<Self>, window: u64, runs: Strides) {
+        let start = (runs.start as u64 - window) as u32;
+        let length = runs.length as u32;
+        let count = runs.count as u32;
+        let stride = if count > 1 { runs.stride as u32 } else { 0 };
         match list.last_mut().filter(|last| count == 1 && last.length == length) {
             Some(last) if last.count == 1 && start > last.start => {
                 (last.stride, last.count) = (start - last.start, 2)
@@ -41,7 +36,6 @@ impl Strided {
             Some(last) if last.start + last.count * last.stride == start => last.count += 1,
             _ => list.push(Self { start, length, stride, count }),
         }
-        true
     }
 
     /// Calls `copy` with the range of each run in the window, and its range in the packed message.
@@ -102,27 +96,21 @@ impl ExchangeWindow {
         file: &mut T,
         offset: u64,
         within: usize,
-    ) -> Result<(), T::Error> {
+    ) -> Result<()> {
         let found = file.read(offset + within as u64, &mut self.bytes[within..])?;
         self.bytes[within + found..].fill(0);
         Ok(())
     }
 
     /// Writes the bytes that have been given, and no others, to the window at `offset`.
-    pub fn store<T: ExchangeFile>(&mut self, file: &mut T, offset: u64) -> Result<(), T::Error> {
-        let (count, start, end) = self.runs().fold((0, usize::MAX, 0), |(count, start, _), run| {
-            (count + 1, start.min(run.start), run.end)
-        });
-        if count == 0 {
-            return Ok(());
-        }
-        let pieces = self.runs().map(|run| (offset + run.start as u64, &self.bytes[run]));
-        let stored = file.write_pieces(offset + start as u64..offset + end as u64, count, pieces);
+    pub fn store<T: ExchangeFile>(&mut self, file: &mut T, offset: u64) -> Result<()> {
+        let write = |run: Range<usize>| file.write(offset + run.start as u64, &self.bytes[run]);
+        let stored = self.runs().try_for_each(write);
         self.given.fill(0);
         stored
     }
 
-    fn runs(&self) -> impl Iterator<Item = Range<usize>> + Clone {
+    fn runs(&self) -> impl Iterator<Item = Range<usize>> {
         let mut end = 0;
         std::iter::from_fn(move || {
             let start = self.find(end, 0)?;

@@ -66,28 +66,14 @@ pub struct RequestHeader {
 /// A request to the hub. [`HubState`](super::state::HubState) says what each does.
 #[derive(Clone, Copy)]
 pub enum HubRequest {
-    Advance {
-        epoch: u64,
-        by: u64,
-    },
-    LockToRead {
-        start: u64,
-        end: u64,
-    },
-    LockToWrite {
-        start: u64,
-        end: u64,
-    },
+    Advance { epoch: u64, by: u64 },
+    LockToRead { start: u64, end: u64 },
+    LockToWrite { start: u64, end: u64 },
     Unlock,
-    Start {
-        call: u64,
-        needs_others: bool,
-    },
+    Start { call: u64, needs_others: bool },
     Max,
     Sum,
     Join,
-    /// Fails if a rank has left, so that no `Max`, `Sum` or `Join` of all ranks can complete.
-    Check,
 }
 
 impl HubRequest {
@@ -101,7 +87,6 @@ impl HubRequest {
             Self::Max => [5, 0, 0],
             Self::Sum => [6, 0, 0],
             Self::Join => [7, 0, 0],
-            Self::Check => [8, 0, 0],
         }
     }
 
@@ -115,7 +100,6 @@ impl HubRequest {
             [5, ..] => Self::Max,
             [6, ..] => Self::Sum,
             [7, ..] => Self::Join,
-            [8, ..] => Self::Check,
             _ => return None,
         })
     }
@@ -150,13 +134,8 @@ impl HubConnection {
         })
     }
 
-    pub fn hello(&self) -> Hello {
+    fn hello(&self) -> Hello {
         Hello { secret: self.invitation.secret, rank: self.rank.into() }
-    }
-
-    /// This end's address, once there has been a request.
-    pub fn own_ip(&self) -> io::Result<IpAddr> {
-        Ok(self.stream.as_ref().ok_or(io::ErrorKind::NotConnected)?.local_addr()?.ip())
     }
 
     fn connect(&self) -> io::Result<TcpStream> {

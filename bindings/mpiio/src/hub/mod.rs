@@ -5,7 +5,6 @@
 //! The hub stores nothing that outlasts the open. Bulk data does not pass through it.
 
 mod connection;
-mod peers;
 mod service;
 mod state;
 
@@ -19,7 +18,6 @@ use sheaf_net::os::{descriptor_limit, ip_for_job, parse_variable};
 
 pub use self::connection::{HubConnection, HubRequest};
 use self::connection::{HubSecret, Invitation};
-pub use self::peers::Peers;
 use self::state::HubState;
 pub use self::state::number;
 use crate::error::Result;
@@ -122,28 +120,5 @@ mod tests {
         for rank in 0..2 {
             assert!(HubConnection::new(invitation, rank).ask(lock, &[]).is_ok());
         }
-    }
-
-    #[test]
-    fn peers_swap_and_none_waits_for_a_rank_that_has_left() {
-        let group = Arc::new(Mutex::new(HubState::new(3)));
-        let invitation = invite(&group, 3, true).expect("loopback is there");
-        let run = |rank: u32| {
-            let mut hub = HubConnection::new(invitation, rank);
-            hub.ask(HubRequest::Start { call: 0, needs_others: true }, &[])?;
-            let mut peers = Peers::new(&mut hub)?.expect("each reaches the next");
-            // More than the sockets hold, so that sending first would hang.
-            let (sent, mut received) = (vec![rank as u8; 16 << 20], vec![9; 16 << 20]);
-            let (next, previous) = ((rank + 1) % 3, (rank + 2) % 3);
-            peers.swap(&mut hub, (next, &sent), (previous, &mut received))?;
-            assert!(received.iter().all(|byte| u32::from(*byte) == previous));
-            hub.ask(HubRequest::Max, &[])?;
-            // Rank 2 leaves. Rank 0 has a connection from it, and rank 1 has none.
-            assert!(rank == 2 || peers.swap(&mut hub, (0, &[]), (2, &mut [0])).is_err());
-            Result::<()>::Ok(())
-        };
-        std::thread::scope(|scope| {
-            (0..3).for_each(|rank| drop(scope.spawn(move || run(rank).expect("all goes well"))));
-        });
     }
 }

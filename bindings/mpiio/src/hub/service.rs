@@ -40,7 +40,7 @@ pub fn offer(
 }
 
 /// Listens on any port.
-pub fn bind(ip: IpAddr) -> io::Result<std::net::TcpListener> {
+fn bind(ip: IpAddr) -> io::Result<std::net::TcpListener> {
     let address = SocketAddr::new(ip, 0);
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.bind(&address.into())?;
@@ -134,7 +134,6 @@ impl ConnectedRank {
                 group.lock().stop_waiting(call);
                 decision
             }
-            HubRequest::Check => return (!group.lock().is_broken).then(HubReply::default),
             HubRequest::Max => contribute(Combination::Max),
             HubRequest::Sum => contribute(Combination::Sum),
             HubRequest::Join => contribute(Combination::Joined),

@@ -46,7 +46,7 @@ pub struct HubState {
     late: (u64, usize),
     round: Vec<(u32, Vec<u8>, Sender<HubReply>)>,
     /// Whether a rank has left that took part in rounds. No further round can end.
-    pub is_broken: bool,
+    is_broken: bool,
 }
 
 impl HubState {

@@ -15,12 +15,6 @@ impl ViewAccess {
         (offset as u64, length.min(self.length - position))
     }
 
-    /// The address of the byte at `position`, and the length of the contiguous run from there.
-    pub fn address_at(&self, position: u64) -> (u64, u64) {
-        let (address, length) = self.memory.run_at(position);
-        (address as u64, length)
-    }
-
     /// The first of the `positions` whose file offset is at least `offset`, or else
     /// `positions.end`. This is a binary search, so if the view's offsets do not ascend, the result
     /// is an arbitrary position in that range.

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-/// How long ranks may take to connect to each other or to their hub. A request has no limit: like
-/// a call to MPI, it waits for a rank that is paused, and the launcher ends the job if one dies.
+/// How long ranks may take to connect to their hub. A request has no limit: like a call
+/// to MPI, it waits for a rank that is paused, and the launcher ends the job if one dies.
 pub const HUB_CONNECT: Duration = Duration::from_secs(20);
 
 /// How long the ranks that have started a nonblocking call wait for the rest. It is well above the

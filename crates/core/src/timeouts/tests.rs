@@ -121,7 +121,6 @@ fn the_defaults_keep_the_promised_times() {
 
 #[test]
 fn the_fixed_limits_nest() {
-    let nfs_cache = Duration::from_secs(60);
     shorter(ETCD_HEAD_START * 3, CATALOG_CALL, "a call cannot try all three members");
     let noticed = ETCD_CHECK + CATALOG_MEMBER_PROBE * 3;
     shorter(noticed, ETCD_THIRD_MEMBER, "two members go on without one that is running");
@@ -131,6 +130,5 @@ fn the_fixed_limits_nest() {
     shorter(NEIGHBOUR_TICK, OWN_OUTAGE, "every tick is taken for a pause");
     shorter(job_link_silence(DEFAULT_SILENCE), TCP_GIVE_UP, "the kernel judges silence");
     shorter(FOLDER_IDLE_RENEWAL, FOLDER_SAVE_SILENCE, "a save that has just begun is suspected");
-    shorter(nfs_cache, PATH_CACHE_STALE, "a stale cache fails an open");
     shorter(DEFAULT_LATENESS, FOLDER_IDLE_RUN.min(FORGET_RUN), "a late run is forgotten");
 }
