@@ -24,6 +24,7 @@ pub mod layers;
 pub mod listing;
 pub mod memory;
 pub mod message;
+pub mod open_file;
 pub mod placement;
 pub mod plan;
 pub mod quorum;

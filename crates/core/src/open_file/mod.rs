@@ -1,0 +1,31 @@
+//! The rules of a file that ranks open, write in many calls, and close. `sheaf-file` applies them.
+//!
+//! A rank sees four things on top of each other. From the top:
+//!
+//! | | what | who else sees it |
+//! | --- | --- | --- |
+//! | its [`PendingWrites`] | its latest small writes | nobody |
+//! | its own segments | what it has stored, behind the caller | nobody |
+//! | the [`Overlay`] | small writes that have been copied to every rank | the ranks of the open |
+//! | the [draft](crate::draft) | a revision in the store | the whole job |
+//!
+//! *Publishing* moves bytes down until others see them. Invariants:
+//!
+//! - A rank reads what it has written itself, however much of that is published.
+//! - Once all ranks have published together, they see the same bytes. A collective write then lies
+//!   over every write before it and under every write after it: see [`WriteOrder`].
+//! - A close that succeeds has committed all that was written through its handle: see [`Handles`].
+
+mod handles;
+mod history;
+mod order;
+mod overlay;
+mod pending;
+#[cfg(test)]
+mod tests;
+
+pub use self::handles::{CloseVote, HandleId, Handles};
+pub use self::history::{RankHistory, segments_in_order};
+pub use self::order::WriteOrder;
+pub use self::overlay::Overlay;
+pub use self::pending::{ByteBuffer, PendingWrites, RUN_BYTES};
