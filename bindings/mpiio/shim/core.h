@@ -13,7 +13,6 @@ struct core_completion;
 struct comm {
     int handle;
     uint32_t rank, size;
-    bool is_without_mpi;
 };
 
 struct mode {
@@ -85,9 +84,13 @@ struct description {
 /* The functions that return an int give zero for success, or else a number that mpi_class() turns
  * into MPI's error class. */
 int core_open(struct comm comm, const char *path, struct mode mode, struct core_file **file);
-int core_close(struct core_file *file);
-int core_finalize(struct core_file *file);
+/* A close that `leaves_commit_to_another` commits nothing if another handle of all the open's ranks
+ * shares its writes: that handle's close then commits them, or reports their loss. Both functions
+ * say, on every rank of the handle, whether they have committed a change. */
+int core_close(struct core_file *file, bool leaves_commit_to_another, bool *has_committed);
+int core_finalize(struct core_file *file, bool *has_committed);
 void core_finish(void);
+/* MPI_Finalize closes the files in the order of these numbers, the oldest first among equals. */
 uint64_t core_draft(struct core_file *file);
 int core_delete(const char *path);
 int core_transfer(struct core_file *file, const struct call *call, uint64_t *moved);

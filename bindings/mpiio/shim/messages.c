@@ -1,4 +1,4 @@
-/* What src/mpi/messages.rs asks of MPI. */
+/* What src/mpi/collectives.rs asks of MPI for an exchange. */
 #include "shim.h"
 
 /* Of the messages of an exchange, on the file's own communicator. */
@@ -8,10 +8,6 @@ struct bytes {
     void *start;
     size_t length;
 };
-
-void shim_least(int comm, int64_t *values, size_t count) {
-    PMPI_Allreduce(MPI_IN_PLACE, values, count, MPI_INT64_T, MPI_MIN, MPI_Comm_f2c(comm));
-}
 
 void shim_transpose(int comm, const uint64_t *mine, uint64_t *theirs) {
     PMPI_Alltoall(mine, 1, MPI_UINT64_T, theirs, 1, MPI_UINT64_T, MPI_Comm_f2c(comm));

@@ -43,7 +43,7 @@ static int open_core(struct file *file, const char *name, enum clobber clobber) 
     PMPI_Comm_size(file->comm, &size);
     PMPI_Query_thread(&threads);
     file->has_collective_barriers = on_all_ranks(file->comm, threads != MPI_THREAD_MULTIPLE);
-    struct comm comm = {MPI_Comm_c2f(file->comm), rank, size, false};
+    struct comm comm = {MPI_Comm_c2f(file->comm), rank, size};
     struct mode mode = read_mode(file->mode, clobber);
     mode.has_collective_barriers = file->has_collective_barriers;
     mode.job = name_for_drafts(file->comm);
@@ -77,9 +77,8 @@ static void free_handles(struct file *file, bool has_committed) {
 }
 
 int close_stored(struct file *file, bool is_one_of_several) {
-    bool has_committed = true;
-    (void)is_one_of_several;
-    int class = mpi_class(core_close(file->core));
+    bool has_committed = false;
+    int class = mpi_class(core_close(file->core, is_one_of_several, &has_committed));
     class = conclude_and_close(file->handle, class);
     free_handles(file, has_committed);
     return class;
@@ -87,8 +86,8 @@ int close_stored(struct file *file, bool is_one_of_several) {
 
 /* The stand-in is left to MPI, whose own I/O layer may already have shut down. */
 int finalize_stored(struct file *file) {
-    bool has_committed = true;
-    int class = mpi_class(core_finalize(file->core));
+    bool has_committed = false;
+    int class = mpi_class(core_finalize(file->core, &has_committed));
     free_handles(file, has_committed);
     return class;
 }

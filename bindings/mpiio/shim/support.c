@@ -7,17 +7,14 @@ const int64_t shim_order_c = MPI_ORDER_C;
 const int64_t shim_distribute_none = MPI_DISTRIBUTE_NONE;
 const int64_t shim_distribute_block = MPI_DISTRIBUTE_BLOCK;
 
-uint64_t shim_reduce(int comm, uint64_t value, bool adds) {
-    /* Flipping the top bit makes MPI's maximum of signed numbers give that of the unsigned ones, so
-     * nothing depends on how an MPI compares unsigned numbers. */
-    uint64_t bias = adds ? 0 : UINT64_C(1) << 63;
-    value ^= bias;
-    PMPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_INT64_T, adds ? MPI_SUM : MPI_MAX,
-                   MPI_Comm_f2c(comm));
-    return value ^ bias;
+uint64_t shim_sum(int comm, uint64_t value) {
+    PMPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_INT64_T, MPI_SUM, MPI_Comm_f2c(comm));
+    return value;
 }
 
 void shim_max_each(int comm, uint64_t *values, size_t count) {
+    /* Flipping the top bit makes MPI's maximum of signed numbers give that of the unsigned ones, so
+     * nothing depends on how an MPI compares unsigned numbers. */
     for (size_t i = 0; i < count; i++) values[i] ^= UINT64_C(1) << 63;
     PMPI_Allreduce(MPI_IN_PLACE, values, count, MPI_INT64_T, MPI_MAX, MPI_Comm_f2c(comm));
     for (size_t i = 0; i < count; i++) values[i] ^= UINT64_C(1) << 63;

@@ -2,7 +2,7 @@
 //!
 //! That thread may not call MPI, so it agrees with the other ranks' threads through the
 //! [hub](crate::hub). A collective read or write is also correct if each rank makes it alone, and
-//! the ranks do so whenever waiting for each other could hang: see [`lock_together`].
+//! the ranks do so whenever waiting for each other could hang: see [`Caller::lock_together`].
 
 use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -11,12 +11,12 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use parking_lot::MutexGuard;
+use sheaf::Status;
+use sheaf_file::{Collectives, Comm, FileState, HandleId, SharedState};
 
-use crate::budget::LockedState;
 use crate::error::{Class, Error, Result};
-use crate::file_state::FileState;
-use crate::hub::{HubConnection, HubRequest};
-use crate::mpi::Comm;
+use crate::file::{File, note_unheard_failure};
+use crate::hub::{HubConnection, HubRequest, number};
 use crate::user_buffer::UserBuffer;
 use crate::view::ViewAccess;
 
@@ -56,12 +56,19 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn spawn(comm: Comm, state: Arc<LockedState>, connection: HubConnection) -> Result<Self> {
+    pub fn spawn(file: &File, connection: HubConnection) -> Result<Self> {
+        let Comm { id, rank, size, .. } = file.comm;
+        let caller = Caller {
+            // MPI's handles have 32 bits, so no communicator of MPI's has this id.
+            comm: Comm::new(&ThroughHub, id | 1 << 32, rank, size),
+            state: file.open.state().clone(),
+            handle: file.open.handle(),
+        };
         let (queue, messages) = mpsc::channel();
         let thread = std::thread::Builder::new().name("sheaf-calls".into()).spawn(move || {
             sheaf_net::os::block_signals();
             CONNECTION.set(Some(connection));
-            run(comm.without_mpi(), &state, messages);
+            caller.run(messages);
         });
         let thread = thread.map_err(|error| Class::IO.because(format!("no thread: {error}")))?;
         Ok(Self { queue: Some(queue), thread: Some(thread) })
@@ -91,59 +98,82 @@ impl Drop for Worker {
     }
 }
 
-fn run(comm: Comm, state: &LockedState, messages: mpsc::Receiver<Message>) {
-    for message in messages {
-        match message {
-            Message::Mark(mark) => _ = mark.set(()),
-            Message::Call(call) => {
-                let (moved, completion) = (call.moved, call.completion.clone());
-                let made = caught(|| make_call(comm, state, call));
-                completion.set(made.and_then(|made| Ok(moved + made?))).ok();
+/// The thread's side of a handle.
+struct Caller {
+    comm: Comm,
+    state: SharedState,
+    handle: HandleId,
+}
+
+impl Caller {
+    fn run(self, messages: mpsc::Receiver<Message>) {
+        for message in messages {
+            match message {
+                Message::Mark(mark) => _ = mark.set(()),
+                Message::Call(call) => {
+                    let moved_before = call.moved;
+                    let completion = call.completion.clone();
+                    let made = caught(|| self.make_call(call));
+                    completion.set(made.and_then(|moved| Ok(moved_before + moved?))).ok();
+                }
             }
         }
+        self.state.lock().release(self.comm);
     }
-    state.lock().contents.release(comm);
-}
 
-/// Makes a call together with the other ranks if that is possible, and otherwise alone.
-fn make_call(comm: Comm, state: &LockedState, call: NonblockingCall) -> Result<u64> {
-    let NonblockingCall { number, writes, access, prefers_alone, .. } = call;
-    let needs_others = access.is_err() || !prefers_alone;
-    let start = HubRequest::Start { call: number, needs_others };
-    let is_together = ask(start, &[]).inspect_err(warn).is_ok_and(|reply| reply == [1]);
-    let check_arguments = || comm.agree(access.as_ref().map(drop).map_err(Error::clone));
-    let checked = is_together.then(|| caught(check_arguments).inspect_err(warn).ok()).flatten();
-    match checked.transpose()?.and_then(|()| lock_together(comm, state)) {
-        Some(mut locked) => transfer(&mut locked, comm, writes, access?),
-        None => transfer(&mut state.lock(), Comm::ALONE, writes, access?),
-    }
-}
-
-/// Locks the file's state on all ranks, or returns `None` if they could not all lock it at once.
-///
-/// The application's thread may hold the lock in a barrier, and wait there for a rank that is
-/// itself waiting for this call. So no rank keeps the lock unless all have it.
-fn lock_together(comm: Comm, state: &LockedState) -> Option<MutexGuard<'_, FileState>> {
-    for _ in 0..LOCK_TRIES {
-        let locked = state.try_lock_for(EACH_LOCK_TRY);
-        if caught(|| comm.max(locked.is_none().into())).inspect_err(warn).ok()? == 0 {
-            return locked;
+    /// Makes a call together with the other ranks if that is possible, and otherwise alone.
+    fn make_call(&self, call: NonblockingCall) -> Result<u64> {
+        let NonblockingCall { number, writes, access, prefers_alone, .. } = call;
+        let needs_others = access.is_err() || !prefers_alone;
+        let start = HubRequest::Start { call: number, needs_others };
+        let is_together = ask(start, &[]).inspect_err(warn).is_ok_and(|reply| reply == [1]);
+        let check_arguments = || self.comm.agree(access.as_ref().map(drop).map_err(Error::clone));
+        let checked = is_together.then(|| caught(check_arguments).inspect_err(warn).ok()).flatten();
+        if let Some(mut locked) = checked.transpose()?.and_then(|()| self.lock_together()) {
+            return self.transfer(&mut locked, self.comm, writes, access?);
         }
-        locked.into_iter().for_each(MutexGuard::unlock_fair);
+        let mut locked = self.state.lock();
+        if let Err(error) = &access
+            && writes
+        {
+            note_unheard_failure(&mut locked, self.handle, error);
+        }
+        self.transfer(&mut locked, Comm::ALONE, writes, access?)
     }
-    None
-}
 
-fn transfer(
-    locked: &mut FileState,
-    comm: Comm,
-    writes: bool,
-    (access, buffer): (ViewAccess, UserBuffer),
-) -> Result<u64> {
-    match caught(|| locked.transfer(comm, writes, Ok(access), buffer.memory())) {
-        Ok(moved) => Ok(buffer.bytes_in_memory(moved?)),
-        // The call stopped half way, so writes may be missing.
-        Err(error) => locked.note_loss(Err(error).inspect_err(warn)).map(|()| 0),
+    /// Locks the file's state on all ranks, or returns `None` if they could not all lock it at once.
+    ///
+    /// The application's thread may hold the lock in a barrier, and wait there for a rank that is
+    /// itself waiting for this call. So no rank keeps the lock unless all have it.
+    fn lock_together(&self) -> Option<MutexGuard<'_, FileState>> {
+        for _ in 0..LOCK_TRIES {
+            let locked = self.state.try_lock_for(EACH_LOCK_TRY);
+            if !caught(|| self.comm.any(locked.is_none())).inspect_err(warn).ok()? {
+                return locked;
+            }
+            locked.into_iter().for_each(MutexGuard::unlock_fair);
+        }
+        None
+    }
+
+    fn transfer(
+        &self,
+        locked: &mut FileState,
+        comm: Comm,
+        writes: bool,
+        (access, buffer): (ViewAccess, UserBuffer),
+    ) -> Result<u64> {
+        let access: Result<_> = Ok(access);
+        match caught(|| locked.transfer(self.handle, comm, writes, access, buffer.memory())) {
+            Ok(moved) => Ok(buffer.bytes_in_memory(moved?)),
+            Err(error) => {
+                warn(&error);
+                // Writes may be missing, also earlier ones that the call was publishing.
+                let loss = Status::Unavailable.because("a nonblocking call has stopped half way");
+                locked.note_loss(Err(loss)).ok();
+                Err(error)
+            }
+        }
     }
 }
 
@@ -166,8 +196,37 @@ fn ask(request: HubRequest, value: &[u8]) -> Result<Vec<u8>> {
     CONNECTION.with_borrow_mut(|hub| hub.as_mut().ok_or(Class::IO.quietly())?.ask(request, value))
 }
 
-/// Sends `value` to the hub, and returns the combination of all ranks' values. The methods of a
-/// [`Comm`] cannot return this error, so it unwinds the call as far as [`caught`].
-pub fn exchange(request: HubRequest, value: &[u8]) -> Vec<u8> {
+/// Sends `value` to the hub, and returns the combination of all ranks' values. [`Collectives`]
+/// cannot return an error, so one unwinds the call as far as [`caught`].
+fn round(request: HubRequest, value: &[u8]) -> Vec<u8> {
     ask(request, value).unwrap_or_else(|error| resume_unwind(Box::new(error)))
+}
+
+/// The collective operations of the ranks' threads, each through its [`CONNECTION`].
+struct ThroughHub;
+
+impl Collectives for ThroughHub {
+    fn max_each(&self, _: Comm, values: &mut [u64]) {
+        for value in values {
+            *value = number(&round(HubRequest::Max, &value.to_le_bytes()));
+        }
+    }
+
+    fn sum(&self, _: Comm, value: u64) -> u64 {
+        number(&round(HubRequest::Sum, &value.to_le_bytes()))
+    }
+
+    fn broadcast(&self, comm: Comm, bytes: &mut [u8]) {
+        let joined = round(HubRequest::Join, if comm.rank == 0 { bytes } else { &[] });
+        bytes.copy_from_slice(&joined);
+    }
+
+    fn gather(&self, _: Comm, mine: &[u8], all: &mut [u8]) {
+        all.copy_from_slice(&round(HubRequest::Join, mine));
+    }
+
+    fn gather_uneven(&self, _: Comm, mine: &[u8], _: &[u32], all: &mut [u8], _: bool) {
+        let joined = round(HubRequest::Join, mine);
+        all.copy_from_slice(&joined[..all.len()]);
+    }
 }

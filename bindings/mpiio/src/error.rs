@@ -3,6 +3,7 @@
 use std::io::Write;
 
 use sheaf::{SheafError, Status};
+use sheaf_file::Failure;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -57,6 +58,16 @@ impl Error {
     }
 }
 
+impl Failure for Error {
+    fn code(&self) -> u8 {
+        self.class.0
+    }
+
+    fn from_code(code: u8) -> Self {
+        Class(code).quietly()
+    }
+}
+
 impl From<SheafError> for Error {
     fn from(SheafError { status, message }: SheafError) -> Self {
         let class = match status {
@@ -69,6 +80,7 @@ impl From<SheafError> for Error {
             Status::NoMemory => Class::NO_MEMORY,
             Status::Expired | Status::PeerLost | Status::Unavailable | Status::Corrupt => Class::IO,
         };
-        class.because(message)
+        // Another rank explains an error that has no message.
+        if message.is_empty() { class.quietly() } else { class.because(message) }
     }
 }

@@ -9,15 +9,15 @@ use std::ffi::{CStr, c_char, c_int};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use parking_lot::Mutex;
-use sheaf::RankMemory;
 use sheaf::drafts::FileName;
+use sheaf_file::Closing;
 
 use crate::background::Completion;
 use crate::datatype::TypeLayout;
 use crate::error::{Class, Result};
-use crate::file::{Mode, OpenFile, Transfer};
+use crate::file::{File, Mode, Transfer};
 use crate::handle::{self, StartAt, Whence};
-use crate::mpi::{Comm, Datatype, note_reason};
+use crate::mpi::{Datatype, MpiComm, note_reason};
 use crate::user_buffer::BufferArguments;
 use crate::view::ViewArguments;
 
@@ -63,43 +63,50 @@ unsafe fn file_name(path: *const c_char) -> Result<FileName> {
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn core_open(
-    comm: Comm,
+    comm: MpiComm,
     name: *const c_char,
     mode: Mode,
     place: &mut Option<Box<Handle>>,
 ) -> c_int {
     guarded(|| {
         // SAFETY: MPI requires a terminated string.
-        let file = OpenFile::open(comm, unsafe { file_name(name) }, mode)?;
+        let file = File::open(comm.into(), unsafe { file_name(name) }, mode)?;
         *place = Some(Box::new(handle::Handle::new(file)?.into()));
         Ok(())
     })
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn core_close(file: Box<Handle>) -> c_int {
-    guarded(|| file.into_inner().end(OpenFile::close))
+extern "C" fn core_close(
+    file: Box<Handle>,
+    leaves_commit_to_another: bool,
+    has_committed: &mut bool,
+) -> c_int {
+    let how = if leaves_commit_to_another { Closing::HandOver } else { Closing::Commit };
+    *has_committed = false;
+    guarded(|| file.into_inner().close(how).map(|found| *has_committed = found))
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn core_finalize(file: Box<Handle>) -> c_int {
-    guarded(|| file.into_inner().end(OpenFile::finalize))
+extern "C" fn core_finalize(file: Box<Handle>, has_committed: &mut bool) -> c_int {
+    *has_committed = false;
+    guarded(|| file.into_inner().close(Closing::IfSynced).map(|found| *has_committed = found))
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn core_finish() {
-    catch_unwind(crate::finish).ok();
+    catch_unwind(sheaf_file::finish).ok();
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn core_draft(file: &Handle) -> u64 {
-    file.lock().file.draft().0
+    file.lock().file.open.closing_order()
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn core_delete(name: *const c_char) -> c_int {
     // SAFETY: MPI requires a terminated string.
-    guarded(|| crate::draft::delete(&unsafe { file_name(name) }?))
+    guarded(|| Ok(sheaf_file::delete(&unsafe { file_name(name) }?)?))
 }
 
 #[unsafe(no_mangle)]
@@ -204,7 +211,7 @@ extern "C" fn core_sync(file: &Handle) -> c_int {
 #[unsafe(no_mangle)]
 extern "C" fn core_before_barrier(file: &Handle, together: bool) -> c_int {
     guarded(|| {
-        if let Some(mut handle) = file.try_lock() {
+        if let Some(handle) = file.try_lock() {
             handle.file.publish_before_barrier(together);
         }
         Ok(())
@@ -213,24 +220,5 @@ extern "C" fn core_before_barrier(file: &Handle, together: bool) -> c_int {
 
 #[unsafe(no_mangle)]
 extern "C" fn core_capacity(file: &Handle, wanted: Option<&u64>) -> u64 {
-    file.lock().file.capacity(wanted.copied())
-}
-
-/// The application's memory, in which positions are addresses. Only a
-/// [`UserBuffer`](crate::user_buffer::UserBuffer) makes one. It is used only until the call that
-/// was given that buffer has ended, at the addresses that the call's arguments describe.
-pub struct Addresses;
-
-impl RankMemory for Addresses {
-    fn read(&self, address: u64, into: &mut [u8]) {
-        let from = std::ptr::with_exposed_provenance::<u8>(address as usize);
-        // SAFETY: MPI requires those addresses to be readable; and `into` is the library's own.
-        unsafe { from.copy_to_nonoverlapping(into.as_mut_ptr(), into.len()) }
-    }
-
-    fn write(&self, address: u64, from: &[u8]) {
-        let into = std::ptr::with_exposed_provenance_mut::<u8>(address as usize);
-        // SAFETY: MPI requires those of a read to be writable; and `from` is the library's own.
-        unsafe { into.copy_from_nonoverlapping(from.as_ptr(), from.len()) }
-    }
+    file.lock().file.open.lock().capacity(wanted.copied())
 }

@@ -1,24 +1,14 @@
-//! An open file.
-//!
-//! Opening begins a draft, which rank zero owns, and closing commits it. The exception is a file
-//! that all the ranks already have open for writing: opening that for writing again gives another
-//! handle on the same draft, as PnetCDF needs for its independent mode.
+//! Opening and closing in MPI's terms: the mode, the checks of arguments, and the errors.
 
+use std::path::Path;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-use sheaf::RankMemory;
-use sheaf::drafts::{FileName, MAX_FILE_SIZE, RunId};
+use sheaf::drafts::{FileName, MAX_FILE_SIZE, OpenFlags};
+use sheaf::{RankMemory, Status};
+use sheaf_file::{Closing, Comm, FileState, HandleId, OpenFile, OpenOptions};
 
-use crate::budget::{self, LockedState};
-use crate::draft::{self, DraftContents, leave_idle_jobs};
 use crate::error::{Class, Error, Result};
-use crate::file_state::FileState;
-use crate::mpi::Comm;
 use crate::view::ViewAccess;
-
-/// The drafts that this process is writing, the oldest first.
-static WRITING: Mutex<Vec<Arc<Common>>> = Mutex::new(Vec::new());
 
 /// How a file is opened.
 #[repr(C)]
@@ -47,217 +37,93 @@ pub struct Transfer {
     pub together: bool,
 }
 
-/// What a process's handles on one draft have in common.
-struct Common {
-    name: FileName,
-    draft: RunId,
-    state: Arc<LockedState>,
-    handles: Mutex<Handles>,
+pub struct File {
+    pub mode: Mode,
+    pub comm: Comm,
+    pub open: OpenFile,
 }
 
-#[derive(Default)]
-struct Handles {
-    /// How many handles have been opened on the draft.
-    count: u64,
-    /// The number of the *first* handle: the one whose close commits the draft.
-    first: u64,
-    /// The other open handles that have as many ranks as the first, the oldest first. When the
-    /// first is closed, the oldest of these becomes the first.
-    successors: Vec<u64>,
-    /// How many ranks the first handle has.
-    ranks: u32,
-}
-
-pub struct OpenFile {
-    mode: Mode,
-    comm: Comm,
-    common: Arc<Common>,
-    /// Tells this handle from the others that have the same `common`.
-    number: u64,
-}
-
-impl OpenFile {
+impl File {
     pub fn open(comm: Comm, name: Result<FileName>, mode: Mode) -> Result<Self> {
         let valid = Class::MODE.unless(mode.is_valid, "the mode is contradictory");
         let name = comm.agree(valid.and(name))?;
         let is_same =
             comm.all_have(xxhash_rust::xxh3::xxh3_64(format!("{name}{mode:?}").as_bytes()));
         comm.agree(Class::ARGUMENT.unless(is_same, "ranks disagree on the name or the mode"))?;
+        comm.lead(|| check_no_local_namesake(&name, mode))?;
 
-        let shared = already_writing(comm, &name, mode);
-        let is_first = shared.is_none();
-        let common = match shared {
-            Some(_) if mode.exclusive => return Err(Class::FILE_EXISTS.quietly()),
-            Some(common) => common,
-            None => Common::new(DraftContents::open(comm, &name, mode)?, name, mode),
-        };
-        let mut file = Self { mode, comm, number: common.add_handle(comm), common };
-        if !is_first {
-            file.with(true, FileState::publish)?;
-        }
-        if mode.truncate && !is_first {
-            file.resize(0, false)?;
-        }
-        Ok(file)
-    }
-
-    /// Commits what was written, unless any rank has lost a write.
-    pub fn close(mut self) -> Result<()> {
-        let (is_kept, is_first) = (!self.mode.delete_on_close, self.is_first());
-        let synced =
-            self.with(true, if is_first { FileState::sync_for_close } else { FileState::sync });
-        self.withdraw();
-        let mut ended = self.with(true, |state, comm| {
-            state.is_unsynced = false;
-            if is_first && is_kept && synced.is_ok() {
-                return state.contents.commit(comm, comm.sum(state.declared));
+        let Mode { writes, create, exclusive, truncate, has_collective_barriers, job, .. } = mode;
+        let flags = OpenFlags { create, exclusive, truncate };
+        let options = OpenOptions { writes, flags, has_collective_barriers, job };
+        match OpenFile::open(comm, name, options) {
+            Ok(open) => Ok(Self { mode, comm, open }),
+            Err(error) if exclusive && error.status == Status::Conflict => {
+                Err(Class::FILE_EXISTS.quietly())
             }
-            if is_first {
-                state.contents.abandon(comm);
-            }
-            Ok(())
-        });
-        if !is_kept {
-            ended = self.comm.lead(|| match draft::delete(&self.common.name) {
-                Err(never_committed) if never_committed.class == Class::NO_SUCH_FILE => Ok(()),
-                result => result,
-            });
-        }
-        synced.and(ended).inspect(|()| {
-            if is_first && is_kept {
-                self.hand_over();
-            }
-        })
-    }
-
-    fn is_first(&self) -> bool {
-        self.common.handles.lock().first == self.number
-    }
-
-    /// After a commit, begins a new draft for the next handle of the same ranks, if there is one.
-    /// If that fails, later calls on that handle fail.
-    fn hand_over(&self) {
-        let (common, comm) = (&self.common, self.comm_for(true));
-        let successor = common.handles.lock().successors.first().copied();
-        if !self.mode.writes || comm.max(successor.is_none().into()) > 0 {
-            return;
-        }
-        let mode = Mode { create: false, exclusive: false, truncate: false, ..self.mode };
-        if let (Some(next), Ok(contents)) =
-            (successor, DraftContents::open(comm, &common.name, mode))
-        {
-            budget::open(contents.id(), Arc::downgrade(&common.state));
-            let old = std::mem::replace(&mut *common.state.lock(), FileState::new(contents, mode));
-            budget::close(old.contents.id());
-            let mut handles = common.handles.lock();
-            handles.first = next;
-            handles.successors.remove(0);
-            drop(handles);
-            WRITING.lock().push(common.clone());
+            Err(error) => Err(error.into()),
         }
     }
 
-    /// Closes a file that is still open at `MPI_Finalize`. Only a sync shows that the program meant
-    /// the file to be complete, so the file is committed only if every rank's changes were synced.
-    pub fn finalize(mut self) -> Result<()> {
-        let name = self.common.name.clone();
-        if !self.is_first() {
-            // The first handle has ended the draft already, so any later write is lost.
-            let is_lost = self.with(false, |state, _| std::mem::take(&mut state.is_unsynced));
-            let why = format!("writes to {name} after its first handle was closed are lost");
-            return Class::IO.unless(!is_lost, &why);
+    /// Says whether the close has committed a change.
+    pub fn close(self, how: Closing) -> Result<bool> {
+        let name = self.open.name().clone();
+        let how = if self.mode.delete_on_close { Closing::Discard } else { how };
+        let mut closed = self.open.close(how).map_err(Error::from);
+        // No call returns this error, so the message must say all.
+        if let (Closing::IfSynced, Err(Error { message: Some(why), .. })) = (how, &mut closed) {
+            *why = format!(
+                "{name} was still open at MPI_Finalize, and is not committed: {why}. \
+                 Its previous checkpoint, if it has one, is kept"
+            );
         }
-        if !self.mode.delete_on_close {
-            self.with(false, |state, _| {
-                let synced = Class::IO.unless(!state.is_unsynced, "some writes were not synced");
-                state.note_loss(synced).ok()
-            });
-        }
-        self.close().map_err(|Error { class, message }| Error {
-            class,
-            message: message.map(|why| {
-                format!(
-                    "{name} was still open at MPI_Finalize, and is not committed: {why}. \
-                     Its previous checkpoint, if it has one, is kept"
-                )
-            }),
-        })
-    }
-
-    /// A number that the file has on all its ranks, and that no other draft has.
-    pub fn draft(&self) -> RunId {
-        self.common.draft
-    }
-
-    /// If this is the first handle, stops later opens from sharing its draft.
-    fn withdraw(&self) {
-        let is_first = self.is_first();
-        WRITING.lock().retain(|common| !(is_first && Arc::ptr_eq(common, &self.common)));
-    }
-
-    pub fn comm(&self) -> Comm {
-        self.comm
+        closed
     }
 
     /// The ranks that take part in a call.
     pub fn comm_for(&self, together: bool) -> Comm {
-        if together && self.comm.size > 1 { self.comm } else { Comm::ALONE }
-    }
-
-    pub fn mode(&self) -> Mode {
-        self.mode
-    }
-
-    /// What another thread needs in order to read and write.
-    pub fn state(&self) -> Arc<LockedState> {
-        self.common.state.clone()
+        if together { self.comm } else { Comm::ALONE }
     }
 
     /// Lets other processes see this one's writes, and this one see those that they have published.
-    pub fn publish(&mut self, together: bool) -> Result<()> {
-        self.with(together, FileState::publish)
+    pub fn publish(&self, together: bool) -> Result<()> {
+        Ok(self.open.lock().publish(self.comm_for(together))?)
     }
 
-    /// Saves what is pending on all ranks. Fails if any of them has ever lost a write.
-    pub fn sync(&mut self) -> Result<()> {
-        self.with(true, FileState::sync)
+    pub fn sync(&self) -> Result<()> {
+        Ok(self.open.lock().sync(self.comm)?)
     }
 
     /// Publishes pending writes. An error is kept for the next call on the file. Unless the ranks
     /// publish `together`, this skips a file that another thread is using, since waiting for that
     /// thread could deadlock.
-    pub fn publish_before_barrier(&mut self, together: bool) {
-        if together || !self.common.state.is_locked() {
-            self.with(together, FileState::publish).ok();
+    pub fn publish_before_barrier(&self, together: bool) {
+        if together || !self.open.state().is_locked() {
+            self.publish(together).ok();
         }
     }
 
-    pub fn size(&mut self) -> Result<u64> {
-        self.with(false, |state, _| state.size())
+    pub fn size(&self) -> Result<u64> {
+        Ok(self.open.lock().size()?)
     }
 
     /// Sets the size or, if the file `only_grows`, the least size.
-    pub fn resize(&mut self, size: i64, only_grows: bool) -> Result<()> {
-        let (comm, size) = (self.comm, size as u64);
-        let is_valid = comm.all_have(size) && size <= MAX_FILE_SIZE;
+    pub fn resize(&self, size: i64, only_grows: bool) -> Result<()> {
+        let size = size as u64;
+        let is_valid = self.comm.all_have(size) && size <= MAX_FILE_SIZE;
         let valid = Class::ARGUMENT.unless(is_valid, "ranks must give one size, from 0 to 2^60");
-        comm.agree(self.permit(true).and(valid))?;
-        self.with(true, |state, comm| state.resize(comm, size, only_grows))
-    }
-
-    /// Sets how many bytes may be pending, if `wanted`, and says how many may.
-    pub fn capacity(&mut self, wanted: Option<u64>) -> u64 {
-        self.with(false, |state, _| state.contents.capacity(wanted))
+        self.comm.agree(self.permit(true).and(valid))?;
+        Ok(self.open.lock().resize(self.open.handle(), self.comm, size, only_grows)?)
     }
 
     /// Reads or writes the bytes of an access, and returns how many were moved.
     pub fn transfer(
-        &mut self,
+        &self,
         Transfer { writes, together }: Transfer,
         access: Result<ViewAccess>,
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
-        self.with(together, |state, comm| state.transfer(comm, writes, access, memory))
+        let comm = self.comm_for(together);
+        self.open.lock().transfer(self.open.handle(), comm, writes, access, memory)
     }
 
     pub fn permit(&self, writes: bool) -> Result<()> {
@@ -266,55 +132,34 @@ impl OpenFile {
             false => Class::ACCESS.unless(self.mode.reads, "the file is open for writing only"),
         }
     }
+}
 
-    fn with<T>(&mut self, together: bool, work: impl FnOnce(&mut FileState, Comm) -> T) -> T {
-        work(&mut self.common.state.lock(), self.comm_for(together))
+/// Notes that a collective write has failed with an `error` of which the other ranks have not
+/// heard. They have made their parts, so the file must not be committed: the close fails on all.
+pub fn note_unheard_failure(state: &mut FileState, handle: HandleId, error: &Error) {
+    // A file that is open for reading is so on all ranks, and none has written.
+    if error.class != Class::READ_ONLY {
+        let why = "a nonblocking collective write has failed on only some of its ranks";
+        state.note_change(handle);
+        state.note_loss(Err(Status::Unavailable.because(why))).ok();
     }
 }
 
-impl Drop for OpenFile {
-    fn drop(&mut self) {
-        self.withdraw();
-        self.common.handles.lock().successors.retain(|number| *number != self.number);
-        self.with(true, |state, comm| state.contents.release(comm));
+/// A program that does not use MPI-IO takes `sheaf:NAME` for the name of a local file. If one has
+/// written that, what Sheaf has is probably not what the user wants to read.
+fn check_no_local_namesake(name: &FileName, mode: Mode) -> Result<()> {
+    if mode.truncate || !Path::new(&format!("sheaf:{name}")).is_file() {
+        return Ok(());
     }
-}
-
-impl Common {
-    fn new(contents: DraftContents, name: FileName, mode: Mode) -> Arc<Self> {
-        let draft = contents.id();
-        let state = Arc::new(Mutex::new(FileState::new(contents, mode)));
-        budget::open(draft, Arc::downgrade(&state));
-        let common = Arc::new(Self { name, draft, state, handles: Mutex::default() });
-        WRITING.lock().extend(mode.writes.then(|| common.clone()));
-        common
+    let error = Class::BAD_FILE.because(format!(
+        "a serial program has made a local file named sheaf:{name}, which is not the file {name} \
+         in Sheaf. Import it or remove it, or use SHEAF_PATHS for files that such programs write"
+    ));
+    // Only warn if the open may create the file. HDF5 empties a file that it creates only after it
+    // has opened it, so such an open may not want the old contents at all.
+    if !mode.create {
+        return Err(error);
     }
-
-    /// Gives the number of a new handle.
-    fn add_handle(&self, comm: Comm) -> u64 {
-        let handles = &mut *self.handles.lock();
-        match handles.count {
-            0 => handles.ranks = comm.size,
-            number if comm.size == handles.ranks => handles.successors.push(number),
-            _ => {}
-        }
-        handles.count += 1;
-        handles.count - 1
-    }
-}
-
-impl Drop for Common {
-    fn drop(&mut self) {
-        let id = self.state.lock().contents.id();
-        if budget::close(id) {
-            leave_idle_jobs();
-        }
-    }
-}
-
-/// The draft of `name` that every rank is writing, if there is one and `mode` writes too.
-fn already_writing(comm: Comm, name: &FileName, mode: Mode) -> Option<Arc<Common>> {
-    let mine = WRITING.lock().iter().rfind(|common| mode.writes && common.name == *name).cloned();
-    let is_common = comm.all_have(mine.as_ref().map_or(0, |common| common.draft.0));
-    mine.filter(|_| is_common)
+    error.print();
+    Ok(())
 }

@@ -1,8 +1,10 @@
 //! What MPI keeps with a file's handle: the view, the two file pointers, and atomic mode.
 
+use sheaf_file::{Access, Closing};
+
 use crate::background::{Completion, NonblockingCall, Worker};
 use crate::error::{Class, Result};
-use crate::file::{OpenFile, Transfer};
+use crate::file::{File, Transfer, note_unheard_failure};
 use crate::hub::Hub;
 use crate::layout::Layout;
 use crate::user_buffer::{BufferArguments, UserBuffer};
@@ -34,7 +36,7 @@ pub struct Handle {
     has_started: bool,
     /// How many nonblocking collective calls this handle has started.
     started: u64,
-    pub file: OpenFile,
+    pub file: File,
     pub view: FileView,
     /// Whether this rank has written through that view in an independent call.
     has_written_alone: bool,
@@ -53,14 +55,13 @@ pub struct Handle {
 /// Whether `access` is one short run, which costs a rank less to move alone than in a collective
 /// call.
 fn is_small_run(access: &ViewAccess) -> bool {
-    access.length <= 1 << 16 && access.run_at(0).1 >= access.length
+    access.length <= 1 << 16 && access.is_one_run()
 }
 
 impl Handle {
-    pub fn new(mut file: OpenFile) -> Result<Self> {
-        let comm = file.comm();
-        let position =
-            if file.mode().append { comm.max(comm.agree(file.size())?) as i64 } else { 0 };
+    pub fn new(file: File) -> Result<Self> {
+        let comm = file.comm;
+        let position = if file.mode.append { comm.max(comm.agree(file.size())?) as i64 } else { 0 };
         Ok(Self {
             worker: None,
             has_started: false,
@@ -79,27 +80,28 @@ impl Handle {
 
     /// Returns the file for a blocking collective call, once all earlier nonblocking calls have
     /// ended.
-    pub fn together(&mut self) -> &mut OpenFile {
+    pub fn together(&mut self) -> &File {
         if std::mem::take(&mut self.has_started) {
             // Wait in MPI first: another rank may need this one to make progress in MPI before it
             // can start its own nonblocking calls.
-            self.file.comm().max(0);
+            self.file.comm.barrier();
             self.worker.iter().for_each(Worker::finish);
         }
-        &mut self.file
+        &self.file
     }
 
-    /// Closes the file with `close`. The hub lasts until then, since other ranks may still need it.
-    pub fn end(mut self, close: fn(OpenFile) -> Result<()>) -> Result<()> {
+    /// Says whether the close has committed a change. The hub lasts until the file is closed, since
+    /// other ranks may still need it.
+    pub fn close(mut self, how: Closing) -> Result<bool> {
         self.together();
         drop(self.worker);
-        close(self.file)
+        self.file.close(how)
     }
 
     /// Sets the view, and returns its displacement. A sequential file takes the displacement from
     /// the shared pointer, and any other takes it from `wanted`.
     pub fn set_view(&mut self, wanted: &ViewArguments) -> Result<i64> {
-        let (comm, mode) = (self.together().comm(), self.file.mode());
+        let File { comm, mode, .. } = *self.together();
         let displacement = match mode.sequential {
             true => self.advance_in_order(0).and_then(|at| self.view.byte_offset(at)),
             false => Ok(wanted.displacement as u64),
@@ -116,16 +118,17 @@ impl Handle {
         // to show each rank what the others wrote. So publish those writes. HDF5 writes its
         // metadata through a view of the whole file, and that need not be published here.
         let must_show = std::mem::take(&mut self.has_written_alone) && !self.view.is_whole();
-        if mode.writes && comm.size > 1 && comm.max(must_show.into()) > 0 {
+        if mode.writes && comm.size > 1 && comm.any(must_show) {
             self.file.publish(true)?;
         }
-        (self.view, self.position) = (view, 0);
+        self.view = view;
+        self.position = 0;
         self.set_shared(0);
         Ok(displacement)
     }
 
     pub fn set_atomic(&mut self, is_atomic: bool) -> Result<()> {
-        let comm = self.together().comm();
+        let comm = self.together().comm;
         let is_same = comm.all_have(is_atomic.into());
         comm.agree(Class::ARGUMENT.unless(is_same, "ranks disagree on atomic mode"))?;
         if is_atomic && !self.is_atomic {
@@ -140,7 +143,7 @@ impl Handle {
         if !self.needs_locks() {
             return self.file.size();
         }
-        let file = &mut self.file;
+        let file = &self.file;
         self.hub.locked(0..u64::MAX, false, || file.publish(false).and_then(|()| file.size()))
     }
 
@@ -151,7 +154,7 @@ impl Handle {
     }
 
     pub fn seek_shared(&mut self, offset: i64, whence: Whence) -> Result<()> {
-        let comm = self.together().comm();
+        let comm = self.together().comm;
         let is_same = comm.all_have(offset as u64) && comm.all_have(whence as u64);
         let same = Class::ARGUMENT.unless(is_same, "ranks disagree on where to seek");
         comm.agree(self.unless_sequential().and(same))?;
@@ -202,16 +205,22 @@ impl Handle {
         given: BufferArguments,
     ) -> Result<Completion> {
         let Some(connection) = self.hub.connection_for_calls() else {
-            let moved = self.transfer(Transfer { writes, together: false }, start, given)?;
-            return Ok(Completion::new(Ok(moved).into()));
+            let moved = self.transfer(Transfer { writes, together: false }, start, given);
+            if let Err(error) = &moved
+                && writes
+                && self.file.comm.size > 1
+            {
+                note_unheard_failure(&mut self.file.open.lock(), self.file.open.handle(), error);
+            }
+            return Ok(Completion::new(Ok(moved?).into()));
         };
         let number = self.started;
-        (self.has_started, self.started) = (true, number + 1);
+        self.started += 1;
+        self.has_started = true;
         let access = self.prepare(Transfer { writes, together: true }, start, given);
         if let (StartAt::Individual, Ok((access, _))) = (start, &access) {
             self.position += self.view.units(access.length);
         }
-        let state = self.file.state();
         // Programs read what others have written collectively with no sync, as ROMIO lets them.
         let may_be_stale = !writes && self.has_written_together;
         self.has_written_together |= writes;
@@ -234,9 +243,10 @@ impl Handle {
             .is_ok_and(|(access, _)| access.length == 0 || (is_small_run(access) && !may_be_stale));
         let worker = match &mut self.worker {
             Some(worker) => worker,
-            none => none.insert(Worker::spawn(self.file.comm(), state, connection)?),
+            none => none.insert(Worker::spawn(&self.file, connection)?),
         };
-        let (error, completion) = (access.as_ref().err().cloned(), Completion::default());
+        let error = access.as_ref().err().cloned();
+        let completion = Completion::default();
         worker.start(NonblockingCall {
             number,
             writes,
@@ -263,7 +273,7 @@ impl Handle {
             StartAt::At(offset) => (self.unless_sequential().map(|()| offset)?, buffer?.1),
             StartAt::Individual => (self.unless_sequential().map(|()| self.position)?, buffer?.1),
             StartAt::Shared if transfer.together => {
-                let (units, buffer) = self.file.comm().agree(buffer)?;
+                let (units, buffer) = self.file.comm.agree(buffer)?;
                 (self.advance_in_order(units)?, buffer)
             }
             StartAt::Shared => {
@@ -275,7 +285,7 @@ impl Handle {
 
     /// Atomic mode holds among the handles of one open, so it matters only if another can write.
     fn needs_locks(&self) -> bool {
-        self.is_atomic && self.file.mode().writes && self.file.comm().size > 1
+        self.is_atomic && self.file.mode.writes && self.file.comm.size > 1
     }
 
     /// Each rank moves its bytes alone, under a lock on the range from the first to the last.
@@ -285,7 +295,8 @@ impl Handle {
         access: Result<ViewAccess>,
         buffer: &UserBuffer,
     ) -> Result<u64> {
-        let (comm, file) = (self.file.comm_for(together), &mut self.file);
+        let file = &self.file;
+        let comm = file.comm_for(together);
         let access = comm.agree(access)?;
         comm.agree(self.hub.locked(access.range(), writes, || {
             file.publish(false)?;
@@ -297,7 +308,7 @@ impl Handle {
 
     fn unless_sequential(&self) -> Result<()> {
         let why = "a sequential file can only be read or written at the shared pointer";
-        Class::UNSUPPORTED.unless(!self.file.mode().sequential, why)
+        Class::UNSUPPORTED.unless(!self.file.mode.sequential, why)
     }
 
     fn sought(
@@ -319,7 +330,8 @@ impl Handle {
     /// Sets the shared pointer. All ranks must do this in the same collective call, after all have
     /// entered that call.
     fn set_shared(&mut self, position: i64) {
-        (self.shared_origin, self.shared_epoch) = (position, self.shared_epoch + 1);
+        self.shared_origin = position;
+        self.shared_epoch += 1;
     }
 
     /// Moves the shared pointer, and says where it was.
@@ -329,8 +341,8 @@ impl Handle {
 
     /// Collective. Moves the shared pointer for all ranks, and says where this one's part starts.
     fn advance_in_order(&mut self, units: u64) -> Result<i64> {
-        let (comm, sum) =
-            (self.file.comm(), |all: &[u64]| all.iter().fold(0, |a, b| b.saturating_add(a)));
+        let comm = self.file.comm;
+        let sum = |all: &[u64]| all.iter().fold(0, |a, b| b.saturating_add(a));
         let all = comm.gather(units);
         let first = comm.lead(|| self.advance(sum(&all)))?;
         Ok(first.saturating_add_unsigned(sum(&all[..comm.rank as usize])))

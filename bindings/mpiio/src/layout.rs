@@ -7,8 +7,6 @@ mod runs;
 
 use std::sync::Arc;
 
-pub use self::runs::Strides;
-
 #[derive(Debug, Clone, Default)]
 pub struct Layout {
     displacement: i64,
@@ -74,7 +72,8 @@ impl Layout {
 
     /// The bytes of the `parts`, one part after another.
     pub fn sequence(parts: impl IntoIterator<Item = Self>) -> Self {
-        let (mut listed, mut size) = (Vec::<(u64, Self)>::new(), 0);
+        let mut listed = Vec::<(u64, Self)>::new();
+        let mut size = 0;
         for part in parts.into_iter().filter(|part| part.size > 0) {
             let before = size;
             size += part.size;
@@ -125,7 +124,8 @@ impl Layout {
                 Outline { low: 0, high: self.size as i64, last: 0, order: RunOrder::Ascending }
             }
             LayoutShape::Repeat(part, stride) => {
-                let (first, count) = (part.outline()?, (self.size / part.size) as i64);
+                let first = part.outline()?;
+                let count = (self.size / part.size) as i64;
                 let order = first.followed_by(first.shift(*stride)).order;
                 Outline { order, ..first.followed_by(first.shift((count - 1) * stride)) }
             }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use sheaf::RankMemory;
 
+use crate::addresses::Addresses;
 use crate::datatype::{Representation, TypeLayout};
 use crate::error::{Class, Result};
 use crate::external::{Converted, Signature};
-use crate::ffi::Addresses;
 use crate::layout::Layout;
 use crate::mpi::Datatype;
 

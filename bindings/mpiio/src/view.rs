@@ -1,12 +1,10 @@
 //! The part of a file that a rank sees, and the spans that one access through it makes.
 
-mod parts;
+mod access;
 
-use std::ops::Range;
+use sheaf::drafts::MAX_FILE_SIZE;
 
-use sheaf::Piece;
-use sheaf::drafts::{MAX_FILE_SIZE, MemorySpan};
-
+pub use self::access::ViewAccess;
 use crate::datatype::{Representation, TypeLayout};
 use crate::error::{Class, Result};
 use crate::layout::{Layout, Outline, RunOrder};
@@ -35,16 +33,6 @@ pub struct FileView {
     pub representation: Representation,
 }
 
-/// Bytes of a view, paired with bytes of memory.
-pub struct ViewAccess {
-    file: Layout,
-    start: u64,
-    /// Where the bytes are in memory. The displacements of this layout are addresses.
-    memory: Layout,
-    pub length: u64,
-    pub ascends: bool,
-}
-
 impl FileView {
     /// The whole file, in bytes.
     pub fn whole() -> Self {
@@ -64,7 +52,8 @@ impl FileView {
         let representation = wanted.representation;
         let elementary = TypeLayout::of(wanted.elementary, representation)?;
         let tile = TypeLayout::of(wanted.tile, representation)?;
-        let (unit, size) = (elementary.layout.size(), tile.layout.size());
+        let unit = elementary.layout.size();
+        let size = tile.layout.size();
         let is_within = (0..=MAX_FILE_SIZE as i64).contains(&displacement);
         Class::ARGUMENT.unless(is_within, "a view's displacement must be from 0 to 2^60")?;
         let is_whole = size.is_multiple_of(unit);
@@ -160,27 +149,4 @@ fn check(outline: &Outline, loosest: RunOrder) -> Result<()> {
         .unless(is_ordered, "the displacements in a view must not be negative, nor decrease")?;
     Class::IO
         .unless(outline.order <= loosest, "the view of a writable file must not overlap itself")
-}
-
-impl ViewAccess {
-    /// The range of the file from the first byte of the access to the last, gaps included. That
-    /// covers the whole access if the view ascends, as the view of a writable file does.
-    pub fn range(&self) -> Range<u64> {
-        let byte = |position| self.file.run_at(self.start + position).0 as u64;
-        self.length.checked_sub(1).map_or(0..0, |last| byte(0)..byte(last) + 1)
-    }
-
-    /// The runs that are contiguous both in the file and in memory, each with its address.
-    pub fn spans(&self) -> impl Iterator<Item = MemorySpan> {
-        let mut done = 0;
-        std::iter::from_fn(move || {
-            (done < self.length).then(|| {
-                let (offset, in_file) = self.file.run_at(self.start + done);
-                let (address, in_memory) = self.memory.run_at(done);
-                let length = in_file.min(in_memory);
-                done += length;
-                (Piece { offset: offset as u64, length }, address as u64)
-            })
-        })
-    }
 }

@@ -23,11 +23,15 @@ class Clients(Rig):
         for mpi in MPIS:
             with self.subTest(mpi):
                 self.job(mpi, 4, self.compile(f"mpicc.{mpi}", "calls.c"))
-                kept = {"even": [1], "odd": [1], "overlaps": [1], "sizes": [2, 3]}
-                self.assertEqual(self.checkpoints(), kept)
+                kept = {"even": [1], "odd": [1], "sizes": [2, 3]}
+                found = self.checkpoints()
+                # Its ranks close handles of their own at the same time, so some commits may merge.
+                self.assertIn(found.pop("overlaps")[-1], range(1, 6))
+                self.assertEqual(found, kept)
+                self.assertEqual(self.export("overlaps").read_bytes(), b"0123----efghi")
                 self.assertEqual(self.export("odd").read_bytes(), b"13")
                 self.assertEqual((self.dir / "passed-on").read_bytes(), b"0123")
-                for name in kept:
+                for name in [*kept, "overlaps"]:
                     self.sheaf("rm", name)
 
     def test_nonblocking_and_split_calls(self):

@@ -126,7 +126,8 @@ impl HubConnection {
             Ok(reply)
         });
         reply.map_err(|error| {
-            let (rank, address) = (self.rank, SocketAddr::from(self.invitation.endpoint));
+            let rank = self.rank;
+            let address = SocketAddr::from(self.invitation.endpoint);
             Class::IO.because(format!(
                 "rank {rank} cannot reach rank 0 of its file at {address}: {error}. \
                  SHEAF_INTERFACE chooses the network"
@@ -152,9 +153,10 @@ impl HubConnection {
 
 fn exchange(stream: &mut TcpStream, message: &[u8]) -> io::Result<Vec<u8>> {
     stream.write_all(message)?;
-    let (mut length, mut reply) = ([0; 8], Vec::new());
+    let mut length = [0; 8];
     stream.read_exact(&mut length)?;
     let length = u64::from_le_bytes(length);
+    let mut reply = Vec::new();
     match stream.take(length).read_to_end(&mut reply)? as u64 == length {
         true => Ok(reply),
         false => Err(io::ErrorKind::UnexpectedEof.into()),

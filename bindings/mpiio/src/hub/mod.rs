@@ -14,6 +14,7 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use parking_lot::Mutex;
+use sheaf_file::Comm;
 use sheaf_net::os::{descriptor_limit, ip_for_job, parse_variable};
 
 pub use self::connection::{HubConnection, HubRequest};
@@ -21,7 +22,6 @@ use self::connection::{HubSecret, Invitation};
 use self::state::HubState;
 pub use self::state::number;
 use crate::error::Result;
-use crate::mpi::Comm;
 
 /// One rank's access to the hub of one open file.
 pub struct Hub {

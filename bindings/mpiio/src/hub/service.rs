@@ -30,7 +30,8 @@ pub fn offer(
     group: &Arc<Mutex<HubState>>,
 ) -> io::Result<SocketAddr> {
     static LISTENING: Mutex<Vec<SocketAddr>> = Mutex::new(Vec::new());
-    let (mut listening, mut groups) = (LISTENING.lock(), GROUPS.lock());
+    let mut listening = LISTENING.lock();
+    let mut groups = GROUPS.lock();
     groups.retain(|_, group| group.strong_count() > 0);
     groups.insert(secret, Arc::downgrade(group));
     if let Some(address) = listening.iter().find(|address| address.ip() == ip) {
@@ -106,7 +107,8 @@ struct ConnectedRank {
 
 impl ConnectedRank {
     async fn answer(&mut self, request: HubRequest, value: Vec<u8>) -> Option<HubReply> {
-        let (group, rank) = (&self.group, self.rank);
+        let group = &self.group;
+        let rank = self.rank;
         let contribute = |how| group.lock().contribute(rank, value, how);
         let reply = match request {
             HubRequest::Advance { epoch, by } => {

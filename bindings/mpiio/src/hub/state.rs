@@ -43,7 +43,8 @@ pub struct HubState {
     /// report.
     needs_others: bool,
     /// The last call for which the hub stopped waiting, and how many ranks have yet to start it.
-    late: (u64, usize),
+    late_call: u64,
+    late_ranks: usize,
     round: Vec<(u32, Vec<u8>, Sender<HubReply>)>,
     /// Whether a rank has left that took part in rounds. No further round can end.
     is_broken: bool,
@@ -57,7 +58,8 @@ impl HubState {
     /// Moves the shared pointer, and says how far it had moved in this `epoch` before.
     pub fn advance(&mut self, epoch: u64, by: u64) -> u64 {
         let before = if epoch == self.epoch { self.moved } else { 0 };
-        (self.epoch, self.moved) = (epoch, before.saturating_add(by));
+        self.epoch = epoch;
+        self.moved = before.saturating_add(by);
         before
     }
 
@@ -91,14 +93,14 @@ impl HubState {
     pub fn start(&mut self, call: u64, needs_others: bool) -> Receiver<HubReply> {
         let (waiter, answer) = channel();
         if call < self.next_call {
-            self.late.1 = self.late.1.saturating_sub(usize::from(call == self.late.0));
+            self.late_ranks = self.late_ranks.saturating_sub(usize::from(call == self.late_call));
             waiter.send([0].into()).ok();
             return answer;
         }
         self.started.push(waiter);
         self.needs_others |= needs_others;
         // A rank that is still late for an earlier call is not waited for again.
-        if self.late.1 > 0 || self.is_broken || call > self.next_call {
+        if self.late_ranks > 0 || self.is_broken || call > self.next_call {
             self.decide(call, false);
         } else if self.started.len() == self.size {
             self.decide(call, self.needs_others);
@@ -109,13 +111,15 @@ impl HubState {
     /// The ranks that have started `call` have waited long enough for the others.
     pub fn stop_waiting(&mut self, call: u64) {
         if call == self.next_call {
-            self.late = (call, self.size - self.started.len());
+            self.late_call = call;
+            self.late_ranks = self.size - self.started.len();
             self.decide(call, false);
         }
     }
 
     fn decide(&mut self, call: u64, together: bool) {
-        (self.next_call, self.needs_others) = (call + 1, false);
+        self.next_call = call + 1;
+        self.needs_others = false;
         self.started.drain(..).for_each(|waiter| drop(waiter.send([u8::from(together)].into())));
     }
 

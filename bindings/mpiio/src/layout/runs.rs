@@ -1,21 +1,8 @@
 //! Walking over many runs of a layout, without a search for each.
 
+use sheaf_file::Strides;
+
 use super::{Layout, LayoutShape};
-
-/// `count` runs of `length` bytes, the first at `start` and the others a `stride` apart.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Strides {
-    pub start: i64,
-    pub length: u64,
-    pub stride: i64,
-    pub count: u64,
-}
-
-impl Strides {
-    pub fn starts(self) -> impl Iterator<Item = i64> {
-        (0..self.count as i64).map(move |index| self.start + index * self.stride)
-    }
-}
 
 impl Layout {
     /// Visits the runs from position `from` up to `to`, in order. The caller keeps both within the

@@ -9,23 +9,25 @@ use std::sync::Weak;
 use parking_lot::Mutex;
 use sheaf::drafts::RunId;
 
-use crate::file_state::FileState;
-
 /// The size of the budget. Promise 6 of `docs/guarantees.md` (bounded memory) allows a rank 4 MB,
 /// of which parcels, threads and connections take about 2.5.
 pub const BUDGET: u64 = 1 << 20;
 
-pub type LockedState = Mutex<FileState>;
+/// An open file, as the budget sees it.
+pub trait BudgetUser: Send + Sync {
+    /// Frees the file's buffers, unless another thread is using the file.
+    fn give_back(&self);
+}
 
 struct BudgetAccount {
-    state: Weak<LockedState>,
+    user: Weak<dyn BudgetUser>,
     bytes: u64,
 }
 
 static ACCOUNTS: Mutex<BTreeMap<RunId, BudgetAccount>> = Mutex::new(BTreeMap::new());
 
-pub fn open(draft: RunId, state: Weak<LockedState>) {
-    ACCOUNTS.lock().insert(draft, BudgetAccount { state, bytes: 0 });
+pub fn open(draft: RunId, user: Weak<dyn BudgetUser>) {
+    ACCOUNTS.lock().insert(draft, BudgetAccount { user, bytes: 0 });
 }
 
 /// Removes the account of `draft`, and returns whether it was the process's last.
@@ -63,14 +65,8 @@ pub fn reserve(draft: RunId, bytes: u64) -> bool {
             return false;
         };
         asked.push(*id);
-        let state = fullest.state.upgrade();
+        let user = fullest.user.upgrade();
         drop(accounts);
-        state.inspect(|state| empty(state));
-    }
-}
-
-fn empty(state: &LockedState) {
-    if let Some(mut locked) = state.try_lock() {
-        locked.empty();
+        user.inspect(|user| user.give_back());
     }
 }

@@ -2,6 +2,7 @@
 //! the process would then hold more than its [`budget`](crate::budget).
 
 use memmap2::{Advice, MmapMut};
+use sheaf_core::open_file::ByteBuffer;
 
 /// Like a `Vec<u8>`. Only the pages that have been written to take memory.
 #[derive(Default)]
@@ -10,9 +11,8 @@ pub struct MappedBuffer {
     length: usize,
 }
 
-impl MappedBuffer {
-    /// Makes it `length` bytes long. The caller fills in those that are new.
-    pub fn resize(&mut self, length: usize) {
+impl ByteBuffer for MappedBuffer {
+    fn resize(&mut self, length: usize) {
         if length > self.pages.as_ref().map_or(0, |pages| pages.len()) {
             let room = length.next_power_of_two().max(crate::budget::BUDGET as usize);
             let mut pages = MmapMut::map_anon(room).expect("there is memory for a buffer");

@@ -3,15 +3,16 @@
 use sheaf::RankMemory;
 use sheaf::drafts::RunId;
 
-use super::pending::PendingWrites;
-use super::stored::StoredBytes;
+use crate::Result;
+use crate::access::AccessRuns;
 use crate::budget::{self, BUDGET};
-use crate::contents::AccessRuns;
-use crate::error::Result;
+use crate::memory::SourceBytes;
+use crate::pending::Pending;
+use crate::stored::StoredBytes;
 
 pub struct WriteBuffer {
     id: RunId,
-    pending: PendingWrites,
+    pending: Pending,
     /// How many bytes may be pending. A buffer whose capacity exceeds [`BUDGET`] is not counted
     /// against the budget.
     pub capacity: u64,
@@ -22,10 +23,10 @@ pub struct WriteBuffer {
 
 impl WriteBuffer {
     pub fn new(id: RunId) -> Self {
-        Self { id, pending: PendingWrites::default(), capacity: BUDGET, reserved: 0 }
+        Self { id, pending: Pending::default(), capacity: BUDGET, reserved: 0 }
     }
 
-    pub fn pending(&self) -> &PendingWrites {
+    pub fn pending(&self) -> &Pending {
         &self.pending
     }
 
@@ -34,7 +35,7 @@ impl WriteBuffer {
     }
 
     /// Hands over what is pending, and gives its memory back to the budget.
-    pub fn take(&mut self) -> PendingWrites {
+    pub fn take(&mut self) -> Pending {
         self.reserved = 0;
         budget::release(self.id);
         std::mem::take(&mut self.pending)
@@ -43,7 +44,7 @@ impl WriteBuffer {
     /// Appends what is pending to the rank's segments, and gives up its memory.
     pub fn flush(&mut self, stored: &mut StoredBytes) -> Result<()> {
         let pending = self.take();
-        stored.append(&pending, &pending)
+        stored.append(&pending, &SourceBytes(pending.bytes()))
     }
 
     /// Keeps a write or, if there is no room for it, appends it to the rank's segments.
@@ -71,7 +72,7 @@ impl WriteBuffer {
     }
 
     fn make_room(&mut self, stored: &mut StoredBytes) -> Result<()> {
-        let appended = stored.append(&self.pending, &self.pending);
+        let appended = stored.append(&self.pending, &SourceBytes(self.pending.bytes()));
         self.pending.clear();
         appended
     }

@@ -1,5 +1,5 @@
 //! What a rank sees of a file apart from its write buffer: its own unpublished segments, the
-//! [overlay](super::overlay), and a revision of the draft.
+//! [overlay](crate::overlay), and a revision of the draft.
 
 use std::sync::Arc;
 
@@ -7,17 +7,16 @@ use sheaf::drafts::{
     Appender, DirectReader, DraftAccess, DraftChange, DraftTicket, FileName, Revision,
 };
 use sheaf::drafts::{RunId, Segment, Session, decode, encode};
-use sheaf::{Rank, RankMemory};
+use sheaf::{Rank, RankMemory, Status};
+use sheaf_core::open_file::{RankHistory, WriteOrder, segments_in_order};
 
-use super::history::{self, RankHistory};
-use super::hull_of;
-use super::order::WriteOrder;
-use super::overlay::Overlay;
-use super::pending::PendingWrites;
-use super::team::Team;
-use crate::contents::AccessRuns;
-use crate::error::{Class, Result};
-use crate::mpi::Comm;
+use crate::Result;
+use crate::access::AccessRuns;
+use crate::comm::Comm;
+use crate::memory::SourceBytes;
+use crate::overlay::CountedOverlay;
+use crate::pending::Pending;
+use crate::team::Team;
 
 /// A rank that has this many segments adds them to the draft, where maintenance repairs them.
 const MAX_SEGMENTS: usize = 32;
@@ -53,13 +52,13 @@ pub struct StoredBytes {
     /// The revision's reader, which is opened when it is first needed. `Some(None)` means that the
     /// revision's manifest or indexes are too large for a rank to read it by itself.
     reader: Option<Option<DirectReader>>,
-    overlay: Overlay,
+    overlay: CountedOverlay,
     has_overflowed: bool,
     appender: Appender,
-    /// Set if the rank is [late](super::order): how many of the appender's segments were written
+    /// Set if the rank is [late](WriteOrder): how many of the appender's segments were written
     /// before it became late.
     early_count: Option<usize>,
-    /// This rank's [`history`], from the first deferred write until all ranks next publish
+    /// This rank's history, from the first deferred write until all ranks next publish
     /// together.
     history: Option<RankHistory>,
     /// One for each communicator that has saved or loaded.
@@ -78,7 +77,7 @@ impl StoredBytes {
             revision: ticket.revision,
             is_stale: false,
             reader: None,
-            overlay: Overlay::default(),
+            overlay: CountedOverlay::default(),
             has_overflowed: false,
             early_count: None,
             history: None,
@@ -90,7 +89,7 @@ impl StoredBytes {
         self.id
     }
 
-    /// Whether `comm`, which is that of a handle, has all the ranks of the open.
+    /// Whether `comm` has all the ranks of the open. Otherwise it has one.
     pub fn is_whole(&self, comm: Comm) -> bool {
         comm.size == self.ranks
     }
@@ -103,8 +102,8 @@ impl StoredBytes {
         &self.revision
     }
 
-    pub fn overlay(&self) -> &PendingWrites {
-        &self.overlay.pending
+    pub fn overlay(&self) -> &Pending {
+        self.overlay.writes()
     }
 
     /// Whether the overlay has ever grown so large that it had to be added to the draft.
@@ -118,8 +117,9 @@ impl StoredBytes {
 
     fn adopt(&mut self, revision: Revision) {
         self.reader.take_if(|_| revision.checkpoint != self.revision.checkpoint);
-        self.overlay.drop_if_in(&revision);
-        (self.revision, self.is_stale) = (revision, false);
+        self.overlay.update(|overlay| overlay.note_stored(revision.overlay));
+        self.revision = revision;
+        self.is_stale = false;
     }
 
     /// Gives all ranks the revision that `find` gives rank zero.
@@ -133,8 +133,9 @@ impl StoredBytes {
         Ok(())
     }
 
-    fn newest(&mut self) -> Result<Revision> {
-        Ok(self.session.wait(self.access.newest(self.revision.draft, false))?)
+    /// Fails if the open is no longer a member of its draft.
+    pub fn newest(&mut self) -> Result<Revision> {
+        self.session.wait(self.access.newest(self.revision.draft, false))
     }
 
     fn refresh(&mut self) -> Result<()> {
@@ -144,7 +145,7 @@ impl StoredBytes {
     /// Moves a read-only open on to what its job has synced since.
     pub fn follow(&mut self, comm: Comm, name: &FileName, job: u64) -> Result<()> {
         let job = Session::job_draft(job, name, false);
-        self.adopt_from(comm, |it| Ok(it.session.wait(it.access.follow(name, job))?))
+        self.adopt_from(comm, |it| it.session.wait(it.access.follow(name, job)))
     }
 
     pub fn size(&mut self) -> Result<u64> {
@@ -153,14 +154,14 @@ impl StoredBytes {
 
     pub fn known_size(&self) -> u64 {
         let appended = self.appender.hull().map_or(0, |hull| hull.end);
-        self.revision.checkpoint.size.max(self.overlay.least_size).max(appended)
+        self.revision.checkpoint.size.max(self.overlay.least_size()).max(appended)
     }
 
     /// Sets the size or, if the file `only_grows`, the least size. The ranks of `comm` must have
     /// just published.
     pub fn resize(&mut self, comm: Comm, size: u64, only_grows: bool) -> Result<()> {
         if self.is_whole(comm) && (only_grows || size >= self.known_size()) {
-            self.overlay.grow(size);
+            self.overlay.update(|overlay| overlay.grow(size));
             return Ok(());
         }
         if let Some(history) = &mut self.history {
@@ -188,7 +189,7 @@ impl StoredBytes {
         }
     }
 
-    /// Starts to keep what [`history`] needs, because a collective write is being deferred.
+    /// Starts to keep a [`RankHistory`], because a collective write is being deferred.
     pub fn keep_history(&mut self) {
         self.history.get_or_insert_default();
     }
@@ -242,23 +243,31 @@ impl StoredBytes {
         has_buffered: bool,
     ) -> Result<PublishStatus> {
         let number = self.revision.checkpoint.number.0;
-        let flags = [failed.is_err(), self.is_stale, has_buffered, self.has_segments()];
-        let [a, b, c, d] = flags.map(u64::from);
-        let [has_failed, is_stale, has_buffered, has_segments, newest, oldest] =
-            comm.max_each([a, b, c, d, number, !number]);
+        let [has_failed, is_stale, has_buffered, has_segments, newest, not_oldest] =
+            comm.max_each([
+                failed.is_err().into(),
+                self.is_stale.into(),
+                has_buffered.into(),
+                self.has_segments().into(),
+                number,
+                !number,
+            ]);
         if has_failed > 0 {
             comm.agree(failed)?;
         }
-        if is_stale > 0 || newest != !oldest {
+        if is_stale > 0 || newest != !not_oldest {
             self.adopt_from(comm, Self::newest)?;
         }
-        let (has_buffered, has_segments) = (has_buffered > 0, has_segments > 0);
-        Ok(PublishStatus { has_buffered, has_segments, has_full_overlay: false })
+        Ok(PublishStatus {
+            has_buffered: has_buffered > 0,
+            has_segments: has_segments > 0,
+            has_full_overlay: false,
+        })
     }
 
     /// Adds every rank's `own` small writes to the overlay.
-    pub fn exchange(&mut self, comm: Comm, own: &PendingWrites, status: &mut PublishStatus) {
-        status.has_full_overlay = comm.max(self.overlay.exchange(comm, own).into()) > 0;
+    pub fn exchange(&mut self, comm: Comm, own: &Pending, status: &mut PublishStatus) {
+        status.has_full_overlay = comm.any(self.overlay.exchange(comm, own));
         self.has_overflowed |= status.has_full_overlay;
     }
 
@@ -271,7 +280,8 @@ impl StoredBytes {
         goal: PublishGoal,
     ) -> Result<()> {
         let history = order.complete(self.history.take().unwrap_or_default());
-        let stores_overlay = self.overlay.is_unstored && goal != PublishGoal::Visible;
+        let stores_overlay =
+            self.overlay.unstored_generation().is_some() && goal != PublishGoal::Visible;
         if !(status.has_segments
             || status.has_full_overlay
             || stores_overlay
@@ -288,9 +298,8 @@ impl StoredBytes {
         let messages = comm.gather_bytes(&encode(&own), false);
         self.adopt_from(comm, |it| {
             let decoded = |message: &Vec<u8>| decode(message).expect("a rank encoded it");
-            let (ranks, newest) =
-                (messages.iter().map(decoded).collect(), it.revision.checkpoint.number.0);
-            let segments = history::segments_in_order(ranks, newest);
+            let ranks = messages.iter().map(decoded).collect();
+            let segments = segments_in_order(ranks, it.revision.checkpoint.number.0);
             it.apply(DraftChange { segments, ..change.unwrap_or_default() })
         })
     }
@@ -299,11 +308,11 @@ impl StoredBytes {
     fn change(&mut self, syncs: bool) -> Result<DraftChange> {
         self.session.wait(self.access.update());
         let mut change = DraftChange { syncs, ..DraftChange::default() };
-        if self.overlay.is_unstored {
-            let Overlay { pending, least_size, generation, .. } = &self.overlay;
+        if let Some(generation) = self.overlay.unstored_generation() {
+            let writes = self.overlay.writes();
             let mut appender = Appender::new(self.session, self.access.clone());
-            appender.write(pending.spans(), AccessRuns::length(pending), pending)?;
-            change.overlay = Some((*generation, *least_size, appender.finish()?));
+            appender.write(writes.spans(), writes.length(), &SourceBytes(writes.bytes()))?;
+            change.overlay = Some((generation, self.overlay.least_size(), appender.finish()?));
         }
         Ok(change)
     }
@@ -342,10 +351,16 @@ impl StoredBytes {
     }
 
     fn with_team<T>(&mut self, comm: Comm, work: impl FnOnce(&mut Team) -> T) -> T {
-        let index = self.teams.iter().position(|team| team.comm == comm).unwrap_or_else(|| {
-            self.teams.push(Team::new(comm, self.access.clone(), self.revision.draft));
-            self.teams.len() - 1
-        });
+        let index =
+            self.teams.iter().position(|team| team.comm.id == comm.id).unwrap_or_else(|| {
+                self.teams.push(Team::new(
+                    self.session,
+                    comm,
+                    self.access.clone(),
+                    self.revision.draft,
+                ));
+                self.teams.len() - 1
+            });
         self.session.release_memory();
         let result = work(&mut self.teams[index]);
         let made = std::mem::take(&mut self.teams[index].revisions);
@@ -357,7 +372,7 @@ impl StoredBytes {
     }
 
     pub fn release(&mut self, comm: Comm) {
-        self.teams.retain(|team| team.comm != comm);
+        self.teams.retain(|team| team.comm.id != comm.id);
     }
 }
 
@@ -365,7 +380,7 @@ impl StoredBytes {
 impl StoredBytes {
     /// Makes sure that the revision has all of `runs` that this rank has stored.
     pub fn prepare_read(&mut self, runs: &dyn AccessRuns) -> Result<()> {
-        if self.appender.hull().is_some_and(|own| own.intersect(hull_of(runs)).is_some()) {
+        if self.appender.hull().is_some_and(|own| own.intersect(runs.hull()).is_some()) {
             self.add_alone(false)?;
         }
         self.refresh()
@@ -376,11 +391,10 @@ impl StoredBytes {
     }
 
     pub fn read_directly(&mut self, runs: &dyn AccessRuns, memory: &dyn RankMemory) -> Result<u64> {
-        let read =
-            self.with_reader(|it| Ok(it.map(|it| it.read(runs.spans(), memory)).transpose()?));
+        let read = self.with_reader(|it| it.map(|it| it.read(runs.spans(), memory)).transpose());
         match read? {
             Some(moved) => Ok(moved),
-            None => Err(Class::IO.because("the file has changed under a read")),
+            None => Err(Status::Unavailable.because("the file has changed under a read")),
         }
     }
 

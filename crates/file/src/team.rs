@@ -7,14 +7,15 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sheaf::drafts::{DraftAccess, MemorySpan, PermitHolder, RunId, SpanBatch, TransferPermit};
+use sheaf::drafts::{DraftAccess, MemorySpan, PermitHolder, RunId};
+use sheaf::drafts::{Session, SpanBatch, TransferPermit};
 use sheaf::{Member, Piece, Rank, RankMemory, SheafError, Status};
 use sheaf_core::digest::Digest;
 
-use super::pending::PendingWrites;
-use crate::error::{Class, Error, Result};
-use crate::mpi::Comm;
-use crate::session;
+use crate::Result;
+use crate::comm::Comm;
+use crate::pending::TakenWrites;
+use crate::session::session;
 
 /// The most bytes that a rank saves or loads without a [`TransferPermit`]. Permits limit how many
 /// large transfers use a node's memory at once. A transfer this small fits in the 4 MB that promise
@@ -26,6 +27,7 @@ const MOST_WITHOUT_PERMIT: u64 = 1 << 18;
 static IDLE: Mutex<Vec<Member>> = Mutex::new(Vec::new());
 
 pub struct Team {
+    session: &'static Session,
     pub comm: Comm,
     access: DraftAccess,
     draft: RunId,
@@ -39,8 +41,16 @@ pub struct Team {
 }
 
 impl Team {
-    pub fn new(comm: Comm, access: DraftAccess, draft: RunId) -> Self {
-        Self { comm, access, draft, member: None, is_first_on_node: None, revisions: Vec::new() }
+    pub fn new(session: &'static Session, comm: Comm, access: DraftAccess, draft: RunId) -> Self {
+        Self {
+            session,
+            comm,
+            access,
+            draft,
+            member: None,
+            is_first_on_node: None,
+            revisions: Vec::new(),
+        }
     }
 
     /// Lets other files use the job of a team that is this process alone.
@@ -51,7 +61,7 @@ impl Team {
     /// Makes a save of no bytes. Like any save, that compacts the draft's layers where there are
     /// too many.
     pub fn compact(&mut self) -> Result<()> {
-        self.save(&SpanBatch::default(), &(Arc::new(PendingWrites::default()) as _), 0)
+        self.save(&SpanBatch::default(), &(Arc::new(TakenWrites::default()) as _), 0)
     }
 
     /// Saves `spans`. Where those of several ranks overlap, each byte is that of one of them.
@@ -63,7 +73,7 @@ impl Team {
         while let Some(batch) = self.next_batch(&mut spans) {
             let _permit = self.permit_for(&batch)?;
             match self.extend(&batch, &memory) {
-                Err(overlap) if overlap.class == Class::ARGUMENT && self.comm.size > 1 => {
+                Err(overlap) if overlap.status == Status::Invalid && self.comm.size > 1 => {
                     let batch = if self.repeats_a_lower_rank(&batch) {
                         SpanBatch::default()
                     } else {
@@ -84,14 +94,15 @@ impl Team {
         size: u64,
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
-        let (draft, mut moved) = (self.draft, 0);
+        let draft = self.draft;
+        let mut moved = 0;
         let cut = |(Piece { offset, length }, position)| {
             (offset < size).then(|| (Piece { offset, length: length.min(size - offset) }, position))
         };
         let mut spans = spans.map_while(cut).fuse();
         while let Some(batch) = self.next_batch(&mut spans) {
             let _permit = self.permit_for(&batch)?;
-            let outcome = session()?.read(self.member()?, draft, &batch, memory.clone());
+            let outcome = self.session.read(self.member()?, draft, &batch, memory.clone());
             self.report_once(outcome)?;
             moved += batch.length;
         }
@@ -110,14 +121,15 @@ impl Team {
     /// A team waits for one node at a time, and meanwhile holds permits only on nodes with higher
     /// numbers. So no two teams wait for each other.
     fn permit_for(&mut self, batch: &SpanBatch) -> Result<Option<TransferPermit>> {
-        let (session, comm, mut permit) = (session()?, self.comm, None);
+        let Self { session, comm, .. } = *self;
         if comm.max(batch.length) <= MOST_WITHOUT_PERMIT {
             return Ok(None);
         }
-        let (node, holder) =
-            (session.node(), if comm.size == 1 { PermitHolder::Alone } else { PermitHolder::Team });
+        let node = session.node();
+        let holder = if comm.size == 1 { PermitHolder::Alone } else { PermitHolder::Team };
         let is_first = || !comm.gather(node)[..comm.rank as usize].contains(&node);
         let is_holder = *self.is_first_on_node.get_or_insert_with(is_first);
+        let mut permit = None;
         loop {
             if is_holder && permit.as_ref().is_none_or(TransferPermit::has_expired) {
                 permit = session.try_take_permit(holder);
@@ -130,7 +142,7 @@ impl Team {
                 _ => {}
             }
             // The other nodes try again only once that wait is over.
-            comm.max(0);
+            comm.barrier();
         }
     }
 
@@ -153,7 +165,9 @@ impl Team {
     ) -> Result<()> {
         let mine = if self.comm.rank % stride == first { batch } else { &SpanBatch::default() };
         match self.extend(mine, memory) {
-            Err(overlap) if overlap.class == Class::ARGUMENT && first + stride < self.comm.size => {
+            Err(overlap)
+                if overlap.status == Status::Invalid && first + stride < self.comm.size =>
+            {
                 self.write_in_turns(batch, memory, first, stride * 2)?;
                 self.write_in_turns(batch, memory, first + stride, stride * 2)
             }
@@ -177,9 +191,9 @@ impl Team {
         memory: &Arc<dyn RankMemory>,
         least_size: u64,
     ) -> Result<()> {
-        let (session, draft, comm) = (session()?, self.draft, self.comm);
+        let Self { session, comm, draft, .. } = *self;
         loop {
-            let [number, size] = comm.lead(|| {
+            let [number, size] = comm.lead(|| -> Result<_> {
                 session.await_turn(draft);
                 let newest = session.wait(self.access.newest(draft, false))?.checkpoint;
                 Ok([newest.number.0 + 1, newest.size.max(least_size)])
@@ -187,33 +201,34 @@ impl Team {
             let outcome =
                 session.write(self.member()?, (draft, number, size), batch, memory.clone());
             match self.report_once(outcome) {
-                Err(conflict) if conflict.class == Class::FILE_IN_USE => {}
+                Err(conflict) if conflict.status == Status::Conflict => {}
                 result => return result.map(|_| self.revisions.push(number)),
             }
         }
     }
 
     fn member(&mut self) -> Result<&mut Member> {
-        let (session, Comm { rank, size, .. }) = (session()?, self.comm);
+        let Comm { rank, size, .. } = self.comm;
         let idle = || (size == 1).then(|| IDLE.lock().pop()).flatten();
         let member = match self.member.take().or_else(idle) {
             Some(member) => member,
             None => {
-                let job = self.comm.lead(|| Ok(session.fresh_job()))?;
-                self.comm.agree(session.join(job, Rank(rank), size).map_err(Error::from))?
+                let job = self.comm.broadcast(self.session.fresh_job());
+                self.comm.agree(self.session.join(job, Rank(rank), size))?
             }
         };
         Ok(self.member.insert(member))
     }
 
-    /// Converts the outcome of a save or a load. All ranks have the same error, so only rank zero
-    /// keeps the message, which is then printed once.
-    fn report_once<T>(&mut self, outcome: Result<T, SheafError>) -> Result<T> {
+    /// All ranks have the same error from a save or a load, so only rank zero keeps the message,
+    /// which is then printed once.
+    fn report_once<T>(&mut self, outcome: Result<T>) -> Result<T> {
         // A lost job fails every call, so it must not be passed on to another file.
         let is_lost = outcome.as_ref().is_err_and(|error| error.status == Status::PeerLost);
         leave(self.member.take_if(|_| is_lost && self.comm.size == 1));
-        let tell = |error: Error| if self.comm.rank == 0 { error } else { error.class.quietly() };
-        outcome.map_err(|error| tell(error.into()))
+        let tell =
+            |error: SheafError| if self.comm.rank == 0 { error } else { error.status.because("") };
+        outcome.map_err(tell)
     }
 }
 
@@ -225,7 +240,10 @@ pub fn leave_idle_jobs() {
 
 fn leave(member: Option<Member>) {
     // A second panic would abort the program.
-    if let (Some(member), Ok(session), false) = (member, session(), std::thread::panicking()) {
+    if !std::thread::panicking()
+        && let Some(member) = member
+        && let Ok(session) = session()
+    {
         session.wait(member.leave());
     }
 }

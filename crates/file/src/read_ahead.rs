@@ -10,13 +10,13 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use sheaf::drafts::MemorySpan;
 use sheaf::{Piece, RankMemory};
+use sheaf_core::open_file::ByteBuffer;
 
-use super::stored::StoredBytes;
-use crate::budget;
-use crate::error::Result;
+use crate::comm::Comm;
 use crate::mapped::MappedBuffer;
 use crate::memory::DestinationBytes;
-use crate::mpi::Comm;
+use crate::stored::StoredBytes;
+use crate::{Result, budget};
 
 /// How many bytes are read at a time. With many files open it is less, so that each keeps a block.
 pub const BLOCK: u64 = 1 << 18;
@@ -38,7 +38,7 @@ impl ReadAhead {
         span: MemorySpan,
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
-        let ((Piece { offset, length }, address), mut moved) = (span, 0);
+        let (Piece { offset, length }, address) = span;
         let block_size = 1 << budget::equal_part().clamp(LEAST_BLOCK, BLOCK).ilog2();
         if block_size != self.block_size {
             *self = Self { blocks: VecDeque::new(), block_size };
@@ -46,6 +46,7 @@ impl ReadAhead {
         if length > block_size {
             return stored.load(Comm::ALONE, &span, memory);
         }
+        let mut moved = 0;
         while moved < length {
             let within = (offset + moved) % block_size;
             let block = self.block(stored, offset + moved - within)?;

@@ -3,14 +3,22 @@
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
+use sheaf_core::open_file::ByteBuffer;
 
-use super::ExchangeFile;
-use crate::error::Result;
-use crate::layout::Strides;
+use crate::Result;
+use crate::access::Strides;
 use crate::mapped::MappedBuffer;
 
 /// Bytes in a window. Windows start at multiples of this.
 pub const WINDOW: u64 = 1 << 20;
+
+/// The file that an exchange reads or writes.
+pub trait ExchangeFile {
+    /// Fills `into` as far as the file goes, and says how far that was.
+    fn read(&mut self, offset: u64, into: &mut [u8]) -> Result<usize>;
+
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<()>;
+}
 
 /// [`Strides`] that lie within a window, as they are sent.
 #[repr(C)]
@@ -31,7 +39,8 @@ impl Strided {
         let stride = if count > 1 { runs.stride as u32 } else { 0 };
         match list.last_mut().filter(|last| count == 1 && last.length == length) {
             Some(last) if last.count == 1 && start > last.start => {
-                (last.stride, last.count) = (start - last.start, 2)
+                last.stride = start - last.start;
+                last.count = 2;
             }
             Some(last) if last.start + last.count * last.stride == start => last.count += 1,
             _ => list.push(Self { start, length, stride, count }),
@@ -73,7 +82,8 @@ impl ExchangeWindow {
     }
 
     pub fn put(&mut self, list: &[Strided], packed: &[u8]) {
-        let (bytes, given) = (&mut *self.bytes, &mut *self.given);
+        let bytes = &mut *self.bytes;
+        let given = &mut *self.given;
         Strided::each(list, |place, part| {
             bytes[place.clone()].copy_from_slice(&packed[part]);
             let mut at = place.start;

@@ -1,0 +1,109 @@
+/* handles HOW RANKS PATH: a second handle on a file, of "all" ranks, "half" of them, or "one". The program
+ * then waits to be killed, so only what its closes have committed is left. */
+#include "check.h"
+
+#include <unistd.h>
+
+static const char *path;
+
+static MPI_File open_file(MPI_Comm comm) {
+    MPI_File file;
+    OK(MPI_File_open(comm, path, MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file));
+    return file;
+}
+
+/* Each rank has one byte in each row. */
+static void put(MPI_File file, int row, char first) {
+    char byte = first + rank;
+    OK(MPI_File_write_at(file, row * RANKS + rank, &byte, 1, MPI_CHAR, MPI_STATUS_IGNORE));
+}
+
+static char get(MPI_File file, int row, int writer) {
+    char byte = 0;
+    OK(MPI_File_read_at(file, row * RANKS + writer, &byte, 1, MPI_CHAR, MPI_STATUS_IGNORE));
+    return byte;
+}
+
+static void the_second_is_closed(MPI_Comm comm) {
+    MPI_File first = open_file(MPI_COMM_WORLD), second = open_file(comm);
+    put(second, 0, 'a');
+    CHECK(comm != MPI_COMM_SELF || get(first, 0, rank) == 'a' + rank);
+    OK(MPI_File_close(&second) || MPI_File_sync(first));
+    CHECK(get(first, 0, rank) == 'a' + rank);
+}
+
+static void the_second_outlasts_the_first(MPI_Comm comm) {
+    MPI_File first = open_file(MPI_COMM_WORLD), second = open_file(comm);
+    put(first, 0, 'a');
+    OK(MPI_File_close(&first) || MPI_File_sync(second));
+    CHECK(get(second, 0, (rank + 1) % RANKS) == 'a' + (rank + 1) % RANKS);
+    put(second, 1, 'e');
+    OK(MPI_File_close(&second));
+}
+
+static void the_first_goes_on(MPI_Comm comm) {
+    MPI_File first = open_file(MPI_COMM_WORLD), second = open_file(comm);
+    put(second, 0, 'a');
+    OK(MPI_File_close(&second));
+    put(first, 1, 'e');
+    OK(MPI_File_close(&first));
+}
+
+static void a_header_stays_open(MPI_Comm comm) {
+    if (rank == 0) OK(MPI_File_write_at(open_file(comm), 0, "head", RANKS, MPI_CHAR, MPI_STATUS_IGNORE));
+    MPI_File file = open_file(MPI_COMM_WORLD);
+    put(file, 1, 'a');
+    OK(MPI_File_sync(file) || MPI_File_close(&file));
+}
+
+static void an_idle_handle_is_closed(MPI_Comm comm) {
+    MPI_File file = open_file(MPI_COMM_WORLD);
+    put(file, 0, 'a');
+    OK(MPI_File_close(&file));
+    file = open_file(MPI_COMM_WORLD);
+    put(file, 0, 'A');
+    MPI_File idle = open_file(comm);
+    OK(MPI_File_close(&idle));
+}
+
+/* Another job commits first, so a close that reported success would have lost its bytes. */
+static void the_second_is_too_late(MPI_Comm comm) {
+    MPI_File first = open_file(MPI_COMM_WORLD), second = open_file(comm);
+    put(second, 0, 'a');
+    if (rank == 0) puts("written"), fflush(stdout), getchar();
+    MPI_Barrier(MPI_COMM_WORLD);
+    CHECK(MPI_File_close(&second) != MPI_SUCCESS && MPI_File_close(&first) != MPI_SUCCESS);
+}
+
+/* Rank 0 starts a nonblocking write, with a bad offset, only when the others have finished theirs. */
+static void a_mistake_comes_late(MPI_Comm comm) {
+    MPI_Request request;
+    MPI_File file = open_file(comm);
+    put(file, 0, 'a');
+    OK(MPI_File_close(&file));
+    file = open_file(comm);
+    if (rank != 0) OK(MPI_File_iwrite_at_all(file, rank, "x", 1, MPI_CHAR, &request));
+    if (rank != 0) OK(MPI_Wait(&request, MPI_STATUS_IGNORE));
+    MPI_Barrier(comm);
+    if (rank == 0) CHECK(MPI_File_iwrite_at_all(file, -1, "x", 1, MPI_CHAR, &request) == MPI_ERR_ARG);
+    CHECK(MPI_File_close(&file) == MPI_ERR_IO);
+}
+
+int main(int count, char **arguments) {
+    MPI_Comm half;
+    begin();
+    MPI_Comm_split(MPI_COMM_WORLD, rank % 2, rank, &half);
+    const char *how = arguments[1], *ranks = arguments[2];
+    MPI_Comm comm = !strcmp(ranks, "all") ? MPI_COMM_WORLD : !strcmp(ranks, "half") ? half : MPI_COMM_SELF;
+    path = arguments[3];
+    if (!strcmp(how, "closed")) the_second_is_closed(comm);
+    if (!strcmp(how, "outlasts")) the_second_outlasts_the_first(comm);
+    if (!strcmp(how, "goes-on")) the_first_goes_on(comm);
+    if (!strcmp(how, "header")) a_header_stays_open(comm);
+    if (!strcmp(how, "idle")) an_idle_handle_is_closed(comm);
+    if (!strcmp(how, "late")) the_second_is_too_late(comm);
+    if (!strcmp(how, "mistake")) a_mistake_comes_late(comm);
+    MPI_Allreduce(MPI_IN_PLACE, &(int){0}, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+    if (rank == 0) puts("done"), fflush(stdout);
+    pause();
+}

@@ -1,0 +1,55 @@
+"""Promise 12: a close that succeeds has committed all that was written through its handle."""
+
+from rig import CLIENTS, TIMEOUT, Rig
+
+SECOND_HANDLES = ["all", "half", "one"]
+
+
+class Handles(Rig):
+    def setUp(self):
+        super().setUp()
+        self.client = self.compile("mpicc.mpich", "handles.c")
+
+    def kill_when_done(self, job):
+        line = job.stdout.readline()
+        job.terminate()
+        self.assertEqual(line, "done\n", job.communicate(timeout=TIMEOUT))
+
+    def leaves(self, how, expected, handles=SECOND_HANDLES):
+        for ranks in handles:
+            with self.subTest(ranks):
+                self.kill_when_done(self.launch("mpich", 4, self.client, how, ranks, f"sheaf:{ranks}"))
+                self.assertEqual(self.export(ranks).read_bytes(), expected)
+
+    def test_the_close_of_a_second_handle_commits(self):
+        self.leaves("closed", b"abcd")
+
+    def test_a_second_handle_works_after_the_first_is_closed(self):
+        self.leaves("outlasts", b"abcdefgh")
+
+    def test_the_first_handle_works_after_a_second_has_committed(self):
+        self.leaves("goes-on", b"abcdefgh")
+
+    def test_a_handle_that_rank_zero_never_closes_holds_nothing_back(self):
+        self.leaves("header", b"headabcd", ["one"])
+
+    def test_a_handle_that_has_written_nothing_commits_nothing(self):
+        self.leaves("idle", b"abcd")
+
+    def test_a_collective_write_that_failed_on_only_one_rank_is_not_committed(self):
+        self.leaves("mistake", b"abcd", ["all"])
+
+    def test_the_close_of_a_second_handle_fails_if_another_job_has_committed(self):
+        for ranks in SECOND_HANDLES:
+            with self.subTest(ranks):
+                job = self.launch("mpich", 4, self.client, "late", ranks, f"sheaf:{ranks}")
+                self.assertEqual(job.stdout.readline(), "written\n")
+                self.sheaf("import", ranks, CLIENTS / "check.h")
+                job.stdin.write("\n")
+                job.stdin.flush()
+                self.kill_when_done(job)
+                self.assert_same_bytes(ranks, CLIENTS / "check.h")
+
+
+class HandlesInFolder(Handles):
+    folder_format = "segments"

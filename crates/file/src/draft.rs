@@ -1,0 +1,456 @@
+//! One open of a file: which route each call takes, when ranks publish, and how the open commits.
+//!
+//! [`sheaf_core::open_file`] has the layers that a rank sees. The top one is its [`WriteBuffer`],
+//! and the others are in [`StoredBytes`]. Publishing moves bytes to the overlay if they are few,
+//! and otherwise to the draft. Small collective writes are not published when they are made, and
+//! [`WriteOrder`] makes sure that the later of two writes still wins.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use sheaf::drafts::{Draft, DraftTicket, FIRST_REVISION, FileName, MAX_DEPTH, OpenFlags, RunId};
+use sheaf::drafts::{Session, decode, encode};
+use sheaf::{Piece, RankMemory, Status};
+use sheaf_core::open_file::WriteOrder;
+
+use crate::access::{Access, AccessRuns};
+use crate::buffer::WriteBuffer;
+use crate::comm::Comm;
+use crate::exchange::{self, Exchange, ExchangeFile};
+use crate::memory::{DestinationBytes, SourceBytes};
+use crate::pending::{self, TakenWrites};
+use crate::read_ahead::{self, ReadAhead};
+use crate::session::session;
+use crate::stored::{PublishGoal, StoredBytes};
+use crate::{Result, overlay};
+
+/// A collective call in which some rank moves this much is a save or a load, by the aggregators.
+const BULK: u64 = 16 << 20;
+/// Any call with more runs than this also goes through the aggregators, unless the runs have
+/// [`SHORT_RUN`] bytes or more on average.
+const MANY_RUNS: u64 = 1 << 14;
+const SHORT_RUN: u64 = 256;
+/// A collective read also goes through the aggregators if the gaps between some rank's runs add up
+/// to this much, since reading directly might fetch the gaps too.
+const WASTED_BYTES: u64 = 4 << 20;
+
+/// How a file is opened.
+#[derive(Debug, Clone, Copy)]
+pub struct OpenOptions {
+    /// Whether the file may be changed. Otherwise the open is a snapshot.
+    pub writes: bool,
+    /// What is to happen if the file exists, or does not.
+    pub flags: OpenFlags,
+    /// Whether the ranks publish together at a barrier, which other threads could prevent.
+    pub has_collective_barriers: bool,
+    /// A random name that the processes of this job have agreed on.
+    pub job: u64,
+}
+
+pub struct OpenDraft {
+    name: FileName,
+    options: OpenOptions,
+    /// The open's hold on the draft, with which it commits. Only rank zero has it.
+    owned: Option<Draft>,
+    stored: StoredBytes,
+    buffer: WriteBuffer,
+    order: WriteOrder,
+    ahead: ReadAhead,
+    /// Calls through handles that have outlasted the open fail.
+    has_ended: bool,
+}
+
+/// Whether `runs` are too many and too short for a rank to store or fetch by itself.
+fn is_fine_grained(runs: &dyn AccessRuns) -> bool {
+    let most = MANY_RUNS.max(runs.length() / SHORT_RUN);
+    runs.length() > most && runs.spans().nth(most as usize).is_some()
+}
+
+impl OpenDraft {
+    /// A draft that is joined keeps its bytes: the caller must truncate it.
+    pub fn open(comm: Comm, name: &FileName, options: OpenOptions) -> Result<Self> {
+        let session = comm.agree(session())?;
+        let mut owned = None;
+        let ticket = comm.lead_with_bytes(|| {
+            let job = Session::job_draft(options.job, name, options.writes);
+            let store = session.store();
+            let (draft, ticket) = session.wait(store.draft_in(Some(job), name, options.flags))?;
+            owned = Some(draft);
+            Ok(encode(&ticket))
+        })?;
+        let stored =
+            StoredBytes::new(session, comm, decode(&ticket).expect("rank zero encoded it"));
+        Ok(Self::new(name.clone(), options, owned, stored))
+    }
+
+    fn new(
+        name: FileName,
+        options: OpenOptions,
+        owned: Option<Draft>,
+        stored: StoredBytes,
+    ) -> Self {
+        Self {
+            name,
+            options,
+            owned,
+            buffer: WriteBuffer::new(stored.id()),
+            stored,
+            order: WriteOrder::default(),
+            ahead: ReadAhead::default(),
+            has_ended: false,
+        }
+    }
+
+    /// Whether the ranks of `comm` are few enough for each to add a layer of its own.
+    fn may_interleave(comm: Comm) -> bool {
+        comm.size as usize <= MAX_DEPTH
+    }
+
+    /// Collective. Each rank of an exchange stores its own windows, which may interleave.
+    fn suits_exchange(comm: Comm, runs: &dyn Access) -> bool {
+        Self::may_interleave(comm) && exchange::is_suitable(comm, runs)
+    }
+
+    fn unless_ended(&self) -> Result<()> {
+        let why =
+            || format!("{} could not be kept open when its other handle was closed", self.name);
+        if self.has_ended { Err(Status::Unavailable.because(why())) } else { Ok(()) }
+    }
+
+    /// Buffers or stores a write, which only this rank need see for now.
+    fn write_alone(&mut self, runs: &dyn AccessRuns, memory: Arc<dyn RankMemory>) -> Result<()> {
+        if is_fine_grained(runs) && !self.stored.is_late() {
+            self.buffer.flush(&mut self.stored)?;
+            self.stored.add_alone(false)?;
+            return self.stored.save(Comm::ALONE, runs, memory);
+        }
+        self.buffer.write(&mut self.stored, runs, &*memory)
+    }
+
+    fn write_independent(
+        &mut self,
+        runs: &dyn AccessRuns,
+        memory: Arc<dyn RankMemory>,
+    ) -> Result<()> {
+        if !self.stored.has_one_rank() && self.order.note_independent(runs.hull()) {
+            self.buffer.flush(&mut self.stored)?;
+            self.stored.become_late();
+        }
+        self.write_alone(runs, memory)
+    }
+
+    fn write_collective(
+        &mut self,
+        comm: Comm,
+        runs: &dyn Access,
+        memory: Arc<dyn RankMemory>,
+    ) -> Result<()> {
+        let is_large = runs.length() >= BULK || is_fine_grained(runs);
+        // One sum tells both whether any rank's part is large and whether all parts fit the
+        // overlay. A large part counts as `BULK << 20`, which small parts cannot add up to.
+        let total = comm.sum(if is_large { BULK << 20 } else { overlay::cost_of(runs) });
+        let fits_overlay = total <= overlay::MOST_AT_ONCE;
+        if total >= BULK << 20 && Self::suits_exchange(comm, runs) {
+            self.publish_all(comm, PublishGoal::Visible)?;
+            comm.agree(Exchange::run(comm, self, runs, &*memory, true))?;
+            return self.publish_all(comm, PublishGoal::Visible);
+        }
+        if total >= BULK << 20 || !(fits_overlay || Self::may_interleave(comm)) {
+            self.publish_all(comm, PublishGoal::Stored)?;
+            return self.stored.save(comm, runs, memory);
+        }
+        let may_wait = !fits_overlay || self.order.has_deferred() || self.stored.has_overflowed();
+        // A write is deferred only if the ranks publish together at a barrier. Otherwise they would
+        // publish in any order, and a read after the barrier could see an older write on top.
+        if !(may_wait && Self::may_interleave(comm) && self.options.has_collective_barriers) {
+            self.publish_all(comm, PublishGoal::Visible)?;
+            comm.agree(self.write_alone(runs, memory))?;
+            return self.publish_all(comm, PublishGoal::Visible);
+        }
+        let hulls = comm.gather(WriteOrder::claim(runs.hull()));
+        let must_follow = self.stored.is_late() || self.order.is_overwritten(comm.rank, &hulls);
+        if comm.any(must_follow) {
+            self.publish_all(comm, PublishGoal::Visible)?;
+        }
+        self.order.note_deferred(comm.rank, &hulls);
+        self.stored.keep_history();
+        comm.agree(self.write_alone(runs, memory))
+    }
+
+    /// Publishes what all the ranks of the open have written.
+    fn publish_all(&mut self, comm: Comm, goal: PublishGoal) -> Result<()> {
+        let order = std::mem::take(&mut self.order);
+        // Buffered writes are newer than the rank's own segments, but the overlay lies below those
+        // segments. So if the rank has any, its buffer must be appended to them instead.
+        let flushed = match self.stored.has_segments() {
+            true => self.buffer.flush(&mut self.stored),
+            false => Ok(()),
+        };
+        let mut status = self.stored.status(comm, flushed, !self.buffer.is_empty())?;
+        if status.has_buffered {
+            let total = comm.sum(self.buffer.pending().cost());
+            if total <= overlay::MOST_AT_ONCE {
+                self.stored.exchange(comm, &self.buffer.take(), &mut status);
+            } else if Self::may_interleave(comm) {
+                comm.agree(self.buffer.flush(&mut self.stored))?;
+                status.has_segments = true;
+            } else {
+                self.stored.add_all(comm, status, &order, PublishGoal::Stored)?;
+                let taken = Arc::new(TakenWrites(self.buffer.take()));
+                self.stored.save(comm, &taken.0, taken.clone())?;
+                return self.publish_all(comm, goal);
+            }
+        }
+        self.stored.add_all(comm, status, &order, goal)
+    }
+
+    /// Publishes for all the ranks of the open, or for this one alone.
+    fn publish_to(&mut self, comm: Comm, goal: PublishGoal) -> Result<()> {
+        if self.has_ended {
+            return Ok(());
+        }
+        if self.stored.is_whole(comm) {
+            return self.publish_all(comm, goal);
+        }
+        let published = self.publish_alone(goal);
+        self.stored.mark_stale();
+        published
+    }
+
+    fn publish_alone(&mut self, goal: PublishGoal) -> Result<()> {
+        self.buffer.flush(&mut self.stored)?;
+        if goal != PublishGoal::Visible || self.stored.has_segments() {
+            self.stored.add_alone(goal == PublishGoal::Synced)?;
+        }
+        self.order.note_published(self.stored.revision().checkpoint.number.0);
+        if self.order.has_deferred() {
+            self.stored.become_late();
+        }
+        Ok(())
+    }
+
+    /// Whether a read is better made by the aggregators.
+    fn needs_load(&mut self, comm: Comm, runs: &dyn AccessRuns) -> Result<bool> {
+        let is_scattered = || runs.hull().len() >= runs.length() + WASTED_BYTES;
+        let is_shared_work = || match Self::may_interleave(comm) {
+            true => runs.length() >= BULK || is_scattered(),
+            false => runs.length() > read_ahead::BLOCK || is_scattered(),
+        };
+        let is_direct = self.stored.can_read_directly()?;
+        Ok(!is_direct || is_fine_grained(runs) || (comm.size > 1 && is_shared_work()))
+    }
+
+    fn read_stored(
+        &mut self,
+        comm: Comm,
+        runs: &dyn Access,
+        memory: Arc<dyn RankMemory>,
+    ) -> Result<u64> {
+        let ready = self.stored.prepare_read(runs).and_then(|()| self.needs_load(comm, runs));
+        if !comm.any(comm.agree(ready)?) {
+            return comm.agree(self.stored.read_directly(runs, &*memory));
+        }
+        if Self::suits_exchange(comm, runs) && self.can_all_read_directly(comm, runs)? {
+            return comm
+                .agree(Exchange::run(comm, self, runs, &*memory, false))
+                .map(|()| runs.length());
+        }
+        let whole = runs.spans().next().filter(|(piece, _)| piece.length == runs.length());
+        match whole.filter(|_| comm.size == 1 && !self.options.writes) {
+            Some(span) => self.ahead.read(&mut self.stored, span, memory),
+            None => self.stored.load(comm, runs, memory),
+        }
+    }
+
+    /// Collective. Whether every rank's `runs` are within a revision that it can read by itself.
+    fn can_all_read_directly(&mut self, comm: Comm, runs: &dyn Access) -> Result<bool> {
+        let is_direct = comm.agree(self.stored.can_read_directly())?;
+        let is_within = runs.range().end <= self.stored.revision().checkpoint.size;
+        Ok(!comm.any(!(is_direct && is_within)))
+    }
+}
+
+/// The calls of [`FileState`](crate::FileState), which says what each does.
+impl OpenDraft {
+    /// A number above zero that is the same on all ranks of this open, and that no other open has.
+    pub fn id(&self) -> RunId {
+        self.stored.id()
+    }
+
+    /// Whether the draft is the empty one that an open has made, of which the file knows nothing.
+    pub fn is_new(&self) -> bool {
+        let revision = self.stored.revision();
+        revision.checkpoint.number == FIRST_REVISION && !revision.is_committed
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.has_ended
+    }
+
+    pub fn size(&mut self) -> Result<u64> {
+        Ok(self.stored.size()?.max(self.buffer.pending().end()).max(self.order.least_size()))
+    }
+
+    pub fn resize(&mut self, comm: Comm, size: u64, only_grows: bool) -> Result<()> {
+        self.unless_ended()?;
+        self.publish_to(comm, PublishGoal::Visible)?;
+        self.stored.resize(comm, size, only_grows)
+    }
+
+    pub fn write(
+        &mut self,
+        comm: Comm,
+        runs: &dyn Access,
+        memory: Arc<dyn RankMemory>,
+    ) -> Result<()> {
+        self.unless_ended()?;
+        match comm.size {
+            1 => self.write_independent(runs, memory),
+            _ => self.write_collective(comm, runs, memory),
+        }
+    }
+
+    pub fn read(
+        &mut self,
+        comm: Comm,
+        runs: &dyn Access,
+        memory: Arc<dyn RankMemory>,
+    ) -> Result<u64> {
+        self.unless_ended()?;
+        if comm.size > 1 && self.options.writes {
+            self.publish_to(comm, PublishGoal::Visible)?;
+        }
+        let stored = self.read_stored(comm, runs, memory.clone())?;
+        let above = [self.stored.overlay(), self.buffer.pending()];
+        let size = self.stored.known_size().max(above[1].end()).max(self.order.least_size());
+        Ok(pending::read_over(above, size, runs, stored, &*memory))
+    }
+
+    pub fn publish(&mut self, comm: Comm) -> Result<()> {
+        if self.options.writes { self.publish_to(comm, PublishGoal::Visible) } else { Ok(()) }
+    }
+
+    pub fn sync(&mut self, comm: Comm) -> Result<()> {
+        if self.options.writes {
+            return self.publish_to(comm, PublishGoal::Synced);
+        }
+        self.ahead = ReadAhead::default();
+        self.stored.follow(comm, &self.name, self.options.job)
+    }
+
+    pub fn release(&mut self, comm: Comm) {
+        self.stored.release(comm);
+    }
+
+    pub fn capacity(&mut self, wanted: Option<u64>) -> u64 {
+        self.buffer.capacity = wanted.unwrap_or(self.buffer.capacity);
+        self.buffer.capacity
+    }
+
+    /// Gives back what it has of the process's budget.
+    pub fn shrink(&mut self) -> Result<()> {
+        self.ahead = ReadAhead::default();
+        self.buffer.flush(&mut self.stored)
+    }
+}
+
+/// Committing and ending.
+impl OpenDraft {
+    /// Puts all that the ranks of `comm` have written in the draft.
+    pub fn store_all(&mut self, comm: Comm) -> Result<()> {
+        self.unless_ended()?;
+        self.publish_to(comm, PublishGoal::Stored)
+    }
+
+    /// Commits the draft, and ends the open. All its ranks have just [stored](Self::store_all) their
+    /// writes, which had `declared` bytes.
+    pub fn commit_and_end(&mut self, comm: Comm, declared: u64) -> Result<()> {
+        let session = self.stored.session;
+        comm.agree(self.take_owned().map_or(Ok(()), |draft| commit(session, draft, declared)))
+    }
+
+    /// As [`Self::commit_and_end`], for the ranks of `comm`, but the open goes on. A member leaves
+    /// the draft when it commits, so a second member is made for that.
+    pub fn commit_and_stay(&mut self, comm: Comm, declared: u64) -> Result<()> {
+        comm.lead(|| commit(self.stored.session, self.join_again()?.0, declared))
+    }
+
+    /// Another open of the same draft, by this process alone.
+    pub fn reopen_alone(&mut self) -> Result<Self> {
+        let (draft, ticket) = self.join_again()?;
+        let stored = StoredBytes::new(self.stored.session, Comm::ALONE, ticket);
+        let mut reopened = Self::new(self.name.clone(), self.options, Some(draft), stored);
+        reopened.buffer.capacity = self.buffer.capacity;
+        Ok(reopened)
+    }
+
+    /// A new member of this open's draft.
+    fn join_again(&mut self) -> Result<(Draft, DraftTicket)> {
+        let session = self.stored.session;
+        let mut job = Session::job_draft(self.options.job, &self.name, true);
+        job.id = self.stored.revision().draft;
+        let flags = OpenFlags { create: true, ..OpenFlags::default() };
+        let (draft, ticket) =
+            session.wait(session.store().draft_in(Some(job), &self.name, flags))?;
+        // If this open's draft has ended or is outdated, another has just been begun. Committing
+        // that would succeed, and would commit none of this open's writes.
+        let is_same =
+            self.stored.newest().and_then(|own| match own.draft == ticket.revision.draft {
+                true => Ok(()),
+                false => Err(Status::Conflict.because(format!(
+                    "another job has committed {} since it was opened",
+                    self.name
+                ))),
+            });
+        match is_same {
+            Ok(()) => Ok((draft, ticket)),
+            Err(error) => {
+                leave(session, draft, false);
+                Err(error)
+            }
+        }
+    }
+
+    /// Ends the open without a commit. If it `spoils` the draft, no other open can commit that.
+    pub fn end(&mut self, comm: Comm, spoils: bool) {
+        let session = self.stored.session;
+        match self.take_owned() {
+            Some(draft) if self.options.writes => leave(session, draft, spoils),
+            // No other open shares a snapshot's draft, so nothing need wait for its end.
+            Some(draft) => session.after_close(draft.discard()),
+            None => {}
+        }
+        // Otherwise another rank's next open might find the draft still in use, and outdated.
+        comm.barrier();
+    }
+
+    fn take_owned(&mut self) -> Option<Draft> {
+        self.has_ended = true;
+        self.stored.session.release_memory();
+        self.owned.take()
+    }
+}
+
+fn commit(session: &Session, mut draft: Draft, declared: u64) -> Result<()> {
+    let outcome = session.wait(draft.commit_and_leave(declared));
+    session.after_close(draft.clear_up());
+    outcome
+}
+
+fn leave(session: &Session, draft: Draft, spoils: bool) {
+    session.wait(draft.leave(spoils));
+    session.after_close(draft.clear_up());
+}
+
+impl ExchangeFile for OpenDraft {
+    fn read(&mut self, offset: u64, into: &mut [u8]) -> Result<usize> {
+        let span = (Piece { offset, length: into.len() as u64 }, 0);
+        Ok(self.stored.read_directly(&span, &DestinationBytes(Mutex::new(into)))? as usize)
+    }
+
+    /// The bytes are left unpublished.
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<()> {
+        let span = (Piece { offset, length: bytes.len() as u64 }, 0);
+        self.buffer.write(&mut self.stored, &span, &SourceBytes(bytes))
+    }
+}

@@ -1,0 +1,201 @@
+//! Two-phase I/O among the ranks of a collective call, for pieces too small to move one by one.
+//!
+//! That is much faster than a save or a load, in which the aggregators list and merge every piece.
+//!
+//! The range of the call is cut into one contiguous *domain* for each rank, in whole windows. Each
+//! rank reads or writes its own domain for all ranks, one *window* of [`WINDOW`] bytes in each
+//! round. In a round it swaps bytes with the other ranks one at a time. So it needs room for one
+//! window and two messages, whatever the pattern and however many ranks there are.
+
+mod window;
+
+use std::ops::Range;
+
+use sheaf::RankMemory;
+use sheaf_core::open_file::ByteBuffer;
+
+pub use self::window::ExchangeFile;
+use self::window::{ExchangeWindow, Strided, WINDOW};
+use crate::Result;
+use crate::access::Access;
+use crate::comm::Comm;
+use crate::mapped::MappedBuffer;
+
+/// The fewest pieces that each rank must have for an exchange. Promise 6 (bounded memory) allows a
+/// rank 32 bytes a piece, and for this many pieces that covers the exchange's buffers.
+const LEAST_RUNS: usize = 1 << 17;
+/// Stands for the next offset of a domain in which nothing is left.
+const NONE: u64 = u64::MAX;
+
+/// Collective. Whether every rank has many pieces, which ascend, and together they leave no gap.
+pub fn is_suitable(comm: Comm, access: &dyn Access) -> bool {
+    if !comm.can_swap() {
+        return false;
+    }
+    let is_unfit = !access.ascends() || access.spans().nth(LEAST_RUNS - 1).is_none();
+    if comm.any(is_unfit) {
+        return false;
+    }
+    let hull = hull_of_all(comm, access);
+    comm.sum(access.length()) >= hull.end - hull.start
+}
+
+/// Collective. From the first byte of any rank's access to the last. None of them is empty.
+fn hull_of_all(comm: Comm, access: &dyn Access) -> Range<u64> {
+    let own = access.range();
+    let [not_start, end] = comm.max_each([!own.start, own.end]);
+    !not_start..end
+}
+
+/// A part of this rank's access, on its way to or from the window of another `rank`.
+struct Delivery {
+    rank: u32,
+    window: u64,
+    positions: Range<u64>,
+}
+
+pub struct Exchange<'a, T: ExchangeFile> {
+    comm: Comm,
+    file: &'a mut T,
+    access: &'a dyn Access,
+    memory: &'a dyn RankMemory,
+    writes: bool,
+    /// For each domain, the positions of the access that are still to be moved.
+    rest: Vec<Range<u64>>,
+    window: ExchangeWindow,
+    /// The runs that this rank is delivering, and their bytes.
+    own_list: Vec<Strided>,
+    own_bytes: MappedBuffer,
+    /// The same, of the rank that it is serving.
+    other_list: Vec<Strided>,
+    other_bytes: MappedBuffer,
+    /// The first error. A rank that has failed goes on, since the others wait for it.
+    outcome: Result<()>,
+}
+
+impl<'a, T: ExchangeFile> Exchange<'a, T> {
+    /// Moves the bytes of each rank's access, which must be [suitable](is_suitable).
+    pub fn run(
+        comm: Comm,
+        file: &'a mut T,
+        access: &'a dyn Access,
+        memory: &'a dyn RankMemory,
+        writes: bool,
+    ) -> Result<()> {
+        let mut exchange = Self {
+            comm,
+            file,
+            access,
+            memory,
+            writes,
+            rest: domains(comm, access),
+            window: ExchangeWindow::new(),
+            own_list: Vec::new(),
+            own_bytes: MappedBuffer::default(),
+            other_list: Vec::new(),
+            other_bytes: MappedBuffer::default(),
+            outcome: Ok(()),
+        };
+        while exchange.round() {}
+        exchange.outcome
+    }
+
+    fn note(&mut self, result: Result<()>) {
+        if self.outcome.is_ok() {
+            self.outcome = result;
+        }
+    }
+
+    /// Moves the next window of each domain that still has bytes to move. Returns false if none
+    /// had.
+    fn round(&mut self) -> bool {
+        let Comm { rank, size, .. } = self.comm;
+        let next = |rest: &Range<u64>| {
+            if rest.is_empty() { NONE } else { self.access.offset_at(rest.start) }
+        };
+        // The complement of the largest complement is the least offset.
+        let mut firsts: Vec<_> = self.rest.iter().map(|rest| !next(rest)).collect();
+        self.comm.max_in_place(&mut firsts);
+        firsts.iter_mut().for_each(|first| *first = !*first);
+        if firsts.iter().all(|first| *first == NONE) {
+            return false;
+        }
+        let windows: Vec<_> = firsts.iter().map(|first| first / WINDOW * WINDOW).collect();
+        let mine: Vec<_> =
+            (0..size as usize).map(|domain| self.length_in(domain, windows[domain])).collect();
+        let theirs = self.comm.transpose(&mine);
+        let first = firsts[rank as usize];
+        let own = windows[rank as usize];
+        if !self.writes && first != NONE {
+            let loaded = self.window.load(self.file, own, (first - own) as usize);
+            self.note(loaded);
+        }
+        for step in 0..size {
+            let to = ((rank + step) % size) as usize;
+            let from = ((rank + size - step) % size) as usize;
+            if mine[to] > 0 || theirs[from] > 0 {
+                let positions = self.rest[to].start..self.rest[to].start + mine[to];
+                self.rest[to].start = positions.end;
+                let delivery = Delivery { rank: to as u32, window: windows[to], positions };
+                self.meet(delivery, from as u32, theirs[from] > 0);
+            }
+        }
+        if self.writes {
+            let stored = self.window.store(self.file, own);
+            self.note(stored);
+        }
+        true
+    }
+
+    /// How many of this rank's next bytes for `domain` are in its window.
+    fn length_in(&self, domain: usize, window: u64) -> u64 {
+        let rest = self.rest[domain].clone();
+        if rest.is_empty() || self.access.offset_at(rest.start) >= window + WINDOW {
+            return 0;
+        }
+        let candidates = rest.start + 1..rest.end.min(rest.start + WINDOW);
+        self.access.position_of(window + WINDOW, candidates) - rest.start
+    }
+
+    /// Makes a `delivery`, which may be empty, and serves rank `from` if that `is_coming`.
+    fn meet(&mut self, delivery: Delivery, from: u32, is_coming: bool) {
+        let Delivery { rank: to, window, positions } = delivery;
+        let Self { comm, access, own_list, own_bytes, other_list, other_bytes, .. } = self;
+        own_list.clear();
+        access.walk(positions.clone(), &mut |runs| Strided::append(own_list, window, runs));
+        own_bytes.resize((positions.end - positions.start) as usize);
+
+        // Each side first learns how long the other's list and bytes are.
+        let own_sizes = [own_list.len(), own_bytes.len()];
+        let mut other_sizes = [0; 2];
+        let sent = if positions.is_empty() { &[] } else { &own_sizes[..] };
+        let received = if is_coming { &mut other_sizes[..] } else { &mut [] };
+        comm.swap(to, bytemuck::cast_slice(sent), from, bytemuck::cast_slice_mut(received));
+        other_list.resize(other_sizes[0], bytemuck::Zeroable::zeroed());
+        other_bytes.resize(other_sizes[1]);
+        comm.swap(to, bytemuck::cast_slice(own_list), from, bytemuck::cast_slice_mut(other_list));
+
+        if self.writes {
+            access.pack(positions.start, self.memory, own_bytes);
+            comm.swap(to, own_bytes, from, other_bytes);
+            self.window.put(other_list, other_bytes);
+        } else {
+            self.window.get(other_list, other_bytes);
+            comm.swap(from, other_bytes, to, own_bytes);
+            access.unpack(positions.start, self.memory, own_bytes);
+        }
+    }
+}
+
+/// The positions of `access` that are in each rank's domain.
+fn domains(comm: Comm, access: &dyn Access) -> Vec<Range<u64>> {
+    let hull = hull_of_all(comm, access);
+    let start = hull.start / WINDOW * WINDOW;
+    let each = (hull.end - start).div_ceil(comm.size.into()).next_multiple_of(WINDOW);
+    let mut done = 0;
+    let domain = |number: u32| {
+        let end = access.position_of(start + u64::from(number) * each, done..access.length());
+        std::mem::replace(&mut done, end)..end
+    };
+    (1..=comm.size).map(domain).collect()
+}

@@ -1,0 +1,142 @@
+//! A handle on a file, and which handles share an open.
+//!
+//! A process sees its own writes at once only through handles that share an open, which PnetCDF's
+//! independent mode relies on. So a handle for writing shares the newest open for writing that all
+//! its ranks have, if [`Handles`](sheaf_core::open_file::Handles) admits it. Any other handle is an
+//! open of its own, and meets the job's other opens in their common [draft](sheaf_core::draft).
+
+use std::sync::{Arc, Weak};
+
+use parking_lot::{Mutex, MutexGuard};
+use sheaf::Status;
+use sheaf::drafts::{FileName, RunId};
+use sheaf_core::open_file::HandleId;
+
+use crate::Result;
+use crate::comm::Comm;
+use crate::draft::OpenOptions;
+use crate::session::delete;
+use crate::state::{Closing, FileState, SharedState};
+
+/// The opens for writing that this process has, the oldest first.
+static WRITING: Mutex<Vec<(FileName, Weak<Mutex<FileState>>)>> = Mutex::new(Vec::new());
+
+/// One handle.
+pub struct OpenFile {
+    name: FileName,
+    comm: Comm,
+    state: SharedState,
+    handle: HandleId,
+    first_open: RunId,
+}
+
+impl OpenFile {
+    /// Collective. All ranks give the same name and options.
+    ///
+    /// # Errors
+    /// [`Status::Conflict`] if the open is exclusive and the file exists, and
+    /// [`Status::NotCommitted`] if it is missing and may not be created.
+    pub fn open(comm: Comm, name: FileName, options: OpenOptions) -> Result<Self> {
+        let earlier = if options.writes { opens_for_writing(&name) } else { Vec::new() };
+        let (state, handle) = match open_to_share(comm, &earlier) {
+            Some(_) if options.flags.exclusive => {
+                return Err(Status::Conflict.because(format!("there is already a file {name}")));
+            }
+            Some(shared) => {
+                let handle = shared.lock().handles.add(comm.size);
+                (shared, handle)
+            }
+            None => {
+                // The new open must see what this process has written so far, such as a header.
+                earlier.iter().for_each(|open| open.lock().store_alone());
+                let (state, handle) = FileState::open(comm, &name, options)?;
+                if options.writes {
+                    WRITING.lock().push((name.clone(), Arc::downgrade(&state)));
+                }
+                (state, handle)
+            }
+        };
+        let first_open = state.lock().draft.id();
+        let file = Self { name, comm, state, handle, first_open };
+        let is_shared = earlier.iter().any(|open| Arc::ptr_eq(open, &file.state));
+        match file.prepare(options, is_shared) {
+            Ok(()) => Ok(file),
+            Err(error) => {
+                // The error is now a loss, so this commits nothing.
+                file.close(Closing::Commit).ok();
+                Err(error)
+            }
+        }
+    }
+
+    fn prepare(&self, options: OpenOptions, is_shared: bool) -> Result<()> {
+        let mut state = self.lock();
+        if is_shared {
+            state.publish(self.comm)?;
+        }
+        // A draft that is shared or joined keeps its bytes, whatever the flags say.
+        if options.flags.truncate && (is_shared || state.size()? > 0) {
+            state.resize(self.handle, self.comm, 0, false)?;
+        }
+        Ok(())
+    }
+
+    /// Collective. Says whether the close has committed a change. With [`Closing::Discard`] it also
+    /// deletes the file.
+    pub fn close(self, how: Closing) -> Result<bool> {
+        let has_committed = self.lock().close(self.handle, self.comm, how)?;
+        if how == Closing::Discard {
+            self.comm.lead(|| match delete(&self.name) {
+                Err(never_committed) if never_committed.status == Status::NotCommitted => Ok(()),
+                result => result,
+            })?;
+        }
+        Ok(has_committed)
+    }
+
+    /// The file's name in the store.
+    pub fn name(&self) -> &FileName {
+        &self.name
+    }
+
+    /// What the state knows this handle by.
+    pub fn handle(&self) -> HandleId {
+        self.handle
+    }
+
+    /// What another thread needs in order to read and write.
+    pub fn state(&self) -> &SharedState {
+        &self.state
+    }
+
+    /// The state, for one call.
+    pub fn lock(&self) -> MutexGuard<'_, FileState> {
+        self.state.lock()
+    }
+
+    /// A number that is the same on all the handle's ranks. When the program ends, they close their
+    /// handles in the order of these numbers, and the oldest first where those are equal.
+    pub fn closing_order(&self) -> u64 {
+        // A rank's own handle comes after those with all ranks. Closed first, it could commit what
+        // another rank has published and has not synced.
+        self.first_open.0 << 1 | u64::from(self.comm.size == 1)
+    }
+}
+
+fn opens_for_writing(name: &FileName) -> Vec<SharedState> {
+    let mut writing = WRITING.lock();
+    writing.retain(|(_, state)| state.strong_count() > 0);
+    let of_file = writing.iter().filter(|(other, _)| other == name);
+    of_file.filter_map(|(_, state)| state.upgrade()).collect()
+}
+
+/// Collective. The newest of the `earlier` opens that admits `comm`, if all its ranks have that one.
+fn open_to_share(comm: Comm, earlier: &[SharedState]) -> Option<SharedState> {
+    let admits = |open: &&SharedState| {
+        let state = open.lock();
+        !state.draft.has_ended() && state.handles.admits(comm.size)
+    };
+    let mine = earlier.iter().rfind(admits);
+    let is_common = comm.all_have(mine.map_or(0, |open| open.lock().draft.id().0));
+    mine.filter(|_| is_common).cloned()
+}

@@ -1,0 +1,43 @@
+//! Files that ranks open, write in many calls, and close. An open file is a *draft*: the file's
+//! next version, which other jobs cannot see. Closing the file commits the draft.
+//!
+//! The rules are in [`sheaf_core::open_file`], and this crate applies them. It knows nothing of
+//! MPI: the caller gives it the ranks' [`Collectives`], and an [`Access`] for each read or write.
+//!
+//! An [`OpenFile`] is one handle. A process's handles on one open share a [`FileState`], which
+//! decides what each close does. Below that, `draft` chooses the route of each call:
+//!
+//! | route | for |
+//! | --- | --- |
+//! | `buffer`, within the `budget` of all files | small writes |
+//! | `stored` | what a rank stores or fetches by itself |
+//! | `exchange` | collective calls whose tiny pieces leave no gap |
+//! | `team` | bulk data, which the aggregators save or load |
+
+mod access;
+mod budget;
+mod buffer;
+mod comm;
+mod draft;
+mod exchange;
+mod file;
+mod mapped;
+mod memory;
+mod overlay;
+mod pending;
+mod read_ahead;
+mod session;
+mod state;
+mod stored;
+mod team;
+
+pub use sheaf_core::open_file::HandleId;
+
+pub use self::access::{Access, AccessRuns, Strides};
+pub use self::comm::{Collectives, Comm, Failure};
+pub use self::draft::OpenOptions;
+pub use self::file::OpenFile;
+pub use self::session::{delete, finish};
+pub use self::state::{Closing, FileState, SharedState};
+
+type Result<T, E = sheaf::SheafError> = std::result::Result<T, E>;

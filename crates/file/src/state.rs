@@ -1,0 +1,258 @@
+//! What a process knows of one open of a file. All its handles on that open share it.
+//!
+//! Once a write has been lost, nothing more is committed through the open.
+
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use sheaf::drafts::{FileName, RunId};
+use sheaf::{RankMemory, SheafError, Status};
+use sheaf_core::open_file::{CloseVote, HandleId, Handles};
+
+use crate::Result;
+use crate::access::Access;
+use crate::budget::{self, BudgetUser};
+use crate::comm::{Comm, Failure};
+use crate::draft::{OpenDraft, OpenOptions};
+use crate::team::leave_idle_jobs;
+
+/// The state as handles and threads share it. The lock is held for the whole of a call.
+pub type SharedState = Arc<Mutex<FileState>>;
+
+/// What a close is to do with the changes that were made through its handle.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Closing {
+    /// Commit them.
+    Commit,
+    /// Leave them to the close of a handle that has all the ranks of the open. If there is none
+    /// left, or some rank does not ask for this, commit them after all.
+    HandOver,
+    /// The program is ending, and no handle will be used again. Only a sync shows that it meant the
+    /// file to be complete, so fail unless every rank has synced since its last change.
+    IfSynced,
+    /// The file is about to be deleted, so commit nothing.
+    Discard,
+}
+
+/// A method that takes a `comm` is collective over it, and fails on all its ranks or on none. The
+/// `comm` has all the ranks of the open, or is [`Comm::ALONE`].
+pub struct FileState {
+    own: Weak<Mutex<Self>>,
+    pub(crate) draft: OpenDraft,
+    pub(crate) handles: Handles,
+    /// How many bytes this process has written since it last committed.
+    declared: u64,
+    /// Whether this process has changed the draft since it last synced.
+    is_unsynced: bool,
+    loss: Option<SheafError>,
+}
+
+impl FileState {
+    /// Opens a file, and gives its first handle.
+    pub(crate) fn open(
+        comm: Comm,
+        name: &FileName,
+        options: OpenOptions,
+    ) -> Result<(SharedState, HandleId)> {
+        let draft = OpenDraft::open(comm, name, options)?;
+        let mut handles = Handles::new(comm.size);
+        let first = handles.add(comm.size);
+        if draft.is_new() {
+            handles.note_change(first);
+        }
+        let is_unsynced = options.flags.truncate;
+        let state = Arc::new_cyclic(|own| {
+            let own = own.clone();
+            Mutex::new(Self { own, draft, handles, declared: 0, is_unsynced, loss: None })
+        });
+        state.lock().open_account();
+        Ok((state, first))
+    }
+
+    fn open_account(&self) {
+        budget::open(self.draft.id(), self.own.clone());
+    }
+
+    /// Fails if any write has been lost.
+    fn check(&self) -> Result<()> {
+        self.loss.clone().map_or(Ok(()), Err)
+    }
+
+    /// If `result` is an error, nothing more can be committed.
+    pub fn note_loss(&mut self, result: Result<()>) -> Result<()> {
+        result.inspect_err(|error| _ = self.loss.get_or_insert_with(|| error.clone()))
+    }
+
+    /// Drops whatever is kept for `comm`, which makes no more calls. It is not collective.
+    pub fn release(&mut self, comm: Comm) {
+        self.draft.release(comm);
+    }
+
+    /// Lets other processes see what the ranks of `comm` have written, and lets those ranks see
+    /// what others have published. Without this call a read may be stale.
+    pub fn publish(&mut self, comm: Comm) -> Result<()> {
+        let published = self.draft.publish(comm);
+        self.note_loss(published)
+    }
+
+    /// Puts this process's writes in the draft. An error is kept for the next call on the file.
+    pub(crate) fn store_alone(&mut self) {
+        if !self.draft.has_ended() {
+            let stored = self.draft.store_all(Comm::ALONE);
+            self.note_loss(stored).ok();
+        }
+    }
+
+    /// As [`Self::publish`], for all the job's opens. Fails if any rank has ever lost a write.
+    pub fn sync(&mut self, comm: Comm) -> Result<()> {
+        comm.agree(self.check())?;
+        let synced = self.draft.sync(comm);
+        self.note_loss(synced).inspect(|()| self.is_unsynced = false)
+    }
+
+    /// The size of the file, as far as this process can see.
+    pub fn size(&mut self) -> Result<u64> {
+        self.draft.size()
+    }
+
+    /// Sets how many bytes of writes may be buffered, if `wanted`, and says how many may.
+    pub fn capacity(&mut self, wanted: Option<u64>) -> u64 {
+        self.draft.capacity(wanted)
+    }
+
+    /// Notes that `handle` is changing the file, or has failed to.
+    pub fn note_change(&mut self, handle: HandleId) {
+        self.handles.note_change(handle);
+        self.is_unsynced = true;
+    }
+
+    /// Sets the size or, if the file `only_grows`, the least size. All ranks give the same.
+    pub fn resize(
+        &mut self,
+        handle: HandleId,
+        comm: Comm,
+        size: u64,
+        only_grows: bool,
+    ) -> Result<()> {
+        self.note_change(handle);
+        let resized = self.draft.resize(comm, size, only_grows);
+        self.note_loss(resized)
+    }
+
+    /// Reads up to the end of the file, or writes, and says how many bytes that was. Fails on all
+    /// ranks if any has an error as its `access`, or has lost a write.
+    pub fn transfer<E: Failure + From<SheafError>>(
+        &mut self,
+        handle: HandleId,
+        comm: Comm,
+        writes: bool,
+        access: Result<impl Access, E>,
+        memory: Arc<dyn RankMemory>,
+    ) -> Result<u64, E> {
+        let access = comm.agree(self.check().map_err(E::from).and(access))?;
+        if !writes {
+            return Ok(self.draft.read(comm, &access, memory)?);
+        }
+        if access.length() > 0 {
+            self.note_change(handle);
+            self.declared += access.length();
+        }
+        let written = self.draft.write(comm, &access, memory);
+        self.note_loss(written)?;
+        Ok(access.length())
+    }
+
+    /// Closes a handle, and says whether that has committed a change.
+    pub(crate) fn close(&mut self, handle: HandleId, comm: Comm, how: Closing) -> Result<bool> {
+        let own = self.handles.vote(handle, how == Closing::HandOver);
+        let flags = [own.keeps_open, own.has_changes, own.wants_commit].map(u64::from);
+        let [keeps_open, has_changes, wants_commit] = comm.max_each(flags).map(|flag| flag > 0);
+        let commits = CloseVote { keeps_open, has_changes, wants_commit }.commits()
+            && how != Closing::Discard;
+
+        let mut outcome = if commits { self.store_for_commit(comm, how) } else { Ok(()) };
+        if !keeps_open {
+            outcome = self.end_open(handle, comm, how, outcome.map(|()| commits));
+        } else if commits && outcome.is_ok() {
+            outcome = self.draft.commit_and_stay(comm, comm.sum(self.declared));
+        }
+        if commits && outcome.is_ok() {
+            self.handles.note_commit(handle);
+            self.declared = 0;
+            self.is_unsynced = false;
+        }
+        self.handles.remove(handle);
+        self.release(comm);
+        self.note_loss(outcome).map(|()| commits)
+    }
+
+    /// Puts all that the ranks of `comm` have written in the draft, if it may be committed.
+    fn store_for_commit(&mut self, comm: Comm, how: Closing) -> Result<()> {
+        let is_unfinished = how == Closing::IfSynced && self.is_unsynced;
+        let finished = match is_unfinished {
+            true => Err(Status::Unavailable.because("some writes were not synced")),
+            false => Ok(()),
+        };
+        comm.agree(self.check().and(finished))?;
+        self.draft.store_all(comm)
+    }
+
+    /// Ends the open at the close of its last whole `handle`. All ranks have the same `commits`,
+    /// which is an error if a commit is needed and cannot be made.
+    fn end_open(
+        &mut self,
+        handle: HandleId,
+        comm: Comm,
+        how: Closing,
+        commits: Result<bool>,
+    ) -> Result<()> {
+        // Rank zero holds the open's place in the draft, and gives it up now. So a rank that has
+        // handles left takes a place of its own first. If it cannot, calls on those handles fail.
+        let goes_on = matches!(how, Closing::Commit | Closing::HandOver)
+            && commits.is_ok()
+            && self.handles.has_others(handle);
+        let successor = goes_on.then(|| self.draft.reopen_alone().ok()).flatten();
+        // This also makes rank zero wait for those ranks. The draft would end without a member.
+        let declared = comm.sum(self.declared);
+        let outcome = match commits {
+            Ok(true) => self.draft.commit_and_end(comm, declared),
+            unfinished => {
+                // A draft that has only some of this open's writes must not be committed by others.
+                self.draft.end(comm, unfinished.is_err());
+                unfinished.map(drop)
+            }
+        };
+        if how == Closing::Discard {
+            self.handles.note_commit(handle);
+        }
+        if let Some(successor) = successor {
+            let ended = std::mem::replace(&mut self.draft, successor);
+            self.open_account();
+            close_account(ended.id());
+        }
+        outcome
+    }
+}
+
+fn close_account(open: RunId) {
+    let was_last = budget::close(open);
+    if was_last {
+        leave_idle_jobs();
+    }
+}
+
+impl Drop for FileState {
+    fn drop(&mut self) {
+        close_account(self.draft.id());
+    }
+}
+
+impl BudgetUser for Mutex<FileState> {
+    fn give_back(&self) {
+        if let Some(mut state) = self.try_lock() {
+            let shrunk = state.draft.shrink();
+            // The next call on the file reports the error.
+            state.note_loss(shrunk).ok();
+        }
+    }
+}
