@@ -11,6 +11,8 @@ use crate::error::{Class, Result};
 
 /// The most bytes that a rank may send with one request.
 pub const MAX_VALUE: u64 = 1 << 26;
+/// How often a rank connects, if the hub hangs up on it to make way for others.
+const GREETINGS: u32 = 20;
 
 pub type HubSecret = [u8; 16];
 
@@ -143,11 +145,18 @@ impl HubConnection {
         if self.invitation.endpoint.port == 0 {
             return Err(io::Error::other("it could not listen"));
         }
-        let mut stream =
-            TcpStream::connect_timeout(&self.invitation.endpoint.into(), timeouts::HUB_CONNECT)?;
-        stream.set_nodelay(true)?;
-        exchange(&mut stream, bytemuck::bytes_of(&self.hello()))?;
-        Ok(stream)
+        let address = self.invitation.endpoint.into();
+        let mut greetings_left = GREETINGS;
+        loop {
+            let mut stream = TcpStream::connect_timeout(&address, timeouts::HUB_CONNECT)?;
+            stream.set_nodelay(true)?;
+            greetings_left -= 1;
+            // Unlike a request, a greeting changes nothing, so it may be sent again.
+            match exchange(&mut stream, bytemuck::bytes_of(&self.hello())) {
+                Err(_) if greetings_left > 0 => {}
+                greeted => return greeted.map(|_| stream),
+            }
+        }
     }
 }
 

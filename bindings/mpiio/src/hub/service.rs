@@ -1,6 +1,9 @@
 //! The hub's thread, which answers the ranks of all the files of which this process is rank zero.
+//!
+//! Anybody on the node can connect. Connections that have yet to show a secret are limited in
+//! number, since they would otherwise take the descriptors that a close needs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Weak};
@@ -12,13 +15,16 @@ use sheaf_net::os::{block_signals, explain_shortage};
 use socket2::{Domain, Socket, Type};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::connection::{Hello, HubRequest, HubSecret, MAX_VALUE, RequestHeader};
 use super::state::{Combination, HubReply, HubState};
 
 /// Up to this many bytes of a reply are copied behind its length, so that both go in one packet.
 const SENT_WITH_LENGTH: usize = 1024;
+/// The most connections that have yet to show a secret. Any more wait in the kernel's queue.
+const MAX_STRANGERS: usize = 32;
 
 static GROUPS: Mutex<BTreeMap<HubSecret, Weak<Mutex<HubState>>>> = Mutex::new(BTreeMap::new());
 
@@ -66,22 +72,53 @@ fn listen(ip: IpAddr) -> io::Result<SocketAddr> {
 
 async fn accept(listener: std::net::TcpListener) -> io::Result<()> {
     let listener = TcpListener::from_std(listener)?;
+    let mut strangers = VecDeque::<Stranger>::new();
     loop {
+        strangers.retain(|stranger| !stranger.greeting.is_finished());
+        if strangers.len() == MAX_STRANGERS
+            && let Some(oldest) = strangers.pop_front()
+        {
+            oldest.make_way().await;
+        }
         match listener.accept().await.map_err(explain_shortage) {
-            Ok((stream, _)) => drop(tokio::spawn(serve(stream))),
+            Ok((stream, _)) => {
+                let grace_ends = Instant::now() + timeouts::HUB_GRACE;
+                strangers.push_back(Stranger { grace_ends, greeting: tokio::spawn(greet(stream)) });
+            }
             Err(_) => sleep(Duration::from_millis(10)).await,
         }
     }
 }
 
-async fn serve(mut stream: TcpStream) -> io::Result<()> {
+/// A connection that has yet to show a secret.
+struct Stranger {
+    grace_ends: Instant,
+    greeting: JoinHandle<io::Result<()>>,
+}
+
+impl Stranger {
+    /// Returns once the connection has shown a secret, or is closed.
+    async fn make_way(mut self) {
+        if timeout_at(self.grace_ends, &mut self.greeting).await.is_err() {
+            self.greeting.abort();
+            self.greeting.await.ok();
+        }
+    }
+}
+
+async fn greet(mut stream: TcpStream) -> io::Result<()> {
     let mut hello = Hello::default();
     timeout(timeouts::HUB_CONNECT, stream.read_exact(bytemuck::bytes_of_mut(&mut hello))).await??;
     let group = GROUPS.lock().get(&hello.secret).and_then(Weak::upgrade);
     let group = group.ok_or(io::ErrorKind::PermissionDenied)?;
     stream.set_nodelay(true)?;
-    let mut peer =
+    let peer =
         ConnectedRank { group, rank: hello.rank as u32, holds_lock: false, has_started: false };
+    tokio::spawn(serve(stream, peer));
+    Ok(())
+}
+
+async fn serve(mut stream: TcpStream, mut peer: ConnectedRank) -> io::Result<()> {
     let mut reply = HubReply::default();
     loop {
         let (start, rest) = reply.split_at(reply.len().min(SENT_WITH_LENGTH));

@@ -6,6 +6,10 @@ use std::time::Duration;
 /// to MPI, it waits for a rank that is paused, and the launcher ends the job if one dies.
 pub const HUB_CONNECT: Duration = Duration::from_secs(20);
 
+/// How long a connection to the hub may stay without showing the secret, if others are waiting for
+/// its place. A rank shows the secret as soon as it has connected, and tries again if it was slow.
+pub const HUB_GRACE: Duration = Duration::from_millis(50);
+
 /// How long the ranks that have started a nonblocking call wait for the rest. It is well above the
 /// usual skew between ranks, and running out of it costs only speed.
 pub const NONBLOCKING_START: Duration = Duration::from_secs(10);

@@ -12,6 +12,7 @@ use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -31,11 +32,22 @@ use super::socket::{self, Priority, Stream, explain};
 use super::{Site, address, descriptors, sys};
 use crate::{Address, Interface, Listener, Pipe, Watched};
 
-const MAX_HANDSHAKES: usize = 512;
+const MAX_HANDSHAKES: u64 = 512;
+const LEAST_HANDSHAKES: u64 = 8;
 /// How often to look for a free place while there is none.
 const TICK: Duration = Duration::from_millis(5);
 const GRACE_TICKS: u32 = 100;
 const GRACE: Duration = TICK.saturating_mul(GRACE_TICKS);
+
+/// How many listeners this process has.
+static LISTENERS: AtomicU64 = AtomicU64::new(0);
+
+/// How many handshakes one listener may have in progress. All together take at most half of the
+/// process's descriptors, or strangers could leave it none with which to commit.
+fn handshake_places() -> usize {
+    let share = descriptors::descriptor_limit() / 2 / LISTENERS.load(Relaxed).max(1);
+    share.clamp(LEAST_HANDSHAKES, MAX_HANDSHAKES) as usize
+}
 
 /// The listening socket. The task that accepts from it must not be able to keep it open.
 type Listening = Arc<Mutex<Option<AsyncFd<Socket>>>>;
@@ -74,6 +86,7 @@ impl OsListener {
             handshakes: VecDeque::new(),
             admitted,
         };
+        LISTENERS.fetch_add(1, Relaxed);
         let _acceptor = AbortOnDropHandle::new(tokio::spawn(acceptor.run()));
         Ok(Self { address, listening, pipes, turned_away, _acceptor })
     }
@@ -129,6 +142,7 @@ impl Listener for OsListener {
 impl Drop for OsListener {
     fn drop(&mut self) {
         self.listening.lock().take();
+        LISTENERS.fetch_sub(1, Relaxed);
     }
 }
 
@@ -208,7 +222,7 @@ impl Acceptor {
     async fn make_room(&mut self) {
         loop {
             self.handshakes.retain(|(_, handshake)| !handshake.is_finished());
-            if self.handshakes.len() < MAX_HANDSHAKES {
+            if self.handshakes.len() < handshake_places() {
                 return;
             } else if self.ticks < self.handshakes[0].0 {
                 sleep(TICK).await;
