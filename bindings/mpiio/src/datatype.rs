@@ -69,7 +69,8 @@ impl External {
         let parts = description.parts().iter().map(|part| Self::of(*part));
         let parts = parts.collect::<Result<Vec<_>>>()?;
         let elements: Vec<_> = parts.iter().map(|part| part.element.clone()).collect();
-        let (layout, numbers) = (construct(&description, &elements)?, description.numbers());
+        let layout = construct(&description, &elements)?;
+        let numbers = description.numbers();
         let whole_array = |rank_at: usize| {
             let sizes = &numbers[rank_at + 1..][..numbers[rank_at] as usize];
             (0, sizes.iter().product::<i64>() * elements[0].extent, true)
@@ -101,7 +102,8 @@ impl External {
 
 fn construct(description: &Description, parts: &[TypeLayout]) -> Result<Layout> {
     use Constructor::*;
-    let (constructor, numbers) = (description.constructor, description.numbers());
+    let constructor = description.constructor;
+    let numbers = description.numbers();
     let counts_elements = matches!(constructor, Vector | Indexed | IndexedBlock);
     let unit = if counts_elements { parts[0].extent } else { 1 };
     Ok(match constructor {
@@ -153,7 +155,7 @@ fn array(
 
 fn subarray(element: &TypeLayout, numbers: &[i64]) -> Layout {
     let list = |index: usize| &numbers[1 + index * numbers[0] as usize..][..numbers[0] as usize];
-    let (sizes, lengths, starts) = (list(0), list(1), list(2));
+    let [sizes, lengths, starts] = [0, 1, 2].map(list);
     let select =
         |dimension: usize, inner: &TypeLayout| inner.stretch(starts[dimension], lengths[dimension]);
     array(element, sizes, numbers[numbers.len() - 1], select)
@@ -163,9 +165,11 @@ fn subarray(element: &TypeLayout, numbers: &[i64]) -> Layout {
 /// suitable block size. The grid of ranks is always in C's order, whatever the array's order.
 fn distributed_array(element: &TypeLayout, numbers: &[i64]) -> Layout {
     let list = |index: usize| &numbers[3 + index * numbers[2] as usize..][..numbers[2] as usize];
-    let (rank, sizes, kinds, blocks, grid) = (numbers[1], list(0), list(1), list(2), list(3));
+    let rank = numbers[1];
+    let [sizes, kinds, blocks, grid] = [0, 1, 2, 3].map(list);
     array(element, sizes, numbers[numbers.len() - 1], |dimension, inner| {
-        let (size, ranks) = (sizes[dimension], grid[dimension]);
+        let size = sizes[dimension];
+        let ranks = grid[dimension];
         let block = match kinds[dimension] {
             kind if kind == mpi::shim_distribute_none => return inner.times(size),
             _ if blocks[dimension] > 0 => blocks[dimension],

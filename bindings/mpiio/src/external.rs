@@ -78,10 +78,13 @@ impl Signature {
     }
 
     fn sequence(parts: impl IntoIterator<Item = Self>) -> Self {
-        let (mut listed, mut native, mut external) = (Vec::new(), 0, 0);
+        let mut listed = Vec::new();
+        let mut native = 0;
+        let mut external = 0;
         for part in parts.into_iter().filter(|part| part.native > 0) {
             let before = (native, external);
-            (native, external) = (native + part.native, external + part.external);
+            native += part.native;
+            external += part.external;
             listed.push((before.0, before.1, part));
         }
         match &listed[..] {
@@ -103,9 +106,10 @@ impl Signature {
         let (native, external, part) = match &self.shape {
             SignatureShape::Run(number) => {
                 let size = u64::from(number.external);
-                let (index, within) = (position / size, (position % size) as usize);
-                let (native, count) =
-                    (index * u64::from(number.native), self.external / size - index);
+                let index = position / size;
+                let within = (position % size) as usize;
+                let native = index * u64::from(number.native);
+                let count = self.external / size - index;
                 return NumberPosition { number: *number, native, within, count };
             }
             SignatureShape::Repeat(part) => {
@@ -165,7 +169,8 @@ impl Converted {
 
     /// Converts whole numbers from `external32`, and writes them to the caller's memory.
     fn store(&self, at: &NumberPosition, external: &[u8]) {
-        let (mut native, number) = ([0; BATCH * WIDEST], at.number);
+        let number = at.number;
+        let mut native = [0; BATCH * WIDEST];
         let native =
             &mut native[..external.len() / number.external as usize * number.native as usize];
         let numbers = native.chunks_exact_mut(number.native.into());
@@ -179,7 +184,8 @@ impl Converted {
 
     /// Keeps part of a number until the rest has come, since a copy may end at any byte.
     fn store_part(&self, at: &NumberPosition, part: &[u8]) {
-        let (mut incomplete, size) = (self.incomplete.lock(), usize::from(at.number.external));
+        let size = usize::from(at.number.external);
+        let mut incomplete = self.incomplete.lock();
         let (mut bytes, mut known) = incomplete.remove(&at.native).unwrap_or_default();
         bytes[at.within..][..part.len()].copy_from_slice(part);
         known |= ((1 << part.len()) - 1) << at.within;
@@ -192,11 +198,13 @@ impl Converted {
 
 impl RankMemory for Converted {
     fn read(&self, mut position: u64, mut into: &mut [u8]) {
-        let (mut native, mut external) = ([0; BATCH * WIDEST], [0; BATCH * WIDEST]);
+        let mut native = [0; BATCH * WIDEST];
+        let mut external = [0; BATCH * WIDEST];
         while !into.is_empty() {
             let NumberPosition { number, native: start, within, count } =
                 self.signature.find(position);
-            let (wide, narrow) = (usize::from(number.native), usize::from(number.external));
+            let wide = usize::from(number.native);
+            let narrow = usize::from(number.external);
             let count =
                 (count.min(BATCH as u64) as usize).min((within + into.len()).div_ceil(narrow));
             for (address, part) in self.runs(start, count * wide) {
@@ -206,7 +214,8 @@ impl RankMemory for Converted {
             numbers.take(count).for_each(|(from, into)| encode(number.encoding, from, into));
             let (filled, rest) = into.split_at_mut(into.len().min(count * narrow - within));
             filled.copy_from_slice(&external[within..][..filled.len()]);
-            (position, into) = (position + filled.len() as u64, rest);
+            position += filled.len() as u64;
+            into = rest;
         }
     }
 
@@ -223,7 +232,8 @@ impl RankMemory for Converted {
             } else {
                 self.store(&at, bytes)
             }
-            (position, from) = (position + length as u64, rest);
+            position += length as u64;
+            from = rest;
         }
     }
 }
@@ -247,7 +257,8 @@ fn encode(encoding: Encoding, native: &[u8], external: &mut [u8]) {
 fn decode(encoding: Encoding, external: &[u8], native: &mut [u8]) {
     if let (Encoding::X87, Ok(bytes)) = (encoding, external.try_into()) {
         let quad = u128::from_be_bytes(bytes);
-        let (top, fraction) = (quad >> 112, quad >> EXTRA_BITS & FRACTION);
+        let top = quad >> 112;
+        let fraction = quad >> EXTRA_BITS & FRACTION;
         // A NaN must not lose all of its fraction, which would make it an infinity.
         let is_nan = top & 0x7fff == 0x7fff && quad << 16 != 0;
         let fraction = if is_nan && fraction == 0 { 1 << 62 } else { fraction };

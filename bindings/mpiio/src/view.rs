@@ -103,7 +103,8 @@ impl FileView {
 
     /// The first offset of the view that is not within a file of `size` bytes.
     pub fn end(&self, size: u64) -> i64 {
-        let (mut low, mut high) = (0, self.units(self.tiles.size()));
+        let mut low = 0;
+        let mut high = self.units(self.tiles.size());
         while low < high {
             let middle = low.midpoint(high);
             match self.byte_offset(middle) {

@@ -23,7 +23,8 @@ impl Layout {
             }),
             &LayoutShape::Repeat(ref part, stride) => {
                 while from < to {
-                    let (within, count) = (from % part.size, (to - from) / part.size);
+                    let within = from % part.size;
+                    let count = (to - from) / part.size;
                     let origin = origin + (from / part.size) as i64 * stride;
                     if matches!(part.shape, LayoutShape::Dense) && within == 0 && count > 0 {
                         let start = origin + part.displacement;

@@ -76,8 +76,14 @@ impl WriteWindow {
 impl Appender {
     /// An appender that has no segments yet.
     pub fn new(session: &'static Session, access: DraftAccess) -> Self {
-        let (open, finishing, error, hull) = Default::default();
-        Self { session, access, open, finishing, error, hull }
+        Self {
+            session,
+            access,
+            open: None,
+            finishing: Vec::new(),
+            error: Arc::default(),
+            hull: None,
+        }
     }
 
     /// From the first byte that it holds to the last, if it holds any.
@@ -109,8 +115,9 @@ impl Appender {
                     None => filling.insert(self.window(length)?),
                 };
                 let taken = window.take(rest, memory, position);
-                (rest.start, position, length) =
-                    (rest.start + taken, position + taken, length - taken);
+                rest.start += taken;
+                position += taken;
+                length -= taken;
             }
         }
         filling.map_or(Ok(()), |last| self.store(last))
@@ -128,7 +135,8 @@ impl Appender {
         &mut self,
         WriteWindow { ranges, buffer, filled }: WriteWindow,
     ) -> Result<(), SheafError> {
-        let (extents, bytes) = (ranges.finish(), buffer.freeze().slice(..filled));
+        let extents = ranges.finish();
+        let bytes = buffer.freeze().slice(..filled);
         let hull = extents.hull();
         self.hull = Some(self.hull.map_or(hull, |all| all.cover(hull)));
         let is_over = |open: &OpenSegment| {
@@ -137,12 +145,17 @@ impl Appender {
         if self.open.as_ref().is_some_and(is_over) {
             self.end_segment();
         }
-        let (access, error) = (self.access.clone(), self.error.clone());
-        let open = self.open.get_or_insert_with(|| {
-            let (windows, end, bytes, index_bytes) = Default::default();
-            OpenSegment { writer: access.writer(), windows, end, bytes, index_bytes }
+        let access = self.access.clone();
+        let error = self.error.clone();
+        let open = self.open.get_or_insert_with(|| OpenSegment {
+            writer: access.writer(),
+            windows: Vec::new(),
+            end: 0,
+            bytes: 0,
+            index_bytes: 0,
         });
-        (open.end, open.bytes) = (hull.end, open.bytes + extents.bytes());
+        open.end = hull.end;
+        open.bytes += extents.bytes();
         open.index_bytes += ENTRY_BYTES + extents.encoded_len();
         let writer = open.writer.clone();
         open.windows.push(self.session.spawn(async move {
@@ -163,7 +176,7 @@ impl Appender {
     /// Waits until all its segments are durable, and hands them over, the oldest first.
     pub fn finish(&mut self) -> Result<Vec<Arc<Segment>>, SheafError> {
         self.end_segment();
-        let (finishing, _) = (std::mem::take(&mut self.finishing), self.hull.take());
-        self.session.wait(try_join_all(finishing))
+        self.hull = None;
+        self.session.wait(try_join_all(std::mem::take(&mut self.finishing)))
     }
 }

@@ -67,17 +67,17 @@ impl SpanBatch {
             && let Some(span @ (Piece { offset, length }, position)) = spans.next()
         {
             if !batch.series.last_mut().is_some_and(|last| last.extend(span)) {
-                let (offset_step, position_step, count) = (0, 0, 1);
                 batch.series.push(SpanSeries {
                     offset,
                     length,
                     position,
-                    offset_step,
-                    position_step,
-                    count,
+                    offset_step: 0,
+                    position_step: 0,
+                    count: 1,
                 });
             }
-            (batch.count, batch.length) = (batch.count + 1, batch.length + length);
+            batch.count += 1;
+            batch.length += length;
             batch.end = batch.end.max(offset.saturating_add(length));
         }
         batch

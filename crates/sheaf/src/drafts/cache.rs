@@ -95,7 +95,8 @@ impl Cache {
     }
 
     fn make_room(&self, footprint: usize) {
-        let (mut recent, mut total) = (self.recent.lock(), footprint);
+        let mut recent = self.recent.lock();
+        let mut total = footprint;
         let fits = |it: &&Fetched| {
             total += it.footprint;
             total <= self.capacity
@@ -122,7 +123,8 @@ impl SegmentReader for CachingReader {
         let Some(key) = key_of(entry).filter(|_| wanted.len() < LARGE) else {
             return self.inner.read_entry(entry, wanted, place).await;
         };
-        let (mut found, length) = (Vec::new(), entry.extents.bytes());
+        let length = entry.extents.bytes();
+        let mut found = Vec::new();
         while let Some((chunks, end)) = self.cache.get(key, wanted) {
             found.extend(chunks);
             wanted.start = end;

@@ -77,13 +77,12 @@ impl DirectReader {
         Ok((index_bytes(&manifest) <= INDEX_BYTES).then(|| {
             let reader = CachingReader { inner: access.reader(), cache: session.cache.clone() };
             let uncached = Arc::new(Image::new(access.reader(), manifest.clone()));
-            let (image, pattern) = (Image::new(Arc::new(reader), manifest), Mutex::default());
             Self {
                 session,
                 access: access.clone(),
-                image,
+                image: Image::new(Arc::new(reader), manifest),
                 uncached,
-                pattern,
+                pattern: Mutex::default(),
                 blocks: Mutex::default(),
                 size: kept.size,
             }
@@ -96,7 +95,8 @@ impl DirectReader {
         spans: impl Iterator<Item = MemorySpan> + Send,
         memory: &dyn RankMemory,
     ) -> Result<u64, SheafError> {
-        let (size, mut moved) = (self.size, 0);
+        let size = self.size;
+        let mut moved = 0;
         let cut = |(piece, position): MemorySpan| {
             let range =
                 ByteRange::at(piece.offset, piece.length).intersect(ByteRange::new(0, size))?;
@@ -104,15 +104,18 @@ impl DirectReader {
             Some((range, position))
         };
         let mut ranges = spans.map_while(cut).fuse();
-        let (first, second) = (ranges.next(), ranges.next());
-        if let (Some((range, position)), None) = (first, second)
+        let first = ranges.next();
+        let second = ranges.next();
+        let only = first.filter(|_| second.is_none());
+        if let Some((range, position)) = only
             && range.len() <= TINY
             && range.end <= (range.start + 1).next_multiple_of(BLOCK)
         {
             return self.read_from_block(range, position, memory).map(|()| range.len());
         }
         let is_degraded = self.access.is_degraded();
-        if let (Some((range, position)), None, false) = (first, second, is_degraded)
+        if let Some((range, position)) = only
+            && !is_degraded
             && self.read_from_stream(range, position, memory)
         {
             return Ok(range.len());
@@ -132,7 +135,8 @@ impl DirectReader {
         position: u64,
         memory: &dyn RankMemory,
     ) -> Result<(), SheafError> {
-        let (start, mut blocks) = (range.start / BLOCK * BLOCK, self.blocks.lock());
+        let start = range.start / BLOCK * BLOCK;
+        let mut blocks = self.blocks.lock();
         let kept = blocks.iter().position(|(offset, _)| *offset == start);
         if kept.is_none() {
             let wanted = Extents::from_iter([ByteRange::new(start, self.size.min(start + BLOCK))]);
@@ -147,7 +151,8 @@ impl DirectReader {
     /// Returns whether the stream expected this read and has served it. If not, the caller makes an
     /// ordinary read.
     fn read_from_stream(&self, range: ByteRange, position: u64, memory: &dyn RankMemory) -> bool {
-        let (session, mut pattern) = (self.session, self.pattern.lock());
+        let session = self.session;
+        let mut pattern = self.pattern.lock();
         if !pattern.note(range) {
             return false;
         }
@@ -172,7 +177,8 @@ impl DirectReader {
         let wanted = window.ranges.finish();
         self.session.make_way_for(wanted.bytes() as usize);
         let chunks = self.access.retrying(|| fetch(&self.image, &wanted)).await?;
-        let (mut chunks, mut chunk) = (chunks.iter(), &[][..]);
+        let mut chunks = chunks.iter();
+        let mut chunk = &[][..];
         for (mut position, mut length) in window.targets {
             while length > 0 {
                 if chunk.is_empty() {
@@ -180,8 +186,9 @@ impl DirectReader {
                 }
                 let (now, later) = chunk.split_at(length.min(chunk.len()));
                 memory.write(position, now);
-                (chunk, position, length) =
-                    (later, position + now.len() as u64, length - now.len());
+                chunk = later;
+                position += now.len() as u64;
+                length -= now.len();
             }
         }
         Ok(())
@@ -195,7 +202,8 @@ fn windows(
 ) -> impl Iterator<Item = ReadWindow> {
     let mut ranges = ranges.peekable();
     std::iter::from_fn(move || {
-        let (mut window, end) = (ReadWindow::default(), ranges.peek()?.0.start + hull);
+        let end = ranges.peek()?.0.start + hull;
+        let mut window = ReadWindow::default();
         while window.targets.len() < PIECES_A_WINDOW
             && let Some((range, position)) = ranges.peek_mut()
             && (window.ranges.last.end..end).contains(&range.start)
@@ -203,7 +211,8 @@ fn windows(
             let taken = ByteRange::new(range.start, range.end.min(end));
             window.ranges.push(taken);
             window.targets.push((*position, taken.len() as usize));
-            (range.start, *position) = (taken.end, *position + taken.len());
+            range.start = taken.end;
+            *position += taken.len();
             ranges.next_if(|(rest, _)| rest.is_empty());
         }
         Some(window)

@@ -55,9 +55,17 @@ pub struct ReadStream {
 impl ReadStream {
     /// The stream of `read`, and of those that the `pattern` expects after it.
     pub fn new(image: Arc<Image>, size: u64, read: ByteRange, pattern: ReadPattern) -> Self {
-        let (fetching, arrived) = Default::default();
         let window = read.len().clamp(FIRST_WINDOW, WINDOW).next_power_of_two();
-        Self { image, size, rest: read, unfetched: pattern, window, fetching, arrived, next: read }
+        Self {
+            image,
+            size,
+            rest: read,
+            unfetched: pattern,
+            window,
+            fetching: VecDeque::new(),
+            arrived: VecDeque::new(),
+            next: read,
+        }
     }
 
     pub fn continues_with(&self, image: &Arc<Image>, read: ByteRange) -> bool {
@@ -113,13 +121,15 @@ impl ReadStream {
     }
 
     fn next_window(&mut self, length: u64) -> Option<Extents> {
-        let (mut ranges, mut room) = (JoinedRanges::default(), length);
+        let mut ranges = JoinedRanges::default();
+        let mut room = length;
         while room > 0
             && let Some(taken) = self.rest.intersect(ByteRange::at(self.rest.start, room))
             && let Some(taken) = taken.intersect(ByteRange::new(0, self.size))
         {
             ranges.push(taken);
-            (room, self.rest.start) = (room - taken.len(), taken.end);
+            room -= taken.len();
+            self.rest.start = taken.end;
             if self.rest.is_empty() {
                 self.rest = ByteRange::at(self.unfetched.offset, self.unfetched.length);
                 self.unfetched.offset += self.unfetched.stride;
