@@ -129,6 +129,9 @@ class Memory(Rig):
     def test_a_node_with_many_files_open_at_once_stays_within_the_limit(self):
         self.stays_within_the_limit(32, 2, "files")
 
+    def test_a_node_with_hundreds_of_files_that_have_had_a_save_stays_within_the_limit(self):
+        self.stays_within_the_limit(2, 3, "saved")
+
     def test_a_node_with_many_collective_calls_at_once_stays_within_the_limit(self):
         self.stays_within_the_limit(32, 64, "pairs")
 
@@ -138,17 +141,23 @@ class Memory(Rig):
         self.finish(job)
         self.assertEqual(self.checkpoints(), {f"pair-{pair}": [1] for pair in range(12)})
 
+    def pause_in_a_call(self):
+        """Gives a process that is paused while its bytes are being copied."""
+        job, [process] = self.gather(1, 3, "scatter")
+        self.addCleanup(os.kill, process, signal.SIGKILL)
+        (self.dir / f"{process}.RankCopying").write_text("stop")
+        self.release(job)
+        stat = Path(f"/proc/{process}/stat")
+        self.eventually("it was paused", lambda: ") T " in stat.read_text())
+        return process
+
     def test_paused_holders_of_all_the_places_hold_nobody_up_for_good(self):
         # These jobs share their places, as the ranks of one do, but none needs another.
         self.env.update(SHEAF_JOB="crowd", SHEAF_TRAPS=str(self.dir))
         for _ in range(PLACES):
-            job, [holder] = self.gather(1, 3, "scatter")
-            self.addCleanup(os.kill, holder, signal.SIGKILL)
-            (self.dir / f"{holder}.RankCopying").write_text("stop")
-            self.release(job)
-            stat = Path(f"/proc/{holder}/stat")
-            self.eventually("it was paused", lambda: ") T " in stat.read_text())
-            self.assertTrue(holds_a_place(holder))
+            self.assertTrue(holds_a_place(self.pause_in_a_call()))
+        # A place stands for the buffers of a large call. No more are made, however many are paused.
+        self.assertFalse(holds_a_place(self.pause_in_a_call()))
         job, _ = self.gather(1, 3, "scatter")
         self.release(job)
         self.finish(job)

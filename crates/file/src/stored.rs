@@ -365,9 +365,7 @@ impl StoredBytes {
         let result = work(&mut self.teams[index]);
         let made = std::mem::take(&mut self.teams[index].revisions);
         self.note_revisions(made);
-        if comm.size == 1 {
-            self.teams[index].return_member();
-        }
+        self.teams[index].rest();
         result
     }
 

@@ -5,6 +5,7 @@
 
 use std::cmp::Ordering;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use sheaf::drafts::{DraftAccess, MemorySpan, PermitHolder, RunId};
@@ -22,9 +23,24 @@ use crate::session::session;
 /// 6 of `docs/guarantees.md` allows the rank itself.
 const MOST_WITHOUT_PERMIT: u64 = 1 << 18;
 
+/// The most jobs of several ranks in which a process stays between calls. Each keeps connections and
+/// its last list of pieces. Any further team joins a job for each call, and leaves it again.
+const MOST_KEPT_JOBS: usize = 8;
+
+/// How many teams of several ranks are in a job now.
+static KEPT_JOBS: AtomicUsize = AtomicUsize::new(0);
+
 /// Jobs of this process alone that no call is using. Each has a leader and its connections, so all
 /// files share them.
 static IDLE: Mutex<Vec<Member>> = Mutex::new(Vec::new());
+
+/// What a team may do next, as far as its nodes' memory goes.
+enum Room {
+    /// A call of any size. The lowest rank on each node holds the permit.
+    Ample(Option<TransferPermit>),
+    /// A call of [`MOST_WITHOUT_PERMIT`] bytes a rank.
+    Scarce,
+}
 
 pub struct Team {
     session: &'static Session,
@@ -53,9 +69,21 @@ impl Team {
         }
     }
 
-    /// Lets other files use the job of a team that is this process alone.
-    pub fn return_member(&mut self) {
-        IDLE.lock().extend(self.member.take());
+    /// Call this after each save or load. It bounds the jobs that the process stays in.
+    pub fn rest(&mut self) {
+        if self.comm.size == 1 {
+            IDLE.lock().extend(self.member.take());
+        } else if self.comm.any(KEPT_JOBS.load(Relaxed) > MOST_KEPT_JOBS) {
+            // All leave or none, since a job that one rank has left fails every call.
+            self.leave_job();
+        }
+    }
+
+    fn leave_job(&mut self) {
+        if self.comm.size > 1 && self.member.is_some() {
+            KEPT_JOBS.fetch_sub(1, Relaxed);
+        }
+        leave(self.member.take());
     }
 
     /// Makes a save of no bytes. Like any save, that compacts the draft's layers where there are
@@ -67,24 +95,17 @@ impl Team {
     /// Saves `spans`. Where those of several ranks overlap, each byte is that of one of them.
     pub fn write(
         &mut self,
-        mut spans: impl Iterator<Item = MemorySpan>,
+        spans: impl Iterator<Item = MemorySpan>,
         memory: Arc<dyn RankMemory>,
     ) -> Result<()> {
-        while let Some(batch) = self.next_batch(&mut spans) {
-            let _permit = self.permit_for(&batch)?;
-            match self.extend(&batch, &memory) {
-                Err(overlap) if overlap.status == Status::Invalid && self.comm.size > 1 => {
-                    let batch = if self.repeats_a_lower_rank(&batch) {
-                        SpanBatch::default()
-                    } else {
-                        batch
-                    };
-                    self.write_in_turns(&batch, &memory, 0, 1)?
-                }
-                result => result?,
+        self.in_batches(spans, |team, batch| match team.extend(batch, &memory) {
+            Err(overlap) if overlap.status == Status::Invalid && team.comm.size > 1 => {
+                let own =
+                    if team.repeats_a_lower_rank(batch) { &SpanBatch::default() } else { batch };
+                team.write_in_turns(own, &memory, 0, 1)
             }
-        }
-        Ok(())
+            result => result,
+        })
     }
 
     /// Loads as much of `spans` as lies within `size`, and says how many bytes that was.
@@ -94,37 +115,76 @@ impl Team {
         size: u64,
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
-        let draft = self.draft;
         let mut moved = 0;
         let cut = |(Piece { offset, length }, position)| {
             (offset < size).then(|| (Piece { offset, length: length.min(size - offset) }, position))
         };
-        let mut spans = spans.map_while(cut).fuse();
-        while let Some(batch) = self.next_batch(&mut spans) {
-            let _permit = self.permit_for(&batch)?;
-            let outcome = self.session.read(self.member()?, draft, &batch, memory.clone());
-            self.report_once(outcome)?;
+        self.in_batches(spans.map_while(cut).fuse(), |team, batch| {
+            let Self { session, draft, .. } = *team;
+            let outcome = session.read(team.member()?, draft, batch, memory.clone());
             moved += batch.length;
-        }
+            team.report_once(outcome).map(drop)
+        })?;
         Ok(moved)
+    }
+
+    /// Has `call` move all ranks' `spans`, in batches for which the nodes have room.
+    fn in_batches(
+        &mut self,
+        mut spans: impl Iterator<Item = MemorySpan>,
+        mut call: impl FnMut(&mut Self, &SpanBatch) -> Result<()>,
+    ) -> Result<()> {
+        while let Some(batch) = self.next_batch(&mut spans) {
+            if self.comm.max(batch.length) <= MOST_WITHOUT_PERMIT {
+                call(self, &batch)?;
+            } else if let Room::Ample(_permit) = self.find_room(true) {
+                call(self, &batch)?;
+            } else {
+                self.in_small_steps(&batch, &mut call)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves a `batch` while paused ranks hold the permits of a node, with their buffers. Waiting
+    /// for them could hang, and a permit for each paused call would leave memory without a bound.
+    fn in_small_steps(
+        &mut self,
+        batch: &SpanBatch,
+        call: &mut impl FnMut(&mut Self, &SpanBatch) -> Result<()>,
+    ) -> Result<()> {
+        let mut spans = batch.spans();
+        let mut remainder = None;
+        loop {
+            let room = self.find_room(false);
+            let mut allowed = if let Room::Scarce = room { MOST_WITHOUT_PERMIT } else { u64::MAX };
+            let mut step = std::iter::from_fn(|| {
+                let next = (allowed > 0).then(|| remainder.take().or_else(|| spans.next()));
+                let (Piece { offset, length }, position) = next??;
+                let taken = length.min(allowed);
+                allowed -= taken;
+                let rest = Piece { offset: offset + taken, length: length - taken };
+                remainder = (rest.length > 0).then_some((rest, position + taken));
+                Some((Piece { offset, length: taken }, position))
+            });
+            let Some(step) = self.next_batch(&mut step) else { return Ok(()) };
+            call(self, &step)?;
+        }
     }
 
     /// This rank's next spans, for as long as any rank has some.
     fn next_batch(&self, spans: &mut impl Iterator<Item = MemorySpan>) -> Option<SpanBatch> {
         let batch = SpanBatch::take(spans);
-        (self.comm.max(batch.count as u64) > 0).then_some(batch)
+        self.comm.any(batch.count > 0).then_some(batch)
     }
 
-    /// If any rank's batch is large, waits until the team has a permit on each of its nodes. The
-    /// lowest rank on each node holds the permit, and the other ranks get `None`.
+    /// Takes a permit on each of the team's nodes. If it `waits`, it gives up only on a node whose
+    /// holders are all paused.
     ///
     /// A team waits for one node at a time, and meanwhile holds permits only on nodes with higher
     /// numbers. So no two teams wait for each other.
-    fn permit_for(&mut self, batch: &SpanBatch) -> Result<Option<TransferPermit>> {
+    fn find_room(&mut self, waits: bool) -> Room {
         let Self { session, comm, .. } = *self;
-        if comm.max(batch.length) <= MOST_WITHOUT_PERMIT {
-            return Ok(None);
-        }
         let node = session.node();
         let holder = if comm.size == 1 { PermitHolder::Alone } else { PermitHolder::Team };
         let is_first = || !comm.gather(node)[..comm.rank as usize].contains(&node);
@@ -136,13 +196,16 @@ impl Team {
             }
             let awaited = comm.max(if is_holder && permit.is_none() { node } else { 0 });
             match node.cmp(&awaited) {
-                _ if awaited == 0 => return Ok(permit),
+                _ if awaited == 0 => return Room::Ample(permit),
+                _ if !waits => return Room::Scarce,
                 Ordering::Less => permit = None,
-                Ordering::Equal if is_holder => permit = Some(session.take_permit(holder)),
+                Ordering::Equal if is_holder => permit = session.take_permit(holder),
                 _ => {}
             }
             // The other nodes try again only once that wait is over.
-            comm.barrier();
+            if comm.any(is_holder && node == awaited && permit.is_none()) {
+                return Room::Scarce;
+            }
         }
     }
 
@@ -214,7 +277,9 @@ impl Team {
             Some(member) => member,
             None => {
                 let job = self.comm.broadcast(self.session.fresh_job());
-                self.comm.agree(self.session.join(job, Rank(rank), size))?
+                let member = self.comm.agree(self.session.join(job, Rank(rank), size))?;
+                KEPT_JOBS.fetch_add(usize::from(size > 1), Relaxed);
+                member
             }
         };
         Ok(self.member.insert(member))
@@ -250,6 +315,6 @@ fn leave(member: Option<Member>) {
 
 impl Drop for Team {
     fn drop(&mut self) {
-        leave(self.member.take());
+        self.leave_job();
     }
 }

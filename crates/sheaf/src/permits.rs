@@ -3,11 +3,12 @@
 //! Each call has a leader on the node, with its buffers. So one of the call's ranks there first
 //! takes a permit, by listening under one of a few local names. A permit is held only within a call
 //! that all its ranks have entered, and is free as soon as its holder dies. If no holder answers,
-//! as when all are paused, a process that is waiting allows itself one more permit. These permits
-//! limit only memory: no outcome depends on them.
+//! as when all are paused, a process stops waiting, and moves its bytes in steps so small that they
+//! need no permit. These permits limit only memory: no outcome depends on them.
 //!
 //! Even a small call may have much to compact or rebuild. So the aggregators inside such jobs have
-//! a second set of permits, which they take for large tasks.
+//! a second set of permits, which they take for large tasks. A task cannot be made smaller, so
+//! that set has one spare for when no holder answers.
 
 use std::io::ErrorKind;
 use std::sync::{Arc, Weak};
@@ -61,15 +62,20 @@ impl TransferPermits {
         Self { host, name, timeout, calls: Arc::default() }
     }
 
-    /// Waits for a permit.
-    pub async fn take(&self, holder: PermitHolder) -> TransferPermit {
-        let mut count = PERMITS;
-        loop {
-            tokio::select! {
-                biased;
-                permit = self.first_free(count, holder) => return permit,
-                () = self.all_silent(count) => count += 1,
-            }
+    /// Waits for a permit, for as long as any holder answers.
+    pub async fn take(&self, holder: PermitHolder) -> Option<TransferPermit> {
+        tokio::select! {
+            biased;
+            permit = self.first_free(PERMITS, holder) => Some(permit),
+            () = self.all_silent() => None,
+        }
+    }
+
+    /// Waits for a permit or, once no holder answers, for the spare one.
+    pub async fn take_or_spare(&self, holder: PermitHolder) -> TransferPermit {
+        match self.take(holder).await {
+            Some(permit) => permit,
+            None => self.first_free(PERMITS + 1, holder).await,
         }
     }
 
@@ -125,11 +131,11 @@ impl TransferPermits {
         }
     }
 
-    /// Completes once none of the first `count` permits answers.
-    async fn all_silent(&self, count: usize) {
+    /// Completes once no holder of a permit answers.
+    async fn all_silent(&self) {
         loop {
             self.host.sleep(self.timeout).await;
-            let dials = (0..count).map(|index| self.host.dial(&self.address(index)));
+            let dials = (0..PERMITS).map(|index| self.host.dial(&self.address(index)));
             let Some(Ok(_)) = self.host.timeout(self.timeout, select_ok(dials)).await else {
                 return;
             };

@@ -1,6 +1,7 @@
 /* crowd HOW MIB: each rank moves MIB at a time, in ways that take buffers: mostly "alone", in many
  * "files" at once, or in "pairs". A "spike" only takes MIB for a moment. "own" writes a
- * file for each rank, and "touch" then changes a few bytes of it. "scatter" writes short pieces.
+ * file for each rank, and "touch" then changes a few bytes of it. "scatter" writes short pieces,
+ * and "saved" does so together, in hundreds of files that all stay open.
  * Rank 0 prints all the ranks' process ids before the work and "done" after it, and each time
  * waits for a line on its standard input, or for its end. */
 #include "check.h"
@@ -116,6 +117,29 @@ static void use_pairs_file(MPI_Comm pair) {
     OK(MPI_File_close(&file));
 }
 
+enum { SAVED_FILES = 200, SAVED_PIECES = 20000 };
+static MPI_File saved_files[SAVED_FILES];
+
+/* This comes before the measurement, since Open MPI itself takes 140 KB for any file's handle. */
+static void open_hundreds_of_files(void) {
+    char name[32];
+    for (int index = 0; index < SAVED_FILES; index++) {
+        snprintf(name, sizeof name, "sheaf:saved-%d", index);
+        saved_files[index] = open_file(MPI_COMM_WORLD, name, MPI_MODE_CREATE | MPI_MODE_RDWR);
+    }
+}
+
+static void save_to_hundreds_of_files(void) {
+    MPI_Datatype tile;
+    MPI_Type_create_resized(MPI_BYTE, 0, 2 * size, &tile);
+    MPI_Type_commit(&tile);
+    for (MPI_File *file = saved_files; file < saved_files + SAVED_FILES; file++) {
+        OK(MPI_File_set_view(*file, rank, MPI_BYTE, tile, "native", MPI_INFO_NULL));
+        OK(MPI_File_write_all(*file, bytes, SAVED_PIECES, MPI_BYTE, MPI_STATUS_IGNORE));
+    }
+    for (int index = 0; index < SAVED_FILES; index++) OK(MPI_File_close(&saved_files[index]));
+}
+
 static void wait_for_a_line(const char *last_word) {
     if (rank == 0) {
         puts(last_word);
@@ -134,11 +158,13 @@ int main(int count, char **arguments) {
     length = atoi(arguments[2]) << 20;
     bytes = memset(malloc(length), 1, length);
     MPI_Comm_split(MPI_COMM_WORLD, rank / 2, rank, &pair);
+    if (!strcmp(arguments[1], "saved")) open_hundreds_of_files();
     MPI_Gather(&id, 1, MPI_INT, ids, 1, MPI_INT, 0, MPI_COMM_WORLD);
     for (int other = 0; other < size && rank == 0; other++) printf("%d ", ids[other]);
     wait_for_a_line("");
     if (!strcmp(arguments[1], "alone")) use_own_file(), use_common_file();
     if (!strcmp(arguments[1], "scatter")) scatter_over_own_file();
+    if (!strcmp(arguments[1], "saved")) save_to_hundreds_of_files();
     if (!strcmp(arguments[1], "own")) use_own_file();
     if (!strcmp(arguments[1], "touch")) touch_own_file();
     if (!strcmp(arguments[1], "files")) use_many_files(pair, rank / 2);

@@ -55,8 +55,8 @@ impl Session {
         // If the launcher names its run, other runs on this node have permits of their own.
         let run = Settings::from_env().ok().map(|launched| launched.job);
         let name = xxh3_128(&encode(&(site.scope(), run, &settings.node)));
-        let (host, timeout) = (context.host.clone(), timeouts::memory_holder_answer(&site.cluster));
-        let permits = TransferPermits::new(host, name, timeout);
+        let timeout = timeouts::memory_holder_answer(&site.cluster);
+        let permits = TransferPermits::new(context.host.clone(), name, timeout);
         // The aggregators take permits too, named after the group. Those must not be the same ones.
         let settings = Settings { memory_group: Some(!name), ..settings };
         let allowance = Allowance::from_env();
@@ -148,8 +148,8 @@ impl Session {
 
     /// Waits until the node has room for a call that moves bulk data. Whoever holds a permit must
     /// not wait for a rank to enter a call, nor for a permit on a [`Self::node`] with a higher
-    /// number.
-    pub fn take_permit(&self, holder: PermitHolder) -> TransferPermit {
+    /// number. Gives `None` if all the holders are paused.
+    pub fn take_permit(&self, holder: PermitHolder) -> Option<TransferPermit> {
         self.wait(self.permits.take(holder))
     }
 
@@ -180,21 +180,15 @@ impl Session {
         batch: &SpanBatch,
         memory: Arc<dyn RankMemory>,
     ) -> Outcome {
-        let (file, number) = (FileName::of_draft(draft), Checkpoint(number));
-        let arrays = Default::default();
-        self.call(
-            member,
-            &Intent::Save {
-                file,
-                number,
-                size,
-                inherit: true,
-                arrays,
-                replicated: Digest::default(),
-            },
-            batch,
-            memory,
-        )
+        let intent = Intent::Save {
+            file: FileName::of_draft(draft),
+            number: Checkpoint(number),
+            size,
+            inherit: true,
+            arrays: Default::default(),
+            replicated: Digest::default(),
+        };
+        self.call(member, &intent, batch, memory)
     }
 
     /// A collective call that reads from the newest revision.

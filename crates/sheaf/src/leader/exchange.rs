@@ -182,7 +182,10 @@ impl LocalNode for Leader {
         let (host, timeout) =
             (self.context.host.clone(), timeouts::memory_holder_answer(&self.context.cluster));
         let permits = TransferPermits::new(host, name, timeout);
-        Box::new((ReleaseSlots(self.arenas.clone()), permits.take(PermitHolder::Alone).await))
+        Box::new((
+            ReleaseSlots(self.arenas.clone()),
+            permits.take_or_spare(PermitHolder::Alone).await,
+        ))
     }
 
     async fn ping_ranks(&self) -> Result<(), Stale> {
