@@ -132,5 +132,5 @@ takes 5 µs and ROMIO's 8 µs.
 
 A review found that adding a late rank's segments to the draft again could undo newer writes. Putting the deferred segments *under* the late ones
 would avoid adding anything twice, but compaction mixes the layers. So all that the ranks published since is added again in order, and nothing is if another open
-has written meanwhile (`bindings/mpiio/src/draft/history.rs`). At `MPI_THREAD_MULTIPLE` every barrier publishes rank by rank, and a read after it could give the older
+has written meanwhile (`crates/core/src/open_file/history.rs`). At `MPI_THREAD_MULTIPLE` every barrier publishes rank by rank, and a read after it could give the older
 write. There, collective writes are no longer deferred, which costs each three syncs.

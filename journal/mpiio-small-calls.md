@@ -36,7 +36,7 @@ and collective calls on more than 64 ranks, where a layer for each rank would be
 
 That leaves an independent write over another rank's buffered collective one. MPI promises nothing there, but
 PnetCDF's fill values rely on it. The writer notices from the hulls, and its segments then go on top
-(`bindings/mpiio/src/draft/order.rs`). An independent *read* of such bytes cannot be helped, so the guide no longer says that others
+(`crates/core/src/open_file/order.rs`). An independent *read* of such bytes cannot be helped, so the guide no longer says that others
 see a collective write when it returns.
 
 ## Opens that MPI does not tie together
