@@ -90,7 +90,7 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
     PMPI_Comm_rank(comm, &rank);
     PMPI_Comm_size(comm, &size);
     struct file opened = {.handle = MPI_FILE_NULL, .mode = mode, .tally = tally_of(path)};
-    opened.group = (struct group){.rank = rank, .count = size};
+    opened.ranks = (struct comm){.rank = rank, .size = size};
     opened.is_main_handle = pnetcdf_call == OPENING;
     int code = open_by_route(&opened, comm, path, info);
     *handle = opened.handle;
@@ -128,7 +128,7 @@ EXPORT(File_close, (MPI_File *handle)) {
     set_link(file->handle, &file->next);
     /* PnetCDF closes each rank's own handle, and then the one that the ranks share. Only a rank that
      * is alone may decide by itself to leave the commit to that. */
-    bool is_second_handle = !file->is_main_handle && file->group.count == 1;
+    bool is_second_handle = !file->is_main_handle && file->ranks.size == 1;
     bool is_one_of_several = pnetcdf_call == CLOSING && is_second_handle && has_twin(file);
     /* An exit handler may come after MPI_Finalize, when any call to MPI would abort. */
     int class = file->core   ? close_stored(file, is_one_of_several)

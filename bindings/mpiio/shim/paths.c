@@ -23,16 +23,16 @@ void shim_close_native(struct native_open *it) {
     NATIVE(File_close)(&it->handle);
 }
 
-static struct group group_of(MPI_Comm comm) {
+static struct comm ranks_of(MPI_Comm comm) {
     int rank, count;
     PMPI_Comm_rank(comm, &rank);
     PMPI_Comm_size(comm, &count);
-    return (struct group){MPI_Comm_c2f(comm), rank, count};
+    return (struct comm){MPI_Comm_c2f(comm), rank, count};
 }
 
 int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
               enum clobber clobber) {
-    struct group group = group_of(comm);
+    struct comm ranks = ranks_of(comm);
     struct path_request request = {
         .job = job_name(comm),
         .is_whole_job = is_whole_job(comm),
@@ -42,21 +42,21 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         .clobber = clobber,
     };
     struct native_open native = {comm, path, file->mode, info, MPI_FILE_NULL, MPI_SUCCESS};
-    int class = mpi_class(path_open(group, path, request, &native, &file->path));
+    int class = mpi_class(path_open(ranks, path, request, &native, &file->path));
     if (class != MPI_SUCCESS) return fail_without_file(class);
     file->handle = native.handle;
     if (file->path) {
         /* An MPI has only so many communicators, and a rank that is alone needs none. */
         file->comm = MPI_COMM_SELF;
-        if (group.count > 1) file->comm = private_copy(comm);
-        file->group = group_of(file->comm);
+        if (ranks.size > 1) file->comm = private_copy(comm);
+        file->ranks = ranks_of(file->comm);
     }
     return native.code;
 }
 
 int before_access(struct file *file, struct transfer transfer, const int64_t *size) {
-    const struct group *group = transfer.together ? &file->group : NULL;
-    int class = mpi_class(path_before(file->path, group, transfer.writes, size));
+    const struct comm *ranks = transfer.together ? &file->ranks : NULL;
+    int class = mpi_class(path_before(file->path, ranks, transfer.writes, size));
     errno = 0;
     return conclude(file->handle, class);
 }
@@ -78,16 +78,16 @@ int sync_path(struct file *file) {
     errno = 0;
     int code = after_change(file, NATIVE(File_sync)(file->handle));
     /* A rank whose own sync has failed takes part too, since the others wait for it. */
-    int class = mpi_class(path_after_sync(file->path, file->group));
+    int class = mpi_class(path_after_sync(file->path, file->ranks));
     return code == MPI_SUCCESS ? conclude(file->handle, class) : code;
 }
 
 static int end_path(struct file *file, enum ending ending) {
     bool has_committed = false;
     if (file->mode & MPI_MODE_DELETE_ON_CLOSE) ending = DELETE;
-    int class = mpi_class(path_end(file->path, file->group, ending, &has_committed));
+    int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed));
     file->path = NULL;
-    if (has_committed && file->group.rank == 0) count_file(file->tally, COMMITTED);
+    if (has_committed && file->ranks.rank == 0) count_file(file->tally, COMMITTED);
     if (file->comm != MPI_COMM_SELF) PMPI_Comm_free(&file->comm);
     return class;
 }
@@ -100,7 +100,7 @@ int close_path(struct file *file, bool is_one_of_several) {
 
     bool is_wanted = !(file->mode & MPI_MODE_DELETE_ON_CLOSE);
     bool has_failed = false;
-    if (is_wanted && path_needs_sync(file->path, file->group)) {
+    if (is_wanted && path_needs_sync(file->path, file->ranks)) {
         errno = 0;
         has_failed = after_change(file, NATIVE(File_sync)(file->handle)) != MPI_SUCCESS;
         path_note_synced(file->path);

@@ -5,6 +5,8 @@
 #include <stdbool.h>
 #include <stdint.h>
 
+#include "core.h"
+
 struct route {
     enum { LEFT_TO_MPI, ORDINARY, STORED, REFUSED } kind;
     /* Of a stored file. */
@@ -17,11 +19,6 @@ void find_route(const char *path, struct route *route);
 struct path_handle;
 struct native_open;
 
-struct group {
-    int handle;
-    uint32_t rank, count;
-};
-
 enum clobber { NO_CLOBBER, TRUNCATE, REMOVE };
 
 struct path_request {
@@ -32,22 +29,22 @@ struct path_request {
 
 enum ending { COMMIT, WITH_OTHERS, DELETE };
 
-/* The functions that return an int give a number for mpi_class(). Those that take a group are
+/* The functions that return an int give a number for mpi_class(). Those that take ranks are
  * collective. */
 
 /* Opens through shim_open_native(). The handle stays null unless the file is open and protected. */
-int path_open(struct group group, const char *path, struct path_request request,
+int path_open(struct comm ranks, const char *path, struct path_request request,
               struct native_open *native, struct path_handle **handle);
 uint64_t path_draft(struct path_handle *handle);
-/* `group` is null in an independent call. `size` is null unless the call sets the size. */
-int path_before(struct path_handle *handle, const struct group *group, bool writes,
+/* `ranks` is null in an independent call. `size` is null unless the call sets the size. */
+int path_before(struct path_handle *handle, const struct comm *ranks, bool writes,
                 const int64_t *size);
 void path_after(struct path_handle *handle, bool was_refused, bool has_failed);
-bool path_needs_sync(struct path_handle *handle, struct group group);
+bool path_needs_sync(struct path_handle *handle, struct comm ranks);
 void path_note_synced(struct path_handle *handle);
-int path_after_sync(struct path_handle *handle, struct group group);
+int path_after_sync(struct path_handle *handle, struct comm ranks);
 /* Frees the handle. */
-int path_end(struct path_handle *handle, struct group group, enum ending ending,
+int path_end(struct path_handle *handle, struct comm ranks, enum ending ending,
              bool *has_committed);
 int path_delete(const char *path, uint64_t job, bool *had_draft);
 /* Whether the job's bytes of the file are in a draft, and if so the path of that. */

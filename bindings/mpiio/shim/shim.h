@@ -23,7 +23,7 @@ struct file {
     struct path_handle *path;
     int final_class;
     MPI_Comm comm;
-    struct group group;
+    struct comm ranks;
     int mode;
     uint64_t tally;
     /* Whether it was opened by ncmpi_create or ncmpi_open, and is no second handle of PnetCDF's. */

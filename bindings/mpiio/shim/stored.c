@@ -69,7 +69,7 @@ int open_stored(struct file *file, MPI_Comm comm, const char *name, MPI_Info inf
 
 static void free_handles(struct file *file, bool has_committed) {
     file->core = NULL;
-    if (has_committed && file->group.rank == 0) count_file(file->tally, COMMITTED);
+    if (has_committed && file->ranks.rank == 0) count_file(file->tally, COMMITTED);
     complete_requests();
     PMPI_Comm_free(&file->comm);
     drop_type(file->elementary);

@@ -9,45 +9,20 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::LazyLock;
 
 use parking_lot::Mutex;
-use sheaf_paths::{Access, Ending, ErrorKind, MpiFile, Place, Ranks, Request, Route, Routes};
+use sheaf_file::Comm;
+use sheaf_paths::{Access, Ending, ErrorKind, MpiFile, Place, Request, Route, Routes};
 
 use crate::error::{Class, Error, Result};
 use crate::ffi::guarded;
+use crate::mpi::MpiComm;
 
 static ROUTES: LazyLock<Routes> = LazyLock::new(Routes::from_env);
 
 type Handle = Mutex<sheaf_paths::Handle>;
 
 unsafe extern "C" {
-    fn shim_max_each(comm: c_int, values: *mut u64, count: usize);
     fn shim_open_native(native: *mut c_void, draft: *const c_char, is_protected: bool) -> bool;
     fn shim_close_native(native: *mut c_void);
-}
-
-/// A communicator, by its Fortran handle.
-#[repr(C)]
-#[derive(Clone, Copy)]
-struct Group {
-    handle: c_int,
-    rank: u32,
-    count: u32,
-}
-
-impl Ranks for Group {
-    fn rank(&self) -> u32 {
-        self.rank
-    }
-
-    fn count(&self) -> u32 {
-        self.count
-    }
-
-    fn max_each(&self, values: &mut [u64]) {
-        if self.count > 1 {
-            // SAFETY: there are that many values.
-            unsafe { shim_max_each(self.handle, values.as_mut_ptr(), values.len()) }
-        }
-    }
 }
 
 /// The shim's record of the arguments and the result of MPI's own open.
@@ -142,7 +117,7 @@ unsafe extern "C" fn find_route(path: *const c_char, found: &mut FoundRoute) {
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn path_open(
-    group: Group,
+    comm: MpiComm,
     path: *const c_char,
     request: Request,
     native: *mut c_void,
@@ -152,14 +127,14 @@ unsafe extern "C" fn path_open(
         // SAFETY: MPI requires a terminated string.
         let place = unsafe { place_of(path) };
         let mut native = NativeOpen(native);
-        let mut is_missing = [place.is_err().into()];
-        group.max_each(&mut is_missing);
-        let (Ok(place), [0]) = (place, is_missing) else {
+        let is_any_missing = Comm::from(comm).any(place.is_err());
+        let (Ok(place), false) = (place, is_any_missing) else {
             // MPI has its own error for such a path.
             native.open(None, false);
             return Ok(());
         };
-        let opened = sheaf_paths::open(&group, &place, request, &mut native).map_err(translate)?;
+        let opened =
+            sheaf_paths::open(comm.into(), &place, request, &mut native).map_err(translate)?;
         for leftover in opened.leftovers {
             let leftover = leftover.display();
             say_once(format!("a job has written to {place}, and not closed it: see {leftover}"));
@@ -178,7 +153,7 @@ extern "C" fn path_draft(handle: &Handle) -> u64 {
 #[unsafe(no_mangle)]
 extern "C" fn path_before(
     handle: &Handle,
-    group: Option<&Group>,
+    comm: Option<&MpiComm>,
     writes: bool,
     size: Option<&u64>,
 ) -> c_int {
@@ -189,7 +164,7 @@ extern "C" fn path_before(
             None => Access::Read,
         };
         let mut handle = handle.lock();
-        let ready = handle.before(group.map(|group| group as _), access);
+        let ready = handle.before(comm.map(|comm| (*comm).into()), access);
         let obstacle = handle.obstacle.take();
         say_unprotected(handle.place(), obstacle);
         ready.map_err(translate)
@@ -202,8 +177,8 @@ extern "C" fn path_after(handle: &Handle, was_refused: bool, has_failed: bool) {
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn path_needs_sync(handle: &Handle, group: Group) -> bool {
-    handle.lock().needs_sync(&group)
+extern "C" fn path_needs_sync(handle: &Handle, comm: MpiComm) -> bool {
+    handle.lock().needs_sync(comm.into())
 }
 
 #[unsafe(no_mangle)]
@@ -212,19 +187,19 @@ extern "C" fn path_note_synced(handle: &Handle) {
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn path_after_sync(handle: &Handle, group: Group) -> c_int {
-    guarded(|| handle.lock().after_sync(&group).map_err(translate))
+extern "C" fn path_after_sync(handle: &Handle, comm: MpiComm) -> c_int {
+    guarded(|| handle.lock().after_sync(comm.into()).map_err(translate))
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn path_end(
     handle: Box<Handle>,
-    group: Group,
+    comm: MpiComm,
     ending: Ending,
     has_committed: &mut bool,
 ) -> c_int {
     guarded(|| {
-        *has_committed = handle.into_inner().end(&group, ending).map_err(translate)?;
+        *has_committed = handle.into_inner().end(comm.into(), ending).map_err(translate)?;
         Ok(())
     })
 }

@@ -7,6 +7,7 @@ pub mod band;
 pub mod catalog_log;
 pub mod cluster;
 pub mod codec;
+pub mod comm;
 pub mod digest;
 pub mod disk_health;
 pub mod draft;

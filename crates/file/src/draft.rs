@@ -15,7 +15,6 @@ use sheaf_core::open_file::WriteOrder;
 
 use crate::access::{Access, AccessRuns};
 use crate::buffer::WriteBuffer;
-use crate::comm::Comm;
 use crate::exchange::{self, Exchange, ExchangeFile};
 use crate::memory::{DestinationBytes, SourceBytes};
 use crate::pending::{self, TakenWrites};
@@ -23,6 +22,7 @@ use crate::read_ahead::{self, ReadAhead};
 use crate::session::session;
 use crate::stored::{PublishGoal, StoredBytes};
 use crate::{Result, overlay};
+use sheaf_core::comm::Comm;
 
 /// A collective call in which some rank moves this much is a save or a load, by the aggregators.
 const BULK: u64 = 16 << 20;

@@ -18,8 +18,8 @@ pub use self::window::ExchangeFile;
 use self::window::{ExchangeWindow, Strided, WINDOW};
 use crate::Result;
 use crate::access::Access;
-use crate::comm::Comm;
 use crate::mapped::MappedBuffer;
+use sheaf_core::comm::Comm;
 
 /// The fewest pieces that each rank must have for an exchange. Promise 6 (bounded memory) allows a
 /// rank 32 bytes a piece, and for this many pieces that covers the exchange's buffers.

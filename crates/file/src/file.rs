@@ -13,10 +13,10 @@ use sheaf::drafts::{FileName, RunId};
 use sheaf_core::open_file::HandleId;
 
 use crate::Result;
-use crate::comm::Comm;
 use crate::draft::OpenOptions;
 use crate::session::delete;
 use crate::state::{Closing, FileState, SharedState};
+use sheaf_core::comm::Comm;
 
 /// The opens for writing that this process has, the oldest first.
 static WRITING: Mutex<Vec<(FileName, Weak<Mutex<FileState>>)>> = Mutex::new(Vec::new());

@@ -17,7 +17,6 @@
 mod access;
 mod budget;
 mod buffer;
-mod comm;
 mod draft;
 mod exchange;
 mod file;
@@ -34,10 +33,10 @@ mod team;
 pub use sheaf_core::open_file::HandleId;
 
 pub use self::access::{Access, AccessRuns, Strides};
-pub use self::comm::{Collectives, Comm, Failure};
 pub use self::draft::OpenOptions;
 pub use self::file::OpenFile;
 pub use self::session::{delete, finish};
 pub use self::state::{Closing, FileState, SharedState};
+pub use sheaf_core::comm::{Collectives, Comm, Failure};
 
 type Result<T, E = sheaf::SheafError> = std::result::Result<T, E>;

@@ -8,9 +8,9 @@ use sheaf::drafts::{decode, encode};
 use sheaf_core::open_file::{Overlay, RUN_BYTES};
 
 use crate::access::AccessRuns;
-use crate::comm::Comm;
 use crate::mapped::MappedBuffer;
 use crate::pending::Pending;
+use sheaf_core::comm::Comm;
 
 /// The most that all ranks together add in one call.
 pub const MOST_AT_ONCE: u64 = 256 << 10;

@@ -12,11 +12,11 @@ use sheaf::drafts::MemorySpan;
 use sheaf::{Piece, RankMemory};
 use sheaf_core::open_file::ByteBuffer;
 
-use crate::comm::Comm;
 use crate::mapped::MappedBuffer;
 use crate::memory::DestinationBytes;
 use crate::stored::StoredBytes;
 use crate::{Result, budget};
+use sheaf_core::comm::Comm;
 
 /// How many bytes are read at a time. With many files open it is less, so that each keeps a block.
 pub const BLOCK: u64 = 1 << 18;

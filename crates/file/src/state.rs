@@ -12,9 +12,9 @@ use sheaf_core::open_file::{CloseVote, HandleId, Handles};
 use crate::Result;
 use crate::access::Access;
 use crate::budget::{self, BudgetUser};
-use crate::comm::{Comm, Failure};
 use crate::draft::{OpenDraft, OpenOptions};
 use crate::team::leave_idle_jobs;
+use sheaf_core::comm::{Comm, Failure};
 
 /// The state as handles and threads share it. The lock is held for the whole of a call.
 pub type SharedState = Arc<Mutex<FileState>>;
@@ -165,8 +165,8 @@ impl FileState {
     /// Closes a handle, and says whether that has committed a change.
     pub(crate) fn close(&mut self, handle: HandleId, comm: Comm, how: Closing) -> Result<bool> {
         let own = self.handles.vote(handle, how == Closing::HandOver);
-        let flags = [own.keeps_open, own.has_changes, own.wants_commit].map(u64::from);
-        let [keeps_open, has_changes, wants_commit] = comm.max_each(flags).map(|flag| flag > 0);
+        let flags = [own.keeps_open, own.has_changes, own.wants_commit];
+        let [keeps_open, has_changes, wants_commit] = comm.any_each(flags);
         let commits = CloseVote { keeps_open, has_changes, wants_commit }.commits()
             && how != Closing::Discard;
 

@@ -12,11 +12,11 @@ use sheaf_core::open_file::{RankHistory, WriteOrder, segments_in_order};
 
 use crate::Result;
 use crate::access::AccessRuns;
-use crate::comm::Comm;
 use crate::memory::SourceBytes;
 use crate::overlay::CountedOverlay;
 use crate::pending::Pending;
 use crate::team::Team;
+use sheaf_core::comm::Comm;
 
 /// A rank that has this many segments adds them to the draft, where maintenance repairs them.
 const MAX_SEGMENTS: usize = 32;

@@ -14,9 +14,9 @@ use sheaf::{Member, Piece, Rank, RankMemory, SheafError, Status};
 use sheaf_core::digest::Digest;
 
 use crate::Result;
-use crate::comm::Comm;
 use crate::pending::TakenWrites;
 use crate::session::session;
+use sheaf_core::comm::Comm;
 
 /// The most bytes that a rank saves or loads without a [`TransferPermit`]. Permits limit how many
 /// large transfers use a node's memory at once. A transfer this small fits in the 4 MB that promise

@@ -5,13 +5,13 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 
 use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags, accessat, statvfs, statx};
+use sheaf_core::comm::Comm;
 use sheaf_net::os::is_coherent;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::error::{if_present, insist};
 use crate::permissions::{can_take_owner, make_file_like};
 use crate::place::{Note, Place, Version, random, remove};
-use crate::ranks::Ranks;
 use crate::record::{Draft, Stage};
 
 /// What a library was about to do to the file before this open, and has been kept from doing.
@@ -54,7 +54,7 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub fn take(ranks: &dyn Ranks, place: &Place, request: Request) -> Self {
+    pub fn take(comm: Comm, place: &Place, request: Request) -> Self {
         if !(request.writes && request.is_whole_job) {
             return Self { has_descriptor: false, has_one_client: false };
         }
@@ -63,7 +63,7 @@ impl Survey {
         let client =
             machine.zip(mount).map_or_else(random, |(id, dev)| xxh3_64_with_seed(&id, dev));
         let [has_descriptor, highest, not_lowest] =
-            ranks.max([has_descriptor(place).into(), client, !client]);
+            comm.max_each([has_descriptor(place).into(), client, !client]);
         Self { has_descriptor: has_descriptor > 0, has_one_client: highest == !not_lowest }
     }
 }

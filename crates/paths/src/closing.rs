@@ -9,10 +9,11 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use sheaf_core::comm::Comm;
+
 use crate::copy::{Copy, copy_share};
 use crate::error::{ErrorKind, Result, if_present, insist};
 use crate::place::{Place, Version, remove, sync_dir};
-use crate::ranks::Alone;
 use crate::record::{Access, Draft, Locked, Record, Stage};
 use crate::rivals::{self, conflict};
 
@@ -137,7 +138,7 @@ pub fn discard(place: &Place, draft: &mut Draft) -> Result<()> {
     // Its handles can still read, and soon there is no file to copy.
     if draft.stage == Stage::Hollow && draft.handles > 0 {
         let copy = Copy::begin(place, draft, Access::Read)?;
-        copy_share(&Alone, place, draft.id, Stage::Hollow, copy.left)?;
+        copy_share(Comm::ALONE, place, draft.id, Stage::Hollow, copy.left)?;
         copy.finish(place, draft)?;
     }
     draft.stage = Stage::Removed;

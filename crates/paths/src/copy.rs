@@ -8,12 +8,12 @@ use std::path::Path;
 
 use rustix::fs::{FsWord, OFlags, SeekFrom, fcntl_setfl, fstatfs, ioctl_ficlone, seek};
 use rustix::io::Errno;
+use sheaf_core::comm::Comm;
 use sheaf_net::os::find_lost_names;
 
 use crate::error::{Result, if_present, insist};
 use crate::permissions::make_file_like;
 use crate::place::{Note, Place, Version, sync_dir};
-use crate::ranks::Ranks;
 use crate::record::{Access, Draft, Stage};
 use crate::rivals::{self, conflict};
 
@@ -86,14 +86,8 @@ impl Copy {
 }
 
 /// Copies this rank's share of the first `length` bytes of the file.
-pub fn copy_share(
-    ranks: &dyn Ranks,
-    place: &Place,
-    id: u64,
-    stage: Stage,
-    length: u64,
-) -> Result<()> {
-    let share = share_of(length, ranks);
+pub fn copy_share(comm: Comm, place: &Place, id: u64, stage: Stage, length: u64) -> Result<()> {
+    let share = share_of(length, comm);
     if share.is_empty() {
         return Ok(());
     }
@@ -108,9 +102,9 @@ fn open_to_write(path: &Path) -> Result<File> {
 }
 
 /// This rank's part of the first `length` bytes. It is empty on most ranks of a large job.
-fn share_of(length: u64, ranks: &dyn Ranks) -> Range<u64> {
-    let each = length.div_ceil(ranks.count().into()).next_multiple_of(LEAST_SHARE);
-    let start = each.saturating_mul(ranks.rank().into());
+fn share_of(length: u64, comm: Comm) -> Range<u64> {
+    let each = length.div_ceil(comm.size.into()).next_multiple_of(LEAST_SHARE);
+    let start = each.saturating_mul(comm.rank.into());
     start.min(length)..start.saturating_add(each).min(length)
 }
 

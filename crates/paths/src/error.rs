@@ -2,6 +2,8 @@
 
 use std::io;
 
+use sheaf_core::comm::Failure;
+
 /// The result of a call.
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -19,8 +21,6 @@ pub enum ErrorKind {
 }
 
 impl ErrorKind {
-    pub(crate) const ALL: [Self; 4] = [Self::Io, Self::NoSpace, Self::Denied, Self::Conflict];
-
     pub(crate) fn because(self, message: impl Into<String>) -> Error {
         Error { kind: self, message: Some(message.into()) }
     }
@@ -39,6 +39,18 @@ impl Error {
     /// Rewrites the message, on the rank that has it.
     pub(crate) fn explained(self, explain: impl FnOnce(String) -> String) -> Self {
         Self { kind: self.kind, message: self.message.map(explain) }
+    }
+}
+
+impl Failure for Error {
+    fn code(&self) -> u8 {
+        self.kind as u8
+    }
+
+    fn from_code(code: u8) -> Self {
+        let kinds = [ErrorKind::NoSpace, ErrorKind::Denied, ErrorKind::Conflict];
+        let kind = kinds.into_iter().find(|kind| *kind as u8 == code);
+        Self { kind: kind.unwrap_or(ErrorKind::Io), message: None }
     }
 }
 

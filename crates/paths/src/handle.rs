@@ -2,15 +2,16 @@
 //!
 //! Invariant: MPI changes a draft only once that is apart from the file, or has been committed.
 
+use sheaf_core::comm::Comm;
+
 use crate::closing::{self, Changes, Ending};
 use crate::copy::{Copy, copy_share};
 use crate::error::{ErrorKind, Result};
 use crate::place::{Note, Place, Version, remove};
-use crate::ranks::{Alone, Ranks};
 use crate::record::{Access, Locked, Record, Stage, Wait};
 use crate::rivals::{self, conflict};
 
-/// One rank's part in an open. The methods that take `ranks` are collective over those of the open.
+/// One rank's part in an open. The methods that take ranks of `comm` are collective over those of the open.
 #[derive(Debug)]
 pub struct Handle {
     place: Place,
@@ -64,20 +65,20 @@ impl Handle {
         self.draft
     }
 
-    /// Makes the draft ready for an access, by all the `ranks` or else by this one alone.
+    /// Makes the draft ready for an access, by all the ranks of `comm` or else by this one alone.
     ///
     /// # Errors
     /// If the file could not be copied. MPI must then not make the access.
-    pub fn before(&mut self, ranks: Option<&dyn Ranks>, access: Access) -> Result<()> {
+    pub fn before(&mut self, comm: Option<Comm>, access: Access) -> Result<()> {
         // MPI refuses a change through a handle that only reads.
         let mut access = if self.writes { access } else { Access::Read };
-        if let (Access::Resize(size), Some(ranks)) = (access, ranks) {
+        if let (Access::Resize(size), Some(comm)) = (access, comm) {
             let has_size = || {
                 let found = Version::at(&self.place.draft(self.draft));
                 found.is_ok_and(|found| found.is_some_and(|found| found.size == size))
             };
-            let differs = ranks.is_leader() && !has_size();
-            match ranks.max([differs.into(), size, !size]) {
+            let differs = comm.rank == 0 && !has_size();
+            match comm.max_each([differs.into(), size, !size]) {
                 // Some libraries set the size that the file has, at every close.
                 [0, ..] => return Ok(()),
                 [_, largest, not_least] if largest != !not_least => access = Access::Write,
@@ -88,11 +89,11 @@ impl Handle {
         if changes {
             self.note_change();
         }
-        let ready = match ranks {
-            Some(ranks) if !self.agreed_stage.allows(access) => {
-                self.separate(ranks, access).map(|()| self.agreed_stage = self.stage)
+        let ready = match comm {
+            Some(comm) if !self.agreed_stage.allows(access) => {
+                self.separate(comm, access).map(|()| self.agreed_stage = self.stage)
             }
-            None if !self.stage.allows(access) => self.separate(&Alone, access),
+            None if !self.stage.allows(access) => self.separate(Comm::ALONE, access),
             _ => Ok(()),
         };
         self.has_lost_write |= changes && ready.is_err();
@@ -107,13 +108,13 @@ impl Handle {
     }
 
     /// Copies the file, so that the draft and the file are apart, unless another process has done so.
-    fn separate(&mut self, ranks: &dyn Ranks, access: Access) -> Result<()> {
+    fn separate(&mut self, comm: Comm, access: Access) -> Result<()> {
         // A rank that is still in an independent call may need the lock before it can come here.
-        ranks.any([false]);
+        comm.barrier();
         let place = &self.place.clone();
         let mut locked = None;
         let mut copy = Err(conflict());
-        let [stage, length] = ranks.lead(|| {
+        let [stage, length] = comm.lead(|| -> Result<_> {
             let mut held = match self.lock_unless_ready(access)? {
                 Ok(held) => held,
                 Err(stage) => return Ok([stage as u64, 0]),
@@ -132,9 +133,9 @@ impl Handle {
             return Ok(());
         }
 
-        let copied = ranks.agree(copy_share(ranks, place, self.draft, self.stage, length));
+        let copied = comm.agree(copy_share(comm, place, self.draft, self.stage, length));
         self.has_cut_early = self.stage == Stage::Hollow && matches!(access, Access::Resize(_));
-        let [stage] = ranks.lead(|| {
+        let [stage] = comm.lead(|| {
             let mut locked = locked.take().expect("the leader has the lock");
             let draft = locked.record.draft(self.draft).expect("it was there under this lock");
             let finished = copy.and_then(|copy| copied.and_then(|()| copy.finish(place, draft)));
@@ -182,8 +183,8 @@ impl Handle {
 
     /// Whether MPI must sync before the close, because some rank has changed the draft since the
     /// last sync.
-    pub fn needs_sync(&self, ranks: &dyn Ranks) -> bool {
-        ranks.any([self.is_unsynced]) == [true]
+    pub fn needs_sync(&self, comm: Comm) -> bool {
+        comm.any(self.is_unsynced)
     }
 
     /// Notes that MPI has synced this rank's changes, as a part of the close.
@@ -195,21 +196,21 @@ impl Handle {
     ///
     /// # Errors
     /// If that cannot be promised.
-    pub fn after_sync(&mut self, ranks: &dyn Ranks) -> Result<()> {
+    pub fn after_sync(&mut self, comm: Comm) -> Result<()> {
         self.note_synced();
-        if self.is_kept_for_user || ranks.any([self.has_changed]) == [false] {
+        if self.is_kept_for_user || !comm.any(self.has_changed) {
             return Ok(());
         }
         let keep = || {
-            let Err(error) = rivals::keep_for_user(&self.place, self.draft) else { return Ok([]) };
+            let Err(error) = rivals::keep_for_user(&self.place, self.draft) else { return Ok(()) };
             // Another handle may just have committed the draft, under this lock.
             let mut locked = Locked::take(&self.place, self.job)?;
             match locked.record.draft(self.draft).map(|draft| draft.stage) {
-                Some(Stage::InPlace | Stage::Removed) => Ok([]),
+                Some(Stage::InPlace | Stage::Removed) => Ok(()),
                 _ => Err(error.explained(|why| format!("cannot sync {}: {why}", self.place))),
             }
         };
-        ranks.lead(keep)?;
+        comm.lead(keep)?;
         self.is_kept_for_user = true;
         Ok(())
     }
@@ -218,9 +219,9 @@ impl Handle {
     ///
     /// # Errors
     /// If a change through this handle is not at the file's name, or may not outlast a loss of power.
-    pub fn end(self, ranks: &dyn Ranks, ending: Ending) -> Result<bool> {
+    pub fn end(self, comm: Comm, ending: Ending) -> Result<bool> {
         let [has_changed, has_lost_write, is_unsynced] =
-            ranks.any([self.has_changed, self.has_lost_write, self.is_unsynced]);
+            comm.any_each([self.has_changed, self.has_lost_write, self.is_unsynced]);
         let changes = if has_lost_write {
             Changes::Flawed("a write or a sync has failed")
         } else if is_unsynced {
@@ -231,7 +232,7 @@ impl Handle {
             Changes::None
         };
         let leave = || closing::leave(&self.place, self.job, self.draft, ending, changes);
-        let [has_replaced] = ranks.lead(|| Ok([leave()?.into()]))?;
+        let has_replaced = comm.lead(|| leave().map(u8::from))?;
         Ok(has_replaced > 0)
     }
 }

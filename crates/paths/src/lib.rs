@@ -10,6 +10,8 @@
 //!   not emptied it has to `copy` the file, so that the previous version stays whole.
 //! - `rivals` decides between jobs, and deals with what dead ones have left.
 //!
+//! Rank zero of an open is its *leader*, which alone changes directories.
+//!
 //! Every name that is kept beside a file contains a random number, of the job or of the draft. So no
 //! job ever takes another's draft for its own, and nobody has to decide whether a job is alive.
 
@@ -21,7 +23,6 @@ mod handle;
 mod opening;
 mod permissions;
 mod place;
-mod ranks;
 mod record;
 mod rivals;
 mod routes;
@@ -34,6 +35,5 @@ pub use self::error::{Error, ErrorKind, Result};
 pub use self::handle::Handle;
 pub use self::opening::{MpiFile, Opened, draft_path, open};
 pub use self::place::Place;
-pub use self::ranks::Ranks;
 pub use self::record::Access;
 pub use self::routes::{Route, Routes};

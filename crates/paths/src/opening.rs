@@ -5,12 +5,13 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
+use sheaf_core::comm::Comm;
+
 use crate::beginning::{Clobber, Request, Survey, begin, find_obstacle};
 use crate::closing::discard;
 use crate::error::{Error, Result, insist};
 use crate::handle::Handle;
 use crate::place::{Place, remove};
-use crate::ranks::Ranks;
 use crate::record::{Draft, Locked, Record, Stage};
 use crate::rivals;
 
@@ -55,30 +56,25 @@ struct Plan {
     is_new: bool,
 }
 
-/// Opens the file at `place` on all `ranks`.
+/// Opens the file at `place` on all ranks of `comm`.
 ///
 /// # Errors
 /// If the job may have a draft of the file, and this open can neither join it nor rule that out.
-pub fn open(
-    ranks: &dyn Ranks,
-    place: &Place,
-    request: Request,
-    mpi: &mut dyn MpiFile,
-) -> Result<Opened> {
+pub fn open(comm: Comm, place: &Place, request: Request, mpi: &mut dyn MpiFile) -> Result<Opened> {
     let explain = |error: Error| error.explained(|why| format!("cannot open {place}: {why}"));
     // While a reader opens, other ranks of the job may give the file's name to a copy. The reader
     // would then never see their writes, as it does without Sheaf.
     let may_race = !request.writes && !request.is_whole_job;
     let mut reopens = 0;
     loop {
-        let before = (may_race && ranks.is_leader()).then(|| inode_and_date(place));
-        let opened = open_once(ranks, place, request, mpi).map_err(explain)?;
+        let before = (may_race && comm.rank == 0).then(|| inode_and_date(place));
+        let opened = open_once(comm, place, request, mpi).map_err(explain)?;
         if !may_race || !opened.is_open || opened.handle.is_some() || reopens == MOST_REOPENS {
             return Ok(opened);
         }
         let has_raced =
             |before| Record::may_exist(place, request.job) || before != inode_and_date(place);
-        if ranks.any([before.is_some_and(has_raced)]) == [false] {
+        if !comm.any(before.is_some_and(has_raced)) {
             return Ok(opened);
         }
         mpi.close();
@@ -86,16 +82,11 @@ pub fn open(
     }
 }
 
-fn open_once(
-    ranks: &dyn Ranks,
-    place: &Place,
-    request: Request,
-    mpi: &mut dyn MpiFile,
-) -> Result<Opened> {
-    let survey = Survey::take(ranks, place, request);
+fn open_once(comm: Comm, place: &Place, request: Request, mpi: &mut dyn MpiFile) -> Result<Opened> {
+    let survey = Survey::take(comm, place, request);
     let mut opened = Opened::default();
     let mut plan = None;
-    let [id, stage, is_new, has_created] = ranks.lead(|| {
+    let [id, stage, is_new, has_created] = comm.lead(|| {
         let decision = decide(place, request, survey)?;
         opened.leftovers = rivals::leftovers(place, request.job);
         let Plan { draft, is_new, .. } = match decision {
@@ -112,13 +103,13 @@ fn open_once(
     if id != 0 {
         let stage = Stage::ALL[stage as usize];
         let path = (stage != Stage::InPlace).then(|| place.draft_for_mpi(id));
-        let is_open = ranks.any([!mpi.open(path.as_deref(), true)]) == [false];
-        let entered = ranks.lead(|| {
+        let is_open = !comm.any(!mpi.open(path.as_deref(), true));
+        let entered = comm.lead(|| {
             let plan = plan.take().expect("the leader has a plan");
-            plan.conclude(place, is_open).map(|()| [])
+            plan.conclude(place, is_open)
         });
         match entered {
-            Ok([]) if is_open => {
+            Ok(()) if is_open => {
                 let mut handle = Handle::new(place, request.job, id, request.writes, stage);
                 if has_created > 0 {
                     handle.note_change();
@@ -130,15 +121,15 @@ fn open_once(
         }
         // The file itself must not be opened in place of a draft that other handles are writing.
         if is_new == 0 {
-            return entered.map(|[]| opened);
+            return entered.map(|()| opened);
         }
         let why = entered.err().and_then(|error| error.message);
         opened.obstacle = Some(why.unwrap_or_else(|| "MPI cannot open a draft of it".into()));
-        ranks.lead(|| carry_out(request.clobber, place).map(|()| []))?;
+        comm.lead(|| carry_out(request.clobber, place))?;
     }
-    opened.is_open = ranks.any([!mpi.open(None, false)]) == [false];
+    opened.is_open = !comm.any(!mpi.open(None, false));
     // If MPI cannot open the file either, its own error says more.
-    opened.obstacle.take_if(|_| !opened.is_open || !ranks.is_leader());
+    opened.obstacle.take_if(|_| !opened.is_open || comm.rank != 0);
     Ok(opened)
 }
 

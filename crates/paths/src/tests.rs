@@ -8,7 +8,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::thread;
 
-use crate::ranks::Alone;
+use sheaf_core::comm::Comm;
+
 use crate::{Access, Clobber, Ending, ErrorKind, Handle, MpiFile, Place, Request, Result};
 
 struct Descriptor {
@@ -47,7 +48,7 @@ impl Open {
             clobber: Clobber::Nothing,
         };
         let mut mpi = Descriptor { path: path.into(), file: None };
-        let opened = crate::open(&Alone, &place, request, &mut mpi)?;
+        let opened = crate::open(Comm::ALONE, &place, request, &mut mpi)?;
         // A rival's commit can remove a draft that is being made, and MPI is then given the file.
         let handle = opened.handle.ok_or_else(crate::rivals::conflict)?;
         Ok(Self { file: mpi.file.unwrap(), handle })
@@ -60,7 +61,7 @@ impl Open {
 
     fn end(mut self, ending: Ending) -> Result<bool> {
         self.handle.note_synced();
-        self.handle.end(&Alone, ending)
+        self.handle.end(Comm::ALONE, ending)
     }
 }
 
@@ -147,7 +148,7 @@ fn handles_that_end_together_commit_once_or_not_at_all() {
 fn a_resize_that_mpi_refuses_commits_no_file_that_lacks_its_tail() {
     let (_dir, path) = file_with("before");
     let mut open = Open::new(&path, 1, true).unwrap();
-    open.handle.before(Some(&Alone), Access::Resize(2)).unwrap();
+    open.handle.before(Some(Comm::ALONE), Access::Resize(2)).unwrap();
     open.handle.after(true, false);
     assert!(open.end(Ending::Commit).is_err());
     assert_eq!(text(&path), "before");

@@ -1,9 +1,8 @@
 //! The ranks that make a call together, and how they agree.
 
 use bytemuck::Pod;
-use sheaf::{SheafError, Status};
 
-use crate::Result;
+use crate::{SheafError, Status};
 
 /// The collective operations of several ranks. None returns an error: if the ranks cannot reach
 /// each other, an implementation ends the job or unwinds.
@@ -108,6 +107,11 @@ impl Comm {
         self.max(holds.into()) > 0
     }
 
+    /// As [`Self::any`], for each of several.
+    pub fn any_each<const N: usize>(self, holds: [bool; N]) -> [bool; N] {
+        self.max_each(holds.map(u64::from)).map(|flag| flag > 0)
+    }
+
     /// Returns once all ranks have come here.
     pub fn barrier(self) {
         self.max(0);
@@ -119,11 +123,13 @@ impl Comm {
         values
     }
 
-    pub(crate) fn max_in_place(self, values: &mut [u64]) {
+    /// As [`Self::max_each`], for any number of values.
+    pub fn max_in_place(self, values: &mut [u64]) {
         self.collectives.inspect(|it| it.max_each(self, values));
     }
 
-    pub(crate) fn sum(self, value: u64) -> u64 {
+    /// The sum of all ranks' values.
+    pub fn sum(self, value: u64) -> u64 {
         self.collectives.map_or(value, |it| it.sum(self, value))
     }
 
@@ -151,7 +157,7 @@ impl Comm {
 
     /// Every rank's bytes, in the order of the ranks. Unless they go `to_all`, only rank zero gets
     /// any.
-    pub(crate) fn gather_bytes(self, mine: &[u8], to_all: bool) -> Vec<Vec<u8>> {
+    pub fn gather_bytes(self, mine: &[u8], to_all: bool) -> Vec<Vec<u8>> {
         let Some(collectives) = self.collectives else { return vec![mine.to_vec()] };
         let lengths = self.gather(mine.len() as u32);
         let received = if to_all || self.rank == 0 { &lengths[..] } else { &[] };
@@ -180,7 +186,10 @@ impl Comm {
     }
 
     /// As [`Self::lead`], for any number of bytes.
-    pub(crate) fn lead_with_bytes(self, work: impl FnOnce() -> Result<Vec<u8>>) -> Result<Vec<u8>> {
+    pub fn lead_with_bytes(
+        self,
+        work: impl FnOnce() -> Result<Vec<u8>, SheafError>,
+    ) -> Result<Vec<u8>, SheafError> {
         let mut bytes = Vec::new();
         let length = self.lead(|| work().map(|made| bytes = made).map(|()| bytes.len()))?;
         bytes.resize(length, 0);
@@ -188,17 +197,20 @@ impl Comm {
         Ok(bytes)
     }
 
-    pub(crate) fn can_swap(self) -> bool {
+    /// See [`Collectives::can_swap`].
+    pub fn can_swap(self) -> bool {
         self.collectives.is_some_and(|it| it.can_swap())
     }
 
-    pub(crate) fn transpose(self, mine: &[u64]) -> Vec<u64> {
+    /// See [`Collectives::transpose`].
+    pub fn transpose(self, mine: &[u64]) -> Vec<u64> {
         let mut theirs = mine.to_vec();
         self.collectives.inspect(|it| it.transpose(self, mine, &mut theirs));
         theirs
     }
 
-    pub(crate) fn swap(self, to: u32, sent: &[u8], from: u32, received: &mut [u8]) {
+    /// See [`Collectives::swap`].
+    pub fn swap(self, to: u32, sent: &[u8], from: u32, received: &mut [u8]) {
         self.collectives.inspect(|it| it.swap(self, to, sent, from, received));
     }
 }
