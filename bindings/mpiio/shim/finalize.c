@@ -4,9 +4,6 @@
  * its files when its own is deleted. So this library sets its attribute as soon as MPI starts. */
 #include "shim.h"
 
-#include <stdlib.h>
-#include <string.h>
-
 static int at_finalize(MPI_Comm comm __attribute__((unused)), int key __attribute__((unused)),
                        void *value __attribute__((unused)), void *state __attribute__((unused))) {
     finalize_files();
@@ -19,9 +16,8 @@ static int after_init(int class) {
     if (class == MPI_SUCCESS && key == MPI_KEYVAL_INVALID) {
         PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, at_finalize, &key, NULL);
         PMPI_Comm_set_attr(MPI_COMM_SELF, key, NULL);
-        const char *is_everywhere = getenv("SHEAF_EVERY_RANK") ?: "";
-        if (strcmp(is_everywhere, "1") == 0 || is_whole_job(MPI_COMM_SELF))
-            meet_whole_job(MPI_COMM_WORLD);
+        read_routes();
+        enter_job();
     }
     return class;
 }

@@ -55,27 +55,67 @@ MPI_Comm private_copy(MPI_Comm comm) {
     return comm;
 }
 
+MPI_Comm shared_copy(MPI_Comm comm) {
+    int size, threads, likeness = MPI_UNEQUAL;
+    PMPI_Comm_size(comm, &size);
+    if (size == 1) return MPI_COMM_SELF;
+    /* Threads could make calls on two files at once, and in different orders on different ranks. */
+    PMPI_Query_thread(&threads);
+    PMPI_Allreduce(MPI_IN_PLACE, &threads, 1, MPI_INT, MPI_MAX, comm);
+    for (struct file *it = files; threads != MPI_THREAD_MULTIPLE && it; it = it->next) {
+        if (it->path) PMPI_Comm_compare(comm, it->comm, &likeness);
+        if (likeness == MPI_CONGRUENT) return it->comm;
+    }
+    return private_copy(comm);
+}
+
+void drop_shared_copy(struct file *file) {
+    bool is_in_use = file->comm == MPI_COMM_SELF;
+    pthread_rwlock_rdlock(&files_lock);
+    for (struct file *it = files; it; it = it->next) is_in_use |= it->path && it->comm == file->comm;
+    pthread_rwlock_unlock(&files_lock);
+    if (!is_in_use) PMPI_Comm_free(&file->comm);
+}
+
+/* Whether this process has a file open by the path with this hash. If so, gives its route and job. */
+static bool find_twin(uint64_t tally, struct route *route, uint64_t *job) {
+    pthread_rwlock_rdlock(&files_lock);
+    struct file *twin = files;
+    while (twin && !(is_open(twin) && twin->tally == tally)) twin = twin->next;
+    if (twin && route) *route = twin->route;
+    if (twin && job) *job = twin->job;
+    pthread_rwlock_unlock(&files_lock);
+    return twin;
+}
+
 struct route route_together(MPI_Comm comm, const char *path) {
     struct route route = {LEFT_TO_MPI, ""};
     if (!path || !is_intracommunicator(comm)) return route;
     int rank;
     PMPI_Comm_rank(comm, &rank);
     if (rank == 0) find_route(path, &route);
+    /* A rank that lacks the settings has followed another's, and now opens that file by itself. */
+    if (rank == 0 && route.kind == LEFT_TO_MPI) find_twin(tally_of(path), &route, NULL);
     PMPI_Bcast(&route, sizeof route, MPI_BYTE, 0, comm);
     return route;
 }
 
 static int open_by_route(struct file *file, MPI_Comm comm, const char *path, MPI_Info info) {
     int clobber = take_deferred_clobber(path);
-    struct route route = route_together(comm, path);
-    if (route.kind == REFUSED) return fail_without_file(MPI_ERR_BAD_FILE);
-    if (route.kind == LEFT_TO_MPI) return NATIVE(File_open)(comm, path, file->mode, info, &file->handle);
+    file->route = route_together(comm, path);
+    if (file->route.kind == REFUSED) return fail_without_file(MPI_ERR_BAD_FILE);
+    if (file->route.kind == LEFT_TO_MPI)
+        return NATIVE(File_open)(comm, path, file->mode, info, &file->handle);
     has_matched = true;
 
+    /* After MPI_Comm_spawn, the ranks of a file need not be those of one job. */
+    find_twin(file->tally, NULL, &file->job);
+    PMPI_Allreduce(MPI_IN_PLACE, &file->job, 1, MPI_INT64_T, MPI_MAX, comm);
+    if (!file->job) file->job = job_name(comm);
     PMPI_Allreduce(MPI_IN_PLACE, &clobber, 1, MPI_INT, MPI_MAX, comm);
     /* With the prefix each rank gives its own name, so that a difference is noticed. */
-    if (route.kind == STORED)
-        return open_stored(file, comm, sheaf_name(path) ?: route.name, info, clobber);
+    if (file->route.kind == STORED)
+        return open_stored(file, comm, sheaf_name(path) ?: file->route.name, info, clobber);
     file->is_to_be_emptied = clobber == TRUNCATE;
     return open_path(file, comm, path, info, clobber);
 }
@@ -99,6 +139,7 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
     if (is_open(&opened)) {
         struct file *file = allocate(1, sizeof *file);
         *file = opened;
+        if (file->path) start_watch(&file->watch);
         set_link(file->handle, &file);
     } else if (rank == 0 && !(mode & MPI_MODE_RDONLY)) {
         count_file(opened.tally, WRITTEN_BY_MPI);
@@ -113,15 +154,6 @@ static uint64_t draft_of(const struct file *file) {
     return file->core ? core_draft(file->core) : path_draft(file->path);
 }
 
-/* Whether this process has another handle that was opened by the same path. */
-static bool has_twin(const struct file *file) {
-    pthread_rwlock_rdlock(&files_lock);
-    struct file *other = files;
-    while (other && !(is_open(other) && other->tally == file->tally)) other = other->next;
-    pthread_rwlock_unlock(&files_lock);
-    return other;
-}
-
 EXPORT(File_close, (MPI_File *handle)) {
     struct file *file = handle ? find_open_or_finalized(*handle) : NULL;
     if (!file) return NATIVE(File_close)(handle);
@@ -129,7 +161,7 @@ EXPORT(File_close, (MPI_File *handle)) {
     /* PnetCDF closes each rank's own handle, and then the one that the ranks share. Only a rank that
      * is alone may decide by itself to leave the commit to that. */
     bool is_second_handle = !file->is_main_handle && file->ranks.size == 1;
-    bool is_one_of_several = pnetcdf_call == CLOSING && is_second_handle && has_twin(file);
+    bool is_one_of_several = pnetcdf_call == CLOSING && is_second_handle && find_twin(file->tally, NULL, NULL);
     /* An exit handler may come after MPI_Finalize, when any call to MPI would abort. */
     int class = file->core   ? close_stored(file, is_one_of_several)
                 : file->path ? close_path(file, is_one_of_several)

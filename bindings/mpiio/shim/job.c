@@ -8,22 +8,35 @@
 
 #include <inttypes.h>
 #include <pthread.h>
+#include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/random.h>
 #include <unistd.h>
 
 /* The wait for a rank that is in the middle of an election. After it the job has no name. */
-enum { POLL_MICROSECONDS = 2000, MOST_POLLS = 30000 };
+enum { POLL_MICROSECONDS = 2000, MOST_POLLS = 300000 };
+
+/* Open MPI keeps a job's names apart if it is asked to. */
+#ifdef OPEN_MPI
+enum { HAS_PRIVATE_BOARD = true };
+#else
+enum { HAS_PRIVATE_BOARD = false };
+#endif
 
 static _Atomic uint64_t known_name;
 static _Atomic bool has_met, has_won;
+static bool is_board_usable = true;
 
-uint64_t random_name(void) {
-    uint64_t name = 0;
-    while (getrandom(&name, sizeof name, 0) != sizeof name) continue;
+uint64_t process_name(void) {
+    static _Atomic uint64_t name;
+    uint64_t drawn, none = 0;
+    if (name) return name;
+    while (getrandom(&drawn, sizeof drawn, 0) != sizeof drawn) continue;
     /* Never zero, and positive for MPI's signed maximum. */
-    return name >> 1 | 1;
+    atomic_compare_exchange_strong(&name, &none, drawn >> 1 | 1);
+    return name;
 }
 
 /* The name service, as numbers that are each written once, by one rank. Nothing more can be asked
@@ -79,14 +92,10 @@ static bool wins(struct board *board, long match, bool is_right) {
 /* A tournament on a binary heap whose leaves are the ranks. Its winner posts the name. */
 static uint64_t elect(struct board *board, int rank) {
     long place = (long)board->ranks + rank;
-    /* A process comes only once. So this mark is an earlier job's, on a name server that several
-     * jobs share, and so is any name there. */
-    if (look(board, place, LEFT_HAS_COME)) return 0;
-    post(board, place, LEFT_HAS_COME, true);
     if (!look(board, 0, NAME)) {
         while (place > 1 && wins(board, place / 2, place % 2)) place /= 2;
         has_won = place == 1;
-        if (has_won) post(board, 0, NAME, random_name());
+        if (has_won) post(board, 0, NAME, process_name());
     }
     return await(board, 0, NAME);
 }
@@ -100,7 +109,7 @@ static MPI_Errhandler swap_handler(MPI_Comm comm, MPI_Errhandler handler) {
 
 /* Runs `errand` for this rank, with MPI's errors returned. */
 static uint64_t at_board(uint64_t errand(struct board *board, int rank)) {
-    struct board board = {0};
+    struct board board = {.has_failed = !is_board_usable};
     int rank;
     PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
     PMPI_Comm_size(MPI_COMM_WORLD, &board.ranks);
@@ -132,22 +141,49 @@ bool is_whole_job(MPI_Comm comm) {
     return likeness != MPI_UNEQUAL;
 }
 
-/* All ranks that know a name know the same one. */
+/* Whether all the ranks of `comm` were started together, and none by MPI_Comm_spawn. */
+static bool is_within_job(MPI_Comm comm) {
+    MPI_Group ranks, job, strangers;
+    int count;
+    PMPI_Comm_group(comm, &ranks);
+    PMPI_Comm_group(MPI_COMM_WORLD, &job);
+    PMPI_Group_difference(ranks, job, &strangers);
+    PMPI_Group_size(strangers, &count);
+    if (count > 0) PMPI_Group_free(&strangers);
+    PMPI_Group_free(&ranks);
+    PMPI_Group_free(&job);
+    return count == 0;
+}
+
+/* Within a job, all ranks that know a name know the same one. */
 static uint64_t known_to_any(MPI_Comm comm) {
     uint64_t name = known_name;
     PMPI_Allreduce(MPI_IN_PLACE, &name, 1, MPI_INT64_T, MPI_MAX, comm);
-    if (name) known_name = name;
+    if (name && !known_name && is_within_job(comm)) known_name = name;
     return name;
 }
 
+/* No rank may skip this because it has met the others already: threads can open files at once, and
+ * end in different orders on different ranks. */
 void meet_whole_job(MPI_Comm comm) {
-    if (has_met) return;
-    if (!known_to_any(comm)) {
-        uint64_t name = random_name();
-        PMPI_Bcast(&name, 1, MPI_UINT64_T, 0, comm);
-        known_name = name;
-    }
+    uint64_t names[] = {known_name, process_name()};
+    PMPI_Allreduce(MPI_IN_PLACE, names, 2, MPI_INT64_T, MPI_MAX, comm);
+    known_name = names[0] ?: names[1];
     has_met = true;
+}
+
+/* A name server can be shared by several jobs, and then still has a dead one's name. MPICH refuses
+ * a key that is there already, so each rank finds that out by posting one of its own. It does so
+ * whether or not it will open a file, since in the next job it may. */
+static uint64_t claim_place(struct board *board, int rank) {
+    post(board, (long)board->ranks + rank, LEFT_HAS_COME, true);
+    return !board->has_failed;
+}
+
+void enter_job(void) {
+    bool is_everywhere = strcmp(getenv("SHEAF_EVERY_RANK") ?: "", "1") == 0;
+    if (is_everywhere || is_whole_job(MPI_COMM_SELF)) meet_whole_job(MPI_COMM_WORLD);
+    else if (!HAS_PRIVATE_BOARD) is_board_usable = at_board(claim_place);
 }
 
 bool has_met_whole_job(void) {

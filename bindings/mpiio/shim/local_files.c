@@ -107,8 +107,9 @@ int MPI_Info_set(MPI_Info info, const char *key, const char *value) {
     return NEXT(MPI_Info_set)(info, key, value);
 }
 
-/* Whether this is a static PnetCDF's question about a stored file. If so, `result` is the answer. */
-static bool is_answered_by_store(const char *path, void *caller, int *result) {
+/* Whether this is a static PnetCDF's question about a file that is stored, or is still a draft. If
+ * so, `result` is the answer. */
+static bool is_answered_by_sheaf(const char *path, void *caller, int *result) {
     asked_about = NULL;
     if (!has_read_hints || !path || !dl_iterate_phdr(is_pnetcdf, caller)) return false;
     /* This library's own questions are not PnetCDF's. */
@@ -124,15 +125,18 @@ static bool is_answered_by_store(const char *path, void *caller, int *result) {
         *result = class == MPI_ERR_NO_SUCH_FILE ? -1 : 0;
         errno = ENOENT;
     }
+    char draft[4096];
+    bool is_open = route.kind == ORDINARY && path_of_draft(path, job_name(MPI_COMM_SELF), draft);
+    if (is_open) *result = 0;
     has_read_hints = true;
     was_asked_by_access = false;
     asked_about = route.kind == LEFT_TO_MPI ? NULL : path;
-    return route.kind == STORED;
+    return route.kind == STORED || is_open;
 }
 
 int access(const char *path, int mode) {
     int result;
-    bool is_answered = is_answered_by_store(path, __builtin_return_address(0), &result);
+    bool is_answered = is_answered_by_sheaf(path, __builtin_return_address(0), &result);
     was_asked_by_access = true;
     return is_answered ? result : NEXT(access)(path, mode);
 }
@@ -141,7 +145,7 @@ int access(const char *path, int mode) {
     int asked_##function(const char *path, Status *status) __asm__(#function);                     \
     int asked_##function(const char *path, Status *status) {                                       \
         int result;                                                                                \
-        if (!is_answered_by_store(path, __builtin_return_address(0), &result))                     \
+        if (!is_answered_by_sheaf(path, __builtin_return_address(0), &result))                     \
             return NEXT(function)(path, status);                                                   \
         *status = (Status){.st_mode = S_IFREG};                                                    \
         return result;                                                                             \

@@ -33,23 +33,24 @@ static struct comm ranks_of(MPI_Comm comm) {
 int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
               enum clobber clobber) {
     struct comm ranks = ranks_of(comm);
+    /* For NC_NOCLOBBER, PnetCDF only looks at the path, where a file that is open may not be yet. */
+    int mode = file->mode | (next_creation == NEW ? MPI_MODE_EXCL : 0);
     struct path_request request = {
-        .job = job_name(comm),
+        .job = file->job,
         .is_whole_job = is_whole_job(comm),
         .writes = !(file->mode & MPI_MODE_RDONLY),
         .creates = file->mode & MPI_MODE_CREATE,
-        .is_exclusive = file->mode & MPI_MODE_CREATE && file->mode & MPI_MODE_EXCL,
+        .is_exclusive = mode & MPI_MODE_CREATE && mode & MPI_MODE_EXCL,
         .clobber = clobber,
     };
-    struct native_open native = {comm, path, file->mode, info, MPI_FILE_NULL, MPI_SUCCESS};
+    struct native_open native = {comm, path, mode, info, MPI_FILE_NULL, MPI_SUCCESS};
     int class = mpi_class(path_open(ranks, path, request, &native, &file->path));
     if (class != MPI_SUCCESS) return fail_without_file(class);
     file->handle = native.handle;
     if (file->path) {
-        /* An MPI has only so many communicators, and a rank that is alone needs none. */
-        file->comm = MPI_COMM_SELF;
-        if (ranks.size > 1) file->comm = private_copy(comm);
+        file->comm = shared_copy(comm);
         file->ranks = ranks_of(file->comm);
+        path_identify(file->path, &file->watch.device, &file->watch.inode);
     }
     return native.code;
 }
@@ -61,14 +62,12 @@ int before_access(struct file *file, struct transfer transfer, const int64_t *si
     return conclude(file->handle, class);
 }
 
-/* MPI's error class does not say whether a write was made in part. ROMIO gives MPI_ERR_IO for some
- * bad arguments too, and OMPIO reports success after some failed writes. So errno decides. */
+/* MPI's error class does not say whether a write was made in part: ROMIO gives MPI_ERR_IO for some bad
+ * arguments too. Those make no system call. */
 int after_change(struct file *file, int code) {
     int number = errno, class = MPI_SUCCESS;
     if (code != MPI_SUCCESS) PMPI_Error_class(code, &class);
-    bool is_disk_error = number == EIO || number == ENOSPC || number == EDQUOT ||
-                         number == EFBIG || number == ESTALE || number == ESHUTDOWN;
-    bool has_failed = is_disk_error || class == MPI_ERR_NO_SPACE || class == MPI_ERR_QUOTA ||
+    bool has_failed = class == MPI_ERR_NO_SPACE || class == MPI_ERR_QUOTA ||
                       (class == MPI_ERR_IO && number != 0);
     path_after(file->path, code != MPI_SUCCESS, has_failed);
     return code;
@@ -82,13 +81,19 @@ int sync_path(struct file *file) {
     return code == MPI_SUCCESS ? conclude(file->handle, class) : code;
 }
 
+static enum ending ending_of(const struct file *file, bool is_one_of_several) {
+    if (file->mode & MPI_MODE_DELETE_ON_CLOSE) return DELETE;
+    return is_one_of_several ? WITH_OTHERS : COMMIT;
+}
+
 static int end_path(struct file *file, enum ending ending) {
     bool has_committed = false;
-    if (file->mode & MPI_MODE_DELETE_ON_CLOSE) ending = DELETE;
+    end_watch(&file->watch);
+    path_after(file->path, false, file->watch.has_failed);
     int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed));
     file->path = NULL;
     if (has_committed && file->ranks.rank == 0) count_file(file->tally, COMMITTED);
-    if (file->comm != MPI_COMM_SELF) PMPI_Comm_free(&file->comm);
+    drop_shared_copy(file);
     return class;
 }
 
@@ -98,9 +103,9 @@ int close_path(struct file *file, bool is_one_of_several) {
     PMPI_File_get_errhandler(file->handle, &handler);
     PMPI_File_set_errhandler(file->handle, MPI_ERRORS_RETURN);
 
-    bool is_wanted = !(file->mode & MPI_MODE_DELETE_ON_CLOSE);
+    enum ending ending = ending_of(file, is_one_of_several);
     bool has_failed = false;
-    if (is_wanted && path_needs_sync(file->path, file->ranks)) {
+    if (path_needs_sync(file->path, file->ranks, ending)) {
         errno = 0;
         has_failed = after_change(file, NATIVE(File_sync)(file->handle)) != MPI_SUCCESS;
         path_note_synced(file->path);
@@ -110,7 +115,7 @@ int close_path(struct file *file, bool is_one_of_several) {
     has_failed |= after_change(file, NATIVE(File_close)(&file->handle)) != MPI_SUCCESS;
     path_after(file->path, false, has_failed);
 
-    int class = end_path(file, is_one_of_several ? WITH_OTHERS : COMMIT);
+    int class = end_path(file, ending);
     if (class != MPI_SUCCESS) class = fail_with_handler(handler, class);
     PMPI_Errhandler_free(&handler);
     return class;
@@ -118,7 +123,7 @@ int close_path(struct file *file, bool is_one_of_several) {
 
 /* MPI's own I/O may have shut down by now. It is not needed, since only a file that is synced counts. */
 int finalize_path(struct file *file) {
-    return end_path(file, WITH_OTHERS);
+    return end_path(file, ending_of(file, true));
 }
 
 int delete_path(const char *path, MPI_Info info) {

@@ -50,10 +50,8 @@ int ncmpi_create(MPI_Comm comm, const char *path, int mode, MPI_Info info, int *
     struct route route = route_together(comm, path);
     if (route.kind == LEFT_TO_MPI) return create(comm, path, mode, info, id);
     if (route.kind == REFUSED) return NC_EFILE;
-    if (route.kind == STORED) {
-        next_creation = mode & NC_NOCLOBBER ? NEW : EMPTIED;
-        mode &= ~NC_NOCLOBBER;
-    }
+    next_creation = mode & NC_NOCLOBBER ? NEW : EMPTIED;
+    if (route.kind == STORED) mode &= ~NC_NOCLOBBER;
     being_created = path;
     pnetcdf_call = OPENING;
     int status = create(comm, path, mode, info, id);

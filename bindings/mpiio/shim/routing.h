@@ -13,6 +13,8 @@ struct route {
     char name[1032];
 };
 
+/* Reads the settings, whose relative paths start at the present directory. */
+void read_routes(void);
 /* By this process's settings. It says why, if the path is refused. */
 void find_route(const char *path, struct route *route);
 
@@ -36,11 +38,13 @@ enum ending { COMMIT, WITH_OTHERS, DELETE };
 int path_open(struct comm ranks, const char *path, struct path_request request,
               struct native_open *native, struct path_handle **handle);
 uint64_t path_draft(struct path_handle *handle);
+/* The draft as this node sees it. Both are left as they are if it cannot be found. */
+void path_identify(struct path_handle *handle, uint64_t *device, uint64_t *inode);
 /* `ranks` is null in an independent call. `size` is null unless the call sets the size. */
 int path_before(struct path_handle *handle, const struct comm *ranks, bool writes,
                 const int64_t *size);
 void path_after(struct path_handle *handle, bool was_refused, bool has_failed);
-bool path_needs_sync(struct path_handle *handle, struct comm ranks);
+bool path_needs_sync(struct path_handle *handle, struct comm ranks, enum ending ending);
 void path_note_synced(struct path_handle *handle);
 int path_after_sync(struct path_handle *handle, struct comm ranks);
 /* Frees the handle. */

@@ -15,6 +15,13 @@
 #include "core.h"
 #include "routing.h"
 
+/* A draft whose writes are watched: see failed_writes.c. */
+struct watch {
+    uint64_t device, inode;
+    _Atomic bool has_failed;
+    struct watch *next;
+};
+
 struct file {
     MPI_File handle;
     /* A stored file has the first, and an ordinary path the second. Both are null once
@@ -25,7 +32,12 @@ struct file {
     MPI_Comm comm;
     struct comm ranks;
     int mode;
+    /* The hash of the path that the program gave, and where that has led. */
     uint64_t tally;
+    struct route route;
+    /* The job's name, or zero. */
+    uint64_t job;
+    struct watch watch;
     /* Whether it was opened by ncmpi_create or ncmpi_open, and is no second handle of PnetCDF's. */
     bool is_main_handle;
     /* Whether PnetCDF has been kept from emptying the ordinary file before this open. */
@@ -60,6 +72,10 @@ struct file *find_file(MPI_File handle);
 void finalize_files(void);
 /* A duplicate, on which an error ends the job. */
 MPI_Comm private_copy(MPI_Comm comm);
+/* The same, but it may be one that an ordinary path of the same ranks has, since an MPI has only so
+ * many communicators. The second function frees it, unless another file still has it. */
+MPI_Comm shared_copy(MPI_Comm comm);
+void drop_shared_copy(struct file *file);
 
 /* stored.c and paths.c. An open sets the file's handle if it succeeds. */
 int open_stored(struct file *file, MPI_Comm comm, const char *name, MPI_Info info, enum clobber);
@@ -74,11 +90,17 @@ int delete_path(const char *path, MPI_Info info);
 int before_access(struct file *file, struct transfer transfer, const int64_t *size);
 int after_change(struct file *file, int code);
 
+void start_watch(struct watch *watch);
+void end_watch(struct watch *watch);
+
 /* job.c */
 
+/* Called as soon as MPI has started. */
+void enter_job(void);
 /* Collective. A random name that the job's processes share, or zero if MPI cannot give them one. */
 uint64_t job_name(MPI_Comm comm);
-uint64_t random_name(void);
+/* A random name that this process keeps. */
+uint64_t process_name(void);
 /* Whether `comm` has every rank of MPI_COMM_WORLD. */
 bool is_whole_job(MPI_Comm comm);
 /* Collective over such a `comm`. From then on the job has a name, and is known to have this library

@@ -1,8 +1,6 @@
 /* Opening and closing a file of the store. */
 #include "shim.h"
 
-#include <stdatomic.h>
-
 static struct mode read_mode(int bits, enum clobber clobber) {
     int access = bits & (MPI_MODE_RDONLY | MPI_MODE_WRONLY | MPI_MODE_RDWR);
     bool is_valid = access == MPI_MODE_WRONLY || access == MPI_MODE_RDWR ||
@@ -25,17 +23,6 @@ static bool on_all_ranks(MPI_Comm comm, int holds) {
     return holds;
 }
 
-/* The job's name. Without one, only the opens that this process leads find each other. */
-static uint64_t name_for_drafts(MPI_Comm comm) {
-    static _Atomic uint64_t own_name;
-    uint64_t name = job_name(comm);
-    if (name) return name;
-    atomic_compare_exchange_strong(&own_name, &name, random_name());
-    name = own_name;
-    PMPI_Bcast(&name, 1, MPI_UINT64_T, 0, comm);
-    return name;
-}
-
 /* Fills in a file that has its communicator and its stand-in. */
 static int open_core(struct file *file, const char *name, enum clobber clobber) {
     int rank, size, threads;
@@ -46,7 +33,9 @@ static int open_core(struct file *file, const char *name, enum clobber clobber) 
     struct comm comm = {MPI_Comm_c2f(file->comm), rank, size};
     struct mode mode = read_mode(file->mode, clobber);
     mode.has_collective_barriers = file->has_collective_barriers;
-    mode.job = name_for_drafts(file->comm);
+    /* In a job with no name, only the opens that one process leads find each other. */
+    mode.job = file->job ?: process_name();
+    if (!file->job) PMPI_Bcast(&mode.job, 1, MPI_UINT64_T, 0, file->comm);
     return mpi_class(core_open(comm, name, mode, &file->core));
 }
 

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::ffi::{CStr, CString, OsStr, c_char, c_int, c_void};
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::sync::LazyLock;
 
 use parking_lot::Mutex;
@@ -98,6 +99,11 @@ struct FoundRoute {
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn read_routes() {
+    LazyLock::force(&ROUTES);
+}
+
+#[unsafe(no_mangle)]
 unsafe extern "C" fn find_route(path: *const c_char, found: &mut FoundRoute) {
     // SAFETY: the shim passes a terminated string.
     let path = unsafe { CStr::from_ptr(path) };
@@ -137,7 +143,9 @@ unsafe extern "C" fn path_open(
             sheaf_paths::open(comm.into(), &place, request, &mut native).map_err(translate)?;
         for leftover in opened.leftovers {
             let leftover = leftover.display();
-            say_once(format!("a job has written to {place}, and not closed it: see {leftover}"));
+            say_once(format!(
+                "a job has not closed {place}. What it wrote, if anything, is in {leftover}"
+            ));
         }
         say_unprotected(&place, opened.obstacle);
         *handle = opened.handle.map(|handle| Box::new(handle.into()));
@@ -148,6 +156,14 @@ unsafe extern "C" fn path_open(
 #[unsafe(no_mangle)]
 extern "C" fn path_draft(handle: &Handle) -> u64 {
     handle.lock().draft()
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn path_identify(handle: &Handle, device: &mut u64, inode: &mut u64) {
+    if let Ok(found) = std::fs::metadata(handle.lock().draft_path()) {
+        *device = found.dev();
+        *inode = found.ino();
+    }
 }
 
 #[unsafe(no_mangle)]
@@ -177,8 +193,8 @@ extern "C" fn path_after(handle: &Handle, was_refused: bool, has_failed: bool) {
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn path_needs_sync(handle: &Handle, comm: MpiComm) -> bool {
-    handle.lock().needs_sync(comm.into())
+extern "C" fn path_needs_sync(handle: &Handle, comm: MpiComm, ending: Ending) -> bool {
+    handle.lock().needs_sync(comm.into(), ending)
 }
 
 #[unsafe(no_mangle)]

@@ -33,6 +33,11 @@ class LocalFiles(Rig):
             self.assertEqual(self.local.read_text(), PRECIOUS, step)
             self.assertEqual(self.checkpoints(), kept)
 
+    def test_a_program_with_pnetcdf_in_it_cannot_remove_the_local_file_by_stepping_over_the_prefix(self):
+        client = self.compile("mpicc.openmpi", "pnetcdf_create.c", "-l:libpnetcdf.a")
+        self.assertEqual(self.pnetcdf(client, "sheaf:out", "unlink"), ["NC_EFILE"])
+        self.assertEqual(self.local.read_text(), PRECIOUS)
+
     def test_pnetcdf_still_clobbers_a_local_file_that_it_is_asked_to(self):
         for library in ["-lpnetcdf", "-l:libpnetcdf.a"]:
             client = self.compile("mpicc.openmpi", "pnetcdf_create.c", library)

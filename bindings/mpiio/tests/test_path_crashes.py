@@ -22,6 +22,7 @@ class Trial:
     def __init__(self, rig, mpi, trap, arguments):
         self.rig, self.dir = rig, rig.dir / trap.replace(" ", "-")
         self.dir.mkdir()
+        self.step = int(trap.split()[1])
         self.file, self.log = self.dir / "file", self.dir.with_suffix(".log")
         self.file.write_bytes(OLD)
         settings = [f"LD_PRELOAD={library(mpi)}:{rig.dir}/trap.so", f"TRAP={trap}"]
@@ -118,6 +119,9 @@ class Updates(Trials):
             found, before = self.survivor(trial), trial.file.read_bytes()
             self.assertTrue(self.other_job(trial))
             self.assert_holds(trial, b"bb" + before[2:])
+            # A draft that has no bytes yet is spared once, in case its job is alive and opening it.
+            if list(trial.dir.glob("sheaf-incomplete/.file/*.spent")):
+                self.assertTrue(self.other_job(trial))
             self.assertEqual(os.listdir(trial.dir), ["file"])
             return found
 
@@ -142,7 +146,8 @@ class Updates(Trials):
                 os.kill(int(trial.calls()[-1][2]), signal.SIGCONT)
             # MPICH's mpiexec fails if its input ends just as the job does, so that is kept open.
             with open(os.dup(trial.job.stdin.fileno()), "w"):
-                (outcome,) = set(self.finish(trial.job).split())
+                (outcome,), said = self.said(trial.job)
+            self.assertIn(outcome, ["success", "in-use"], (trial.dir, said))
             expected = {"success": UPDATED, "in-use": OLD}[outcome]
             self.assert_holds(trial, b"bb" + expected[2:])
             self.assertEqual(os.listdir(trial.dir), ["file"], trial.dir)
@@ -159,7 +164,15 @@ class Updates(Trials):
     def test_a_call_is_stale_or_acts_and_fails_or_is_sent_twice(self):
         self.compile("mpicc.mpich", "path_writer.c")
         for action in ["stale", "late", "twice"]:
-            self.at_each_step("mpich", 0, action, UPDATE, self.outcome)
+            self.at_each_step("mpich", 1, action, UPDATE, self.outcome)
+            self.at_each_step("mpich", 0, action, UPDATE, lambda it: self.outlasts(it, action))
+
+    def outlasts(self, trial, action):
+        """Only a write or a sync that reports an error may fail the job."""
+        outcome = self.outcome(trial)
+        call = trial.calls()[trial.step][0]
+        if action == "twice" or call in ["mkdir", "rmdir", "unlink", "symlink", "linkat", "rename"]:
+            self.assertEqual(outcome, "success", trial.dir)
 
     def test_empty_directories_are_removed_at_any_moment(self):
         self.compile("mpicc.mpich", "path_writer.c")

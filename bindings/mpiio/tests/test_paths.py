@@ -5,6 +5,7 @@ import signal
 import struct
 import subprocess
 import sys
+from array import array
 
 from rig import LAUNCH, MPIS, TIMEOUT, Rig, library
 
@@ -65,12 +66,39 @@ class Clients(PathRig):
         for mpi in MPIS:
             self.job(mpi, 4, self.compile(f"mpicc.{mpi}", "path_handles.c"))
             self.assertEqual(self.leftovers(), [])
-            self.succeeds("rm", "each", "last", "seen", "kept", "header")
+            self.succeeds("rm", "each", "last", "seen", "kept", "header", "deferred")
 
     def test_each_kind_of_call_can_be_the_first_on_a_file_that_exists(self):
         for mpi in MPIS:
             self.job(mpi, 4, self.compile(f"mpicc.{mpi}", "first_access.c"))
             self.assertEqual(self.leftovers(), [])
+
+    def test_nonblocking_calls_of_tiny_pieces_by_five_ranks(self):
+        if self.mounts:
+            self.skipTest("OMPIO makes a request for each piece, and MPICH's own takes minutes")
+        for mpi in MPIS:
+            self.job(mpi, 5, self.compile(f"mpicc.{mpi}", "columns.c"), mpi, 300000)
+            self.assertTrue((self.dir / mpi).read_bytes() == array("q", range(1500000)).tobytes())
+
+    def test_the_rarer_calls_in_fortran(self):
+        """MPICH fails this by itself."""
+        self.job("openmpi", 4, self.compile("mpifort.openmpi", "rules.f90"), "with-")
+        self.assertEqual((self.dir / "with-fortran").read_bytes(), struct.pack(">4i", *range(4)))
+
+    def test_threads_that_open_at_once_and_more_files_than_half_of_mpichs_communicators(self):
+        self.job("openmpi", 2, self.compile("mpicc.openmpi", "many_opens.c", "-pthread"), "threads")
+        if not self.mounts:
+            self.job("mpich", 2, self.compile("mpicc.mpich", "many_opens.c", "-pthread"), "files")
+        self.assertEqual(self.leftovers(), [])
+
+    def test_a_write_that_finds_no_room_is_never_committed_whatever_mpi_reports(self):
+        for mpi in MPIS:
+            client = self.compile(f"mpicc.{mpi}", "no_room.c")
+            # OMPIO crashes by itself when a nonblocking write fails.
+            for how in ["alone", "together"] + ["nonblocking"] * (mpi == "mpich"):
+                (self.dir / "state").write_text("before")
+                self.assertEqual(self.job(mpi, 1, client, how), "the close failed\n", (mpi, how))
+                self.assertEqual((self.dir / "state").read_text(), "before")
 
     def test_fortran(self):
         for mpi in MPIS:
@@ -335,6 +363,19 @@ class Settings(Writers):
             (line,) = self.lines("sh", "-c", unset, "sh")
             self.assertIn(counted, line)
 
+    def test_a_rank_without_the_setting_follows_a_file_that_it_has_open(self):
+        script = """if True:
+            from mpi4py import MPI
+            world = MPI.COMM_WORLD
+            shared = MPI.File.Open(world, "state", MPI.MODE_RDWR)
+            shared.Set_size(0)
+            own = MPI.File.Open(MPI.COMM_SELF, "state", MPI.MODE_RDWR)
+            own.Write_at(world.rank, b"n"), own.Close(), shared.Close()"""
+        self.file.write_text("before")
+        unset = '[ $OMPI_COMM_WORLD_RANK = 1 ] && unset SHEAF_PATHS; exec "$@"'
+        self.job("openmpi", 2, "sh", "-c", unset, "sh", sys.executable, "-c", script)
+        self.assertEqual(self.file.read_text(), "nn")
+
     def test_a_file_that_cannot_be_protected_is_left_to_mpi_with_one_notice(self):
         (self.dir / "sheaf-incomplete").symlink_to(self.dir / "elsewhere", target_is_directory=True)
         (self.dir / "elsewhere").mkdir()
@@ -343,7 +384,8 @@ class Settings(Writers):
         self.assertEqual(counts, "sheaf: 0 files committed, 1 left to MPI")
         self.assertEqual(os.listdir(self.dir / "elsewhere"), [])
         (self.dir / "sheaf-incomplete").unlink()
-        self.assertIn("is left to MPI", self.lines(path="n" * 240)[0])
+        for length in [228, 240]:
+            self.assertIn("is left to MPI", self.lines(path="n" * length)[0])
 
     def test_in_a_coupled_run_one_program_may_load_the_layer(self):
         """Its ranks each open the file alone. The other program takes any message for its own."""
@@ -362,9 +404,10 @@ class Settings(Writers):
         self.eventually("the name server listened", is_up)
         writer = ["env", "APART=1", f"LD_PRELOAD={library('mpich')}", self.client, "state"]
         launch = ["mpiexec.mpich", "-nameserver", address, "-n", 2]
-        dead = self.start(*launch, "env", "WAIT=1", "SYNC=1", *writer, "x", 0, 8)
+        # In each job, a rank opens the file that does not in the other.
+        dead = self.start(*launch, "env", "WAIT=1", "SYNC=1", "ONLY=0", *writer, "x", 0, 8)
         os.kill(int(dead.stdout.readline()), signal.SIGKILL)
         dead.wait()
-        outcomes, said = self.said(self.start(*launch, *writer, "b", 0, 2))
-        self.assertEqual((outcomes, self.file.read_text()), ({"success"}, "bb"))
+        outcomes, said = self.said(self.start(*launch, "env", "ONLY=1", *writer, "b", 0, 2))
+        self.assertEqual((outcomes, self.file.read_text()), ({"success"}, "\0b"))
         self.assertIn("SHEAF_EVERY_RANK", "".join(said))

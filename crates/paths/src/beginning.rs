@@ -2,7 +2,9 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 
 use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags, accessat, statvfs, statx};
 use sheaf_core::comm::Comm;
@@ -74,9 +76,13 @@ fn has_descriptor(place: &Place) -> bool {
     let identity = |path| fs::metadata(path).ok().map(|found| (found.dev(), found.ino()));
     descriptors.any(|entry| {
         let Ok(link) = entry.map(|entry| entry.path()) else { return true };
-        // The name comes first, since asking about a file on some other mount could hang.
-        fs::read_link(&link).is_ok_and(|target| target.file_name() == Some(place.name()))
-            && identity(link) == identity(place.file.clone())
+        // The name comes first, since asking about a file on some other mount could hang. A
+        // descriptor shows as deleted once its name has been renamed over, even if it is back.
+        let may_be_it = |target: PathBuf| {
+            target.file_name() == Some(place.name())
+                || target.as_os_str().as_bytes().ends_with(b" (deleted)")
+        };
+        fs::read_link(&link).is_ok_and(may_be_it) && identity(link) == identity(place.file.clone())
     })
 }
 
@@ -89,6 +95,12 @@ pub fn find_obstacle(place: &Place, request: Request, survey: Survey) -> Option<
     if found.is_ok_and(|found| found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)) {
         return Some("it is a mount point, which cannot be replaced".into());
     }
+    if !place.has_usable_draft_path() {
+        return Some("the path of a draft would be too long for MPI, or have a colon".into());
+    }
+    if let Err(error) = File::open(place.dir()) {
+        return Some(format!("its directory cannot be opened in order to sync it: {error}"));
+    }
     if request.job == 0 {
         let why = "only some ranks open it, and this MPI has no name service through which they \
                    could find the others. If all ranks load Sheaf, set SHEAF_EVERY_RANK=1";
@@ -98,24 +110,27 @@ pub fn find_obstacle(place: &Place, request: Request, survey: Survey) -> Option<
     (!survey.has_one_client && !is_coherent(place.dir())).then(|| why.into())
 }
 
+fn room_beside(place: &Place) -> io::Result<u64> {
+    let space = statvfs(place.dir())?;
+    // Some file systems do not know their size, and give zero.
+    Ok(if space.f_blocks == 0 { u64::MAX } else { space.f_bavail.saturating_mul(space.f_frsize) })
+}
+
 /// Makes a draft with no handles yet. Gives `None` if MPI is going to refuse the open.
 pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Option<Draft>> {
     let old = insist(|| if_present(fs::symlink_metadata(&place.file)))?;
     let kept = old.as_ref().filter(|_| request.clobber != Clobber::Remove);
     let is_writable = || accessat(CWD, &place.file, Access::WRITE_OK, AtFlags::EACCESS);
     match kept {
-        Some(_) if request.is_exclusive => return Ok(None),
+        _ if request.is_exclusive && (kept.is_some() || place.link.is_some()) => return Ok(None),
         Some(_) => insist(|| Ok(is_writable()?))?,
         None if !request.creates => return Ok(None),
         None => {}
     }
-    if let Some(old) = &old {
-        let space = statvfs(place.dir())?;
-        // Some file systems do not know their size, and give zero.
-        let is_known = space.f_blocks > 0;
-        if is_known && space.f_bavail.saturating_mul(space.f_frsize) < old.blocks() * 512 {
-            return Err(io::Error::other("there is no room for it twice"));
-        }
+    let needed = old.as_ref().map_or(0, |old| old.blocks() * 512);
+    let room = if needed > 0 { room_beside(place)? } else { u64::MAX };
+    if room < needed {
+        return Err(io::Error::other("there is no room for it twice"));
     }
 
     let mut draft = Draft {
@@ -123,7 +138,6 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         inode: 0,
         stage: Stage::Apart,
         base: old.as_ref().map(Version::of),
-        inherits: false,
         handles: 0,
         has_orphaned_changes: false,
         is_spoiled: false,
@@ -131,10 +145,10 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
     let path = place.draft(draft.id);
     let mut make = || {
         // The note comes first. A draft without one would never be named or removed.
-        insist(|| File::create(place.note(draft.id, Note::Unsynced)))?;
+        insist(|| File::create(place.note(draft.id, Note::Blank)))?;
         if !is_coherent(place.dir()) {
             // A commit needs a hard link across directories, which some file systems refuse.
-            fs::hard_link(place.note(draft.id, Note::Unsynced), &path)?;
+            fs::hard_link(place.note(draft.id, Note::Blank), &path)?;
             remove(&path)?;
         }
         let Some(old) = kept else { return Ok(()) };
@@ -146,7 +160,9 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
             // file, so no program can count on those then.
             false => request.clobber == Clobber::Nothing,
         };
-        let may_be_new = !needs_inode && old.nlink() == 1 && can_take_owner(old);
+        // If others take the room for the copy, only a draft that is the file itself can carry on.
+        let has_room = room / 2 >= needed;
+        let may_be_new = !needs_inode && has_room && old.nlink() == 1 && can_take_owner(old);
         if may_be_new && File::open(&place.file).and_then(|old| make_file_like(&path, &old)).is_ok()
         {
             draft.stage = Stage::Hollow;

@@ -12,7 +12,7 @@ use std::path::Path;
 use sheaf_core::comm::Comm;
 
 use crate::copy::{Copy, copy_share};
-use crate::error::{ErrorKind, Result, if_present, insist};
+use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::place::{Place, Version, remove, sync_dir};
 use crate::record::{Access, Draft, Locked, Record, Stage};
 use crate::rivals::{self, conflict};
@@ -36,7 +36,7 @@ pub enum Changes {
     None,
     Synced,
     /// They must not be committed, for this reason.
-    Flawed(&'static str),
+    Flawed(ErrorKind, &'static str),
 }
 
 /// Takes a handle out of the `job`'s draft `id`. Says whether that has replaced the file.
@@ -53,10 +53,14 @@ pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes)
         // A close that has failed must not be made good, in part, by another handle's.
         draft.is_spoiled |= outcome.is_err();
         let is_worth_keeping = draft.stage == Stage::Apart && draft.is_spoiled;
-        if draft.handles == 0 && !is_worth_keeping && draft.stage != Stage::InPlace {
+        if draft.handles == 0 && !is_worth_keeping {
             place.remove_draft(id);
         }
         let is_left_to_others = draft.stage == Stage::Apart && changes != Changes::None;
+        let outcome = match (&place.link, ending) {
+            (Some(link), Ending::Delete) => remove(link).map_err(Error::from).and(outcome),
+            _ => outcome,
+        };
         match locked.save() {
             Err(error) if is_left_to_others => outcome.and(Err(error.into())),
             // The commit stands. A record that lacks it only makes the job's later calls fail.
@@ -81,14 +85,14 @@ fn settle(
     let has_changes = changes == Changes::Synced || draft.has_orphaned_changes;
     match (draft.stage, changes) {
         (Stage::Removed, _) => Ok(false),
-        _ if ending == Ending::Delete => {
+        _ if ending == Ending::Delete && place.link.is_none() => {
             discard(place, draft)?;
             remove(&place.file)?;
             Ok(false)
         }
         // The bytes are where they would be without Sheaf, and MPI has reported any failure.
         (Stage::InPlace, _) if ending == Ending::WithOthers => Ok(false),
-        (_, Changes::Flawed(why)) => Err(ErrorKind::Io.because(why)),
+        (_, Changes::Flawed(kind, why)) => Err(kind.because(why)),
         (Stage::InPlace, Changes::Synced) => match place.version()? {
             Some(found) if found.inode != draft.inode => Err(conflict()),
             _ => Ok(false),
@@ -116,16 +120,14 @@ fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
     }
     // MPI syncs only on the ranks that have written, so perhaps not the size and the rights.
     opened.sync_all()?;
-    let is_expected = |found: Option<Version>| match (found, draft.base) {
-        (None, _) => true,
-        (Some(found), Some(base)) if !draft.inherits => found.inode == base.inode,
-        (found, base) => found == base,
-    };
+    let is_expected = |found: Option<Version>| found.is_none() || found == draft.base;
     rivals::replace(place, draft.id, &path, is_expected)?.clear(place, own);
     draft.stage = Stage::InPlace;
     // Until the new name is durable, the draft's may be the only one that a loss of power leaves.
     sync_dir(place.dir())?;
-    place.remove_draft(draft.id);
+    if draft.handles > 0 {
+        place.note_in_place(draft.id);
+    }
     Ok(())
 }
 
@@ -153,7 +155,8 @@ pub fn discard(place: &Place, draft: &mut Draft) -> Result<()> {
 /// If either could not be removed.
 pub fn delete(place: &Place, job: u64) -> Result<bool> {
     let delete = || -> Result<bool> {
-        if !Record::may_exist(place, job) {
+        // Removing a symbolic link leaves the file that it leads to as it is.
+        if place.link.is_some() || !Record::may_exist(place, job) {
             return Ok(false);
         }
         let mut locked = Locked::take(place, job)?;

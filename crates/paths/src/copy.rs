@@ -66,7 +66,9 @@ impl Copy {
 
     /// Follows the ranks' shares. Afterwards the draft and the file are apart.
     pub fn finish(self, place: &Place, draft: &mut Draft) -> Result<()> {
-        draft.inherits = self.kept > 0;
+        if !place.change_note(draft.id, Note::Blank, Note::Unsynced)? {
+            return Err(conflict());
+        }
         if draft.stage == Stage::Hollow {
             // The ranks opened the file by its name, which may have changed hands meanwhile.
             let is_whole = self.kept == 0 || place.version()? == draft.base;

@@ -2,11 +2,13 @@
 //!
 //! Invariant: MPI changes a draft only once that is apart from the file, or has been committed.
 
+use std::path::PathBuf;
+
 use sheaf_core::comm::Comm;
 
 use crate::closing::{self, Changes, Ending};
 use crate::copy::{Copy, copy_share};
-use crate::error::{ErrorKind, Result};
+use crate::error::{Error, ErrorKind, Result};
 use crate::place::{Note, Place, Version, remove};
 use crate::record::{Access, Locked, Record, Stage, Wait};
 use crate::rivals::{self, conflict};
@@ -24,7 +26,8 @@ pub struct Handle {
     agreed_stage: Stage,
     has_changed: bool,
     is_unsynced: bool,
-    has_lost_write: bool,
+    /// Why a change has failed, if one has.
+    loss: Option<ErrorKind>,
     /// Whether the draft has been left without the file's tail, for a resize that is yet to be made.
     has_cut_early: bool,
     is_kept_for_user: bool,
@@ -43,7 +46,7 @@ impl Handle {
             agreed_stage: stage,
             has_changed: false,
             is_unsynced: false,
-            has_lost_write: false,
+            loss: None,
             has_cut_early: false,
             is_kept_for_user: false,
             obstacle: None,
@@ -58,6 +61,11 @@ impl Handle {
     /// The file.
     pub fn place(&self) -> &Place {
         &self.place
+    }
+
+    /// Where the draft is.
+    pub fn draft_path(&self) -> PathBuf {
+        self.place.draft(self.draft)
     }
 
     /// A number that all the job's handles on this draft have, and no others.
@@ -81,7 +89,10 @@ impl Handle {
             match comm.max_each([differs.into(), size, !size]) {
                 // Some libraries set the size that the file has, at every close.
                 [0, ..] => return Ok(()),
-                [_, largest, not_least] if largest != !not_least => access = Access::Write,
+                // MPI is going to refuse these.
+                [_, largest, not_least] if largest != !not_least || largest > i64::MAX as u64 => {
+                    access = Access::Write;
+                }
                 _ => {}
             }
         }
@@ -96,7 +107,9 @@ impl Handle {
             None if !self.stage.allows(access) => self.separate(Comm::ALONE, access),
             _ => Ok(()),
         };
-        self.has_lost_write |= changes && ready.is_err();
+        if changes && let Err(error) = &ready {
+            self.loss = Some(error.kind);
+        }
         ready.map_err(|error| error.explained(|why| format!("cannot use {}: {why}", self.place)))
     }
 
@@ -104,7 +117,9 @@ impl Handle {
     /// changed nothing. One that `has_failed` in the file system may have been made in part.
     pub fn after(&mut self, was_refused: bool, has_failed: bool) {
         let has_cut_early = std::mem::take(&mut self.has_cut_early);
-        self.has_lost_write |= self.writes && (has_failed || (was_refused && has_cut_early));
+        if self.writes && (has_failed || (was_refused && has_cut_early)) {
+            self.loss.get_or_insert(ErrorKind::Io);
+        }
     }
 
     /// Copies the file, so that the draft and the file are apart, unless another process has done so.
@@ -155,8 +170,10 @@ impl Handle {
             };
             let stage = draft.stage;
             locked.save()?;
-            if stage != Stage::Apart {
-                place.remove_draft(self.draft);
+            match stage {
+                Stage::InPlace => place.note_in_place(self.draft),
+                Stage::Removed => place.remove_draft(self.draft),
+                _ => {}
             }
             Ok([stage as u64])
         })?;
@@ -181,10 +198,10 @@ impl Handle {
         }
     }
 
-    /// Whether MPI must sync before the close, because some rank has changed the draft since the
-    /// last sync.
-    pub fn needs_sync(&self, comm: Comm) -> bool {
-        comm.any(self.is_unsynced)
+    /// Whether MPI must sync before a close with this `ending`.
+    pub fn needs_sync(&self, comm: Comm, ending: Ending) -> bool {
+        let is_doomed = ending == Ending::Delete && self.place.link.is_none();
+        comm.any(self.is_unsynced && !is_doomed)
     }
 
     /// Notes that MPI has synced this rank's changes, as a part of the close.
@@ -220,12 +237,12 @@ impl Handle {
     /// # Errors
     /// If a change through this handle is not at the file's name, or may not outlast a loss of power.
     pub fn end(self, comm: Comm, ending: Ending) -> Result<bool> {
-        let [has_changed, has_lost_write, is_unsynced] =
-            comm.any_each([self.has_changed, self.has_lost_write, self.is_unsynced]);
-        let changes = if has_lost_write {
-            Changes::Flawed("a write or a sync has failed")
+        let [has_changed, is_unsynced] = comm.any_each([self.has_changed, self.is_unsynced]);
+        let loss = comm.agree(self.loss.map_or(Ok(()), |kind| Err(kind.because(""))));
+        let changes = if let Err(Error { kind, .. }) = loss {
+            Changes::Flawed(kind, "a write or a sync has failed")
         } else if is_unsynced {
-            Changes::Flawed("it was still open at MPI_Finalize, and was not synced")
+            Changes::Flawed(ErrorKind::Io, "it was still open at MPI_Finalize, and was not synced")
         } else if has_changed {
             Changes::Synced
         } else {

@@ -9,11 +9,11 @@ use sheaf_core::comm::Comm;
 
 use crate::beginning::{Clobber, Request, Survey, begin, find_obstacle};
 use crate::closing::discard;
-use crate::error::{Error, Result, insist};
+use crate::error::{Error, ErrorKind, Result, insist};
 use crate::handle::Handle;
-use crate::place::{Place, remove};
+use crate::place::{Note, Place, remove};
 use crate::record::{Draft, Locked, Record, Stage};
-use crate::rivals;
+use crate::rivals::{self, conflict};
 
 /// How often an open for reading starts again because the job changed the file's inode meanwhile.
 const MOST_REOPENS: u32 = 3;
@@ -102,8 +102,7 @@ fn open_once(comm: Comm, place: &Place, request: Request, mpi: &mut dyn MpiFile)
 
     if id != 0 {
         let stage = Stage::ALL[stage as usize];
-        let path = (stage != Stage::InPlace).then(|| place.draft_for_mpi(id));
-        let is_open = !comm.any(!mpi.open(path.as_deref(), true));
+        let is_open = !comm.any(!mpi.open(Some(&place.draft_for_mpi(id)), true));
         let entered = comm.lead(|| {
             let plan = plan.take().expect("the leader has a plan");
             plan.conclude(place, is_open)
@@ -119,8 +118,9 @@ fn open_once(comm: Comm, place: &Place, request: Request, mpi: &mut dyn MpiFile)
             Err(_) if is_open => mpi.close(),
             _ => {}
         }
-        // The file itself must not be opened in place of a draft that other handles are writing.
-        if is_new == 0 {
+        // The file itself must not be opened in place of a draft that other handles are writing, or
+        // that has lost to a rival.
+        if is_new == 0 || entered.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict) {
             return entered.map(|()| opened);
         }
         let why = entered.err().and_then(|error| error.message);
@@ -177,6 +177,8 @@ fn decide(place: &Place, request: Request, survey: Survey) -> Result<Decision> {
     }
     Ok(match begin(place, request, survey) {
         Ok(Some(draft)) => Decision::Use(Plan { locked, draft, is_new: true }),
+        // A job that has lost to a rival must not go on to write over the winner in place.
+        _ if !locked.is_held() => return Err(conflict()),
         Ok(None) => Decision::LeaveToMpi(None),
         Err(error) => Decision::LeaveToMpi(Some(error.to_string())),
     })
@@ -189,12 +191,15 @@ impl Plan {
         let id = draft.id;
         let enter = || {
             if draft.is_unborn() {
+                if !place.change_note(id, Note::Blank, Note::Unsynced)? {
+                    return Err(conflict());
+                }
                 draft.inode = insist(|| fs::symlink_metadata(place.draft(id)))?.ino();
             }
             draft.handles += 1;
             locked.record.drafts.retain(|other| other.id != id);
             locked.record.drafts.push(draft);
-            locked.save()
+            Ok(locked.save()?)
         };
         let entered = is_open.then(enter);
         if is_new && !matches!(entered, Some(Ok(()))) {
@@ -202,8 +207,11 @@ impl Plan {
             // A save that has failed may have been made all the same.
             locked.record.drafts.retain(|other| other.id != id);
             locked.save().ok();
+            if !locked.is_held() {
+                return Err(conflict());
+            }
         }
-        Ok(entered.unwrap_or(Ok(()))?)
+        entered.unwrap_or(Ok(()))
     }
 }
 

@@ -8,12 +8,13 @@ use std::path::Path;
 
 use rustix::fs::{OFlags, XattrFlags, fgetxattr, flistxattr, fremovexattr, fsetxattr};
 use rustix::io::Errno;
-use rustix::process::geteuid;
+use rustix::process::{getegid, geteuid, getgroups};
 
 /// The most that Linux allows for the value of an extended attribute, or for a list of their names.
 const LARGEST_ATTRIBUTE: usize = 64 << 10;
 const ACCESS_LIST: &CStr = c"system.posix_acl_access";
 const STICKY: u32 = 0o1000;
+const SET_GROUP: u32 = 0o2000;
 const WRITABLE_BY_OTHERS: u32 = 0o022;
 
 /// Makes `dir`, unless it exists, so that just those may change it who may replace a file in `model`.
@@ -36,13 +37,20 @@ pub fn make_dir_like(dir: &Path, model: &Path) -> io::Result<()> {
         return Err(io::Error::new(ErrorKind::PermissionDenied, why));
     }
     // Where this fails, the directory stays this user's alone. Others then leave their files to MPI.
-    let is_shared = wanted.mode() & WRITABLE_BY_OTHERS != 0 && !is_sticky;
-    if is_shared || wanted.uid() != geteuid().as_raw() && !is_sticky {
+    let is_shared = wanted.mode() & WRITABLE_BY_OTHERS != 0 || wanted.uid() != geteuid().as_raw();
+    // A chmod by an outsider would clear the bit by which new files get the directory's group.
+    let keeps_group = wanted.mode() & SET_GROUP == 0 || is_member(wanted.gid());
+    if is_shared && !is_sticky && keeps_group {
         let made =
             File::options().read(true).custom_flags(OFlags::NOFOLLOW.bits() as i32).open(dir);
         made.and_then(|made| copy_rights(&File::open(model)?, &made)).ok();
     }
     Ok(())
+}
+
+fn is_member(group: u32) -> bool {
+    let groups = getgroups().unwrap_or_default().into_iter().chain([getegid()]);
+    geteuid().is_root() || groups.map(|own| own.as_raw()).any(|own| own == group)
 }
 
 /// Gives `to` the group, access control list and mode of `from`, and the owner if this user may.

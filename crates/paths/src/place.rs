@@ -3,7 +3,9 @@
 //! | in `D/sheaf-incomplete/` | is |
 //! | --- | --- |
 //! | `NAME.DRAFT` | the draft, which MPI has open |
-//! | `.NAME/DRAFT.unsynced` or `.synced` | an empty file, which says whether the draft was ever synced |
+//! | `.NAME/DRAFT.blank` | an empty file: the draft's *note*, while the draft has no bytes of its own |
+//! | `.NAME/DRAFT.unsynced`, then `.synced` | the note, once it has |
+//! | `.NAME/DRAFT.spent` | the note, once the draft has become the file, or a blank one has lost to a rival |
 //! | `.NAME/DRAFT.next` | what is about to be renamed to `D/NAME` |
 //! | `.NAME/DRAFT.copy` | a copy of the previous version that is being made |
 //! | `.NAME/JOB.record`, `.lock` and `.new` | the job's [record](crate::record) |
@@ -30,11 +32,18 @@ const DRIVERS: [&str; 8] =
 /// The most symbolic links that are followed for one path. Linux has the same limit.
 const MOST_LINKS: usize = 40;
 
+/// The longest name in a directory, and the longest path that fits OMPIO's buffers.
+const LONGEST_FOR_MPI: usize = 255;
+/// The most that an MPI adds to a file's name, for its shared pointer or its locks.
+const ROOM_FOR_MPI: usize = 32;
+
 /// The kinds of name in a file's hidden directory.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Note {
+    Blank,
     Unsynced,
     Synced,
+    Spent,
     Next,
     Copy,
     Record,
@@ -42,9 +51,11 @@ pub(crate) enum Note {
     NewRecord,
 }
 
-const SUFFIXES: [(Note, &str); 7] = [
+const SUFFIXES: [(Note, &str); 9] = [
+    (Note::Blank, "blank"),
     (Note::Unsynced, "unsynced"),
     (Note::Synced, "synced"),
+    (Note::Spent, "spent"),
     (Note::Next, "next"),
     (Note::Copy, "copy"),
     (Note::Record, "record"),
@@ -76,6 +87,8 @@ impl Version {
 pub struct Place {
     /// Absolute, since the program may change its directory. The last component is no link.
     pub(crate) file: PathBuf,
+    /// The program's own path, if that is a symbolic link.
+    pub(crate) link: Option<PathBuf>,
     /// The file's directory as MPI is to be given it: with the program's prefix, and relative if the
     /// program's path was. ROMIO refuses an absolute path if the working directory has a colon.
     dir_for_mpi: OsString,
@@ -85,7 +98,12 @@ impl Place {
     /// Where a program's `path` leads. It is `None` for a loop of links, or if it names no file.
     pub fn of(path: &[u8]) -> Option<Self> {
         let (driver, bare) = Self::split_driver(path);
-        let mut target = PathBuf::from(OsStr::from_bytes(bare));
+        let given = Path::new(OsStr::from_bytes(bare));
+        // In a sticky directory the kernel refuses to follow a stranger's link, and so must we.
+        if fs::metadata(given).is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied) {
+            return None;
+        }
+        let mut target = given.to_owned();
         for _ in 0..MOST_LINKS {
             let dir = target.parent().filter(|_| target.file_name().is_some())?;
             match fs::read_link(&target) {
@@ -93,7 +111,9 @@ impl Place {
                 Err(_) => {
                     let mut dir_for_mpi = OsString::from(driver);
                     dir_for_mpi.push(dir.join(""));
-                    return Some(Self { file: std::path::absolute(&target).ok()?, dir_for_mpi });
+                    let file = std::path::absolute(&target).ok()?;
+                    let link = std::path::absolute(given).ok().filter(|given| *given != file);
+                    return Some(Self { file, link, dir_for_mpi });
                 }
             }
         }
@@ -141,6 +161,20 @@ impl Place {
         path
     }
 
+    /// Whether MPI can be trusted with a draft's path. It makes files of its own beside the draft, with
+    /// longer names. OMPIO overruns a buffer with a long path, and ROMIO takes a colon for a prefix.
+    pub(crate) fn has_usable_draft_path(&self) -> bool {
+        let path = self.draft_for_mpi(0);
+        let (_, bare) = Self::split_driver(path.as_bytes());
+        // A path that was too long anyway shows that this MPI can cope.
+        let given = self.dir_for_mpi.len() + self.name().len();
+        let becomes_too_long =
+            given < LONGEST_FOR_MPI && path.len() + ROOM_FOR_MPI > LONGEST_FOR_MPI;
+        let gains_colon = self.link.is_some() && bare.contains(&b':');
+        let name = self.draft(0).file_name().map_or(0, OsStr::len);
+        name + ROOM_FOR_MPI <= LONGEST_FOR_MPI && !becomes_too_long && !gains_colon
+    }
+
     pub(crate) fn note(&self, number: u64, note: Note) -> PathBuf {
         let (_, suffix) = SUFFIXES[note as usize];
         self.hidden_dir().join(format!("{number:016x}.{suffix}"))
@@ -183,9 +217,27 @@ impl Place {
     /// Removes a draft's names. Its note goes last, so that what a crash leaves can still be found.
     pub(crate) fn remove_draft(&self, draft: u64) {
         remove(&self.draft(draft)).ok();
-        if let Ok(None) = if_present(fs::remove_file(self.note(draft, Note::Unsynced))) {
-            remove(&self.note(draft, Note::Synced)).ok();
+        // In the order in which a note is renamed, so that none is missed.
+        for note in [Note::Blank, Note::Unsynced, Note::Synced, Note::Spent] {
+            if let Ok(Some(())) = insist(|| if_present(fs::remove_file(self.note(draft, note)))) {
+                break;
+            }
         }
+    }
+
+    /// Notes that a draft has become the file. It keeps its name for the handles that are still open,
+    /// because ROMIO may put off opening it on some ranks.
+    pub(crate) fn note_in_place(&self, draft: u64) {
+        for from in [Note::Blank, Note::Unsynced, Note::Synced] {
+            self.change_note(draft, from, Note::Spent).ok();
+        }
+    }
+
+    /// Renames a draft's note, and says whether it is `to` now. If not, a rival has taken it.
+    pub(crate) fn change_note(&self, draft: u64, from: Note, to: Note) -> io::Result<bool> {
+        let new = self.note(draft, to);
+        let rename = || if_present(fs::rename(self.note(draft, from), &new));
+        Ok(insist(rename)?.is_some() || Version::at(&new)?.is_some())
     }
 }
 

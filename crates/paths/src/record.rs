@@ -6,9 +6,9 @@
 //!   never broken, and no other job ever waits for it.
 //! - A draft is in the record for as long as any handle is open on it.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{FileExt, symlink};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -68,8 +68,6 @@ pub struct Draft {
     pub stage: Stage,
     /// What a commit expects to replace.
     pub base: Option<Version>,
-    /// Whether the draft has bytes of the base. If so, a change to that in place is a conflict too.
-    pub inherits: bool,
     /// How many opens have it.
     pub handles: u32,
     /// Whether a handle has ended, and has left its changes for another to commit.
@@ -180,6 +178,11 @@ impl Locked {
         Ok(Some(locked))
     }
 
+    /// A rival's commit removes the lock along with a dead job's.
+    pub fn is_held(&self) -> bool {
+        fs::read_link(self.place.note(self.job, Note::Lock)).is_ok_and(|found| found == self.token)
+    }
+
     /// Stores the record. It is not synced, since it means nothing once the job is dead.
     pub fn save(&mut self) -> io::Result<()> {
         self.record.drafts.retain(|draft| draft.handles > 0);
@@ -188,7 +191,10 @@ impl Locked {
             return remove(&path);
         }
         let new = self.place.note(self.job, Note::NewRecord);
-        let write = || fs::write(&new, encode(&self.record)).and_then(|()| fs::rename(&new, &path));
+        let write = || {
+            File::create(&new)?.write_all_at(&encode(&self.record), 0)?;
+            fs::rename(&new, &path)
+        };
         insist(write).inspect_err(|_| _ = remove(&new))
     }
 }

@@ -7,7 +7,7 @@
 //!   rename fails however long its job was paused, or its own check finds the other's file.
 //! - A commit also removes other jobs' `.copy` names before it renames. Those may be of this very inode,
 //!   from before it was changed, and the check of the inode would let them take its place.
-//! - A draft of another job is removed only by whoever has removed its `.unsynced` note, and only after
+//! - A draft of another job is removed only by whoever has removed its `.unsynced` or `.spent` note, and only after
 //!   a commit that the draft would conflict with.
 
 use std::fs;
@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 
 use sheaf_core::timeouts;
 
-use crate::error::{Error, ErrorKind, Result, if_present, insist};
+use crate::error::{Error, ErrorKind, Result, if_present};
 use crate::place::{Note, Place, Version, remove, sync_dir};
 use crate::record::{Record, Wait};
 
@@ -81,8 +81,10 @@ impl Overtaken {
         for (number, note) in self.0.into_iter().filter(|(number, _)| !own.contains(number)) {
             let path = place.note(number, note);
             match note {
+                // Its job may be in MPI's open, which can hang if only some ranks find the draft.
+                Note::Blank => _ = place.change_note(number, Note::Blank, Note::Spent),
                 // If the draft's job is alive and syncs just now, only one of us gets the note.
-                Note::Unsynced => {
+                Note::Unsynced | Note::Spent => {
                     if fs::remove_file(path).is_ok() {
                         remove(&place.draft(number)).ok();
                     }
@@ -98,9 +100,7 @@ impl Overtaken {
 
 /// Makes sure that only the user removes `draft`, and that it outlasts a loss of power.
 pub fn keep_for_user(place: &Place, draft: u64) -> Result<()> {
-    let synced = place.note(draft, Note::Synced);
-    let rename = || if_present(fs::rename(place.note(draft, Note::Unsynced), &synced));
-    if insist(rename)?.is_none() && Version::at(&synced)?.is_none() {
+    if !place.change_note(draft, Note::Unsynced, Note::Synced)? {
         return Err(conflict());
     }
     // Without this, a loss of power could bring the note `.unsynced` back.

@@ -49,8 +49,7 @@ impl Open {
         };
         let mut mpi = Descriptor { path: path.into(), file: None };
         let opened = crate::open(Comm::ALONE, &place, request, &mut mpi)?;
-        // A rival's commit can remove a draft that is being made, and MPI is then given the file.
-        let handle = opened.handle.ok_or_else(crate::rivals::conflict)?;
+        let handle = opened.handle.expect("nothing here is a reason to leave a file to MPI");
         Ok(Self { file: mpi.file.unwrap(), handle })
     }
 

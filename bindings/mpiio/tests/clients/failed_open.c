@@ -16,8 +16,16 @@ int refusing_open(const char *path, int flags, int mode) {
     if (rank != 1 || !strstr(path, "sheaf-incomplete/file."))
         return ((__typeof__(refusing_open) *)dlsym(RTLD_NEXT, "open"))(path, flags, mode);
     static int has_met;
-    if (!has_met++) meet();
+    /* Rank 0 goes on to its close, and has begun that when it next makes a link: to take the lock. */
+    if (!has_met++) meet(), meet();
     return errno = EMFILE, -1;
+}
+
+static int is_closing;
+
+int symlink(const char *text, const char *path) {
+    if (is_closing) is_closing = 0, meet();
+    return ((__typeof__(symlink) *)dlsym(RTLD_NEXT, "symlink"))(text, path);
 }
 
 int main(void) {
@@ -29,6 +37,7 @@ int main(void) {
     meet();
     if (rank == 0) {
         meet();
+        is_closing = 1;
         OK(MPI_File_close(&file));
     } else {
         CHECK(MPI_File_open(MPI_COMM_SELF, "file", mode, MPI_INFO_NULL, &file) != MPI_SUCCESS);

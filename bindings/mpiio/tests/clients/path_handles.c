@@ -66,7 +66,7 @@ static void a_descriptor_that_was_open_before_still_works(MPI_Comm comm, int ope
     FILE *plain = rank == 0 ? fopen("kept", "w") : NULL;
     if (plain) CHECK(fwrite(&(int){1}, 4, 1, plain) == 1 && !fflush(plain));
     MPI_Barrier(WORLD);
-    if (opens) {
+    for (int turn = 0; turn < 2 && opens; turn++) {
         MPI_File file = opened(comm, "kept", MPI_MODE_WRONLY);
         put(file, 4 + 4 * rank, 2);
         OK(MPI_File_close(&file));
@@ -140,6 +140,37 @@ static void modes_and_deleting(void) {
     CHECK(access("gone", F_OK) != 0);
 }
 
+static void deleting_a_link_leaves_its_target(void) {
+    if (rank == 0) OK(symlink("seen", "link"));
+    MPI_Barrier(WORLD);
+    MPI_File file = opened(WORLD, "link", MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE);
+    put(file, 4, 5);
+    OK(MPI_File_close(&file));
+    CHECK(access("link", F_OK) != 0 && peek("seen", 4) == 5);
+    MPI_Barrier(WORLD);
+}
+
+/* With this hint ROMIO opens the file on most ranks only when they first need it. */
+static void a_rank_may_open_after_another_handle_has_committed(void) {
+    MPI_Info info;
+    MPI_File file, own;
+    MPI_Offset size;
+    MPI_Info_create(&info);
+    MPI_Info_set(info, "romio_no_indep_rw", "true");
+    OK(MPI_File_open(WORLD, "deferred", CREATE, info, &file));
+    if (rank == 0) put(own = opened(MPI_COMM_SELF, "deferred", CREATE), 0, 1);
+    if (rank == 0) OK(MPI_File_close(&own));
+    MPI_Barrier(WORLD);
+    OK(MPI_File_get_size(file, &size) || size != 4 || MPI_File_close(&file));
+}
+
+static void a_size_that_is_refused_harms_nothing(void) {
+    MPI_File file = opened(WORLD, "seen", MPI_MODE_RDWR);
+    CHECK(MPI_File_set_size(file, -1) != MPI_SUCCESS);
+    OK(MPI_File_close(&file));
+    CHECK(peek("seen", 4 * MIB) == 10);
+}
+
 static void an_open_that_changes_nothing_leaves_the_very_file(void) {
     struct stat before, after;
     OK(stat("seen", &before));
@@ -161,6 +192,9 @@ int main(void) {
     a_handle_that_stays_open_holds_up_no_commit();
     other_handles_see_synced_writes();
     modes_and_deleting();
+    deleting_a_link_leaves_its_target();
+    a_rank_may_open_after_another_handle_has_committed();
+    a_size_that_is_refused_harms_nothing();
     an_open_that_changes_nothing_leaves_the_very_file();
     return MPI_Finalize();
 }

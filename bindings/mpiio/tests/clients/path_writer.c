@@ -1,6 +1,7 @@
 /* path_writer PATH LETTER START LENGTH: the ranks fill that range with the letter, and say how that
  * went. If WAIT is set, rank 0 first prints its process, and waits for a line before it closes.
- * With SYNC the ranks sync before that. With APART each opens the file by itself. */
+ * With SYNC the ranks sync before that. With APART each opens the file by itself, and
+ * with ONLY=RANK just that one does. */
 #include "check.h"
 #include <stdlib.h>
 #include <unistd.h>
@@ -20,6 +21,10 @@ int main(int count, char **arguments) {
     MPI_Comm_size(MPI_COMM_WORLD, &ranks);
     long start = atol(arguments[3]), each = atol(arguments[4]) / ranks;
     char *bytes = memset(malloc(each + 1), arguments[2][0], each);
+    if (getenv("ONLY") && rank != atoi(getenv("ONLY"))) {
+        if (getenv("WAIT")) MPI_Barrier(MPI_COMM_WORLD), MPI_Barrier(MPI_COMM_WORLD);
+        return MPI_Finalize();
+    }
     MPI_File file;
     int mode = MPI_MODE_CREATE | MPI_MODE_WRONLY;
     int code = MPI_File_open(getenv("APART") ? MPI_COMM_SELF : MPI_COMM_WORLD, arguments[1], mode, MPI_INFO_NULL, &file);

@@ -1,9 +1,11 @@
 /* pnetcdf_create PATH STEP...: creates, opens or deletes a file, and prints the status of each step. */
 #include "check.h"
 #include <pnetcdf.h>
+#include <unistd.h>
 
 static int take_step(const char *path, const char *step) {
     if (!strcmp(step, "delete")) return rank == 0 ? ncmpi_delete(path, MPI_INFO_NULL) : NC_NOERR;
+    if (!strcmp(step, "unlink")) return unlink(strchr(path, ':') + 1) ? NC_EFILE : NC_NOERR;
     int file, mode = strcmp(step, "noclobber") ? NC_CLOBBER : NC_NOCLOBBER;
     if (!strcmp(step, "open")) return ncmpi_open(MPI_COMM_WORLD, path, NC_NOWRITE, MPI_INFO_NULL, &file);
     int status = ncmpi_create(MPI_COMM_WORLD, path, mode, MPI_INFO_NULL, &file);

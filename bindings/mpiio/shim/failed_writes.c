@@ -1,0 +1,87 @@
+/* Noticing that a write to a draft has failed.
+ *
+ * MPI cannot be asked. OMPIO reports success after a short write, and MPICH does after a nonblocking
+ * one that has failed. A draft with a hole would then replace a good file. So the system calls are
+ * watched. Each is passed on, and only one that falls short costs anything more. */
+#include "shim.h"
+
+#include <aio.h>
+#include <errno.h>
+#include <pthread.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+/* The most that Linux writes in one call. */
+enum { LARGEST_WRITE = 0x7ffff000 };
+
+static struct watch *_Atomic watches;
+static pthread_rwlock_t watches_lock = PTHREAD_RWLOCK_INITIALIZER;
+
+void start_watch(struct watch *watch) {
+    pthread_rwlock_wrlock(&watches_lock);
+    watch->next = watches;
+    watches = watch;
+    pthread_rwlock_unlock(&watches_lock);
+}
+
+void end_watch(struct watch *watch) {
+    pthread_rwlock_wrlock(&watches_lock);
+    if (watches == watch) watches = watch->next;
+    for (struct watch *it = watches; it; it = it->next)
+        if (it->next == watch) it->next = watch->next;
+    pthread_rwlock_unlock(&watches_lock);
+}
+
+static ssize_t check(int descriptor, ssize_t written, size_t wanted) {
+    if (!watches || written >= (ssize_t)wanted || written >= LARGEST_WRITE) return written;
+    int number = errno;
+    bool may_be_repeated = written < 0 && (number == EINTR || number == EAGAIN);
+    struct stat found;
+    if (!may_be_repeated && fstat(descriptor, &found) == 0 && S_ISREG(found.st_mode) &&
+        pthread_rwlock_rdlock(&watches_lock) == 0) {
+        for (struct watch *it = watches; it; it = it->next)
+            if (it->inode == found.st_ino && it->device == found.st_dev) it->has_failed = true;
+        pthread_rwlock_unlock(&watches_lock);
+    }
+    errno = number;
+    return written;
+}
+
+static size_t length_of(const struct iovec *parts, int count) {
+    size_t length = 0;
+    while (watches && count-- > 0) length += parts[count].iov_len;
+    return length;
+}
+
+#define WATCH(function, parameters, arguments, descriptor, wanted)                                 \
+    ssize_t watched_##function parameters __asm__(#function);                                      \
+    ssize_t watched_##function parameters {                                                        \
+        return check(descriptor, NEXT(function) arguments, wanted);                                \
+    }
+
+WATCH(write, (int file, const void *bytes, size_t size), (file, bytes, size), file, size)
+WATCH(pwrite, (int file, const void *bytes, size_t size, off_t at), (file, bytes, size, at), file,
+      size)
+WATCH(pwrite64, (int file, const void *bytes, size_t size, off64_t at), (file, bytes, size, at),
+      file, size)
+WATCH(writev, (int file, const struct iovec *parts, int count), (file, parts, count), file,
+      length_of(parts, count))
+WATCH(pwritev, (int file, const struct iovec *parts, int count, off_t at), (file, parts, count, at),
+      file, length_of(parts, count))
+WATCH(pwritev64, (int file, const struct iovec *parts, int count, off64_t at),
+      (file, parts, count, at), file, length_of(parts, count))
+
+/* A caller that gets an error from aio_error need never call aio_return. So the first is watched.
+ * glibc marks the operations of its 64-bit functions with a high bit. */
+#define WATCH_AIO(function, Block)                                                                 \
+    int watched_##function(const Block *block) __asm__(#function);                                 \
+    int watched_##function(const Block *block) {                                                   \
+        int number = NEXT(function)(block);                                                        \
+        if (number != EINPROGRESS && (block->aio_lio_opcode & 127) == LIO_WRITE)                    \
+            check(block->aio_fildes, number ? 0 : block->__return_value, block->aio_nbytes);       \
+        return number;                                                                             \
+    }
+
+WATCH_AIO(aio_error, struct aiocb)
+WATCH_AIO(aio_error64, struct aiocb64)
