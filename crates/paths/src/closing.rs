@@ -13,7 +13,7 @@ use sheaf_core::comm::Comm;
 
 use crate::copy::{Copy, copy_share};
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
-use crate::place::{Place, Version, remove, sync_dir};
+use crate::place::{Note, Place, Version, remove, sync_dir};
 use crate::record::{Access, Draft, Locked, Record, Stage};
 use crate::rivals::{self, conflict};
 
@@ -45,7 +45,10 @@ pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes)
         let mut locked = Locked::take(place, job)?;
         let own = [locked.record.ids(), vec![job]].concat();
         let Some(draft) = locked.record.draft(id) else {
-            // Another job's commit has removed the record.
+            // Another job's commit has removed the record, and has spared a draft with no bytes.
+            if Version::at(&place.note(id, Note::Spent))?.is_some() {
+                place.remove_draft(id);
+            }
             return if changes == Changes::None { Ok(false) } else { Err(conflict()) };
         };
         draft.handles -= 1;
