@@ -15,7 +15,7 @@ use sheaf_net::os::Site;
 
 use crate::rig::{Rig, eventually, files_under, refused};
 
-const WRITER: JobDraft = JobDraft { id: RunId(7), since: 0, writes: true };
+const WRITER: JobDraft = JobDraft { id: RunId(7), writes: true };
 const READER: JobDraft = JobDraft { writes: false, ..WRITER };
 
 /// One open of the file `f`, in a process of its own as far as Sheaf can tell.
@@ -183,13 +183,45 @@ fn a_sweep_frees_a_draft_only_when_all_its_members_are_dead() {
 }
 
 #[test]
-fn a_job_does_not_join_the_draft_of_an_earlier_one_of_its_name() {
+fn a_job_does_not_join_the_draft_of_a_dead_one() {
     let rig = rig();
-    let mut earlier = Open::new(&rig, WRITER);
-    earlier.put(1, b'a');
-    let mut later = Open::new(&rig, JobDraft { since: u64::MAX, ..WRITER });
+    let mut dead = Open::new(&rig, WRITER);
+    dead.put(1, b'a');
+    drop(dead);
+    let mut later = Open::new(&rig, JobDraft { id: RunId(8), ..WRITER });
     later.put(0, b'b');
-    refused(earlier.close(), Status::PeerLost);
     later.close().unwrap();
     assert_eq!(newest(&rig), b"b");
+}
+
+/// Two opens overlap, and both succeed, which they can only if they share a draft.
+fn write_side_by_side(rig: &Rig) {
+    let mut first = Open::new(rig, WRITER);
+    let mut second = Open::new(rig, WRITER);
+    first.put(0, b'x');
+    second.put(1, b'y');
+    first.close().unwrap();
+    second.close().unwrap();
+    assert_eq!(newest(rig), b"xy");
+}
+
+#[test]
+fn a_member_that_has_vanished_does_not_fail_the_later_opens_of_its_job() {
+    let rig = rig();
+    let mut lapsed = Open::new(&rig, WRITER);
+    lapsed.put(2, b'a');
+    lapsed.vanish(&rig);
+    write_side_by_side(&rig);
+}
+
+#[test]
+fn a_draft_that_another_job_has_outdated_does_not_keep_later_opens_from_sharing() {
+    let rig = rig();
+    let mut outdated = Open::new(&rig, WRITER);
+    outdated.put(2, b'a');
+    let mut other = Open::new(&rig, JobDraft { id: RunId(8), ..WRITER });
+    other.put(0, b'b');
+    other.close().unwrap();
+    write_side_by_side(&rig);
+    refused(outdated.close(), Status::PeerLost);
 }

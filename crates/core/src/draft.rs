@@ -3,6 +3,10 @@
 //! All the opens with which one job writes one file are *members* of one draft. Each close commits
 //! the draft's newest revision, and the draft lasts until its last member has left.
 //!
+//! A job's name is random, so a draft that has it is never a dead job's. The job uses the name again
+//! for its next draft of the file. An open that finds a draft which can no longer be committed
+//! replaces it, so no failure keeps the job's later opens from sharing.
+//!
 //! Each rule is a function of the records as they were read, which a backend applies by
 //! compare-and-swap. Each is safe to repeat.
 
@@ -28,8 +32,6 @@ pub struct DraftRecord {
     pub committed: Checkpoint,
     /// Whether a member has synced, which lets the job's read-only opens see the draft.
     pub is_synced: bool,
-    /// When it was made, in seconds since 1970.
-    pub began: u64,
     /// The opens that use it.
     #[serde(deserialize_with = "at_most::<MAX_MEMBERS, _, _>")]
     pub members: Vec<DraftMember>,
@@ -73,8 +75,6 @@ pub struct Revision {
 pub struct JobDraft {
     /// The draft that the job's opens of this file write to.
     pub id: RunId,
-    /// When the job began. An older draft was left by a dead job of the same name.
-    pub since: u64,
     /// Whether this open writes. One that only reads has a draft of its own.
     pub writes: bool,
 }
@@ -107,14 +107,15 @@ pub struct DraftStart<'a> {
 /// The error for an open that is no member of its draft any more.
 pub fn given_up(owner: AttemptId) -> SheafError {
     Status::PeerLost.because(format!(
-        "the writes of open {owner} are gone: it was silent for too long, or another open of the \
-         file in this job has failed"
+        "the writes of open {owner} are gone: it was silent for too long, another open of the \
+         file in this job has failed, or the file was replaced and this job has opened it anew"
     ))
 }
 
 impl DraftStart<'_> {
     /// The draft that `owner` is to be a member of, and its record. `shared` is the record under
-    /// the name of the job's draft, which is empty if there is none.
+    /// the name of the job's draft, which is empty if there is none. A writer must first have
+    /// [ended](File::end_unless_all_open) it if one of its members is gone.
     ///
     /// # Errors
     /// If the flags do not allow the open, or the draft has too many members.
@@ -123,10 +124,9 @@ impl DraftStart<'_> {
         owner: RunId,
         real: &File,
         mut shared: File,
-        now: u64,
     ) -> Result<(RunId, File), SheafError> {
         let member = DraftMember { owner, overlay: 0 };
-        let current = self.job.filter(|job| shared.is_current_draft(*job, real));
+        let current = self.job.filter(|_| shared.is_current_draft(real));
         if let Some((job, record)) = current.filter(|job| job.writes).zip(shared.draft.as_mut()) {
             self.check(true)?;
             if record.members.len() == MAX_MEMBERS {
@@ -149,11 +149,9 @@ impl DraftStart<'_> {
             base: base.map(|base| base.attempt),
             committed: inherited.map_or(Checkpoint(0), |_| FIRST_REVISION),
             is_synced: false,
-            began: now,
             members: vec![member],
         };
-        let is_free = |job: &JobDraft| shared.draft.as_ref().is_none_or(|it| it.began < job.since);
-        let id = self.job.filter(|job| job.writes && is_free(job)).map_or(owner, |job| job.id);
+        let id = self.job.filter(|job| job.writes).map_or(owner, |job| job.id);
         let checkpoints = vec![KeptCheckpoint { number: FIRST_REVISION, ..first.clone() }];
         Ok((id, File { checkpoints, draft: Some(record), ..File::default() }))
     }
@@ -206,11 +204,10 @@ impl File {
         self.draft.iter().flat_map(|record| &record.members).map(|member| member.owner)
     }
 
-    /// Whether this draft belongs to the present `job`, and its base is still the `real` file's
-    /// newest.
-    pub fn is_current_draft(&self, job: JobDraft, real: &Self) -> bool {
+    /// Whether this is a draft whose base is still the `real` file's newest checkpoint.
+    pub fn is_current_draft(&self, real: &Self) -> bool {
         let newest = real.checkpoints.last().map(|checkpoint| checkpoint.attempt);
-        self.draft.as_ref().is_some_and(|it| it.began >= job.since && it.base == newest)
+        self.draft.as_ref().is_some_and(|record| record.base == newest)
     }
 
     /// Lets the job's readers see this draft, if a member `syncs`.
@@ -230,11 +227,11 @@ impl File {
         }
     }
 
-    /// Moves the draft of a read-only open on to what its `job` has synced in the `shared` draft, or
+    /// Moves the draft of a read-only open on to what its job has synced in the `shared` draft, or
     /// else to the `real` file's newest checkpoint.
-    pub fn follow(&mut self, job: JobDraft, shared: &Self, real: &Self) {
+    pub fn follow(&mut self, shared: &Self, real: &Self) {
         let is_synced = shared.draft.as_ref().is_some_and(|record| record.is_synced);
-        let source = if is_synced && shared.is_current_draft(job, real) { shared } else { real };
+        let source = if is_synced && shared.is_current_draft(real) { shared } else { real };
         if let (Some(new), [old], Some(record)) =
             (source.checkpoints.last(), &mut self.checkpoints[..], &mut self.draft)
             && !new.root.is_same_manifest(&old.root)
@@ -276,7 +273,7 @@ mod tests {
     use super::*;
     use crate::testing::{attempt, checkpoint, file_name};
 
-    const JOB: JobDraft = JobDraft { id: RunId(100), since: 0, writes: true };
+    const JOB: JobDraft = JobDraft { id: RunId(100), writes: true };
 
     fn real(newest: u64) -> File {
         File { checkpoints: vec![checkpoint(newest, &[])], ..File::default() }
@@ -286,7 +283,7 @@ mod tests {
         let name = file_name();
         let flags = OpenFlags::default();
         let start = DraftStart { real: &name, flags, held: None, blank: None, job: Some(job) };
-        start.choose(RunId(owner), real, shared.clone(), 0).unwrap()
+        start.choose(RunId(owner), real, shared.clone()).unwrap()
     }
 
     /// The draft that opens 1 and 2 share, of checkpoint 5.
@@ -307,10 +304,16 @@ mod tests {
     #[test]
     fn an_open_joins_its_jobs_draft_only_while_that_can_be_committed() {
         let mut draft = shared();
-        assert_eq!(open(3, JOB, &real(5), &draft).0, JOB.id);
-        assert_eq!(open(3, JOB, &real(6), &draft).0, RunId(3));
+        assert_eq!(open(3, JOB, &real(5), &draft).1.members().count(), 3);
         draft.note_commit(attempt(6), Checkpoint(2));
         assert_eq!(open(3, JOB, &real(6), &draft).1.members().count(), 3);
+    }
+
+    #[test]
+    fn a_draft_that_another_job_has_outdated_is_replaced_by_one_that_is_shared() {
+        let (id, anew) = open(3, JOB, &real(6), &shared());
+        assert_eq!(id, JOB.id);
+        assert!(open(4, JOB, &real(6), &anew).1.members().eq([RunId(3), RunId(4)]));
     }
 
     #[test]
@@ -318,7 +321,7 @@ mod tests {
         let mut draft = shared();
         draft.note_commit(attempt(7), Checkpoint(3));
         draft.note_commit(attempt(6), Checkpoint(2));
-        assert!(draft.is_current_draft(JOB, &real(7)));
+        assert!(draft.is_current_draft(&real(7)));
     }
 
     #[test]
@@ -337,10 +340,10 @@ mod tests {
         let old = draft.revision(JOB.id, RunId(1)).unwrap();
         draft.revise(RunId(1), &old, &next(&old, 8), false);
         let (_, mut own) = open(3, reader, &real(5), &draft);
-        own.follow(reader, &draft, &real(5));
+        own.follow(&draft, &real(5));
         assert_eq!(own.checkpoints[0].attempt, attempt(5));
         draft.note_sync(true);
-        own.follow(reader, &draft, &real(5));
+        own.follow(&draft, &real(5));
         assert_eq!(own.checkpoints[0].attempt, attempt(8));
     }
 

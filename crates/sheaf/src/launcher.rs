@@ -108,7 +108,7 @@ impl<'a> JobLauncher<'a> {
 
     /// The launcher's own name for the launch, which unlike `SHEAF_JOB` differs from launch to
     /// launch.
-    pub fn launch(&self) -> Option<String> {
+    fn launch(&self) -> Option<String> {
         let variable = self.variable;
         let proxy = variable("PMI_RANK").and_then(|_| hydra_control_port());
         let names = self.known?.run.iter().filter_map(|name| variable(name));

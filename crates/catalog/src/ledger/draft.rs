@@ -3,6 +3,7 @@
 //! A member is added only while its attempt is open. So a draft none of whose members has an open
 //! attempt is abandoned, and anyone may remove it.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use sheaf_core::draft::{DraftStart, FIRST_REVISION, JobDraft, Revision, given_up};
@@ -24,6 +25,13 @@ fn record_of(transaction: &Transaction, draft: RunId) -> Result<File, CatalogErr
     Ok(transaction.get(&key_of(draft))?.unwrap_or_default())
 }
 
+/// The `transaction` must have read all open attempts.
+fn end_unless_all_open(transaction: &Transaction, draft: &mut File) -> Result<(), CatalogError> {
+    let open = BTreeSet::from_iter(transaction.open()?.iter().map(|open| open.id.run));
+    draft.end_unless_all_open(|member| open.contains(&member));
+    Ok(())
+}
+
 impl Ledger {
     fn draft_keys(owner: AttemptId, draft: RunId) -> Vec<Selector> {
         keys_of(owner.run, Some(&FileName::of_draft(draft)))
@@ -36,10 +44,12 @@ impl Ledger {
         owner: AttemptId,
         start: &DraftStart<'_>,
     ) -> Result<Revision, SheafError> {
-        let (shared, now) = (start.job.map_or(owner.run, |job| job.id), self.host.date());
+        let shared = start.job.map_or(owner.run, |job| job.id);
+        let may_join = start.job.is_some_and(|job| job.writes);
         let mut keys = Self::draft_keys(owner, owner.run);
         keys.push(Key::file(start.real).into());
         keys.extend(start.job.map(|job| key_of(job.id).into()));
+        keys.extend(may_join.then(Key::all_open));
         self.change_or_refuse(&keys, |transaction| {
             transaction.needs = Some(Copies::Quorum);
             if transaction.attempt(owner)?.is_none() {
@@ -51,8 +61,11 @@ impl Ledger {
                 }
             }
             let real = transaction.get(&Key::file(start.real))?.unwrap_or_default();
-            let chosen = start.choose(owner.run, &real, record_of(transaction, shared)?, now);
-            Ok(chosen.map(|(id, record)| {
+            let mut found = record_of(transaction, shared)?;
+            if may_join {
+                end_unless_all_open(transaction, &mut found)?;
+            }
+            Ok(start.choose(owner.run, &real, found).map(|(id, record)| {
                 transaction.put(&key_of(id), &record);
                 record.revision(id, owner.run).expect("it has just become a member")
             }))
@@ -124,7 +137,7 @@ impl Ledger {
         let rule = |transaction: &mut Transaction, own: &mut File| {
             let real = transaction.get(&Key::file(real))?.unwrap_or_default();
             let shared = record_of(transaction, job.id)?;
-            own.follow(job, &shared, &real);
+            own.follow(&shared, &real);
             Ok(())
         };
         self.change_draft((owner, owner.run), &keys, rule).await
@@ -135,8 +148,7 @@ impl Ledger {
     /// that member's writes.
     pub async fn hold_draft(&self, owner: AttemptId, draft: RunId) -> Result<Revision, SheafError> {
         let rule = |transaction: &mut Transaction, file: &mut File| {
-            let all = transaction.open()?;
-            file.end_unless_all_open(|member| all.iter().any(|open| open.id.run == member));
+            end_unless_all_open(transaction, file)?;
             match file.revision(draft, owner.run).zip(transaction.attempt(owner)?) {
                 // Another member may have committed it, and not yet know that this is durable.
                 Some((newest, _))

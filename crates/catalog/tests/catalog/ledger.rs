@@ -167,7 +167,7 @@ pub async fn a_conflict_with_such_a_commit_does_not_wait_for_a_quorum(rig: &Rig)
 pub async fn nor_is_such_a_commit_read_through_a_draft(rig: &Rig) {
     let (ledger, id) = (with_the_first_call_open(rig).await, AttemptId { run: RUN, call: Call(1) });
     let (name, kept) = (FileName::new("f").unwrap(), first_checkpoint(id));
-    let job = JobDraft { id: RunId(9), since: 0, writes: false };
+    let job = JobDraft { id: RunId(9), writes: false };
     let [early, late] = [2, 3].map(|run| AttemptId { run: RunId(run), call: Call(1) });
     for owner in [early, late] {
         ledger.start_run("reader", owner.run, None).await.unwrap();

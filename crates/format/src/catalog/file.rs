@@ -39,9 +39,7 @@ struct DraftSchema {
     committed: u64,
     #[prost(bool, tag = 3)]
     is_synced: bool,
-    #[prost(uint64, tag = 4)]
-    seconds_since_1970: u64,
-    /// A list of [`MemberSchema`].
+    /// A list of [`MemberSchema`]. Tag 4 was a date, in an unreleased version.
     #[prost(bytes = "vec", tag = 5)]
     members: Vec<u8>,
 }
@@ -61,7 +59,6 @@ impl From<&DraftRecord> for DraftSchema {
             base: draft.base.map(Into::into),
             committed: draft.committed.0,
             is_synced: draft.is_synced,
-            seconds_since_1970: draft.began,
             members: encode_list(draft.members.iter().map(member)),
         }
     }
@@ -77,7 +74,6 @@ impl TryFrom<DraftSchema> for DraftRecord {
             base: optional(draft.base, "base")?,
             committed: Checkpoint(draft.committed),
             is_synced: draft.is_synced,
-            began: draft.seconds_since_1970,
             members: decode_list(&draft.members, MAX_MEMBERS, member)?,
         })
     }

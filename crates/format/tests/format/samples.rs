@@ -231,8 +231,8 @@ pub fn draft_file() -> File {
     let members = [(u64::MAX - 1, 0), (77, 300)];
     let members =
         members.map(|(owner, overlay)| DraftMember { owner: RunId(owner), overlay }).into();
-    let (base, committed, began) = (Some(attempt(7)), Checkpoint(48), 1_800_000_000);
-    let draft = Some(DraftRecord { base, committed, is_synced: true, began, members });
+    let base = Some(attempt(7));
+    let draft = Some(DraftRecord { base, committed: Checkpoint(48), is_synced: true, members });
     File { draft, ..folder_file(Format::Segments) }
 }
 

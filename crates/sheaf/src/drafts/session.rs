@@ -105,7 +105,7 @@ impl Session {
     /// The name by which the opens of `file` within one `job` find each other. The job's name must
     /// be random, so that no other job has ever had it.
     pub fn job_draft(job: u64, file: &FileName, writes: bool) -> JobDraft {
-        JobDraft { id: RunId(xxh3_64(&encode(&(job, file)))), since: 0, writes }
+        JobDraft { id: RunId(xxh3_64(&encode(&(job, file)))), writes }
     }
 
     /// Gives back the memory that is kept only to make later calls faster.

@@ -84,12 +84,8 @@ impl InFolder {
         id: RunId,
     ) -> Result<StoredDraft, SheafError> {
         loop {
-            // In this order, since a member has its run before it joins.
             let draft = self.draft_of(owner, id).await?;
-            let runs = owner.retrying(|| self.folder.runs()).await?;
-            let mut record = draft.record.clone();
-            record.end_unless_all_open(|member| runs.contains(&member));
-            if record == draft.record {
+            if !self.has_lost_a_member(owner, &draft).await? {
                 return Ok(draft);
             }
             // This does nothing if the member has left since the record was read.

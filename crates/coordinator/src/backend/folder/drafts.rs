@@ -84,6 +84,22 @@ impl InFolder {
         found.filter(is_member).ok_or_else(|| given_up(owner.id))
     }
 
+    /// Whether a member of `draft` has ended without leaving it, or has left since it was read.
+    pub(super) async fn has_lost_a_member(
+        &self,
+        owner: &Attempt<'_>,
+        draft: &StoredDraft,
+    ) -> Result<bool, SheafError> {
+        if draft.record.draft.is_none() {
+            return Ok(false);
+        }
+        // These are listed after the record was read, since a member has its run before it joins.
+        let runs = owner.retrying(|| self.folder.runs()).await?;
+        let mut record = draft.record.clone();
+        record.end_unless_all_open(|member| runs.contains(&member));
+        Ok(record != draft.record)
+    }
+
     async fn newest(&self, owner: &Attempt<'_>, file: &FileName) -> Result<Newest, SheafError> {
         let own = self.folder.checkpoints(file)?;
         Newest::of(owner.retrying(|| own.newest()).await?)
@@ -105,34 +121,33 @@ impl InFolder {
             Some(job) => owner.retrying(|| self.folder.draft(job.id)).await?,
             None => None,
         };
+        let may_join = start.job.is_some_and(|job| job.writes);
+        if let Some(shared) = shared.as_ref().filter(|_| may_join)
+            && self.has_lost_a_member(owner, shared).await?
+        {
+            owner.retrying(|| shared.end()).await?;
+            return Ok((run, Try::Overtaken));
+        }
         let newest = self.newest(owner, start.real).await?;
         let held = match &newest.checkpoint {
             Some(own) => Some(own.clone()),
             None => Newest::of(self.parent_elsewhere(owner, start.real).await?)?.checkpoint,
         };
         let start = DraftStart { held: held.as_ref(), ..*start };
-        let today = owner.context.host.date();
         let (id, mut record) =
-            start.choose(run, &newest.as_record(), newest.caught_up(shared.as_ref()), today)?;
+            start.choose(run, &newest.as_record(), newest.caught_up(shared.as_ref()))?;
         if newest.checkpoint.is_none() {
             record.draft.iter_mut().for_each(|record| record.base = None);
         }
         let has_joined = record.members().any(|member| member != run);
         let tried = match shared {
             Some(shared) if has_joined => swap(owner, &shared, &record).await?,
-            // It is the draft of a dead job that had the same name.
+            // Another job has committed since it began, so it can never be committed.
             Some(shared) if id != run && shared.record.draft.is_some() => {
                 owner.retrying(|| shared.end()).await?;
                 Try::Overtaken
             }
             Some(shared) if id != run => self.begin_in(owner, &shared, &start, record).await?,
-            // It may only seem outdated because the job's next draft has been committed since.
-            Some(shared)
-                if start.job.is_some_and(|job| job.writes)
-                    && owner.retrying(|| shared.read_again()).await?.is_none() =>
-            {
-                Try::Overtaken
-            }
             _ => {
                 let own = owner.retrying(|| self.folder.make_draft(run, owner.id)).await?;
                 self.begin_in(owner, &own, &start, record).await?
@@ -214,7 +229,7 @@ impl InFolder {
         let shared = owner.retrying(|| self.folder.draft(job.id)).await?;
         let newest = self.newest(owner, file).await?;
         let mut record = own.record.clone();
-        record.follow(job, &newest.caught_up(shared.as_ref()), &newest.as_record());
+        record.follow(&newest.caught_up(shared.as_ref()), &newest.as_record());
         if record == own.record {
             return Ok(Try::Done(own.into()));
         }
