@@ -11,7 +11,9 @@ use sheaf_core::folder::{DRAFTS_DIR, run_dir};
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{ByteRange, FileName, Rank, RunId, SheafError};
 use sheaf_local::CommandClient;
+use sheaf_net::Budget;
 use sheaf_net::os::Site;
+use sheaf_store::Image;
 
 use crate::rig::{Rig, eventually, files_under, refused};
 
@@ -59,7 +61,15 @@ impl Open {
     }
 
     fn read(&self) -> Vec<u8> {
-        read(&self.client, &self.revision.checkpoint)
+        let KeptCheckpoint { size, root, .. } = &self.revision.checkpoint;
+        let mut bytes = vec![0; *size as usize];
+        let read = async {
+            let image = Image::new(self.access.reader(), self.access.manifest(root).await?);
+            let all = Extents::from_iter([ByteRange::new(0, *size)]);
+            image.read(&all, &mut bytes, &Budget::new(1 << 20)).await
+        };
+        self.client.runtime.block_on(read).unwrap();
+        bytes
     }
 
     fn follow(&mut self) {
@@ -78,16 +88,12 @@ impl Open {
     }
 }
 
-fn read(client: &CommandClient, kept: &KeptCheckpoint) -> Vec<u8> {
-    let mut bytes = vec![0; kept.size as usize];
-    let read = async { client.store.checked_image(&kept.root).await?.read(0, &mut bytes).await };
-    client.runtime.block_on(read).unwrap();
-    bytes
-}
-
 fn newest(rig: &Rig) -> Vec<u8> {
     let client = client(rig);
-    read(&client, client.file(&name()).unwrap().checkpoints.last().unwrap())
+    let open = client.runtime.block_on(client.store.open(&name(), None)).unwrap();
+    let mut bytes = vec![0; open.size() as usize];
+    client.runtime.block_on(open.read(0, &mut bytes, &Budget::new(1 << 20))).unwrap();
+    bytes
 }
 
 fn drafts(rig: &Rig) -> PathBuf {
@@ -100,9 +106,14 @@ fn rig() -> Rig {
 
 #[test]
 fn opens_that_begin_and_close_at_any_moment_all_succeed_and_lose_nothing() {
+    open_and_close_at_any_moment(Format::Segments);
+    open_and_close_at_any_moment(Format::Flat);
+}
+
+fn open_and_close_at_any_moment(format: Format) {
     const OPENS: u64 = 8;
     const ROUNDS: u64 = 6;
-    let rig = rig();
+    let rig = Rig::folder_keeping(format, 1);
     let open_repeatedly = |index| {
         for round in 0..ROUNDS {
             let mut open = Open::new(&rig, WRITER);
@@ -224,4 +235,14 @@ fn a_draft_that_another_job_has_outdated_does_not_keep_later_opens_from_sharing(
     other.close().unwrap();
     write_side_by_side(&rig);
     refused(outdated.close(), Status::PeerLost);
+}
+
+#[test]
+fn a_file_that_appears_in_the_place_of_a_flat_one_fails_the_close() {
+    let rig = Rig::folder_keeping(Format::Flat, 1);
+    let mut open = Open::new(&rig, WRITER);
+    open.put(0, b'a');
+    fs::write(rig.store().join("f"), "precious").unwrap();
+    refused(open.close(), Status::Conflict);
+    assert_eq!(fs::read(rig.store().join("f")).unwrap(), b"precious");
 }

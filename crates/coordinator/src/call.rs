@@ -100,8 +100,7 @@ impl<'a> RunningCall<'a> {
                 let inherited = inherited
                     .filter(|base| arrays.is_empty() || base.arrays.layout() == arrays.layout());
                 let save = async {
-                    let intent =
-                        SaveIntent { file: &file, size, arrays: &arrays, inherits, image: None };
+                    let intent = SaveIntent { file: &file, size, arrays: &arrays, inherits };
                     self.attempt.context.backend.begin_save(&mut self.attempt, intent).await?;
                     self.save_over(&file, summary, size, inherited).await
                 };

@@ -39,8 +39,8 @@ mod testing;
 mod tree;
 
 pub use client::{
-    CheckedImage, Draft, DraftAccess, DraftChange, DraftTicket, FlatAttempt, FlatSave,
-    OpenCheckpoint, RecoveryReport, StoreClient, VerifyReport,
+    Draft, DraftAccess, DraftChange, DraftTicket, OpenCheckpoint, RecoveryReport, StoreClient,
+    VerifyReport,
 };
 pub use context::Context;
 pub use coordinator::Coordinator;

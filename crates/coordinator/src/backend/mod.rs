@@ -20,7 +20,7 @@ use sheaf_net::Host;
 use sheaf_store::Folder;
 
 pub use self::drafts::Drafts;
-pub(crate) use self::folder::{InFolder, retrying};
+pub(crate) use self::folder::InFolder;
 use self::servers::OnServers;
 use crate::attempt::Attempt;
 use crate::task::PlannedTask;
@@ -41,8 +41,6 @@ pub struct SaveIntent<'a> {
     pub arrays: &'a Contents,
     /// Whether some of its bytes are to come from the checkpoint before.
     pub inherits: bool,
-    /// The path in the folder of a finished file that is to be the image of a flat checkpoint.
-    pub image: Option<&'a str>,
 }
 
 /// Is told the bytes done and the bytes in all, of the checkpoint that is being verified.

@@ -10,7 +10,6 @@
 
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::draft::{DraftStart, JobDraft, OpenFlags};
-use sheaf_core::folder::Format;
 use sheaf_core::records::Purpose;
 use sheaf_core::{AttemptId, Epoch, FileName, RunId, SheafError};
 use sheaf_net::JoinHandle;
@@ -49,8 +48,6 @@ impl StoreClient {
         let id = attempt.id;
         let client = self.clone();
         let lease = self.context.host.task(async move { client.keep_lease(id).await });
-        // Opens of a flat file share no draft, because each commit publishes an image of its own.
-        let job = job.filter(|_| attempt.format() != Format::Flat);
         let start = DraftStart { real: file, flags, held: holds.last(), blank: None, job };
         let revision = match self.context.backend.start_draft(&mut attempt, start).await {
             Ok(revision) => revision,

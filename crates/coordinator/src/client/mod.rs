@@ -6,7 +6,6 @@
 mod draft;
 mod draft_access;
 mod extents;
-mod flat_attempt;
 mod open_checkpoint;
 mod recover;
 mod redundancy;
@@ -18,7 +17,6 @@ use std::sync::Arc;
 
 pub use draft::Draft;
 pub use draft_access::{DraftAccess, DraftChange, DraftTicket};
-pub use flat_attempt::{CheckedImage, FlatAttempt, FlatSave};
 use futures::FutureExt;
 pub use open_checkpoint::OpenCheckpoint;
 pub use recover::RecoveryReport;

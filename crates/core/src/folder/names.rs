@@ -19,7 +19,6 @@
 //! | `files/HASH/turn/TICKET/` | who may change that file's directories now |
 //! | `files/HASH/trash-*/` | what is being deleted |
 //! | `drafts/DRAFT/TICKET/` | a file that is open through MPI-IO: its objects and its records |
-//! | `open/` | the images of flat files that are being written through MPI-IO |
 //! | `reserve/` | room for recording outcomes when the file system is full |
 
 use std::fmt;
@@ -37,8 +36,6 @@ pub const RUNS_DIR: &str = ".sheaf/runs";
 pub const FILES_DIR: &str = ".sheaf/files";
 /// The directory that has one directory for each draft.
 pub const DRAFTS_DIR: &str = ".sheaf/drafts";
-/// The directory in which MPI-IO hides the flat files that it is writing.
-pub const OPEN_DIR: &str = ".sheaf/open";
 /// The directory of the files that only take up room.
 pub const RESERVE_DIR: &str = ".sheaf/reserve";
 /// No real directory. Paths under it stand for the folder that `SHEAF_FROM` names.

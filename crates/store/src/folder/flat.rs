@@ -13,7 +13,7 @@ use sheaf_core::arrays::Contents;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::{ARRAYS_SUFFIX, Format, flat_image, object_path};
 use sheaf_core::records::KeptCheckpoint;
-use sheaf_core::{ByteRange, SheafError, Status};
+use sheaf_core::{ByteRange, FileName, SheafError, Status};
 use sheaf_net::{Buffer, FileKind, InjectedBug, OpenMode, Step, parent_dir};
 
 use super::Folder;
@@ -34,6 +34,41 @@ pub struct Staged {
 }
 
 impl Folder {
+    /// Warns if the flat `file` is not its `newest` checkpoint because of another program. Checksums
+    /// catch a change to bytes that are inherited, but not a replacement or a change of length.
+    pub async fn warn_if_changed(
+        &self,
+        file: &FileName,
+        newest: &KeptCheckpoint,
+    ) -> Result<(), SheafError> {
+        let change = self.no_change(file)?;
+        if !self.exists(change.target()).await? {
+            return Ok(());
+        }
+        // The second look is for a commit that has been published in between.
+        let is_image = change.is_image_of(newest).await?
+            || change.is_any_image().await?
+            || change.is_image_of(newest).await?;
+        let kind = self.files.kind(change.target()).await;
+        let kind = kind.map_err(self.files.error("look at", change.target()))?;
+        let has_new_length =
+            kind != FileKind::File(newest.size) && change.is_image_of(newest).await?;
+        if is_image && !has_new_length {
+            return Ok(());
+        }
+        // Otherwise a later commit explains it.
+        let found = change.checkpoints.newest().await?;
+        if found.is_some_and(|found| found.may_be((newest.number, Some(newest.attempt)))) {
+            tracing::warn!(
+                "another program has changed, replaced or copied {}, and sheaf:{file} still gives \
+                 checkpoint {}. Use `sheaf import` to take the other file",
+                self.files.show(change.target()),
+                newest.number
+            );
+        }
+        Ok(())
+    }
+
     /// The length of the file at `path`, and some bytes from all over it. Nothing, if it is no file.
     async fn sample(&self, path: &str) -> Result<Option<(u64, Vec<u8>)>, SheafError> {
         const PLACES: u64 = 16;
@@ -72,31 +107,6 @@ impl Save {
             self.change.stage(&image, arrays).await
         };
         match create.await {
-            Ok(()) => Ok(()),
-            Err(error) => Err(self.change.discard(error).await),
-        }
-    }
-
-    /// As [`Self::create_image`], for an image that is finished already, and is the file at `path`.
-    pub async fn link_image(&self, path: &str, arrays: &Contents) -> Result<(), SheafError> {
-        let folder = &self.change.folder;
-        let link = async {
-            self.check_target().await?;
-            let image = self.image();
-            // After an error the link is there all the same if the request was sent twice.
-            if let Err(error) = folder.files.link(path, &image).await
-                && !folder.exists(&image).await?
-            {
-                return Err(match folder.exists(path).await? {
-                    true => folder.write_error("link", path, &error),
-                    false => {
-                        Status::PeerLost.because(format!("{} has gone", folder.files.show(path)))
-                    }
-                });
-            }
-            self.change.stage(&image, arrays).await
-        };
-        match link.await {
             Ok(()) => Ok(()),
             Err(error) => Err(self.change.discard(error).await),
         }
@@ -237,23 +247,27 @@ impl Change {
     /// Whether the flat file or its list is not that of the `newest` checkpoint, and can be replaced
     /// without a loss. A file that no checkpoint has may be the last copy of something.
     pub(super) async fn is_behind(&self, newest: &KeptCheckpoint) -> Result<bool, SheafError> {
-        let is_image_of = async |kept: &KeptCheckpoint| {
-            let image = object_path(&kept.root.dir, flat_image(kept.attempt));
-            let is_same = self.folder.files.is_same_file(self.target(), &image).await;
-            Ok::<_, SheafError>(
-                unless_absent(is_same).map_err(self.folder.files.error("look at", &image))?
-                    == Some(true),
-            )
-        };
         if !self.folder.exists(self.target()).await? {
             return Ok(true);
         }
-        if is_image_of(newest).await? {
+        if self.is_image_of(newest).await? {
             let shown = self.shown_list().await?;
             return Ok(arrays::replacements(shown.as_deref(), &newest.arrays).after.is_some());
         }
-        for older in self.checkpoints.record().await?.checkpoints {
-            if is_image_of(&older).await? {
+        self.is_any_image().await
+    }
+
+    /// Whether the flat file is the very image of the checkpoint that is `kept`.
+    async fn is_image_of(&self, kept: &KeptCheckpoint) -> Result<bool, SheafError> {
+        let files = &self.folder.files;
+        let image = object_path(&kept.root.dir, flat_image(kept.attempt));
+        let is_same = unless_absent(files.is_same_file(self.target(), &image).await);
+        Ok(is_same.map_err(files.error("look at", &image))? == Some(true))
+    }
+
+    async fn is_any_image(&self) -> Result<bool, SheafError> {
+        for kept in self.checkpoints.record().await?.checkpoints {
+            if self.is_image_of(&kept).await? {
                 return Ok(true);
             }
         }

@@ -70,7 +70,7 @@ impl Folder {
     }
 
     /// What an index says of `bytes` in `object`. In a flat image they have no `offset` of their own.
-    pub fn blob(&self, object: ObjectId, offset: Option<u64>, bytes: &[u8]) -> Blob {
+    fn blob(&self, object: ObjectId, offset: Option<u64>, bytes: &[u8]) -> Blob {
         let (length, block) = (bytes.len() as u64, (self.stripe / BLOCKS_PER_STRIPE) as u32);
         let checksums = bytes.chunks(block as usize).map(checksum).collect();
         Blob::File(FileSpan { object, offset, length, block, checksums })

@@ -68,7 +68,11 @@ impl InFolder {
                 }
                 Err(error) if id == run => return Err(error),
                 // Another member may have taken the turn away, and have yet to commit.
-                Err(error) if error.status == Status::Conflict => None,
+                Err(error) if error.status == Status::Conflict => {
+                    // A file that is in the way is a conflict too, and would be one for ever.
+                    self.check_flat_target(&owner, file).await?;
+                    None
+                }
                 Err(error) => Some((error, (base_id, number))),
             };
             // That call has its outcome.
@@ -116,7 +120,7 @@ impl InFolder {
         revision: &KeptCheckpoint,
     ) -> Result<Root, SheafError> {
         let KeptCheckpoint { size, arrays, root, .. } = revision;
-        let intent = SaveIntent { file, size: *size, arrays, inherits: false, image: None };
+        let intent = SaveIntent { file, size: *size, arrays, inherits: false };
         self.make_directory(owner, intent).await?;
         let mut manifest = owner.manifest(root).await?;
         if owner.format() == Format::Flat {

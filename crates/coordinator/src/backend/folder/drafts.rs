@@ -100,6 +100,19 @@ impl InFolder {
         Ok(record != draft.record)
     }
 
+    /// Fails if `file` is flat, and a commit could not replace what is at its path.
+    pub(super) async fn check_flat_target(
+        &self,
+        owner: &Attempt<'_>,
+        file: &FileName,
+    ) -> Result<(), SheafError> {
+        if owner.format() != Format::Flat {
+            return Ok(());
+        }
+        let options = owner.context.cluster.folder.unwrap_or_default();
+        owner.retrying(|| self.folder.check_flat_target(file, options)).await
+    }
+
     async fn newest(&self, owner: &Attempt<'_>, file: &FileName) -> Result<Newest, SheafError> {
         let own = self.folder.checkpoints(file)?;
         Newest::of(owner.retrying(|| own.newest()).await?)
@@ -253,6 +266,14 @@ impl Drafts for InFolder {
         owner: &mut Attempt<'_>,
         start: DraftStart<'_>,
     ) -> Result<Revision, SheafError> {
+        if start.job.is_none_or(|job| job.writes) {
+            // Otherwise the application would learn of it only when it has written everything.
+            self.check_flat_target(owner, start.real).await?;
+        }
+        let own = start.held.filter(|held| within_from(&held.root.dir).is_none());
+        if let Some(newest) = own.filter(|_| owner.format() == Format::Flat) {
+            self.folder.warn_if_changed(start.real, newest).await.ok();
+        }
         let blank = KeptCheckpoint::blank(owner.id, Root::default());
         let start = DraftStart { blank: Some(&blank), ..start };
         let mut retries = owner.retry.start(1);

@@ -85,10 +85,8 @@ impl InFolder {
         let begin = async || {
             let save =
                 self.folder.begin_save(attempt.id, intent.file, base.as_ref(), options).await?;
-            match intent.image {
-                Some(path) => save.link_image(path, intent.arrays).await?,
-                None if is_flat => save.create_image(intent.size, intent.arrays).await?,
-                None => {}
+            if is_flat {
+                save.create_image(intent.size, intent.arrays).await?;
             }
             Ok(Arc::new(save))
         };
