@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io::Read;
 
 use sheaf_core::{Rank, SheafError, Status};
-use sheaf_net::os::{environment, parse_variable};
+use sheaf_net::os::parse_variable;
 
 /// One launcher's variables.
 struct Variables {
@@ -130,19 +130,6 @@ impl<'a> JobLauncher<'a> {
         let mut names = [ours].into_iter().chain(theirs.iter().copied());
         names.find_map(|name| parse_variable(self.variable, name).transpose()).transpose()
     }
-}
-
-/// A name that the processes of this launch share, if they have one. Two launches that have the
-/// same `SHEAF_JOB` still differ in it, if their launcher names them.
-pub fn launch_name() -> Option<String> {
-    let launchers = |name: &str| environment(name).filter(|_| name != "SHEAF_JOB");
-    let names = [JobLauncher::detect(&launchers).run(), environment("SHEAF_JOB")];
-    names.into_iter().flatten().reduce(|theirs, ours| format!("{theirs}/{ours}"))
-}
-
-/// This process's rank in its launch, if the environment says.
-pub fn launch_rank() -> Option<Rank> {
-    JobLauncher::detect(&environment).rank().ok()
 }
 
 /// PALS may put the size in no variable. It is in the header of a file that it leaves on each node,

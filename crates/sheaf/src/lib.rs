@@ -44,7 +44,6 @@ pub use arguments::CallArguments;
 pub use background::{Buffers, Saving};
 pub use blocks::ensure_room_for_blocks;
 pub use job::Job;
-pub use launcher::{launch_name, launch_rank};
 pub use log::log_to_stderr;
 pub use member::{Member, list_with_room_for};
 pub use memory::RankMemory;
