@@ -246,3 +246,18 @@ fn a_file_that_appears_in_the_place_of_a_flat_one_fails_the_close() {
     refused(open.close(), Status::Conflict);
     assert_eq!(fs::read(rig.store().join("f")).unwrap(), b"precious");
 }
+
+#[test]
+fn the_closes_of_overlapping_opens_count_once() {
+    for format in [Format::Segments, Format::Flat] {
+        let rig = Rig::folder_keeping(format, 2);
+        Open::new(&rig, WRITER).close().unwrap();
+        let opens = [0, 1, 2].map(|offset| (offset, Open::new(&rig, WRITER)));
+        for (offset, mut open) in opens {
+            open.put(offset, b'x');
+            open.close().unwrap();
+        }
+        let kept = client(&rig).file(&name()).unwrap().checkpoints;
+        assert_eq!(Vec::from_iter(kept.iter().map(|kept| kept.number.0)), [1, 4]);
+    }
+}

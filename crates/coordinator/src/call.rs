@@ -105,7 +105,8 @@ impl<'a> RunningCall<'a> {
                     self.save_over(&file, summary, size, inherited).await
                 };
                 let root = lease.during(save).await?;
-                Ok(self.attempt.commit_checkpoint(&file, base.as_ref(), root, arrays).await)
+                let base = base.map(|base| base.attempt);
+                Ok(self.attempt.commit_checkpoint(&file, base, root, arrays).await)
             }
             Intent::Load { file, number, saved_by } => {
                 let mut hold = self.hold(&file, number, saved_by).await?;

@@ -4,7 +4,7 @@
 use sheaf_core::arrays::Contents;
 use sheaf_core::image::Root;
 use sheaf_core::records::{File, KeptCheckpoint};
-use sheaf_core::{FileName, Outcome, Report, SheafError};
+use sheaf_core::{AttemptId, FileName, Outcome, Report, SheafError};
 
 use crate::attempt::Attempt;
 use crate::events;
@@ -30,15 +30,23 @@ impl Attempt<'_> {
     pub async fn commit_checkpoint(
         &self,
         file: &FileName,
-        base: Option<&KeptCheckpoint>,
+        base: Option<AttemptId>,
         root: Root,
         arrays: Contents,
     ) -> Outcome {
         let Report { checkpoint: number, file_size: size, bytes: declared, .. } = self.report;
         let (time, report) = (self.context.host.date(), self.report.clone());
-        let new =
-            KeptCheckpoint { number, attempt: self.id, size, declared, time, report, root, arrays };
-        let base = base.map(|base| base.attempt);
+        let new = KeptCheckpoint {
+            number,
+            attempt: self.id,
+            size,
+            declared,
+            time,
+            report,
+            root,
+            arrays,
+            replaces: 0,
+        };
         let report = self.context.backend.commit(self, file, base, new).await?;
         events::committed(self.id, file, &report);
         Ok(report)

@@ -1,7 +1,8 @@
 //! What a store knows of a draft beyond its bytes, and the rules by which that changes.
 //!
 //! All the opens with which one job writes one file are *members* of one draft. Each close commits
-//! the draft's newest revision, and the draft lasts until its last member has left.
+//! the draft's newest revision, and the draft lasts until its last member has left. A later close
+//! [replaces](KeptCheckpoint::replaces) the checkpoint of an earlier one, so they count once for `keep`.
 //!
 //! A job's name is random, so a draft that has it is never a dead job's. The job uses the name again
 //! for its next draft of the file. An open that finds a draft which can no longer be committed
@@ -27,7 +28,7 @@ pub const MAX_MEMBERS: usize = 1 << 17;
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DraftRecord {
     /// The checkpoint that must still be the real file's newest when the draft is committed.
-    pub base: Option<AttemptId>,
+    pub base: DraftBase,
     /// The newest revision whose bytes the real file has, or zero.
     pub committed: Checkpoint,
     /// Whether a member has synced, which lets the job's read-only opens see the draft.
@@ -35,6 +36,36 @@ pub struct DraftRecord {
     /// The opens that use it.
     #[serde(deserialize_with = "at_most::<MAX_MEMBERS, _, _>")]
     pub members: Vec<DraftMember>,
+}
+
+/// The checkpoint that a draft's next commit follows. The default is that of a new file.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DraftBase {
+    /// Its number.
+    pub number: Checkpoint,
+    /// The attempt that saved it, unless its description was damaged when the draft began.
+    pub attempt: Option<AttemptId>,
+    /// How many checkpoints the draft has committed, this one included. Its next commit
+    /// [replaces](KeptCheckpoint::replaces) them.
+    pub closes: u64,
+}
+
+impl DraftBase {
+    /// The base of a draft that has just committed `own`.
+    pub fn after(own: &KeptCheckpoint) -> Self {
+        let closes = own.replaces.saturating_add(1);
+        Self { number: own.number, attempt: Some(own.attempt), closes }
+    }
+
+    /// Whether it is the newest checkpoint of the `real` file. A damaged one has only its number to
+    /// go by, as for any save. A draft has its own links to what it inherits, so it needs no more.
+    pub fn is_newest_of(&self, real: &File) -> bool {
+        let may_be_same = match real.newest() {
+            Ok(newest) => newest.map(|newest| newest.attempt) == self.attempt,
+            Err(_) => true,
+        };
+        may_be_same && real.highest_number() == self.number
+    }
 }
 
 /// One open of a file.
@@ -145,14 +176,15 @@ impl DraftStart<'_> {
         self.check(inherited.is_some())?;
         let inherited = inherited.filter(|_| !self.flags.truncate);
         let first = inherited.or(self.blank).expect("a file that may be new has a blank image");
+        let number = base.map_or(real.highest_number(), |base| base.number);
         let record = DraftRecord {
-            base: base.map(|base| base.attempt),
+            base: DraftBase { number, attempt: base.map(|base| base.attempt), closes: 0 },
             committed: inherited.map_or(Checkpoint(0), |_| FIRST_REVISION),
             is_synced: false,
             members: vec![member],
         };
         let id = self.job.filter(|job| job.writes).map_or(owner, |job| job.id);
-        let checkpoints = vec![KeptCheckpoint { number: FIRST_REVISION, ..first.clone() }];
+        let checkpoints = vec![first.as_revision(FIRST_REVISION)];
         Ok((id, File { checkpoints, draft: Some(record), ..File::default() }))
     }
 
@@ -182,7 +214,12 @@ impl KeptCheckpoint {
             report: Report::default(),
             root,
             arrays: Contents::default(),
+            replaces: 0,
         }
+    }
+
+    fn as_revision(&self, number: Checkpoint) -> Self {
+        Self { number, replaces: 0, ..self.clone() }
     }
 }
 
@@ -206,8 +243,7 @@ impl File {
 
     /// Whether this is a draft whose base is still the `real` file's newest checkpoint.
     pub fn is_current_draft(&self, real: &Self) -> bool {
-        let newest = real.checkpoints.last().map(|checkpoint| checkpoint.attempt);
-        self.draft.as_ref().is_some_and(|record| record.base == newest)
+        self.draft.as_ref().is_some_and(|record| record.base.is_newest_of(real))
     }
 
     /// Lets the job's readers see this draft, if a member `syncs`.
@@ -237,7 +273,7 @@ impl File {
             && !new.root.is_same_manifest(&old.root)
         {
             record.committed = Checkpoint(old.number.0 + 1);
-            *old = KeptCheckpoint { number: record.committed, ..new.clone() };
+            *old = new.as_revision(record.committed);
         }
     }
 
@@ -249,10 +285,10 @@ impl File {
         }
     }
 
-    /// Notes that the attempt `by` has committed a `revision` of this draft, unless as much is known.
-    pub fn note_commit(&mut self, by: AttemptId, revision: Checkpoint) {
+    /// Notes that a `revision` of this draft has been committed as `base`, unless as much is known.
+    pub fn note_commit(&mut self, base: DraftBase, revision: Checkpoint) {
         if let Some(record) = self.draft.as_mut().filter(|record| record.committed < revision) {
-            record.base = Some(by);
+            record.base = base;
             record.committed = revision;
         }
     }
@@ -305,7 +341,7 @@ mod tests {
     fn an_open_joins_its_jobs_draft_only_while_that_can_be_committed() {
         let mut draft = shared();
         assert_eq!(open(3, JOB, &real(5), &draft).1.members().count(), 3);
-        draft.note_commit(attempt(6), Checkpoint(2));
+        draft.note_commit(DraftBase::after(&checkpoint(6, &[])), Checkpoint(2));
         assert_eq!(open(3, JOB, &real(6), &draft).1.members().count(), 3);
     }
 
@@ -319,8 +355,8 @@ mod tests {
     #[test]
     fn a_late_note_of_a_commit_does_not_undo_a_newer_one() {
         let mut draft = shared();
-        draft.note_commit(attempt(7), Checkpoint(3));
-        draft.note_commit(attempt(6), Checkpoint(2));
+        draft.note_commit(DraftBase::after(&checkpoint(7, &[])), Checkpoint(3));
+        draft.note_commit(DraftBase::after(&checkpoint(6, &[])), Checkpoint(2));
         assert!(draft.is_current_draft(&real(7)));
     }
 

@@ -210,14 +210,21 @@ pub struct KeptCheckpoint {
     pub root: Root,
     /// The arrays that it was saved as.
     pub arrays: Contents,
+    /// How many of the numbers just below its own were earlier closes of the same draft. It takes
+    /// their place, so that all the closes of a draft count once for `keep`.
+    pub replaces: u64,
 }
 
-/// The number that follows the `newest` checkpoint of `file`, for a save that gives none itself.
-pub fn next_number(
-    newest: Option<&KeptCheckpoint>,
-    file: &FileName,
-) -> Result<Checkpoint, SheafError> {
-    newest.map_or(0, |newest| newest.number.0).checked_add(1).map(Checkpoint).ok_or_else(|| {
+impl KeptCheckpoint {
+    /// The lowest number that it [replaces](Self::replaces), or else its own.
+    pub fn first_number(&self) -> Checkpoint {
+        Checkpoint(self.number.0.saturating_sub(self.replaces))
+    }
+}
+
+/// The number that follows the `newest` of `file`, for a save that gives none itself.
+pub fn next_number(newest: Checkpoint, file: &FileName) -> Result<Checkpoint, SheafError> {
+    newest.0.checked_add(1).map(Checkpoint).ok_or_else(|| {
         Status::Conflict.because(format!("{file} has used the highest checkpoint number"))
     })
 }
@@ -311,7 +318,9 @@ impl File {
     /// Why checkpoint `number`, which is not kept, cannot be read.
     pub(crate) fn error_for_absent(&self, name: &FileName, number: Checkpoint) -> SheafError {
         let has = |series: &ExpiredSeries| series.contains(number.0);
-        let (status, what_happened) = match self.expired.iter().any(has) {
+        let replaces = |kept: &KeptCheckpoint| (kept.first_number()..kept.number).contains(&number);
+        let has_expired = self.expired.iter().any(has) || self.checkpoints.iter().any(replaces);
+        let (status, what_happened) = match has_expired {
             true => (Status::Expired, "has been reclaimed"),
             false => (Status::NotCommitted, "was never committed"),
         };
@@ -355,10 +364,12 @@ impl File {
                 new.number
             )));
         }
+        self.checkpoints.pop_if(|base| base.number >= new.first_number() && new.replaces > 0);
         self.checkpoints.push(new);
         let newest =
             self.checkpoints.split_off(self.checkpoints.len().saturating_sub(keep as usize));
         for old in std::mem::replace(&mut self.checkpoints, newest) {
+            self.expire_replaced_by(&old);
             self.expire(old.number.0);
         }
         if self.checkpoints.len() > MAX_KEPT || stored_size(self) > MAX_RECORD {
@@ -374,7 +385,7 @@ impl File {
     /// record as it was when the command began.
     ///
     /// # Errors
-    /// If checkpoint `number` was not kept then, or is not any more.
+    /// If checkpoint `number` was not kept then, or is not any more, or its successor was replaced.
     pub fn go_back(
         &mut self,
         name: &FileName,
@@ -390,10 +401,26 @@ impl File {
         // earlier try had worked. Removing it would make one command go back twice.
         let was_seen =
             |next: &KeptCheckpoint| seen.checkpoints.iter().any(|it| it.attempt == next.attempt);
-        if self.checkpoints.get(index + 1).is_some_and(was_seen) {
-            self.checkpoints.truncate(index + 1);
+        match self.checkpoints.get(index + 1) {
+            Some(next) if was_seen(next) => self.checkpoints.truncate(index + 1),
+            // It may as well have replaced the successor that was seen, and have that one's bytes.
+            Some(next) if next.replaces > 0 && seen.highest_number() > number => {
+                return Err(Status::Conflict.because(format!(
+                    "a job is still closing {name}: wait for it, and try again"
+                )));
+            }
+            _ => {}
         }
         Ok(())
+    }
+
+    /// The expired numbers must all be below the kept ones, so these had to wait for `old` to expire.
+    fn expire_replaced_by(&mut self, old: &KeptCheckpoint) {
+        let unused = self.expired.last().map_or(1, |series| series.last + 1);
+        let first = old.first_number().0.max(unused);
+        if first < old.number.0 {
+            self.expired.push(ExpiredSeries { first, last: old.number.0 - 1, step: 1 });
+        }
     }
 
     pub(crate) fn expire(&mut self, number: u64) {
@@ -569,6 +596,33 @@ mod tests {
         save(&mut file, again(40));
         file.go_back(&name(), Checkpoint(30), &seen).unwrap();
         assert_eq!(file.checkpoints, [checkpoint(30), again(40)]);
+    }
+
+    /// A later close of the draft whose first close was checkpoint `first`.
+    fn later_close(first: u64, number: u64) -> KeptCheckpoint {
+        KeptCheckpoint { replaces: number - first, ..checkpoint(number) }
+    }
+
+    #[test]
+    fn the_closes_of_one_draft_count_once() {
+        let mut file = four_saves();
+        (41..=44).for_each(|number| save(&mut file, later_close(41, number)));
+        assert_eq!(file.checkpoints, [checkpoint(30), checkpoint(40), later_close(41, 44)]);
+        let status =
+            |file: &File, number| file.error_for_absent(&name(), Checkpoint(number)).status;
+        assert_eq!(status(&file, 42), Status::Expired);
+
+        [50, 60, 70].into_iter().for_each(|number| save(&mut file, checkpoint(number)));
+        assert_eq!([40, 41, 42, 43, 44].map(|number| status(&file, number)), [Status::Expired; 5]);
+        assert_eq!([39, 45].map(|number| status(&file, number)), [Status::NotCommitted; 2]);
+    }
+
+    #[test]
+    fn going_back_does_not_pass_over_a_close_that_has_replaced_what_it_saw() {
+        let mut file = four_saves();
+        save(&mut file, later_close(40, 41));
+        let refusal = file.go_back(&name(), Checkpoint(30), &four_saves()).unwrap_err();
+        assert_eq!(refusal.status, Status::Conflict);
     }
 
     #[test]

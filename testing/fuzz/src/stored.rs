@@ -201,6 +201,7 @@ pub fn records(choices: &mut Choices) {
                 report: Default::default(),
                 root: Root::default(),
                 arrays: Default::default(),
+                replaces: 0,
             };
             let apply = |file: &mut File, _keep| {
                 file.commit(&name, base, new.clone(), 1, File::stored_size)

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use sheaf_core::draft::{DraftStart, FIRST_REVISION, JobDraft, Revision, given_up};
+use sheaf_core::draft::{DraftBase, DraftStart, FIRST_REVISION, JobDraft, Revision, given_up};
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, Purpose};
 use sheaf_core::{AttemptId, FileName, Outcome, RunId, SheafError};
@@ -173,7 +173,7 @@ impl Ledger {
         &self,
         owner: AttemptId,
         (real, revision): (&FileName, &Revision),
-        apply: impl Fn(&mut File, Option<AttemptId>, u32) -> Outcome + Sync,
+        apply: impl Fn(&mut File, DraftBase, u32) -> Outcome + Sync,
     ) -> Outcome {
         let mut keys = Self::draft_keys(owner, revision.draft);
         keys.push(Key::file(real).into());
@@ -203,7 +203,9 @@ impl Ledger {
             let outcome = Self::settle(transaction, owner, || outcome)?;
             transaction.needs = Some(Copies::Durable);
             if outcome.is_ok() && is_open && is_member {
-                draft.note_commit(owner, revision.checkpoint.number);
+                if let Some(own) = file.checkpoints.last().filter(|it| it.attempt == owner) {
+                    draft.note_commit(DraftBase::after(own), revision.checkpoint.number);
+                }
                 draft.leave(owner.run, false);
                 transaction.put_file(&FileName::of_draft(revision.draft), &draft);
                 transaction.put_file(real, &file);

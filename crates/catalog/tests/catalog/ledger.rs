@@ -201,7 +201,17 @@ pub async fn nor_is_such_a_commit_read_through_a_draft(rig: &Rig) {
 fn first_checkpoint(attempt: AttemptId) -> KeptCheckpoint {
     let (size, declared, time, root, arrays) = Default::default();
     let report = Report { saved_by: Some(attempt), ..Report::default() };
-    KeptCheckpoint { number: Checkpoint(1), attempt, size, declared, time, report, root, arrays }
+    KeptCheckpoint {
+        number: Checkpoint(1),
+        attempt,
+        size,
+        declared,
+        time,
+        report,
+        root,
+        arrays,
+        replaces: 0,
+    }
 }
 
 /// A catalog that remembers its swaps, so that they can be applied again.

@@ -3,7 +3,8 @@
 //! - A directory that is there is a checkpoint, however damaged. So damage to the newest is an
 //!   error, and never makes an older one the newest.
 //! - Each description stands alone. No checkpoint needs another's directory, or any other record.
-//! - A checkpoint expires only under enough newer ones that are whole.
+//! - A checkpoint expires only under enough newer ones that are whole, or under a whole one that
+//!   [replaces](KeptCheckpoint::replaces) it.
 
 use std::collections::BTreeMap;
 
@@ -91,8 +92,9 @@ pub fn record_of(directories: Vec<Found>) -> File {
 /// How much of a checkpoint's directory is left.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Condition {
-    /// Its description, and every file that this names, at full length.
-    Whole,
+    /// Its description, and every file that this names, at full length. It stands for all the
+    /// numbers from its [first](KeptCheckpoint::first_number) on.
+    Whole(Checkpoint),
     /// Its description, but a file is missing or cut short.
     Incomplete,
     /// Not even its description. It may be somebody else's directory, or a later version's.
@@ -104,20 +106,25 @@ pub enum Condition {
 pub struct Expiry {
     /// How many more are to be kept that are whole.
     wanted: u32,
+    /// The numbers from this one on have been replaced by a checkpoint that is whole.
+    replaced_from: Checkpoint,
 }
 
 impl Expiry {
-    /// The rule for a file that has this `policy`. The checkpoint just committed counts as whole.
-    pub fn new(policy: FilePolicy) -> Self {
-        Self { wanted: policy.keep.get() - 1 }
+    /// The rule for a file that has this `policy`. The checkpoint just `committed` counts as whole.
+    pub fn new(policy: FilePolicy, committed: &KeptCheckpoint) -> Self {
+        Self { wanted: policy.keep.get() - 1, replaced_from: committed.first_number() }
     }
 
-    /// Whether the next older checkpoint expires.
-    pub fn expires(&mut self, condition: Condition) -> bool {
-        if self.wanted == 0 {
+    /// Whether the next older checkpoint, which has this `number`, expires.
+    pub fn expires(&mut self, number: Checkpoint, condition: Condition) -> bool {
+        if self.wanted == 0 || number >= self.replaced_from {
             return condition != Condition::Unknown;
         }
-        self.wanted -= u32::from(condition == Condition::Whole);
+        if let Condition::Whole(first) = condition {
+            self.wanted -= 1;
+            self.replaced_from = first;
+        }
         false
     }
 }
@@ -171,9 +178,16 @@ mod tests {
         error_for_absent(&FileName::new("f").unwrap(), Checkpoint(number), Some(newest)).status
     }
 
-    fn expiring(keep: u32, older: &[Condition]) -> Vec<bool> {
-        let mut expiry = Expiry::new(policy(keep));
-        older.iter().map(|condition| expiry.expires(*condition)).collect()
+    /// Which of the checkpoints 9, 8, 7 and so on expire under checkpoint 10, which `replaces` some.
+    fn expiring(keep: u32, replaces: u64, older: &[Condition]) -> Vec<bool> {
+        let committed = KeptCheckpoint { replaces, ..crate::testing::checkpoint(10, &[]) };
+        let mut expiry = Expiry::new(policy(keep), &committed);
+        let numbered = older.iter().zip((1..10).rev().map(Checkpoint));
+        numbered.map(|(condition, number)| expiry.expires(number, *condition)).collect()
+    }
+
+    fn from(first: u64) -> Condition {
+        Whole(Checkpoint(first))
     }
 
     #[test]
@@ -201,12 +215,20 @@ mod tests {
 
     #[test]
     fn a_damaged_checkpoint_does_not_count_as_one_of_those_that_are_kept() {
-        assert_eq!(expiring(2, &[Whole, Whole]), [false, true]);
-        assert_eq!(expiring(2, &[Incomplete, Unknown, Whole, Whole]), [false, false, false, true]);
+        assert_eq!(expiring(2, 0, &[from(9), from(8)]), [false, true]);
+        let older = [Incomplete, Unknown, from(7), from(6)];
+        assert_eq!(expiring(2, 0, &older), [false, false, false, true]);
+    }
+
+    #[test]
+    fn the_closes_of_one_draft_count_once() {
+        assert_eq!(expiring(2, 1, &[from(9), from(8), from(7)]), [true, false, true]);
+        // A job has died between the commit of 9 and the removal of 8.
+        assert_eq!(expiring(3, 0, &[from(8), from(8), from(7)]), [false, true, false]);
     }
 
     #[test]
     fn a_directory_without_a_description_never_expires() {
-        assert_eq!(expiring(1, &[Unknown, Incomplete, Whole]), [false, true, true]);
+        assert_eq!(expiring(1, 0, &[Unknown, Incomplete, from(7)]), [false, true, true]);
     }
 }

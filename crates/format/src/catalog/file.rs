@@ -2,7 +2,7 @@
 
 use prost::Message;
 use sheaf_core::codec::Malformed;
-use sheaf_core::draft::{DraftMember, DraftRecord, MAX_MEMBERS};
+use sheaf_core::draft::{DraftBase, DraftMember, DraftRecord, MAX_MEMBERS};
 use sheaf_core::folder::{FilePolicy, Format};
 use sheaf_core::records::{ExpiredSeries, File, KeptCheckpoint, MAX_KEPT, MAX_SERIES};
 use sheaf_core::{Checkpoint, RunId};
@@ -42,6 +42,10 @@ struct DraftSchema {
     /// A list of [`MemberSchema`]. Tag 4 was a date, in an unreleased version.
     #[prost(bytes = "vec", tag = 5)]
     members: Vec<u8>,
+    #[prost(uint64, tag = 6)]
+    base_number: u64,
+    #[prost(uint64, tag = 7)]
+    closes: u64,
 }
 
 #[derive(Message)]
@@ -56,7 +60,9 @@ impl From<&DraftRecord> for DraftSchema {
     fn from(draft: &DraftRecord) -> Self {
         let member = |it: &DraftMember| MemberSchema { owner: it.owner.0, overlay: it.overlay };
         Self {
-            base: draft.base.map(Into::into),
+            base: draft.base.attempt.map(Into::into),
+            base_number: draft.base.number.0,
+            closes: draft.base.closes,
             committed: draft.committed.0,
             is_synced: draft.is_synced,
             members: encode_list(draft.members.iter().map(member)),
@@ -71,7 +77,11 @@ impl TryFrom<DraftSchema> for DraftRecord {
         let member =
             |MemberSchema { owner, overlay }| Ok(DraftMember { owner: RunId(owner), overlay });
         Ok(Self {
-            base: optional(draft.base, "base")?,
+            base: DraftBase {
+                number: Checkpoint(draft.base_number),
+                attempt: optional(draft.base, "base")?,
+                closes: draft.closes,
+            },
             committed: Checkpoint(draft.committed),
             is_synced: draft.is_synced,
             members: decode_list(&draft.members, MAX_MEMBERS, member)?,
@@ -174,6 +184,8 @@ struct CheckpointSchema {
     arrays: Vec<u8>,
     #[prost(message, optional, tag = 9)]
     metadata: Option<MetadataSchema>,
+    #[prost(uint64, tag = 10)]
+    replaces: u64,
 }
 
 /// A list of [`CheckpointSchema`].
@@ -188,6 +200,7 @@ pub fn encode_checkpoints(checkpoints: &[KeptCheckpoint]) -> Vec<u8> {
         root: Some((&kept.root).into()),
         arrays: encode_arrays(&kept.arrays),
         metadata: encode_metadata(kept.arrays.metadata()),
+        replaces: kept.replaces,
     }))
 }
 
@@ -202,6 +215,7 @@ pub fn decode_checkpoints(list: &[u8]) -> Result<Vec<KeptCheckpoint>, Malformed>
             report: optional(checkpoint.report, "report")?.unwrap_or_default(),
             root: required(checkpoint.root, "root")?,
             arrays: decode_arrays(&checkpoint.arrays, checkpoint.metadata)?,
+            replaces: checkpoint.replaces,
         })
     })
 }

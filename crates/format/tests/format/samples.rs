@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sheaf_core::arrays::{Array, Contents, Element, Metadata, Order, Value};
 use sheaf_core::band::{Band, Member};
-use sheaf_core::draft::{DraftMember, DraftRecord};
+use sheaf_core::draft::{DraftBase, DraftMember, DraftRecord};
 use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
 use sheaf_core::folder::{Description, FilePolicy, Format};
 use sheaf_core::image::{
@@ -146,6 +146,7 @@ pub fn kept(number: u64) -> KeptCheckpoint {
             dir: String::new(),
         },
         arrays: Contents::default(),
+        replaces: 0,
     }
 }
 
@@ -227,11 +228,16 @@ pub fn folder_file(format: Format) -> File {
     }
 }
 
+/// A file whose newest checkpoint is the third close of one draft.
+pub fn file_closed_thrice() -> File {
+    File { checkpoints: vec![kept(50), KeptCheckpoint { replaces: 2, ..kept(53) }], ..file() }
+}
+
 pub fn draft_file() -> File {
     let members = [(u64::MAX - 1, 0), (77, 300)];
     let members =
         members.map(|(owner, overlay)| DraftMember { owner: RunId(owner), overlay }).into();
-    let base = Some(attempt(7));
+    let base = DraftBase { number: Checkpoint(63), attempt: Some(attempt(7)), closes: 3 };
     let draft = Some(DraftRecord { base, committed: Checkpoint(48), is_synced: true, members });
     File { draft, ..folder_file(Format::Segments) }
 }

@@ -314,7 +314,7 @@ impl Checkpoints {
             return Ok(Condition::Unknown);
         };
         match self.folder.check_lengths(&self.dir_of(number), &description.objects).await {
-            Ok(()) => Ok(Condition::Whole),
+            Ok(()) => Ok(Condition::Whole(description.checkpoint.first_number())),
             Err(error) if is_damage(&error) => Ok(Condition::Incomplete),
             Err(error) => Err(error),
         }
@@ -355,7 +355,7 @@ impl Checkpoints {
             };
             let names = damage.message.split(['/', ' ', ':']).filter_map(parse_object);
             let shares_it = names.into_iter().any(|object| other.objects.contains_key(&object));
-            if !shares_it && self.condition(number).await? == Condition::Whole {
+            if !shares_it && matches!(self.condition(number).await?, Condition::Whole(_)) {
                 return Ok(format!(
                     ". The newest that is whole is checkpoint {number}: `sheaf verify {file}` checks \
                      its bytes, and `sheaf rm {file} --after {number}` goes back to it"

@@ -282,11 +282,13 @@ impl Save {
         let mut older = checkpoints.numbers().await?;
         older.retain(|number| *number < description.checkpoint.number);
         let keep = description.policy.keep.get() as usize;
-        if older.len() < keep {
+        if older.len() < keep && description.checkpoint.replaces == 0 {
             return Ok(Vec::new());
         }
         let inspect = async |(age, &number): (usize, &Checkpoint)| match age {
-            age if (MOST_INSPECTED..keep - 1).contains(&age) => Ok((number, Condition::Whole)),
+            age if (MOST_INSPECTED..keep - 1).contains(&age) => {
+                Ok((number, Condition::Whole(number)))
+            }
             _ => match checkpoints.condition(number).await {
                 // What cannot be read neither expires, nor counts as one of those that are kept.
                 Err(why) if why.status == Status::Denied => {
@@ -310,8 +312,9 @@ impl Save {
             );
             return Ok(Vec::new());
         }
-        let mut expiry = Expiry::new(description.policy);
-        let expiring = conditions.into_iter().filter(|(_, condition)| expiry.expires(*condition));
+        let mut expiry = Expiry::new(description.policy, &description.checkpoint);
+        let expiring =
+            conditions.into_iter().filter(|&(number, condition)| expiry.expires(number, condition));
         Ok(expiring.map(|(number, _)| number).collect())
     }
 

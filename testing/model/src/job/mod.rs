@@ -314,6 +314,7 @@ impl Job {
             report: Default::default(),
             root,
             arrays: Default::default(),
+            replaces: 0,
         };
         let (base, any_base) = (self.base, context.scenario.has(Bug::AnyBase));
         let apply = |record: &mut File, _keep| {

@@ -3,7 +3,7 @@
 //! Members that close at once are rivals like any two saves. The one that loses looks again, and
 //! finds that the file has its writes already, or that it may commit over the winner's checkpoint.
 
-use sheaf_core::draft::{FIRST_REVISION, given_up};
+use sheaf_core::draft::{DraftBase, FIRST_REVISION, given_up};
 use sheaf_core::folder::Format;
 use sheaf_core::image::Root;
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
@@ -42,23 +42,31 @@ impl InFolder {
                 }
                 return Ok(());
             }
-            let base = newest.checkpoint.as_ref();
-            let base_id = base.map(|base| base.attempt);
-            if record.draft.is_none_or(|record| record.base != base_id) {
+            let base = record.draft.map(|record| record.base).unwrap_or_default();
+            if !base.is_newest_of(&newest.as_record()) {
                 return Err(Status::Conflict.because(format!(
                     "another job committed to {file}, or removed it, while this one had it open"
                 )));
             }
             // Only what another member has done since can make a second try go better.
-            if let Some((error, _)) = failed.filter(|(_, tried)| *tried == (base_id, number)) {
+            if let Some((error, _)) = failed.filter(|(_, tried)| *tried == (base, number)) {
                 return Err(error);
             }
-            owner.report.checkpoint = next_number(parent.as_ref(), file)?;
-            self.update(owner.id, |open| open.origin = Some(draft.origin(number)));
+            let follows = parent.map_or(base.number, |parent| parent.number);
+            owner.report.checkpoint = next_number(follows, file)?;
+            self.update(owner.id, |open| {
+                open.origin = Some(draft.origin(number));
+                open.replaces = base.closes;
+            });
             failed = match self.save_revision(&mut owner, file, base, &revision.checkpoint).await {
-                Ok(_) => {
+                Ok(report) => {
+                    let own = DraftBase {
+                        number: report.checkpoint,
+                        attempt: Some(owner.id),
+                        closes: base.closes + 1,
+                    };
                     let rule = |record: &mut File| {
-                        record.note_commit(owner.id, number);
+                        record.note_commit(own, number);
                         record.leave(run, false);
                         Ok(())
                     };
@@ -73,7 +81,7 @@ impl InFolder {
                     self.check_flat_target(&owner, file).await?;
                     None
                 }
-                Err(error) => Some((error, (base_id, number))),
+                Err(error) => Some((error, (base, number))),
             };
             // That call has its outcome.
             owner.id.call.0 += 1;
@@ -101,13 +109,15 @@ impl InFolder {
         &self,
         owner: &mut Attempt<'_>,
         file: &FileName,
-        base: Option<&KeptCheckpoint>,
+        base: DraftBase,
         revision: &KeptCheckpoint,
     ) -> Outcome {
         owner.report.file_size = revision.size;
         let lease = owner.lease();
         match lease.during(self.build_from(owner, file, revision)).await {
-            Ok(root) => owner.commit_checkpoint(file, base, root, revision.arrays.clone()).await,
+            Ok(root) => {
+                owner.commit_checkpoint(file, base.attempt, root, revision.arrays.clone()).await
+            }
             Err(error) => owner.decide(Err(error)).await,
         }
     }

@@ -4,7 +4,7 @@
 //! first, and then catches up with any commit of the draft that it has yet to note.
 
 use async_trait::async_trait;
-use sheaf_core::draft::{DraftOrigin, DraftStart, JobDraft, Revision, given_up};
+use sheaf_core::draft::{DraftBase, DraftOrigin, DraftStart, JobDraft, Revision, given_up};
 use sheaf_core::folder::{Format, Found};
 use sheaf_core::image::{Part, Root};
 use sheaf_core::records::{File, KeptCheckpoint};
@@ -32,7 +32,7 @@ impl Newest {
         Ok(Self { checkpoint: Some(description.checkpoint), origin: description.origin })
     }
 
-    fn as_record(&self) -> File {
+    pub fn as_record(&self) -> File {
         File { checkpoints: Vec::from_iter(self.checkpoint.clone()), ..File::default() }
     }
 
@@ -43,7 +43,7 @@ impl Newest {
         if let Some((checkpoint, origin)) = self.checkpoint.as_ref().zip(self.origin)
             && origin == draft.origin(origin.revision)
         {
-            record.note_commit(checkpoint.attempt, origin.revision);
+            record.note_commit(DraftBase::after(checkpoint), origin.revision);
         }
         record
     }
@@ -150,7 +150,7 @@ impl InFolder {
         let (id, mut record) =
             start.choose(run, &newest.as_record(), newest.caught_up(shared.as_ref()))?;
         if newest.checkpoint.is_none() {
-            record.draft.iter_mut().for_each(|record| record.base = None);
+            record.draft.iter_mut().for_each(|record| record.base = DraftBase::default());
         }
         let has_joined = record.members().any(|member| member != run);
         let tried = match shared {

@@ -76,6 +76,8 @@ struct OpenSave {
     objects: BTreeMap<ObjectId, u64>,
     /// The draft that it commits, if it is a close.
     origin: Option<DraftOrigin>,
+    /// See [`KeptCheckpoint::replaces`].
+    replaces: u64,
 }
 
 impl InFolder {

@@ -175,7 +175,8 @@ impl InFolder {
         attempt: &Attempt<'_>,
         checkpoint: KeptCheckpoint,
     ) -> Result<Outcome, SheafError> {
-        let (OpenSave { base, objects, origin, .. }, save) = self.begun(attempt.id)?;
+        let (OpenSave { base, objects, origin, replaces, .. }, save) = self.begun(attempt.id)?;
+        let checkpoint = KeptCheckpoint { replaces, ..checkpoint };
         let policy = attempt.file_policy.ok_or_else(out_of_turn)?;
         let earlier = base.as_ref().map(Found::numbers_so_far).unwrap_or_default();
         let says_keep = attempt.context.cluster.folder.is_some_and(|it| it.keep.is_some());

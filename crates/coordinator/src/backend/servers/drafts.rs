@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use futures::FutureExt;
-use sheaf_core::draft::{DraftStart, JobDraft, Revision};
+use sheaf_core::draft::{DraftBase, DraftStart, JobDraft, Revision};
 use sheaf_core::image::{Manifest, Part, Root};
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
 use sheaf_core::{Boot, Checkpoint, FileName, Report, RunId, SheafError};
@@ -94,11 +94,12 @@ impl Drafts for OnServers {
             root,
             ..revision.checkpoint.clone()
         };
-        let add = |record: &mut File, base, keep| {
-            let number = next_number(record.checkpoints.last(), file)?;
+        let add = |record: &mut File, base: DraftBase, keep| {
+            let number = next_number(base.number, file)?;
             let report = Report { checkpoint: number, ..owner.report.clone() };
-            let new = KeptCheckpoint { number, report: report.clone(), ..new.clone() };
-            record.commit(file, base, new, keep, File::stored_size).map(|()| report)
+            let replaces = base.closes;
+            let new = KeptCheckpoint { number, replaces, report: report.clone(), ..new.clone() };
+            record.commit(file, base.attempt, new, keep, File::stored_size).map(|()| report)
         };
         let report = context.ledger.commit_draft(owner.id, (file, &revision), add).await?;
         if report.checkpoint > Checkpoint(0) {

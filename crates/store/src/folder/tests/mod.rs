@@ -69,6 +69,7 @@ impl TempFolder {
             report: Report { checkpoint: Checkpoint(number), ..Report::default() },
             root: writer.root(&Manifest::default()).await.unwrap(),
             arrays: Contents::default(),
+            replaces: 0,
         };
         let description = Description {
             origin: None,

@@ -209,7 +209,8 @@ impl Model {
     /// In a folder, a draft's first record names its base, which must have been the newest checkpoint
     /// in some state from number `since` on.
     fn notice_draft_in_folder(&mut self, file: &str, owner: RunId, since: usize) -> Verdict {
-        let named = self.folder.drafts[&owner][0].draft.as_ref().and_then(|draft| draft.base);
+        let named =
+            self.folder.drafts[&owner][0].draft.as_ref().and_then(|draft| draft.base.attempt);
         let newest = |state| self.folder.parent(owner, file, state);
         let states = &self.files[file];
         let is_base = |number: &usize| states[*number].kept.last().map(|it| it.attempt) == named;
