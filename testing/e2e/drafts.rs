@@ -38,13 +38,16 @@ fn client(rig: &Rig) -> CommandClient {
 
 impl Open {
     fn new(rig: &Rig, job: JobDraft) -> Self {
+        Self::with(rig, job, OpenFlags { create: job.writes, ..OpenFlags::default() }).unwrap()
+    }
+
+    fn with(rig: &Rig, job: JobDraft, flags: OpenFlags) -> Result<Self, SheafError> {
         let client = client(rig);
-        let flags = OpenFlags { create: job.writes, ..OpenFlags::default() };
         let file = name();
         let begin = client.store.draft_in(Some(job), &file, flags);
-        let (draft, ticket) = client.runtime.block_on(begin).unwrap();
+        let (draft, ticket) = client.runtime.block_on(begin)?;
         let access = client.store.clone().access(&ticket, Rank(0));
-        Self { draft, access, revision: ticket.revision, client }
+        Ok(Self { draft, access, revision: ticket.revision, client })
     }
 
     /// Writes one byte, and syncs.
@@ -260,4 +263,36 @@ fn the_closes_of_overlapping_opens_count_once() {
         let kept = client(&rig).file(&name()).unwrap().checkpoints;
         assert_eq!(Vec::from_iter(kept.iter().map(|kept| kept.number.0)), [1, 4]);
     }
+}
+
+fn lose_description(rig: &Rig, number: u64) {
+    fs::remove_file(rig.store().join(format!("f.sheaf/{number}/description"))).unwrap();
+}
+
+#[test]
+fn a_damaged_description_stops_only_an_open_that_would_inherit_from_it() {
+    let rig = rig();
+    write_side_by_side(&rig);
+    lose_description(&rig, 1);
+    refused(Open::with(&rig, WRITER, OpenFlags::default()).map(drop), Status::Corrupt);
+    let truncate = OpenFlags { truncate: true, ..OpenFlags::default() };
+    let mut open = Open::with(&rig, WRITER, truncate).unwrap();
+    open.put(0, b'a');
+    open.close().unwrap();
+    assert_eq!(newest(&rig), b"a");
+}
+
+#[test]
+fn a_close_tells_its_damaged_base_from_a_rival_that_is_damaged() {
+    let rig = rig();
+    write_side_by_side(&rig);
+    let mut winner = Open::new(&rig, WRITER);
+    let mut loser = Open::new(&rig, JobDraft { id: RunId(8), ..WRITER });
+    winner.put(0, b'a');
+    loser.put(0, b'b');
+    lose_description(&rig, 1);
+    winner.close().unwrap();
+    assert_eq!(newest(&rig), b"ay");
+    lose_description(&rig, 2);
+    refused(loser.close(), Status::Conflict);
 }

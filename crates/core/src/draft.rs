@@ -129,6 +129,8 @@ pub struct DraftStart<'a> {
     pub flags: OpenFlags,
     /// The real file's newest checkpoint when the attempt was opened.
     pub held: Option<&'a KeptCheckpoint>,
+    /// Why the newest checkpoint cannot be inherited from, if its description is damaged.
+    pub damage: Option<&'a SheafError>,
     /// An empty image, if the draft may have to start as one.
     pub blank: Option<&'a KeptCheckpoint>,
     /// Absent if the draft is shared with no other open.
@@ -149,7 +151,7 @@ impl DraftStart<'_> {
     /// [ended](File::end_unless_all_open) it if one of its members is gone.
     ///
     /// # Errors
-    /// If the flags do not allow the open, or the draft has too many members.
+    /// If the flags do not allow the open, it would inherit damage, or the draft has too many members.
     pub fn choose(
         &self,
         owner: RunId,
@@ -173,10 +175,14 @@ impl DraftStart<'_> {
         let base = real.checkpoints.iter().rfind(is_base).or(self.held);
         let is_synced = current.and(shared.draft.as_ref()).is_some_and(|it| it.is_synced);
         let inherited = shared.checkpoints.last().filter(|_| is_synced).or(base);
-        self.check(inherited.is_some())?;
+        self.check(inherited.is_some() || self.damage.is_some())?;
+        if let Some(damage) = self.damage.filter(|_| inherited.is_none() && !self.flags.truncate) {
+            return Err(damage.clone());
+        }
         let inherited = inherited.filter(|_| !self.flags.truncate);
         let first = inherited.or(self.blank).expect("a file that may be new has a blank image");
-        let number = base.map_or(real.highest_number(), |base| base.number);
+        let damaged = real.damaged.last().map(|(number, _)| *number);
+        let number = base.map(|base| base.number).or(damaged).unwrap_or_default();
         let record = DraftRecord {
             base: DraftBase { number, attempt: base.map(|base| base.attempt), closes: 0 },
             committed: inherited.map_or(Checkpoint(0), |_| FIRST_REVISION),
@@ -318,7 +324,14 @@ mod tests {
     fn open(owner: u64, job: JobDraft, real: &File, shared: &File) -> (RunId, File) {
         let name = file_name();
         let flags = OpenFlags::default();
-        let start = DraftStart { real: &name, flags, held: None, blank: None, job: Some(job) };
+        let start = DraftStart {
+            real: &name,
+            flags,
+            held: None,
+            damage: None,
+            blank: None,
+            job: Some(job),
+        };
         start.choose(RunId(owner), real, shared.clone()).unwrap()
     }
 
@@ -350,6 +363,16 @@ mod tests {
         let (id, anew) = open(3, JOB, &real(6), &shared());
         assert_eq!(id, JOB.id);
         assert!(open(4, JOB, &real(6), &anew).1.members().eq([RunId(3), RunId(4)]));
+    }
+
+    #[test]
+    fn a_commit_that_came_after_a_lone_open_began_is_not_its_base() {
+        let name = file_name();
+        let flags = OpenFlags { create: true, ..OpenFlags::default() };
+        let blank = Some(&checkpoint(1, &[]));
+        let start = DraftStart { real: &name, flags, held: None, damage: None, blank, job: None };
+        let (_, draft) = start.choose(RunId(1), &real(5), File::default()).unwrap();
+        assert_eq!(draft.draft.unwrap().base, DraftBase::default());
     }
 
     #[test]

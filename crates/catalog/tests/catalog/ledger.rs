@@ -176,7 +176,14 @@ pub async fn nor_is_such_a_commit_read_through_a_draft(rig: &Rig) {
     let mut blank = first_checkpoint(early);
     blank.root.attempts = [early].into_iter().collect();
     let flags = OpenFlags { create: true, ..OpenFlags::default() };
-    let start = DraftStart { real: &name, flags, held: None, blank: Some(&blank), job: Some(job) };
+    let start = DraftStart {
+        real: &name,
+        flags,
+        held: None,
+        damage: None,
+        blank: Some(&blank),
+        job: Some(job),
+    };
     ledger.start_draft(early, &start).await.unwrap();
     let add = |file: &mut File, _| {
         file.commit(&name, None, kept.clone(), 1, |_| 0).map(|()| kept.report.clone())

@@ -48,7 +48,8 @@ impl StoreClient {
         let id = attempt.id;
         let client = self.clone();
         let lease = self.context.host.task(async move { client.keep_lease(id).await });
-        let start = DraftStart { real: file, flags, held: holds.last(), blank: None, job };
+        let start =
+            DraftStart { real: file, flags, held: holds.last(), damage: None, blank: None, job };
         let revision = match self.context.backend.start_draft(&mut attempt, start).await {
             Ok(revision) => revision,
             Err(error) => return self.end_attempt(id, Err(error)).await,

@@ -11,9 +11,9 @@ use sheaf_core::{FileName, Outcome, RunId, SheafError, Status, timeouts};
 use sheaf_net::Backoff;
 use sheaf_store::StoredDraft;
 
-use super::InFolder;
 use super::drafts::Newest;
 use super::saving::{objects_of, unless_overtaken};
+use super::{InFolder, OpenSave};
 use crate::attempt::Attempt;
 use crate::backend::SaveIntent;
 
@@ -30,20 +30,21 @@ impl InFolder {
         loop {
             let draft = self.draft_to_commit(&owner, id).await?;
             let parent = self.open_save(&mut owner, file, None).await?;
-            let newest = Newest::of(self.opened(owner.id)?.base)?;
+            let OpenSave { base: found, damaged_parent, .. } = self.opened(owner.id)?;
+            let newest = Newest::of(found);
             let record = newest.caught_up(Some(&draft));
             let revision = record.revision(id, run).ok_or_else(|| given_up(owner.id))?;
             let number = revision.checkpoint.number;
             if revision.is_committed {
                 // Another member may have committed it, and not yet have made that durable.
                 let checkpoints = self.folder.checkpoints(file)?;
-                if newest.checkpoint.is_some() && number > FIRST_REVISION {
+                if newest.exists() && number > FIRST_REVISION {
                     self.folder.persist(|| checkpoints.make_durable()).await;
                 }
                 return Ok(());
             }
             let base = record.draft.map(|record| record.base).unwrap_or_default();
-            if !base.is_newest_of(&newest.as_record()) {
+            if !base.is_newest_of(&newest.record) {
                 return Err(Status::Conflict.because(format!(
                     "another job committed to {file}, or removed it, while this one had it open"
                 )));
@@ -52,7 +53,7 @@ impl InFolder {
             if let Some((error, _)) = failed.filter(|(_, tried)| *tried == (base, number)) {
                 return Err(error);
             }
-            let follows = parent.map_or(base.number, |parent| parent.number);
+            let follows = parent.map(|parent| parent.number).or(damaged_parent).unwrap_or_default();
             owner.report.checkpoint = next_number(follows, file)?;
             self.update(owner.id, |open| {
                 open.origin = Some(draft.origin(number));

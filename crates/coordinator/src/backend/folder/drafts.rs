@@ -5,7 +5,7 @@
 
 use async_trait::async_trait;
 use sheaf_core::draft::{DraftBase, DraftOrigin, DraftStart, JobDraft, Revision, given_up};
-use sheaf_core::folder::{Format, Found};
+use sheaf_core::folder::{Format, Found, record_of};
 use sheaf_core::image::{Part, Root};
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{FileName, RunId, SheafError, Status, timeouts};
@@ -19,28 +19,27 @@ use crate::backend::Drafts;
 
 /// A file's newest checkpoint in the store. One in `SHEAF_FROM` is no draft's base: the draft has a
 /// copy of it, so it does not matter what becomes of that folder.
-#[derive(Default)]
 pub(super) struct Newest {
-    pub checkpoint: Option<KeptCheckpoint>,
+    /// The file's record, with only that checkpoint, which may be damaged.
+    pub record: File,
     origin: Option<DraftOrigin>,
 }
 
 impl Newest {
-    pub fn of(found: Option<Found>) -> Result<Self, SheafError> {
-        let Some(found) = found else { return Ok(Self::default()) };
-        let description = found.description?;
-        Ok(Self { checkpoint: Some(description.checkpoint), origin: description.origin })
+    pub fn of(found: Option<Found>) -> Self {
+        let origin = found.as_ref().and_then(|found| found.description.as_ref().ok()?.origin);
+        Self { record: record_of(Vec::from_iter(found)), origin }
     }
 
-    pub fn as_record(&self) -> File {
-        File { checkpoints: Vec::from_iter(self.checkpoint.clone()), ..File::default() }
+    pub fn exists(&self) -> bool {
+        self.record != File::default()
     }
 
     /// The record of a `draft` that was read before this, with a note of this if it is the draft's.
     pub fn caught_up(&self, draft: Option<&StoredDraft>) -> File {
         let Some(draft) = draft else { return File::default() };
         let mut record = draft.record.clone();
-        if let Some((checkpoint, origin)) = self.checkpoint.as_ref().zip(self.origin)
+        if let Some((checkpoint, origin)) = self.record.checkpoints.last().zip(self.origin)
             && origin == draft.origin(origin.revision)
         {
             record.note_commit(DraftBase::after(checkpoint), origin.revision);
@@ -115,7 +114,7 @@ impl InFolder {
 
     async fn newest(&self, owner: &Attempt<'_>, file: &FileName) -> Result<Newest, SheafError> {
         let own = self.folder.checkpoints(file)?;
-        Newest::of(owner.retrying(|| own.newest()).await?)
+        Ok(Newest::of(owner.retrying(|| own.newest()).await?))
     }
 
     /// Joins or begins a draft. Gives its name, and how that went.
@@ -142,14 +141,16 @@ impl InFolder {
             return Ok((run, Try::Overtaken));
         }
         let newest = self.newest(owner, start.real).await?;
-        let held = match &newest.checkpoint {
-            Some(own) => Some(own.clone()),
-            None => Newest::of(self.parent_elsewhere(owner, start.real).await?)?.checkpoint,
+        let parent = match newest.exists() {
+            true => newest.record.clone(),
+            false => Newest::of(self.parent_elsewhere(owner, start.real).await?).record,
         };
-        let start = DraftStart { held: held.as_ref(), ..*start };
+        let damage = parent.newest().err();
+        let start =
+            DraftStart { held: parent.checkpoints.last(), damage: damage.as_ref(), ..*start };
         let (id, mut record) =
-            start.choose(run, &newest.as_record(), newest.caught_up(shared.as_ref()))?;
-        if newest.checkpoint.is_none() {
+            start.choose(run, &newest.record, newest.caught_up(shared.as_ref()))?;
+        if !newest.exists() {
             record.draft.iter_mut().for_each(|record| record.base = DraftBase::default());
         }
         let has_joined = record.members().any(|member| member != run);
@@ -241,13 +242,14 @@ impl InFolder {
         let own = self.draft_of(owner, owner.id.run).await?;
         let shared = owner.retrying(|| self.folder.draft(job.id)).await?;
         let newest = self.newest(owner, file).await?;
+        let whole = newest.record.newest()?;
         let mut record = own.record.clone();
-        record.follow(&newest.caught_up(shared.as_ref()), &newest.as_record());
+        record.follow(&newest.caught_up(shared.as_ref()), &newest.record);
         if record == own.record {
             return Ok(Try::Done(own.into()));
         }
         let new = &record.checkpoints[0].root;
-        if let Err(why) = self.inherit(file, newest.checkpoint.as_ref(), new, &own).await {
+        if let Err(why) = self.inherit(file, whole, new, &own).await {
             return Ok(Try::Unlinked(why));
         }
         let tried = swap(owner, &own, &record).await?;

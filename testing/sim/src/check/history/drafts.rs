@@ -126,11 +126,6 @@ impl History {
         let draft = drafts.get_mut(&owner).expect("it began");
         let (is_still_due, has_rival) =
             (draft.due.take().is_some(), files[&draft.file].len() > draft.first_state + 1);
-        // Only its description says whether the newest checkpoint is the base, a rival's or the draft's.
-        let hides_newest = |state: &State| {
-            state.kept.last().is_some_and(|it| folder.damage(it.attempt) == Damage::Description)
-        };
-        let cannot_tell = files[&draft.file][draft.first_state..].iter().any(hides_newest);
         match result {
             Ok(()) if is_still_due => {
                 Err((Promise::Durable, "it succeeded, and is not committed".into()))
@@ -148,11 +143,7 @@ impl History {
             {
                 Ok(())
             }
-            Err(error)
-                if error.status == Status::Corrupt && (cannot_tell || draft.has_damage(folder)) =>
-            {
-                Ok(())
-            }
+            Err(error) if error.status == Status::Corrupt && draft.has_damage(folder) => Ok(()),
             Err(error)
                 if error.status == Status::Unavailable && folder.is_purged(draft.attempt) =>
             {
@@ -163,11 +154,9 @@ impl History {
     }
 }
 
-/// Whether `base` has damage in what a draft needs of it. One that begins empty needs only the
-/// description, by which it knows its base again.
+/// Whether `base` has damage that a draft would inherit.
 fn spoils_draft(folder: &Directories, base: &Image, is_truncated: bool) -> bool {
-    let least = if is_truncated { Damage::Description } else { Damage::Bytes };
-    folder.damage(base.attempt) >= least
+    !is_truncated && folder.damage(base.attempt) != Damage::None
 }
 
 impl Draft {
@@ -209,11 +198,17 @@ impl Model {
     /// In a folder, a draft's first record names its base, which must have been the newest checkpoint
     /// in some state from number `since` on.
     fn notice_draft_in_folder(&mut self, file: &str, owner: RunId, since: usize) -> Verdict {
-        let named =
-            self.folder.drafts[&owner][0].draft.as_ref().and_then(|draft| draft.base.attempt);
+        let named = self.folder.drafts[&owner][0].draft.as_ref().expect("it has begun").base;
         let newest = |state| self.folder.parent(owner, file, state);
         let states = &self.files[file];
-        let is_base = |number: &usize| states[*number].kept.last().map(|it| it.attempt) == named;
+        let is_base = |number: &usize| match states[*number].kept.last() {
+            Some(newest) if named.attempt.is_none() => {
+                let is_nameless = self.folder.damage(newest.attempt) == Damage::Description;
+                is_nameless && newest.number == named.number
+            }
+            Some(newest) => Some(newest.attempt) == named.attempt,
+            None => named.number == Checkpoint(0),
+        };
         let Some(first_state) = (since..states.len()).find(is_base) else {
             return Err((Promise::NoMixing, "its base was not the newest checkpoint".into()));
         };
