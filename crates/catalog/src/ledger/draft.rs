@@ -4,7 +4,7 @@
 //! attempt is abandoned, and anyone may remove it.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::OnceLock;
 
 use sheaf_core::draft::{DraftBase, DraftStart, FIRST_REVISION, JobDraft, Revision, given_up};
 use sheaf_core::quorum::Copies;
@@ -177,7 +177,7 @@ impl Ledger {
     ) -> Outcome {
         let mut keys = Self::draft_keys(owner, revision.draft);
         keys.push(Key::file(real).into());
-        let may_have_committed = AtomicBool::new(false);
+        let first_fitted_in = OnceLock::new();
         self.change_or_refuse(&keys, |transaction| {
             let mut file = transaction.get(&Key::file(real))?.unwrap_or_default();
             let mut draft = record_of(transaction, revision.draft)?;
@@ -194,12 +194,16 @@ impl Ledger {
                 Some(_) if is_member => Ok(Default::default()),
                 _ => Err(given_up(owner)),
             });
-            may_have_committed.fetch_or(outcome.is_ok(), SeqCst);
+            let era = transaction.era()?;
+            // As in `Self::commit`, a swap that this incarnation was sent earlier has lost its race.
+            let may_have_committed =
+                outcome.is_ok() || first_fitted_in.get().is_some_and(|it| *it != era);
             // Only the owner asks for the outcome, so a refusal need not be recorded and copied.
-            if !may_have_committed.load(SeqCst) {
+            if !may_have_committed {
                 transaction.needs = Some(Copies::Quorum);
                 return Ok(outcome);
             }
+            first_fitted_in.get_or_init(|| era);
             let outcome = Self::settle(transaction, owner, || outcome)?;
             transaction.needs = Some(Copies::Durable);
             if outcome.is_ok() && is_open && is_member {

@@ -1,5 +1,6 @@
 //! A catalog that is put back from a copy, while a run has a call open in that copy.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,7 +24,7 @@ async fn open(
     call: u64,
     purpose: Purpose,
 ) -> Result<Vec<KeptCheckpoint>, SheafError> {
-    let (id, file) = (AttemptId { run: RUN, call: Call(call) }, FileName::new("f")?);
+    let (id, file) = (AttemptId { run: RUN, call: Call(call) }, FileName::new("f").unwrap());
     ledger.open(id, &file, purpose, Duration::from_secs(30)).await.map(|opened| opened.holds)
 }
 
@@ -203,6 +204,56 @@ pub async fn nor_is_such_a_commit_read_through_a_draft(rig: &Rig) {
     for revision in [follow().await, begin().await] {
         assert_eq!(revision.unwrap().checkpoint.attempt, id);
     }
+}
+
+/// A catalog that applies a rival's swap just before the next one that it is given.
+#[derive(Default)]
+struct Racing {
+    memory: MemoryCatalog,
+    rival: Mutex<Option<Pin<Box<dyn Future<Output = ()> + Send>>>>,
+}
+
+#[async_trait::async_trait]
+impl Catalog for Racing {
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
+        self.memory.read(selectors).await
+    }
+
+    async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
+        let rival = self.rival.lock().take();
+        if let Some(rival) = rival {
+            rival.await;
+        }
+        self.memory.swap(swap).await
+    }
+}
+
+pub async fn a_close_that_loses_its_race_does_not_wait_for_a_quorum(rig: &Rig) {
+    let catalog = Arc::new(Racing::default());
+    let ledger = Ledger::new(&rig.host, catalog.clone());
+    let name = FileName::new("f").unwrap();
+    let [winner, loser] = [RUN, RunId(2)].map(|run| AttemptId { run, call: Call(1) });
+    for (id, purpose) in [(winner, Purpose::Save(Checkpoint(1))), (loser, Purpose::Draft)] {
+        ledger.start_run("job", id.run, None).await.unwrap();
+        ledger.open(id, &name, purpose, Duration::from_secs(30)).await.unwrap();
+    }
+    let blank = first_checkpoint(loser);
+    let flags = OpenFlags { create: true, ..OpenFlags::default() };
+    let start =
+        DraftStart { real: &name, flags, held: None, damage: None, blank: Some(&blank), job: None };
+    let revision = ledger.start_draft(loser, &start).await.unwrap();
+    fn add(id: AttemptId, file: &mut File) -> sheaf_core::Outcome {
+        let kept = first_checkpoint(id);
+        file.commit(&FileName::new("f")?, None, kept.clone(), 1, |_| 0).map(|()| kept.report)
+    }
+    let (others, file) = (ledger.clone(), name.clone());
+    *catalog.rival.lock() = Some(Box::pin(async move {
+        others.commit(winner, &file, |file, _| add(winner, file)).await.unwrap();
+    }));
+
+    let cut_off = ledger.replicated_to(Arc::new(Unreachable), Duration::from_millis(8));
+    let outcome = cut_off.commit_draft(loser, (&name, &revision), |file, _, _| add(loser, file));
+    assert_eq!(outcome.await, Err(CatalogError::NoQuorum.into()));
 }
 
 fn first_checkpoint(attempt: AttemptId) -> KeptCheckpoint {

@@ -40,6 +40,7 @@ fn main() {
         ledger::a_commit_that_may_not_be_durable_is_not_read_without_a_quorum,
         ledger::a_missing_run_is_lost_only_once_the_servers_confirm_the_catalog,
         ledger::a_conflict_with_such_a_commit_does_not_wait_for_a_quorum,
+        ledger::a_close_that_loses_its_race_does_not_wait_for_a_quorum,
         ledger::nor_is_such_a_commit_read_through_a_draft,
         ledger::a_call_never_takes_over_what_an_earlier_one_holds,
         ledger::a_late_copy_of_a_recovery_step_removes_nothing_that_was_restored,
