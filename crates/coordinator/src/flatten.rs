@@ -3,6 +3,7 @@
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_core::band::Band;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::Format;
@@ -14,9 +15,24 @@ use sheaf_store::{Image, SegmentWriter, WriteOptions};
 use crate::attempt::Attempt;
 
 const WINDOWS_PER_SEGMENT: usize = 64;
+/// One segment is copied while the one before it is synced.
+const SEGMENTS_AT_ONCE: usize = 2;
+/// Of each segment. A window takes a stripe of memory, and up to as much again while it is read.
+const WINDOWS_AT_ONCE: usize = 4;
+
+/// One copy that is in progress.
+struct Flattening<'a> {
+    attempt: &'a Attempt<'a>,
+    image: Image,
+    options: WriteOptions,
+    /// The name of its objects, but for their serials.
+    first: ObjectId,
+    serials: AtomicU32,
+}
 
 impl Attempt<'_> {
-    /// Copies the first `size` bytes of `source` to where the attempt writes, as one layer.
+    /// Copies the first `size` bytes of `source` to where the attempt writes, as one layer. Holes
+    /// stay holes.
     pub async fn flatten(
         &mut self,
         root: &Root,
@@ -24,62 +40,77 @@ impl Attempt<'_> {
         size: u64,
         format: Format,
     ) -> Result<Manifest, SheafError> {
-        let image = Image::new(self.context.reader(root), source);
-        let mut rest = ByteRange::new(0, size);
-        let mut bands = Vec::new();
-        let options = WriteOptions { dir: self.target.clone(), format, ..Default::default() };
-        while !rest.is_empty() {
-            let (first, serials) = (self.new_object(), AtomicU32::new(0));
-            // No rank has these bytes any more, so a temporary error must not fail the close.
-            let try_once = async || {
-                let serial = serials.fetch_add(1, Relaxed);
-                let writer =
-                    self.context.storage.writer(ObjectId { serial, ..first }, options.clone());
-                copy_segment(&image, &*writer, rest).await
-            };
-            let (band, left) = self.retrying(&try_once).await?;
-            bands.extend(band);
-            rest = left;
-        }
+        let first = self.new_object();
+        let copy = Flattening {
+            attempt: self,
+            image: Image::new(self.context.reader(root), source),
+            options: WriteOptions { dir: self.target.clone(), format, ..Default::default() },
+            first,
+            serials: AtomicU32::new(0),
+        };
+        let segments = stream::try_unfold(ByteRange::new(0, size), |rest| copy.next_segment(rest));
+        let copies = segments.map_ok(|windows| copy.copy_segment(windows));
+        // The compiler cannot otherwise tell that the stream may move between threads.
+        let bands: Vec<Band> = copies.try_buffered(SEGMENTS_AT_ONCE).boxed().try_collect().await?;
         Ok(Manifest::of([bands]))
     }
 }
 
-/// Copies one segment's worth from the start of `rest`. Gives that, and what is left of `rest`.
-async fn copy_segment(
-    image: &Image,
-    writer: &dyn SegmentWriter,
-    mut rest: ByteRange,
-) -> Result<(Option<Band>, ByteRange), SheafError> {
-    let (window_bytes, mut entries, mut index_bytes) = (writer.stripe(), Vec::new(), 0);
-    let memory = Budget::new(window_bytes as usize);
-    while entries.len() < WINDOWS_PER_SEGMENT
-        && index_bytes < window_bytes as usize / 8
-        && let Some(extents) = next_window(image, &mut rest, window_bytes).await?
-    {
-        let mut window = Buffer::new(extents.bytes() as usize)?;
-        image.read(&extents, &mut window, &memory).await?;
-        let data = writer.put_window(&extents, window.freeze()).await?;
-        index_bytes += extents.encoded_len();
-        entries.push(Entry { extents, data });
+impl Flattening<'_> {
+    /// The windows of the first segment in `rest`, unless that is a hole, and what is left of `rest`.
+    async fn next_segment(
+        &self,
+        mut rest: ByteRange,
+    ) -> Result<Option<(Vec<Extents>, ByteRange)>, SheafError> {
+        let stripe = self.attempt.context.cluster.stripe;
+        let mut windows = Vec::new();
+        let mut index_bytes = 0;
+        while windows.len() < WINDOWS_PER_SEGMENT && index_bytes < stripe as usize / 8 {
+            let next = || next_window(&self.image, rest, stripe);
+            let Some((window, left)) = self.attempt.retrying(next).await? else { break };
+            rest = left;
+            index_bytes += window.encoded_len();
+            windows.push(window);
+        }
+        Ok((!windows.is_empty()).then_some((windows, rest)))
     }
-    match entries.is_empty() {
-        true => Ok((None, rest)),
-        false => Ok((Some(Band::whole(writer.finish(&entries, &[]).await?)), rest)),
+
+    async fn copy_segment(&self, windows: Vec<Extents>) -> Result<Band, SheafError> {
+        // No rank has these bytes any more, so a temporary error must not fail the close.
+        self.attempt.retrying(|| self.try_copy_segment(&windows)).await
+    }
+
+    async fn try_copy_segment(&self, windows: &[Extents]) -> Result<Band, SheafError> {
+        let object = ObjectId { serial: self.serials.fetch_add(1, Relaxed), ..self.first };
+        let writer = self.attempt.context.storage.writer(object, self.options.clone());
+        let copies = Vec::from_iter(windows.iter().map(|it| self.copy_window(&*writer, it)));
+        let entries: Vec<_> = stream::iter(copies).buffered(WINDOWS_AT_ONCE).try_collect().await?;
+        Ok(Band::whole(writer.finish(&entries, &[]).await?))
+    }
+
+    async fn copy_window(
+        &self,
+        writer: &dyn SegmentWriter,
+        extents: &Extents,
+    ) -> Result<Entry, SheafError> {
+        let mut window = Buffer::new(extents.bytes() as usize)?;
+        self.image.read(extents, &mut window, &Budget::new(writer.stripe() as usize)).await?;
+        let data = writer.put_window(extents, window.freeze()).await?;
+        Ok(Entry { extents: extents.clone(), data })
     }
 }
 
-/// Takes up to `limit` bytes that `image` holds from the start of `rest`.
+/// Takes up to `limit` bytes that `image` holds from the start of `rest`. Also gives what is left.
 async fn next_window(
     image: &Image,
-    rest: &mut ByteRange,
+    mut rest: ByteRange,
     limit: u64,
-) -> Result<Option<Extents>, SheafError> {
+) -> Result<Option<(Extents, ByteRange)>, SheafError> {
     /// Extents that are read of each layer at a time.
     const BATCH: usize = 4096;
     let mut window = Extents::default();
     while window.count() == 0 && !rest.is_empty() {
-        let (until, held) = image.list_all(*rest, BATCH).await?;
+        let (until, held) = image.list_all(rest, BATCH).await?;
         rest.start = until;
         for range in held {
             let taken = ByteRange::at(range.start, range.len().min(limit - window.bytes()));
@@ -90,5 +121,5 @@ async fn next_window(
             }
         }
     }
-    Ok((window.count() > 0).then_some(window))
+    Ok((window.count() > 0).then_some((window, rest)))
 }
