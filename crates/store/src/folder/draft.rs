@@ -5,6 +5,7 @@
 //! | `DRAFT/TICKET/OBJECT` | what its opens have written, and links to what it has inherited |
 //! | `DRAFT/TICKET/records/N` | its record, after N changes |
 //! | `DRAFT/TICKET/records/saving-ATTEMPT@DATE` | that a collective save to it has begun. It is only a hint |
+//! | `DRAFT/TICKET/records/copying-N` | who copies it into the flat image that follows checkpoint N. So is this |
 //! | `new-TICKET/`, `trash-NONCE/` | a directory before it has the draft's name, and afterwards |
 //!
 //! - A directory takes the name `DRAFT` by a rename, which the file system allows only while that is
@@ -16,6 +17,7 @@
 //! No name is synced. A power cut that takes one has taken every open of the draft too.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use sheaf_core::draft::DraftOrigin;
@@ -34,6 +36,7 @@ const TRASH: &str = "trash-";
 const RECORDS: &str = "records";
 const MARKER: &str = "begun";
 const SAVING: &str = "saving-";
+const COPYING: &str = "copying-";
 
 /// The directory of a draft, with its record as that was when it was read.
 #[derive(Clone)]
@@ -386,6 +389,48 @@ impl StoredDraft {
         let date = |name: &String| name.strip_prefix(SAVING)?.split_once('@')?.1.parse().ok();
         let today = self.folder.host.date();
         Ok(names.iter().filter_map(date).any(|date| today.abs_diff(date) < patience.as_secs()))
+    }
+
+    /// Says whether `member` is the first to want to copy the draft over the checkpoint `base`. In
+    /// doubt it is: of several that copy, all but one only waste their time.
+    pub async fn claim_copy(&self, member: RunId, base: Checkpoint) -> bool {
+        let name = format!("{:016x}", member.0).into_bytes();
+        let claimed = self.folder.files.write_unsynced(&self.claim_path(base), name).await;
+        let is_taken = claimed.is_err_and(|error| error.kind() == ErrorKind::AlreadyExists);
+        !is_taken || self.copier(base).await == Ok(Some(member))
+    }
+
+    fn claim_path(&self, base: Checkpoint) -> String {
+        format!("{}/{COPYING}{base}", self.records())
+    }
+
+    async fn copier(&self, base: Checkpoint) -> Result<Option<RunId>, SheafError> {
+        let name = self.folder.read(&self.claim_path(base)).await?;
+        Ok(name.and_then(|name| parse_run(str::from_utf8(&name).ok()?)))
+    }
+
+    /// Waits until the draft has a later base than `base`, or has ended, or the member that has
+    /// [claimed](Self::claim_copy) the copy has shown no life for a whole `lease`.
+    pub async fn wait_for_copy(&self, base: Checkpoint, lease: Duration) -> Result<(), SheafError> {
+        let Folder { host, .. } = &self.folder;
+        let mut backoff = Backoff::up_to(timeouts::FOLDER_SWAP_PAUSE);
+        let mut signs = Vec::new();
+        let mut seen_at = host.now();
+        while host.now() < seen_at + lease {
+            backoff.wait(host).await;
+            let record = self.read_again().await?.and_then(|now| now.record.draft);
+            let Some(record) = record.filter(|record| record.base.number <= base) else { break };
+            let Some(copier) = self.copier(base).await? else { continue };
+            if record.members.iter().all(|member| member.owner != copier) {
+                break;
+            }
+            let latest = self.folder.last_signs(copier).await?;
+            if latest != signs {
+                signs = latest;
+                seen_at = host.now();
+            }
+        }
+        Ok(())
     }
 
     /// Frees what `attempt` has written, in the background. It must be unable to revise the draft.

@@ -227,7 +227,7 @@ impl Folder {
         self.empty_all_trash().await
     }
 
-    async fn last_signs(&self, run: RunId) -> Result<Vec<String>, SheafError> {
+    pub(super) async fn last_signs(&self, run: RunId) -> Result<Vec<String>, SheafError> {
         let mut names = self.list(&run_dir(run)).await?;
         names.retain(|name| name.starts_with(ALIVE));
         names.sort();

@@ -2,6 +2,7 @@
 //!
 //! Members that close at once are rivals like any two saves. The one that loses looks again, and
 //! finds that the file has its writes already, or that it may commit over the winner's checkpoint.
+//! The close of a flat file is a whole copy, so there the members take turns instead of racing.
 
 use sheaf_core::draft::{DraftBase, FIRST_REVISION, given_up};
 use sheaf_core::folder::Format;
@@ -27,6 +28,7 @@ impl InFolder {
         let run = owner.id.run;
         let mut backoff = Backoff::up_to(timeouts::FOLDER_SWAP_PAUSE);
         let mut failed = None;
+        let mut waited_for = None;
         loop {
             let draft = self.draft_to_commit(&owner, id).await?;
             let parent = self.open_save(&mut owner, file, None).await?;
@@ -43,6 +45,7 @@ impl InFolder {
                 }
                 return Ok(());
             }
+            let is_shared = record.members().any(|member| member != run);
             let base = record.draft.map(|record| record.base).unwrap_or_default();
             if !base.is_newest_of(&newest.record) {
                 return Err(Status::Conflict.because(format!(
@@ -52,6 +55,15 @@ impl InFolder {
             // Only what another member has done since can make a second try go better.
             if let Some((error, _)) = failed.filter(|(_, tried)| *tried == (base, number)) {
                 return Err(error);
+            }
+            let takes_turns = is_shared && owner.format() == Format::Flat;
+            if takes_turns && waited_for != Some(base) && !draft.claim_copy(run, base.number).await
+            {
+                let lease = timeouts::lease(owner.silence);
+                // This only saves work, so after an error the member copies too.
+                draft.wait_for_copy(base.number, lease).await.ok();
+                waited_for = Some(base);
+                continue;
             }
             let follows = parent.map(|parent| parent.number).or(damaged_parent).unwrap_or_default();
             owner.report.checkpoint = next_number(follows, file)?;
