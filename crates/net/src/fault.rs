@@ -135,6 +135,10 @@ pub enum InjectedBug {
     IgnoredInvariant,
     /// The coordinator proposes outcomes without calling the roll or warning the ranks.
     NoRollCall,
+    /// Every job has the same name, so it joins the drafts of dead ones.
+    ReusedJobName,
+    /// Each close of a draft counts for `keep`.
+    EveryCloseCounts,
 }
 
 impl InjectedBug {
@@ -150,6 +154,9 @@ impl InjectedBug {
         Self::NoTurn,
         Self::UnsharedErrors,
     ];
+
+    /// The bugs that only opens which share a draft show.
+    pub const IN_DRAFTS: [Self; 2] = [Self::ReusedJobName, Self::EveryCloseCounts];
 
     /// Every bug that a cluster of servers shows.
     pub const ALL: [Self; 9] = [
@@ -169,6 +176,7 @@ impl InjectedBug {
         Self::ALL
             .into_iter()
             .chain(Self::IN_FOLDER)
+            .chain(Self::IN_DRAFTS)
             .chain([Self::IgnoredInvariant, Self::NoRollCall])
     }
 }

@@ -9,10 +9,12 @@
 //! - `lanes`, `job`, `owner` and `pattern`: what the applications do.
 //! - `faults`: the random faults. `fault_log` says which errors they excuse.
 //! - `folder`: the scenario and the faults for jobs that save to a shared folder.
+//! - `closes`: the scenario for opens that share a draft, with a check of its own.
 //! - `check`: the promises, at every moment. `after_faults` checks what must hold at the end.
 
 mod after_faults;
 mod check;
+mod closes;
 mod fault_log;
 mod faults;
 mod folder;
@@ -103,6 +105,12 @@ pub enum Scenario {
     Flat,
     /// Two jobs save over one checkpoint in a folder, and one is paused when it gets the turn.
     Rivals,
+    /// Jobs open a file several times at once, as MPI-IO does, and are killed, on servers.
+    Closes,
+    /// As `Closes`, in a folder with segments.
+    SegmentsCloses,
+    /// As `Closes`, with a flat file.
+    FlatCloses,
 }
 
 /// What users may rely on. The numbers are those in `docs/guarantees.md`.
@@ -128,6 +136,10 @@ pub enum Promise {
     DamageStays,
     /// 11. Looking changes nothing.
     LookingOnly,
+    /// 12. A close that succeeds has committed all of its writes, and none of a dead job's.
+    CloseCommits,
+    /// 12. The closes of opens that overlap count once for `keep`.
+    ClosesCountOnce,
     /// No buffer is touched after its call has returned.
     BuffersLeftAlone,
     /// Redundancy comes back, and leftovers are reclaimed.
@@ -191,10 +203,10 @@ pub fn simulate(
         }
         Scenario::StalledJobs => scripted::stalled_jobs::shrink(&mut cluster),
         Scenario::PausedRank if rng.one_in(3) => cluster.aggregators.clear(),
-        Scenario::Segments | Scenario::Rivals => {
+        Scenario::Segments | Scenario::Rivals | Scenario::SegmentsCloses => {
             cluster = folder::draw_cluster(&rng, Format::Segments)
         }
-        Scenario::Flat => cluster = folder::draw_cluster(&rng, Format::Flat),
+        Scenario::Flat | Scenario::FlatCloses => cluster = folder::draw_cluster(&rng, Format::Flat),
         Scenario::Wide => world::widen(&mut cluster, &rng),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&rng),
         Scenario::OldDisk => cluster = scripted::recovery::small_cluster(&rng, &cluster),

@@ -26,6 +26,13 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
     if scenario == Scenario::Rivals {
         return crate::folder::rivals::play(&world, &host).await;
     }
+    if matches!(scenario, Scenario::SegmentsCloses | Scenario::FlatCloses) {
+        crate::folder::start_folder(&world);
+        if host.timeout(FOR_EVER, crate::closes::play(&world, &host)).await.is_none() {
+            world.report_hang();
+        }
+        return;
+    }
     if world.cluster.folder.is_some() {
         return crate::folder::drive(world, host).await;
     }
@@ -65,6 +72,7 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::Unverified => return unverified::play(world, host).await,
         Scenario::TooFew => return too_few::play(world, host).await,
         Scenario::Crawling => return crawling::play(world).await,
+        Scenario::Closes => return crate::closes::play(world, host).await,
         Scenario::NoCatalog => return no_catalog::play(world).await,
         _ => run_round(world, host, &files, scenario).await,
     }

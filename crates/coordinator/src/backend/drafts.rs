@@ -1,13 +1,19 @@
 //! The part of the seam that keeps drafts. The rules of their records are in [`sheaf_core::draft`].
 
 use async_trait::async_trait;
-use sheaf_core::draft::{DraftStart, JobDraft, Revision};
+use sheaf_core::draft::{DraftBase, DraftStart, JobDraft, Revision};
 use sheaf_core::image::Part;
 use sheaf_core::{FileName, RunId, SheafError};
+use sheaf_net::InjectedBug;
 use sheaf_store::SegmentWriter;
 
 use crate::Context;
 use crate::attempt::Attempt;
+
+/// How many checkpoints a close over `base` replaces.
+pub(super) fn replaced_by_close(context: &Context, base: DraftBase) -> u64 {
+    if context.host.has_bug(InjectedBug::EveryCloseCounts) { 0 } else { base.closes }
+}
 
 /// Where drafts are kept. An `owner` is the attempt that stands for one open of a file. Once it is no
 /// member of its draft any more, it gets [`sheaf_core::draft::given_up`].

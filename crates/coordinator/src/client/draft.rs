@@ -12,7 +12,7 @@ use sheaf_core::catalog_log::Policy;
 use sheaf_core::draft::{DraftStart, JobDraft, OpenFlags};
 use sheaf_core::records::Purpose;
 use sheaf_core::{AttemptId, Epoch, FileName, RunId, SheafError};
-use sheaf_net::JoinHandle;
+use sheaf_net::{InjectedBug, JoinHandle};
 
 #[cfg(doc)]
 use super::DraftAccess;
@@ -48,6 +48,8 @@ impl StoreClient {
         let id = attempt.id;
         let client = self.clone();
         let lease = self.context.host.task(async move { client.keep_lease(id).await });
+        let is_reused = self.context.host.has_bug(InjectedBug::ReusedJobName);
+        let job = job.map(|job| if is_reused { JobDraft { id: RunId(1), ..job } } else { job });
         let start =
             DraftStart { real: file, flags, held: holds.last(), damage: None, blank: None, job };
         let revision = match self.context.backend.start_draft(&mut attempt, start).await {

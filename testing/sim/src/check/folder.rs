@@ -100,7 +100,7 @@ async fn check_newest(
 }
 
 /// Runs `check` in a world whose folder is `tree`, as a process that must not write.
-fn examine<F: Future<Output = Verdict> + Send + 'static>(
+pub fn examine<F: Future<Output = Verdict> + Send + 'static>(
     world: &World,
     tree: Tree,
     check: impl FnOnce(StoreClient) -> F,

@@ -11,7 +11,7 @@ mod repaired;
 pub use durable::check_durability;
 pub use fences::{Fences, WatchedDisk};
 pub use flat::FlatFiles;
-pub use folder::{check_copy, read_back};
+pub use folder::{check_copy, examine, read_back};
 pub use history::{Call, History, Image, check_promptness};
 pub use loan::Loan;
 pub use repaired::note_repairs;

@@ -21,7 +21,8 @@ use sheaf_net::Host;
 
 use self::after_faults::check_after_faults;
 pub use self::after_faults::check_kept;
-use self::faults::FaultInjector;
+pub use self::faults::FaultInjector;
+pub use self::people::tidy;
 use crate::fault_log::Effect;
 use crate::lanes::{LANES, run_drafts, run_lane};
 use crate::pattern::File;
@@ -92,7 +93,7 @@ fn draw_files(world: &World) -> Vec<File> {
 }
 
 /// Draws how clients cache, and whose clock is wrong.
-fn start_folder(world: &Arc<World>) {
+pub fn start_folder(world: &Arc<World>) {
     let rng = &world.rng;
     let lifetime = SECOND * rng.pick(&[0, 0, 1, 3, 30, 60]);
     let caching = Caching { lifetime, ignores_refusals: lifetime <= 3 * SECOND && rng.one_in(2) };

@@ -10,30 +10,31 @@ use crate::pattern::File;
 use crate::times::SECOND;
 use crate::world::{Actor, Damage, ROOT, Tree, Trigger, World};
 
+async fn at_any_call(world: &World, host: &Host) {
+    let call = world.triggers.wait_for(Trigger::FileCall, world.rng.skewed(1500));
+    host.timeout(5 * SECOND, call).await;
+}
+
+/// Removes empty directories now and then, while the jobs run.
+pub async fn tidy(world: &World, host: &Host) {
+    let rng = &world.rng;
+    for _ in 0..rng.pick(&[0, 0, 1, 3]) {
+        at_any_call(world, host).await;
+        // The moments at which a directory of Sheaf's is empty are short.
+        for _ in 0..rng.skewed(100) {
+            remove_empty_dirs(world);
+            let call = world.triggers.wait_for(Trigger::FileCall, rng.skewed(8));
+            host.timeout(SECOND / 10, call).await;
+        }
+    }
+}
+
 /// Tidies, purges and copies the folder while the jobs run.
 pub async fn meddle(world: &Arc<World>, host: &Host, files: &[File]) {
     let rng = &world.rng;
-    let at_any_call = || {
-        let call = world.triggers.wait_for(Trigger::FileCall, rng.skewed(1500));
-        host.timeout(5 * SECOND, call)
-    };
-    let tidy = async {
-        for _ in 0..rng.pick(&[0, 0, 1, 3]) {
-            at_any_call().await;
-            // The moments at which a directory of Sheaf's is empty are short.
-            for _ in 0..rng.skewed(100) {
-                remove_empty_dirs(world);
-                host.timeout(
-                    SECOND / 10,
-                    world.triggers.wait_for(Trigger::FileCall, rng.skewed(8)),
-                )
-                .await;
-            }
-        }
-    };
     let purge = async {
         for _ in 0..rng.pick(&[0, 0, 0, 0, 0, 0, 1, 3]) {
-            at_any_call().await;
+            at_any_call(world, host).await;
             match rng.below(4) {
                 0 => purge_under_jobs(world),
                 _ => damage_a_checkpoint(world, &rng.pick(files)),
@@ -42,11 +43,11 @@ pub async fn meddle(world: &Arc<World>, host: &Host, files: &[File]) {
     };
     let back_up = async {
         for _ in 0..rng.pick(&[0, 0, 0, 1, 2]) {
-            at_any_call().await;
+            at_any_call(world, host).await;
             copy_slowly(world, &rng.pick(files)).await;
         }
     };
-    tokio::join!(biased; tidy, purge, back_up);
+    tokio::join!(biased; tidy(world, host), purge, back_up);
 }
 
 /// Does some of what may be done when no job runs.

@@ -17,6 +17,7 @@ use super::saving::{objects_of, unless_overtaken};
 use super::{InFolder, OpenSave};
 use crate::attempt::Attempt;
 use crate::backend::SaveIntent;
+use crate::backend::drafts::replaced_by_close;
 
 impl InFolder {
     pub(super) async fn close(
@@ -53,7 +54,7 @@ impl InFolder {
                 )));
             }
             // Only what another member has done since can make a second try go better.
-            if let Some((error, _)) = failed.filter(|(_, tried)| *tried == (base, number)) {
+            if let Some((error, _)) = failed.take_if(|(_, tried)| *tried == (base, number)) {
                 return Err(error);
             }
             let takes_turns = is_shared && owner.format() == Format::Flat;
@@ -69,7 +70,7 @@ impl InFolder {
             owner.report.checkpoint = next_number(follows, file)?;
             self.update(owner.id, |open| {
                 open.origin = Some(draft.origin(number));
-                open.replaces = base.closes;
+                open.replaces = replaced_by_close(owner.context, base);
             });
             failed = match self.save_revision(&mut owner, file, base, &revision.checkpoint).await {
                 Ok(report) => {

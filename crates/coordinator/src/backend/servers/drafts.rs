@@ -12,6 +12,7 @@ use sheaf_store::SegmentWriter;
 use super::OnServers;
 use crate::attempt::Attempt;
 use crate::backend::Drafts;
+use crate::backend::drafts::replaced_by_close;
 use crate::hold::Hold;
 use crate::{Context, events};
 
@@ -97,7 +98,7 @@ impl Drafts for OnServers {
         let add = |record: &mut File, base: DraftBase, keep| {
             let number = next_number(base.number, file)?;
             let report = Report { checkpoint: number, ..owner.report.clone() };
-            let replaces = base.closes;
+            let replaces = replaced_by_close(context, base);
             let new = KeptCheckpoint { number, replaces, report: report.clone(), ..new.clone() };
             record.commit(file, base.attempt, new, keep, File::stored_size).map(|()| report)
         };

@@ -16,7 +16,7 @@ use sheaf_net::{Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, within_f
 
 use super::cache::{Cache, Listing};
 use super::tree::{Edit, Inode, Name, Node, Tree, has_whole_block};
-use super::{Actor, ClientFault, Room, User};
+use super::{Actor, ClientFault, Mishap, Room, User};
 use crate::Promise;
 use crate::world::machine::Simulated;
 use crate::world::{Condition, Process, Site, Trigger, World};
@@ -40,6 +40,8 @@ enum Delivery {
     FailsUndone,
     FailsDone,
     FailsAndIsDoneLater,
+    Stale,
+    DoneAndStale,
 }
 
 /// A path that a call will change.
@@ -56,6 +58,10 @@ impl<T, F: Fn(&Client) -> io::Result<T> + Send + Sync + 'static> Work<T> for F {
 
 fn broken<T>() -> io::Result<T> {
     Err(io::Error::other("the simulated file system has failed"))
+}
+
+fn stale<T>() -> io::Result<T> {
+    Err(ErrorKind::StaleNetworkFileHandle.into())
 }
 
 /// Whether `node` is one of the few small files that jobs agree by, and no checkpoint's.
@@ -85,7 +91,13 @@ impl Client {
 
     fn draw_delivery(&self, is_change: bool) -> Delivery {
         use Delivery::*;
-        let rng = &self.world.rng;
+        let World { rng, folder, .. } = &*self.world;
+        match folder.mishap.lock().take_if(|mishap| is_change || *mishap != Mishap::SentTwice) {
+            Some(Mishap::Stale) => return Stale,
+            Some(Mishap::DoneAndStale) => return DoneAndStale,
+            Some(Mishap::SentTwice) => return DoneTwice,
+            None => {}
+        }
         if [1, 4].into_iter().any(|odds| self.has(ClientFault::Failing(odds)) && rng.one_in(odds)) {
             return rng.pick(&[FailsUndone, FailsDone, FailsAndIsDoneLater]);
         }
@@ -140,6 +152,8 @@ impl Client {
                 }
                 Delivery::FailsDone => client.deliver(false, &work).await.and(broken()),
                 Delivery::FailsUndone | Delivery::FailsAndIsDoneLater => broken(),
+                Delivery::Stale => stale(),
+                Delivery::DoneAndStale => client.deliver(false, &work).await.and(stale()),
             };
             client.travel().await;
             sender.send(result).ok();

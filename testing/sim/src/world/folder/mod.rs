@@ -53,6 +53,17 @@ pub enum ClientFault {
     FailingData,
 }
 
+/// What goes wrong with one call.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Mishap {
+    /// It gets `ESTALE`, and is not done.
+    Stale,
+    /// It is done, and gets `ESTALE`.
+    DoneAndStale,
+    /// It is sent again, and reports what came of the second time.
+    SentTwice,
+}
+
 /// How much room the file system has.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Room {
@@ -70,6 +81,8 @@ pub enum Room {
 pub struct Folder {
     pub tree: Mutex<Tree>,
     pub room: Mutex<Room>,
+    /// What happens to the next call, or to the next change if only a change can suffer it.
+    pub mishap: Mutex<Option<Mishap>>,
     pub flat_files: FlatFiles,
     /// How far each lane's dates are from the truth, in seconds.
     pub skews: Mutex<BTreeMap<usize, i64>>,

@@ -1,0 +1,280 @@
+//! One open of the file, in a process of its own.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use sheaf_coordinator::{Draft, DraftAccess, DraftChange, OpenFlags, StoreClient};
+use sheaf_core::draft::{JobDraft, Revision};
+use sheaf_core::extents::Extents;
+use sheaf_core::{ByteRange, Rank, SheafError, Status};
+use sheaf_net::{Budget, Host};
+use sheaf_store::Image;
+
+use super::Round;
+use super::record::{Slot, check_newest, file_name};
+use crate::Promise;
+use crate::fault_log::Span;
+use crate::times::SECOND;
+use crate::world::Site;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Writer,
+    /// It writes, and then keeps the file open until its job ends.
+    NeverCloses,
+    /// It opens the file for reading, and syncs a few times.
+    Reader,
+}
+
+/// The driver's view of an open. Both channels are cancelled if its process dies.
+pub struct Handle {
+    opened: oneshot::Receiver<()>,
+    succeeded: oneshot::Receiver<bool>,
+}
+
+impl Handle {
+    /// Opens the file on a `node`, after a `delay`.
+    pub fn start(round: &Arc<Round>, node: usize, role: Role, delay: Duration) -> Self {
+        let (tell_opened, opened) = oneshot::channel();
+        let (tell_ending, succeeded) = oneshot::channel();
+        let site = Site::Node { lane: 0, node };
+        round.world.launch(format!("open@{site}"), site, |host| {
+            let may_conflict = round.record.has_doubt(round.world.now());
+            let began = round.world.now();
+            let program = Program { round: round.clone(), host, role, began, may_conflict };
+            async move {
+                program.host.sleep(delay).await;
+                let result = program.run(tell_opened).await;
+                tell_ending
+                    .send(result.as_ref().inspect_err(|why| program.judge(why)).is_ok())
+                    .ok();
+                if let Ok(Some(_still_open)) = result {
+                    std::future::pending().await
+                }
+            }
+        });
+        Self { opened, succeeded }
+    }
+
+    pub async fn has_opened(&mut self) {
+        (&mut self.opened).await.ok();
+    }
+
+    pub async fn has_succeeded(self) -> bool {
+        self.succeeded.await.unwrap_or(false)
+    }
+}
+
+/// What runs in the process of an open.
+struct Program {
+    round: Arc<Round>,
+    host: Host,
+    role: Role,
+    began: Duration,
+    /// Whether a dead job's close may land while the file is open.
+    may_conflict: bool,
+}
+
+/// The writes that an open or a sync must see, because they came before it.
+struct Due {
+    closed: BTreeSet<Slot>,
+    synced: BTreeSet<Slot>,
+}
+
+/// Notes the death of a process that is in a close, unless it is forgotten first.
+struct InClose<'a>(&'a Round);
+
+impl Drop for InClose<'_> {
+    fn drop(&mut self) {
+        let Round { world, record, .. } = self.0;
+        world.count("deaths in a close");
+        record.note_doubt(world.now() + self.0.doubt());
+    }
+}
+
+impl Program {
+    /// Gives the draft if it is to stay open.
+    async fn run(&self, tell_opened: oneshot::Sender<()>) -> Result<Option<Draft>, SheafError> {
+        let Round { world, may_write, .. } = &*self.round;
+        let client = StoreClient::new(&self.host, world.cluster.clone(), world.ledger(&self.host));
+        let job = JobDraft { id: self.round.job, writes: self.role != Role::Reader };
+        let due = self.due();
+        let flags = OpenFlags { create: job.writes, ..OpenFlags::default() };
+        let opened = client.draft_in(Some(job), &file_name(), flags).await;
+        tracing::info!("{:?} of job {} opens: {:?}", self.role, job.id, opened.as_ref().map(drop));
+        let (draft, ticket) = match opened {
+            Err(error) if error.status == Status::NotCommitted && !job.writes => {
+                self.judge_view(&[], due, &[]);
+                return Ok(None);
+            }
+            opened => opened?,
+        };
+        drop(tell_opened);
+        may_write.wait_until(|may_write| *may_write).await;
+        let access = client.access(&ticket, Rank(0));
+        let written = match job.writes {
+            true => self.write(&access, ticket.revision, due).await,
+            false => self.read(&access, ticket.revision, due, job).await.map(|()| Vec::new()),
+        };
+        match (written, self.role) {
+            (Err(error), _) => {
+                draft.discard().await;
+                Err(error)
+            }
+            (Ok(_), Role::NeverCloses) => Ok(Some(draft)),
+            (Ok(_), Role::Reader) => draft.commit(0).await.map(|()| None),
+            (Ok(slots), Role::Writer) => self.close(draft, &slots).await.map(|()| None),
+        }
+    }
+
+    fn due(&self) -> Due {
+        let Round { record, number, .. } = &*self.round;
+        Due { closed: record.closed(), synced: record.synced(*number) }
+    }
+
+    /// Whether the round's draft may have failed, and so have lost what was only synced.
+    fn may_have_failed(&self) -> bool {
+        let has_lost_a_write = self.round.has_lost_a_write.load(Relaxed);
+        !self.round.is_calm || self.may_conflict || has_lost_a_write || self.lacks_servers()
+    }
+
+    /// Whether promise 7 allows a refusal. Even one server is too many to lose for a small cluster
+    /// that has just started.
+    fn lacks_servers(&self) -> bool {
+        let world = &self.round.world;
+        let span = Span { lane: 0, job_began: self.began, call_began: self.began, is_join: false };
+        world.cluster.folder.is_none() && world.fault_log.excuse(Status::Unavailable, span)
+    }
+
+    /// Judges the `bytes` that the open sees, which must have its `own` writes too.
+    fn judge_view(&self, bytes: &[u8], due: Due, own: &[Slot]) {
+        let Round { world, record, job, .. } = &*self.round;
+        let mut slots = due.closed;
+        slots.extend(own);
+        if !self.may_have_failed() {
+            slots.extend(due.synced);
+        }
+        record.judge(world, bytes, Some(*job), &slots);
+    }
+
+    async fn pause(&self) {
+        let rng = &self.round.world.rng;
+        self.host.sleep(rng.time(SECOND * rng.pick(&[0, 1, 10]) / 20 + SECOND / 1000)).await;
+    }
+
+    async fn write(
+        &self,
+        access: &DraftAccess,
+        mut revision: Revision,
+        due: Due,
+    ) -> Result<Vec<Slot>, SheafError> {
+        let Round { world, record, job, number, .. } = &*self.round;
+        let mut slots = Vec::new();
+        for _ in 0..world.rng.within(1..=2) {
+            self.pause().await;
+            let slot = record.begin_write(*job);
+            slots.push(slot);
+            let writer = access.writer();
+            let extents = Extents::from_iter([slot.range()]);
+            let stored = access.put(&*writer, extents, slot.bytes().into()).await?;
+            let segment = access.finish(&*writer, vec![stored]).await;
+            if segment.as_ref().is_err_and(is_stale_sync) {
+                world.count("writes lost to a stale sync");
+                self.round.has_lost_a_write.store(true, Relaxed);
+            }
+            let segments = vec![segment?];
+            let syncs = world.rng.one_in(2);
+            let mut change = DraftChange { segments, syncs, ..DraftChange::default() };
+            revision = access.revise(revision, &mut change).await?.0;
+            tracing::info!("{slot:?} is in revision {}", revision.checkpoint.number);
+            if syncs {
+                record.note_synced(*number, &slots);
+            }
+        }
+        // Another open may have replaced the revision, and freed it.
+        if let Ok(bytes) = read_revision(access, &revision).await {
+            self.judge_view(&bytes, due, &slots);
+        }
+        self.pause().await;
+        Ok(slots)
+    }
+
+    async fn read(
+        &self,
+        access: &DraftAccess,
+        mut revision: Revision,
+        mut due: Due,
+        job: JobDraft,
+    ) -> Result<(), SheafError> {
+        let world = &self.round.world;
+        for _ in 0..3 {
+            self.pause().await;
+            // A repair may have replaced the revision, and so does the next sync.
+            match access.retrying(|| read_revision(access, &revision)).await {
+                Ok(bytes) => self.judge_view(&bytes, due, &[]),
+                Err(error) if world.cluster.folder.is_some() => return Err(error),
+                Err(_) => {}
+            }
+            due = self.due();
+            let followed = access.follow(&file_name(), job).await?;
+            if followed.checkpoint.number > revision.checkpoint.number {
+                world.count("readers that follow");
+            }
+            revision = followed;
+        }
+        Ok(())
+    }
+
+    async fn close(&self, mut draft: Draft, slots: &[Slot]) -> Result<(), SheafError> {
+        let Round { world, record, job, .. } = &*self.round;
+        record.begin_close(*job);
+        let in_close = InClose(&self.round);
+        let result = draft.commit_and_leave(0).await;
+        std::mem::forget(in_close);
+        tracing::info!("the close of {slots:?} returns {result:?}");
+        world.count(format!("close {:?}", result.as_ref().map_err(|error| error.status)));
+        record.end_close(*job, if result.is_ok() { slots } else { &[] });
+        let checked = match result {
+            Ok(()) => check_newest(world, &self.host, record).await,
+            Err(_) => Ok(()),
+        };
+        draft.clear_up().await;
+        result.and(checked)
+    }
+
+    fn judge(&self, error: &SheafError) {
+        let Round { world, is_calm, .. } = &*self.round;
+        tracing::info!("{:?} fails: {error:?}", self.role);
+        let is_excused = match error.status {
+            Status::Conflict => self.may_conflict,
+            // An open that fails ends the draft for the others.
+            Status::PeerLost => self.may_have_failed(),
+            Status::Unavailable if self.lacks_servers() => true,
+            _ => is_stale_sync(error) && self.round.has_lost_a_write.load(Relaxed),
+        };
+        if *is_calm && !is_excused {
+            world.violate(
+                Promise::Progress,
+                format!("nothing excuses {error:?} of {:?}", self.role),
+            );
+        }
+    }
+}
+
+fn is_stale_sync(error: &SheafError) -> bool {
+    error.message.starts_with("cannot sync") && error.message.contains("stale")
+}
+
+async fn read_revision(access: &DraftAccess, revision: &Revision) -> Result<Vec<u8>, SheafError> {
+    let kept = &revision.checkpoint;
+    let mut bytes = vec![0; kept.size as usize];
+    if kept.size > 0 {
+        let image = Image::new(access.reader(), access.manifest(&kept.root).await?);
+        let all = Extents::from_iter([ByteRange::new(0, kept.size)]);
+        image.read(&all, &mut bytes, &Budget::new(usize::MAX)).await?;
+    }
+    Ok(bytes)
+}
