@@ -52,6 +52,10 @@ impl Open {
 
     /// Writes one byte, and syncs.
     fn put(&mut self, offset: u64, byte: u8) {
+        self.try_put(offset, byte).unwrap();
+    }
+
+    fn try_put(&mut self, offset: u64, byte: u8) -> Result<(), SheafError> {
         let write = async {
             let writer = self.access.writer();
             let extents = Extents::from_iter([ByteRange::at(offset, 1)]);
@@ -60,7 +64,8 @@ impl Open {
             let mut change = DraftChange { segments, syncs: true, ..DraftChange::default() };
             self.access.revise(self.revision.clone(), &mut change).await
         };
-        self.revision = self.client.runtime.block_on(write).unwrap().0;
+        self.revision = self.client.runtime.block_on(write)?.0;
+        Ok(())
     }
 
     fn read(&self) -> Vec<u8> {
@@ -237,6 +242,7 @@ fn a_draft_that_another_job_has_outdated_does_not_keep_later_opens_from_sharing(
     other.put(0, b'b');
     other.close().unwrap();
     write_side_by_side(&rig);
+    refused(outdated.try_put(3, b'a'), Status::PeerLost);
     refused(outdated.close(), Status::PeerLost);
 }
 

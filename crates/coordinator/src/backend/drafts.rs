@@ -65,6 +65,9 @@ pub trait Drafts: Send + Sync {
     /// other members lose it too.
     async fn leave_draft(&self, context: &Context, owner: RunId, draft: RunId, discards: bool);
 
+    /// Whether an error of `owner` is due to the end of its draft, so that no retry can help.
+    async fn has_lost_draft(&self, owner: RunId, draft: RunId) -> bool;
+
     /// Whether an attempt is saving to a draft. This is only a hint: if two do, the second conflicts.
     async fn is_draft_busy(&self, context: &Context, draft: RunId) -> bool;
 

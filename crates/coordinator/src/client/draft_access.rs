@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use sheaf_core::draft::{JobDraft, Revision};
+use sheaf_core::draft::{JobDraft, Revision, given_up};
 use sheaf_core::durable::FIRST_RANK_EPOCH;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Manifest, Part, Root, Segment};
@@ -44,6 +44,7 @@ pub struct DraftTicket {
 pub struct DraftAccess {
     client: StoreClient,
     owner: AttemptId,
+    draft: RunId,
     parity: u8,
     /// In a folder, the directory that has all the objects of the draft.
     dir: String,
@@ -88,6 +89,7 @@ impl StoreClient {
         DraftAccess {
             client: self,
             owner,
+            draft: ticket.revision.draft,
             dir,
             parity: ticket.parity,
             epoch,
@@ -136,6 +138,9 @@ impl DraftAccess {
                 Ok(done) => return Ok(done),
                 Err(error) => self.client.context.servers.explain(error),
             };
+            if self.client.context.backend.has_lost_draft(self.owner.run, self.draft).await {
+                return Err(given_up(self.owner));
+            }
             if error.status == Status::NoSpace {
                 self.client.context.make_room(self.owner, &BTreeSet::new(), true).await.ok();
             }

@@ -367,6 +367,12 @@ impl Drafts for InFolder {
         retrying(context, &leave).await.ok();
     }
 
+    /// The directory in which its ranks write has gone with it.
+    async fn has_lost_draft(&self, owner: RunId, id: RunId) -> bool {
+        let has_owner = |draft: StoredDraft| draft.record.members().any(|member| member == owner);
+        self.folder.draft(id).await.is_ok_and(|found| !found.is_some_and(has_owner))
+    }
+
     async fn is_draft_busy(&self, context: &Context, id: RunId) -> bool {
         let Ok(Some(draft)) = self.folder.draft(id).await else { return false };
         // A saver that has died must not keep the others waiting for longer than it would on servers.

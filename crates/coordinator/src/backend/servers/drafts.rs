@@ -113,6 +113,11 @@ impl Drafts for OnServers {
         context.retry_catalog(|| context.ledger.leave_draft(owner, draft, discards)).await.ok();
     }
 
+    /// Servers take an open's writes whatever has become of its draft.
+    async fn has_lost_draft(&self, _: RunId, _: RunId) -> bool {
+        false
+    }
+
     async fn is_draft_busy(&self, context: &Context, draft: RunId) -> bool {
         context.ledger.is_draft_busy(draft).await
     }
