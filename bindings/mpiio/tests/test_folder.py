@@ -41,7 +41,7 @@ class FlatClients(Rig):
         self.assertEqual((outcomes, self.checkpoints()), ({"other"}, {"state": [1]}))
         self.assertIn("does not match its checksums", said)
         self.assertEqual(self.write("c", 0, 4 << 20), ({"success"}, ""))
-        self.assertEqual(list(self.store.glob(".sheaf/open/*")), [])
+        self.assertEqual(list(self.store.glob(".sheaf/drafts/*/*/records")), [])
 
     def test_a_serial_write_is_never_passed_over_in_silence(self):
         self.compile("mpicc.mpich", "path_writer.c")
@@ -68,10 +68,10 @@ class FlatClients(Rig):
         outside = self.dir / "outside"
         outside.mkdir()
         (self.store / ".sheaf").mkdir()
-        (self.store / ".sheaf/open").symlink_to(outside)
+        (self.store / ".sheaf/drafts").symlink_to(outside)
         outcomes, said = self.write("a", 0, 2)
         self.assertEqual(outcomes, {"other"})
-        self.assertIn("is a symbolic link", said)
+        self.assertIn("found a symbolic link", said)
         self.assertEqual(list(outside.iterdir()), [])
 
 

@@ -1,0 +1,69 @@
+"""Promise 12 for stored files: a close that succeeds has committed its writes, and no dead job's."""
+
+from rig import MPIS, TIMEOUT, Rig, library
+
+
+class Closes(Rig):
+    def build(self, mpi):
+        self.mpi = mpi
+        self.compile(f"mpicc.{mpi}", "closes.c")
+
+    def write(self, ranks, name, how, letter, offset):
+        self.job(self.mpi, ranks, "./client", f"sheaf:{name}", how, letter, offset)
+
+    def die(self, moment, ranks, name, how, letter, offset):
+        command = ["env", f"DIE={moment}", "./client", f"sheaf:{name}", how, letter, offset]
+        job = self.launch(self.mpi, ranks, *command)
+        _, errors = job.communicate(timeout=TIMEOUT)
+        self.assertNotEqual(job.returncode, 0)
+        self.assertNotIn("not so", errors)
+
+    def contents(self, name):
+        return self.export(name).read_bytes()
+
+    def test_a_program_that_is_run_again_in_one_batch_script(self):
+        self.env.update(SLURM_JOB_ID="77", SLURM_PROCID="0", SLURM_NTASKS="1")
+        self.env.update(OMPI_ALLOW_RUN_AS_ROOT="1", OMPI_ALLOW_RUN_AS_ROOT_CONFIRM="1")
+        for mpi in MPIS:
+            self.build(mpi)
+            model = f"env LD_PRELOAD={library(mpi)} ./client sheaf:{mpi} together"
+            self.succeeds("sh", "-c", f"DIE=synced {model} a 0 || {model} b 1")
+            self.assertEqual(self.contents(mpi), b"\0b")
+
+    def test_a_launch_that_follows_a_killed_one_on_the_same_port(self):
+        self.build("mpich")
+        # Each class has ports of its own, since they run side by side.
+        first = 21000 + 10 * [None, "segments", "flat"].index(self.folder_format)
+        self.env["MPIEXEC_PORT_RANGE"] = f"{first}:{first + 9}"
+        for how in ["together", "apart"]:
+            self.die("synced", 2, how, how, "a", 0)
+            self.write(2, how, how, "b", 2)
+            self.assertEqual(self.contents(how), b"\0\0bb")
+
+    def test_a_handle_that_is_never_closed_does_not_hold_back_the_others(self):
+        for mpi in MPIS:
+            self.build(mpi)
+            self.die("closed", 4, mpi, "header", "a", 1)
+            self.assertEqual(self.contents(mpi)[1:], b"aaaa")
+
+    def test_the_first_close_of_separate_opens_has_committed(self):
+        for mpi in MPIS:
+            self.build(mpi)
+            self.die("closed", 4, mpi, "apart", "a", 0)
+            self.assertEqual(self.contents(mpi), b"a")
+
+    def test_the_closes_of_separate_opens_count_once_for_keep(self):
+        self.build("openmpi")
+        for how in ["apart", "at-once"]:
+            self.write(4, how, "together", "a", 0)
+            self.write(4, how, how, "b", 2)
+            self.assertEqual(self.contents(how), b"aabbbb")
+        self.assertEqual(self.checkpoints(), {"apart": [1, 5], "at-once": [1, 2]})
+
+
+class SegmentsCloses(Closes):
+    folder_format = "segments"
+
+
+class FlatCloses(Closes):
+    folder_format = "flat"
