@@ -40,6 +40,10 @@ pub fn decode_list_from<S: Message + Default, T>(
     let mut items = Vec::new();
     while list.has_remaining() {
         let item = S::decode_length_delimited(&mut list).ok().filter(|_| items.len() < limit);
+        if items.len() == items.capacity() {
+            // The old list and the new are both in memory for a moment, so doubling takes too much.
+            items.reserve_exact((items.len() / 2).max(4));
+        }
         items.push(convert(item.ok_or(Malformed("list"))?)?);
     }
     items.shrink_to_fit();

@@ -97,7 +97,7 @@ fn a_commit_is_refused_just_when_the_stored_record_would_be_too_long() {
 }
 
 /// The most memory that decoding takes for each byte of input. An empty layer takes 24 bytes for
-/// one, and a list that grows is in memory three times for a moment.
+/// one, and a list that grows is in memory two and a half times for a moment.
 const MAX_EXPANSION: u64 = 80;
 
 /// Decodes a message that is one field of many short items.
