@@ -74,6 +74,7 @@ Older entries use words that the code has since dropped:
 | [folder-directories](folder-directories.md) | A checkpoint is a directory, committed by a rename in a turn that anybody may end. It replaces the folder's log |
 | [joining](joining.md) | Ranks meet through one private file for each run |
 | [folder-drafts](folder-drafts.md) | A draft is a directory with numbered records, and its close is an ordinary save |
+| [stored-drafts](stored-drafts.md) | One draft protocol for every format, without a clock, whose closes count once for `keep` |
 | [folder-faults](folder-faults.md) | The simulator has a file system with stale caches and lost replies. What that found |
 | [folder-file-system](folder-file-system.md) | No link is followed, reading never writes, and every writer hears of an error that the kernel tells once |
 | [folder-speed](folder-speed.md) | Both formats against ROMIO and OMPIO, on CephFS and a local disk |
