@@ -64,7 +64,8 @@ draft, and replaces those. Reading one of them gives `EXPIRED`.
 
 - A damaged description of the newest checkpoint gave `CORRUPT` to an open that empties the file, and to a close. A draft's
   base now has its number too, and the simulator's two excuses are gone. The number alone was not enough: in seed 11324 of `segments` the file
-  was removed, saved again under that number, and damaged. So the directory must also have a file that the base's attempt wrote. Only a
+  was removed, saved again under that number, and damaged. So the directory must also have a file that the base's attempt wrote, or none that the base
+  lacked: the first rule alone failed 9 of 12,000 seeds, in which that file was purged too. Only a
   base that was damaged before the open is still known by its number alone, and that draft inherits nothing.
 - On servers, a close whose swap had lost its race took itself for one that may have committed, and waited for a quorum without limit.
 - Sharing flat drafts would have made a close loop for ever on a file that had appeared at `DIR/FILE`, because it took every

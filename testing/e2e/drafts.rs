@@ -302,3 +302,15 @@ fn a_close_tells_its_damaged_base_from_a_rival_that_is_damaged() {
     lose_description(&rig, 2);
     refused(loser.close(), Status::Conflict);
 }
+
+#[test]
+fn a_damaged_checkpoint_that_only_has_the_number_of_the_base_is_a_rival() {
+    let rig = rig();
+    write_side_by_side(&rig);
+    let mut open = Open::new(&rig, JobDraft { id: RunId(8), ..WRITER });
+    open.put(0, b'a');
+    open.client.runtime.block_on(open.client.store.remove(&name())).unwrap();
+    write_side_by_side(&rig);
+    lose_description(&rig, 1);
+    refused(open.close(), Status::Conflict);
+}

@@ -57,8 +57,8 @@ impl DraftBase {
         Self { number: own.number, attempt: Some(own.attempt), closes }
     }
 
-    /// Whether it is the newest checkpoint of the `real` file. A damaged one has only its number to
-    /// go by, as for any save. A draft has its own links to what it inherits, so it needs no more.
+    /// Whether it is the newest checkpoint of the `real` file, or may be, if that has only its number
+    /// left. A draft has its own links to what it inherits, so it does not need the description.
     pub fn is_newest_of(&self, real: &File) -> bool {
         let may_be_same = match real.newest() {
             Ok(newest) => newest.map(|newest| newest.attempt) == self.attempt,

@@ -6,7 +6,7 @@ use sheaf_core::folder::{
     parse_object, record_of,
 };
 use sheaf_core::records::{File, KeptCheckpoint};
-use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status};
+use sheaf_core::{AttemptId, Checkpoint, FileName, ObjectId, SheafError, Status};
 use sheaf_format::folder::from_file;
 use sheaf_net::parent_dir;
 
@@ -290,6 +290,15 @@ impl Checkpoints {
                 Err(self.explain((checkpoint.number, Some(checkpoint.attempt)), &error).await?)
             }
         }
+    }
+
+    /// The objects in the directory of this `number`, if that is there.
+    pub async fn objects(&self, number: Checkpoint) -> Result<Option<Vec<ObjectId>>, SheafError> {
+        let dir = self.dir_of(number);
+        if !self.folder.exists(&dir).await? {
+            return Ok(None);
+        }
+        self.folder.all_objects_in(&dir).await.map(Some)
     }
 
     fn removed(&self, number: Checkpoint) -> SheafError {

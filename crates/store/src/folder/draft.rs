@@ -21,7 +21,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use sheaf_core::draft::DraftOrigin;
-use sheaf_core::folder::{DRAFTS_DIR, RUNS_DIR, Ticket, parse_object, parse_run};
+use sheaf_core::folder::{DRAFTS_DIR, RUNS_DIR, Ticket, parse_run};
 use sheaf_core::image::Root;
 use sheaf_core::records::File;
 use sheaf_core::{AttemptId, Checkpoint, ObjectId, Report, RunId, SheafError, Status, timeouts};
@@ -439,11 +439,7 @@ impl StoredDraft {
         self.folder.in_background_quietly(async move {
             let Self { folder, dir, .. } = &draft;
             draft.end_save(attempt).await;
-            let mut names = folder.list(dir).await?;
-            for group in folder.files.list_dirs(dir).await.map_err(folder.cannot("list", dir))? {
-                names.extend(folder.list(&format!("{dir}/{group}")).await?);
-            }
-            let mut own = Vec::from_iter(names.iter().filter_map(|name| parse_object(name)));
+            let mut own = folder.all_objects_in(dir).await?;
             own.retain(|object| object.attempt == attempt);
             folder.remove_objects(dir, own.into_iter()).await
         });

@@ -54,6 +54,15 @@ impl Folder {
         Ok(names.iter().flatten().filter_map(|name| parse_object(name)).collect())
     }
 
+    /// All the objects that `dir` has, in itself and in its subdirectories.
+    pub(super) async fn all_objects_in(&self, dir: &str) -> Result<Vec<ObjectId>, SheafError> {
+        let mut names = self.list(dir).await?;
+        for group in self.files.list_dirs(dir).await.map_err(self.cannot("list", dir))? {
+            names.extend(self.list(&format!("{dir}/{group}")).await?);
+        }
+        Ok(names.iter().filter_map(|name| parse_object(name)).collect())
+    }
+
     /// Fails unless `dir` has all the `objects`.
     pub(super) async fn check_objects(
         &self,

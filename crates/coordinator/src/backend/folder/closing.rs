@@ -5,7 +5,7 @@
 //! The close of a flat file is a whole copy, so there the members take turns instead of racing.
 
 use sheaf_core::draft::{DraftBase, FIRST_REVISION, given_up};
-use sheaf_core::folder::Format;
+use sheaf_core::folder::{Description, Format};
 use sheaf_core::image::Root;
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
 use sheaf_core::{FileName, Outcome, RunId, SheafError, Status, timeouts};
@@ -30,6 +30,7 @@ impl InFolder {
         let mut backoff = Backoff::up_to(timeouts::FOLDER_SWAP_PAUSE);
         let mut failed = None;
         let mut waited_for = None;
+        let at_open = self.opened(owner.id).ok().and_then(|open| open.base?.description.ok());
         loop {
             let draft = self.draft_to_commit(&owner, id).await?;
             let parent = self.open_save(&mut owner, file, None).await?;
@@ -48,7 +49,7 @@ impl InFolder {
             }
             let is_shared = record.members().any(|member| member != run);
             let base = record.draft.map(|record| record.base).unwrap_or_default();
-            if !base.is_newest_of(&newest.record) {
+            if !self.is_still_base(&owner, file, base, &newest, at_open.as_ref()).await? {
                 return Err(Status::Conflict.because(format!(
                     "another job committed to {file}, or removed it, while this one had it open"
                 )));
@@ -101,6 +102,34 @@ impl InFolder {
             owner.id.call.0 += 1;
             backoff.wait(&owner.context.host).await;
         }
+    }
+
+    /// `at_open` describes the checkpoint that was the newest when the file was opened.
+    async fn is_still_base(
+        &self,
+        owner: &Attempt<'_>,
+        file: &FileName,
+        base: DraftBase,
+        newest: &Newest,
+        at_open: Option<&Description>,
+    ) -> Result<bool, SheafError> {
+        let may_be = base.is_newest_of(&newest.record);
+        let is_damaged = newest.record.newest().is_err();
+        let Some(attempt) = base.attempt.filter(|_| may_be && is_damaged) else {
+            return Ok(may_be);
+        };
+        // The base may have been removed, and its number used again. That aborts a save, which has
+        // its directory by then, but not a draft.
+        let checkpoints = self.folder.checkpoints(file)?;
+        let Some(found) = owner.retrying(|| checkpoints.objects(base.number)).await? else {
+            return Ok(false);
+        };
+        // Every checkpoint has a file of its own, but the base may have lost that too.
+        let has_own = found.iter().any(|object| object.attempt == attempt);
+        let has_no_other = at_open
+            .filter(|known| known.checkpoint.attempt == attempt)
+            .is_some_and(|known| found.iter().all(|object| known.objects.contains_key(object)));
+        Ok(has_own || has_no_other)
     }
 
     /// The draft `id`, unless one of its members has ended without leaving it.
