@@ -21,6 +21,7 @@ mod drafts;
 mod etcd;
 mod failed_disks;
 mod file_system;
+mod flat_name;
 mod folder;
 mod folder_access;
 mod folder_damage;

@@ -20,6 +20,11 @@ impl Digest {
         Self(blake3::hash(bytes).into())
     }
 
+    /// Its first bytes, for where nobody gains by crafting a collision.
+    pub fn short(self) -> [u8; 8] {
+        std::array::from_fn(|index| self.0[index])
+    }
+
     /// The digest of these `items`, in this order. It is the same on all machines of one kind.
     pub fn of_items(items: impl IntoIterator<Item: Hash>) -> Self {
         let mut hasher = Blake3::default();

@@ -2,6 +2,7 @@
 //! directories say about its checkpoints.
 
 mod history;
+mod mark;
 mod names;
 
 use std::fmt;
@@ -11,6 +12,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 pub use self::history::{Condition, Description, Expiry, Found, error_for_absent, record_of};
+pub use self::mark::{Mark, Stamp};
 pub use self::names::*;
 use crate::FileName;
 

@@ -20,7 +20,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_core::extents::Extents;
-use sheaf_core::folder::FROM_DIR;
+use sheaf_core::folder::{FROM_DIR, Stamp};
 use sheaf_core::{SheafError, Status};
 
 use crate::Buffer;
@@ -94,6 +94,13 @@ pub trait FileSystem: Send + Sync {
     async fn refresh(&self, dir: &str) -> io::Result<()>;
     /// Whether two names, which must both exist, stand for one file.
     async fn is_same_file(&self, a: &str, b: &str) -> io::Result<bool>;
+    /// The stamp of whatever is at `path`.
+    async fn stamp(&self, path: &str) -> io::Result<Stamp>;
+    /// Attaches a few bytes to a file, apart from its contents. Not every file system can, and then
+    /// this does nothing.
+    async fn set_mark(&self, path: &str, mark: Vec<u8>) -> io::Result<()>;
+    /// What [`Self::set_mark`] has attached to a file, or else no bytes.
+    async fn mark(&self, path: &str) -> io::Result<Vec<u8>>;
     /// Fails as a rename of one of Sheaf's own files onto `path` would, or the sync of its
     /// directory. It changes nothing.
     async fn check_replace(&self, path: &str) -> io::Result<()>;
@@ -121,6 +128,10 @@ pub trait OpenFile: Send + Sync {
     async fn write(&self, places: Extents, bytes: Bytes) -> io::Result<()>;
     /// Fills `buffer` from `places`, or fails with `UnexpectedEof`.
     async fn read(&self, places: Extents, buffer: Buffer) -> io::Result<Buffer>;
+    /// An offset from `from` on, up to which there are only holes. It may be past the file's end.
+    async fn skip_holes(&self, from: u64) -> io::Result<u64> {
+        Ok(from)
+    }
     /// Cuts the file short, or extends it with a hole.
     async fn set_length(&self, length: u64) -> io::Result<()>;
     /// Makes what was written through this handle durable. It must not be retried after a failure.

@@ -177,6 +177,15 @@ impl FileIo {
         })
     }
 
+    pub fn skip_holes(&self, from: u64) -> u64 {
+        match rustix::fs::seek(&self.cached, rustix::fs::SeekFrom::Data(from)) {
+            Ok(data) => data,
+            Err(rustix::io::Errno::NXIO) => u64::MAX,
+            // A file system that cannot tell is simply read.
+            Err(_) => from,
+        }
+    }
+
     fn read_one(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let (file, length) = self.choose(buffer, offset);
         file.read_exact_at(&mut buffer[..length], offset)?;

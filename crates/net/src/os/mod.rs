@@ -19,6 +19,7 @@ mod handshake;
 mod keys;
 mod listener;
 mod location;
+mod marks;
 mod mount_check;
 mod private_file;
 mod reader;

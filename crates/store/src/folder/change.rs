@@ -19,7 +19,7 @@
 use std::io::ErrorKind;
 use std::sync::{Arc, OnceLock};
 
-use sheaf_core::folder::{Format, Ticket, work_dir};
+use sheaf_core::folder::{Format, Stamp, Ticket, work_dir};
 use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
 use sheaf_net::{Backoff, InjectedBug, Step};
 
@@ -49,6 +49,8 @@ pub struct Change {
     work: String,
     /// What it has staged for a flat file, if this process has begun it.
     pub(super) staged: Arc<OnceLock<Staged>>,
+    /// The flat file as it was when it was found to have all the bytes of an image.
+    pub(super) compared: Arc<OnceLock<Stamp>>,
 }
 
 /// The changes that are being prepared, given the `names` in a file's directory of work.
@@ -65,6 +67,7 @@ impl Folder {
             ticket,
             work: work_dir(file),
             staged: Arc::default(),
+            compared: Arc::default(),
         })
     }
 

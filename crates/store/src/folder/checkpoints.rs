@@ -8,7 +8,6 @@ use sheaf_core::folder::{
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{AttemptId, Checkpoint, FileName, ObjectId, SheafError, Status};
 use sheaf_format::folder::from_file;
-use sheaf_net::parent_dir;
 
 use super::Folder;
 use super::afresh::unless_absent;
@@ -210,19 +209,6 @@ impl Checkpoints {
             return Ok(policy.format == Format::Flat);
         }
         Ok(!self.images().await?.is_empty())
-    }
-
-    /// Whether any checkpoint is in the format `segments`, or may be for all that is left of it.
-    pub(super) async fn has_segments(&self) -> Result<bool, SheafError> {
-        let get = async |number| self.get_even_if_closed(number).await;
-        let found = for_all(self.numbers().await?, get).await?;
-        let is_damaged = found.iter().flatten().any(|found| found.description.is_err());
-        let images = if is_damaged { self.images().await? } else { Vec::new() };
-        let has_image = |number| images.iter().any(|it| parent_dir(it) == self.dir_of(number));
-        Ok(found.into_iter().flatten().any(|found| match found.description {
-            Ok(description) => description.policy.format == Format::Segments,
-            Err(_) => !has_image(found.number),
-        }))
     }
 
     /// The paths of the flat images in its directories, the oldest first, as far as it may list those.

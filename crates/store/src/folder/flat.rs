@@ -7,16 +7,12 @@
 //! Two files cannot be replaced at one stroke. So if the list of arrays changes, it is first replaced
 //! by one that is true of both files. A crash may leave that one, but never one that is wrong.
 
-use std::io::ErrorKind;
-
 use sheaf_core::arrays::Contents;
-use sheaf_core::extents::Extents;
 use sheaf_core::folder::{ARRAYS_SUFFIX, Format, flat_image, object_path};
 use sheaf_core::records::KeptCheckpoint;
-use sheaf_core::{ByteRange, FileName, SheafError, Status};
-use sheaf_net::{Buffer, FileKind, InjectedBug, OpenMode, Step, parent_dir};
+use sheaf_core::{SheafError, Status};
+use sheaf_net::{FileKind, InjectedBug, OpenMode, Step, parent_dir};
 
-use super::Folder;
 use super::afresh::unless_absent;
 use super::change::Change;
 use super::{Save, arrays};
@@ -31,63 +27,6 @@ pub struct Staged {
     arrays: Contents,
     /// The list that was beside the file then.
     shown: Option<Vec<u8>>,
-}
-
-impl Folder {
-    /// Warns if the flat `file` is not its `newest` checkpoint because of another program. Checksums
-    /// catch a change to bytes that are inherited, but not a replacement or a change of length.
-    pub async fn warn_if_changed(
-        &self,
-        file: &FileName,
-        newest: &KeptCheckpoint,
-    ) -> Result<(), SheafError> {
-        let change = self.no_change(file)?;
-        if !self.exists(change.target()).await? {
-            return Ok(());
-        }
-        // The second look is for a commit that has been published in between.
-        let is_image = change.is_image_of(newest).await?
-            || change.is_any_image().await?
-            || change.is_image_of(newest).await?;
-        let kind = self.files.kind(change.target()).await;
-        let kind = kind.map_err(self.files.error("look at", change.target()))?;
-        let has_new_length =
-            kind != FileKind::File(newest.size) && change.is_image_of(newest).await?;
-        if is_image && !has_new_length {
-            return Ok(());
-        }
-        // Otherwise a later commit explains it.
-        let found = change.checkpoints.newest().await?;
-        if found.is_some_and(|found| found.may_be((newest.number, Some(newest.attempt)))) {
-            tracing::warn!(
-                "another program has changed, replaced or copied {}, and sheaf:{file} still gives \
-                 checkpoint {}. Use `sheaf import` to take the other file",
-                self.files.show(change.target()),
-                newest.number
-            );
-        }
-        Ok(())
-    }
-
-    /// The length of the file at `path`, and some bytes from all over it. Nothing, if it is no file.
-    async fn sample(&self, path: &str) -> Result<Option<(u64, Vec<u8>)>, SheafError> {
-        const PLACES: u64 = 16;
-        const BYTES: u64 = 4096;
-        let read = async {
-            let FileKind::File(length) = self.files.kind(path).await? else { return Ok(None) };
-            let step = length.div_ceil(PLACES).max(BYTES);
-            let place = |start: u64| ByteRange::new(start, length.min(start + BYTES));
-            let places: Extents = (0..length).step_by(step as usize).map(place).collect();
-            let buffer =
-                Buffer::new(places.bytes() as usize).map_err(|_| ErrorKind::OutOfMemory)?;
-            let file = self.files.open(path, OpenMode::Read).await?;
-            Ok(Some((length, file.read(places, buffer).await?.to_vec())))
-        };
-        match read.await.map_err(self.files.error("read", path)) {
-            Err(error) if matches!(error.status, Status::Corrupt | Status::Denied) => Ok(None),
-            sample => sample,
-        }
-    }
 }
 
 impl Save {
@@ -113,7 +52,7 @@ impl Save {
     }
 
     /// The path of the image.
-    fn image(&self) -> String {
+    pub(super) fn image(&self) -> String {
         object_path(&self.dir(), flat_image(self.change.ticket.attempt))
     }
 
@@ -128,26 +67,13 @@ impl Save {
 
     /// Finds what would stop the rename to the file's name, which may not fail after the commit.
     pub async fn check_target(&self) -> Result<(), SheafError> {
-        let Change { folder, checkpoints, .. } = &self.change;
-        let target = checkpoints.file.as_str();
         self.change.check_replace().await?;
-        let is_asked_for = !self.is_first() && self.options.format == Format::Flat;
-        if is_asked_for || self.options.adopts || !folder.exists(target).await? {
-            return Ok(());
-        }
-        if !self.is_first() && self.change.owns_target().await? {
+        if self.options.adopts || self.may_replace_target().await? {
             return Ok(());
         }
         // A rival's save would explain the file.
         self.check_base().await?;
-        let shown = folder.files.show(target);
-        if !self.is_first() {
-            return Err(self.change.foreign_target());
-        }
-        Err(Status::Conflict.because(format!(
-            "{shown} exists and is no checkpoint's, so a save would destroy it. To carry on from \
-             it, run `sheaf import {shown} {target}`. Otherwise move it away"
-        )))
+        Err(self.change.foreign_target())
     }
 }
 
@@ -169,32 +95,6 @@ impl Change {
             checked.map_err(folder.cannot("replace", path))?;
         }
         Ok(())
-    }
-
-    pub(super) fn foreign_target(&self) -> SheafError {
-        let target = self.target();
-        let shown = self.folder.files.show(target);
-        Status::Conflict.because(format!(
-            "{target} has checkpoints of both formats, and a flat one would replace {shown}, which \
-             is no checkpoint's. Move it away"
-        ))
-    }
-
-    /// Whether whatever has the name of this flat file may be replaced or removed.
-    ///
-    /// A file that also has `segments` may be flat only by a checkpoint that was copied in, and the name
-    /// may be the user's own. It must then stand for one of the images, or look like a copy of one.
-    pub(super) async fn owns_target(&self) -> Result<bool, SheafError> {
-        if !self.checkpoints.has_segments().await? || !self.folder.exists(self.target()).await? {
-            return Ok(true);
-        }
-        let Some(shown) = self.folder.sample(self.target()).await? else { return Ok(false) };
-        for image in self.checkpoints.images().await?.iter().rev() {
-            if self.folder.sample(image).await?.as_ref() == Some(&shown) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     /// The list of arrays that is beside the file now.
@@ -244,34 +144,19 @@ impl Change {
         folder.rename_once(&private, &format!("{dir}/{ARRAYS_AFTER}")).await
     }
 
-    /// Whether the flat file or its list is not that of the `newest` checkpoint, and can be replaced
-    /// without a loss. A file that no checkpoint has may be the last copy of something.
-    pub(super) async fn is_behind(&self, newest: &KeptCheckpoint) -> Result<bool, SheafError> {
-        if !self.folder.exists(self.target()).await? {
-            return Ok(true);
-        }
-        if self.is_image_of(newest).await? {
+    /// Whether the flat file or its list is not that of the `newest` checkpoint, and can be replaced.
+    pub(super) async fn is_out_of_date(&self, newest: &KeptCheckpoint) -> Result<bool, SheafError> {
+        let Some(stamp) = self.target_stamp().await? else { return Ok(true) };
+        if self.is_linked_to(&object_path(&newest.root.dir, flat_image(newest.attempt))).await? {
             let shown = self.shown_list().await?;
             return Ok(arrays::replacements(shown.as_deref(), &newest.arrays).after.is_some());
         }
-        self.is_any_image().await
-    }
-
-    /// Whether the flat file is the very image of the checkpoint that is `kept`.
-    async fn is_image_of(&self, kept: &KeptCheckpoint) -> Result<bool, SheafError> {
-        let files = &self.folder.files;
-        let image = object_path(&kept.root.dir, flat_image(kept.attempt));
-        let is_same = unless_absent(files.is_same_file(self.target(), &image).await);
-        Ok(is_same.map_err(files.error("look at", &image))? == Some(true))
-    }
-
-    async fn is_any_image(&self) -> Result<bool, SheafError> {
-        for kept in self.checkpoints.record().await?.checkpoints {
-            if self.is_image_of(&kept).await? {
-                return Ok(true);
-            }
+        // A copy of the newest image is up to date, and may be better than an image that has rotted.
+        if self.target_mark().await?.is_of(newest.attempt) {
+            return Ok(false);
         }
-        Ok(false)
+        // No bytes are compared, or every restart in a copy of a folder would read them twice more.
+        self.is_known_image(stamp).await
     }
 
     /// Renames whatever is still staged, and makes that durable.

@@ -10,6 +10,7 @@
 //! | one process at a time changes a file, although any may die or pause | [`change`] |
 //! | all ranks get one outcome | [`runs`] |
 //! | a flat checkpoint becomes an ordinary file | [`flat`] |
+//! | a file of the user's is told from Sheaf's own | [`ownership`] |
 //! | the opens of a job write one file together | [`draft`] |
 //! | what dead jobs have left is freed | [`sweep`] |
 //!
@@ -31,6 +32,7 @@ mod draft;
 mod flat;
 mod job_files;
 mod objects;
+mod ownership;
 mod reader;
 mod remove;
 mod reserve;

@@ -30,7 +30,7 @@ impl Folder {
     }
 
     /// Makes the `newest` checkpoint of a flat `file` its ordinary file, if something has come between
-    /// the two: a power cut, a `sheaf rm` that died, or the deletion of `.sheaf`.
+    /// the two: a power cut, a `sheaf rm` that died, the deletion of `.sheaf`, or going back by hand.
     /// That is done in the background.
     pub fn catch_up_soon(&self, file: &FileName, newest: &KeptCheckpoint) {
         let (folder, file, newest) = (self.clone(), file.clone(), newest.clone());
@@ -47,7 +47,9 @@ impl Folder {
         let is_due = |it: &Description| {
             it.policy.format == Format::Flat && it.checkpoint.attempt == newest.attempt
         };
-        if !found.as_ref().is_some_and(is_due) || !self.no_change(file)?.is_behind(newest).await? {
+        if !found.as_ref().is_some_and(is_due)
+            || !self.no_change(file)?.is_out_of_date(newest).await?
+        {
             return Ok(());
         }
         self.change_alone(file, async |change: Change| change.publish_again(newest).await).await

@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::{join, try_join};
+use futures::future::{join, try_join, try_join3};
 use parking_lot::Mutex;
 use sheaf_core::folder::{
     Condition, DESCRIPTION, Description, Expiry, FolderOptions, Format, Found, Ticket, work_dir,
@@ -33,7 +33,7 @@ const MOST_INSPECTED: usize = 8;
 pub struct Save {
     pub(super) change: Change,
     /// The [identity](Found::identity) of the checkpoint that must still be the newest.
-    base: Option<(Checkpoint, Option<AttemptId>)>,
+    pub(super) base: Option<(Checkpoint, Option<AttemptId>)>,
     /// What its job has asked for.
     pub(super) options: FolderOptions,
     progress: Mutex<Progress>,
@@ -158,7 +158,15 @@ impl Save {
         let Change { folder, ticket, .. } = &self.change;
         let success = Verdict::Decided(Ok(description.checkpoint.report.clone()));
         let write = self.write_description(description);
-        let ((), success) = try_join(write, folder.propose_result(*ticket, success)).await?;
+        let mark = async {
+            match self.base {
+                Some(_) => self.mark_image(description.policy.format).await,
+                // A first save has to wait for its turn, in which it makes `FILE.sheaf`.
+                None => Ok(()),
+            }
+        };
+        let propose = folder.propose_result(*ticket, success);
+        let ((), success, ()) = try_join3(write, propose, mark).await?;
         self.progress.lock().success = success;
         if !folder.host.has_bug(InjectedBug::UnsyncedNames) {
             let sync = async |dir: String| folder.sync_dir(&dir).await;
@@ -206,6 +214,7 @@ impl Save {
         if self.base.is_none() {
             let made = folder.files.make_dirs(&checkpoints.dir).await;
             made.map_err(folder.cannot("make", &checkpoints.dir))?;
+            self.mark_image(description.policy.format).await?;
         }
         let success = self.progress.lock().success.clone();
         if let Some(success) = success {
@@ -239,10 +248,6 @@ impl Save {
         // Whoever has aborted it may have died before it recorded why.
         let recorded = folder.result_of(*ticket).await?.and_then(|it| it.into_outcome().err());
         Ok(Some(recorded.unwrap_or_else(ended_by_another)))
-    }
-
-    pub(super) fn is_first(&self) -> bool {
-        self.base.is_none()
     }
 
     /// Gives the outcome of a save whose [`Self::rename`] has succeeded.

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rustix::fs::{self, AtFlags, FileType, OFlags, StatxFlags};
 use rustix::io::Errno;
 use sheaf_core::extents::Extents;
+use sheaf_core::folder::Stamp;
 
 use super::beneath::{Dir, FILE_MODE, check_regular, file_type, identity};
 use super::client_cache::ClientCache;
@@ -19,7 +20,7 @@ use super::file_io::{FileIo, LUSTRE};
 use super::flush::flushing;
 use super::mount_check::MountCheck;
 use super::write_turn::{Turn, wait_for_turn};
-use super::{descriptor_limit, guest, private_file, replace};
+use super::{descriptor_limit, guest, marks, private_file, replace};
 use crate::{Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, SharedWrites, within_from};
 
 /// A call that takes longer is logged.
@@ -241,6 +242,18 @@ impl FileSystem for OsFolder {
         Ok(self.look(a, identify).await? == self.look(b, identify).await?)
     }
 
+    async fn stamp(&self, path: &str) -> io::Result<Stamp> {
+        self.look(path, marks::stamp).await
+    }
+
+    async fn set_mark(&self, path: &str, mark: Vec<u8>) -> io::Result<()> {
+        self.change(path, move |root: &Dir, path: &str| marks::set(root, path, &mark)).await
+    }
+
+    async fn mark(&self, path: &str) -> io::Result<Vec<u8>> {
+        self.look(path, marks::get).await
+    }
+
     async fn check_replace(&self, path: &str) -> io::Result<()> {
         self.change(path, replace::check).await
     }
@@ -359,6 +372,10 @@ impl OpenFile for OsFile {
 
     async fn read(&self, places: Extents, mut buffer: Buffer) -> io::Result<Buffer> {
         self.with(move |file| file.read(&places, &mut buffer).map(|()| buffer)).await
+    }
+
+    async fn skip_holes(&self, from: u64) -> io::Result<u64> {
+        Ok(self.with(move |file| file.skip_holes(from)).await)
     }
 
     async fn set_length(&self, length: u64) -> io::Result<()> {

@@ -11,6 +11,7 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
+use sheaf_core::folder::Stamp;
 use sheaf_core::folder::{FILES_DIR, RESERVE_DIR};
 use sheaf_net::{Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, within_from};
 
@@ -363,6 +364,7 @@ impl Client {
         {
             let node = &mut self.world.folder.tree.lock().nodes[inode];
             node.contents.apply(edit);
+            node.edits += 1;
             if is_synced {
                 node.synced.apply(edit);
             }
@@ -444,6 +446,36 @@ impl FileSystem for Client {
             self.call(false, move |client: &Self| client.look_up(&path)).await
         };
         Ok(identify(a).await? == identify(b).await?)
+    }
+
+    async fn stamp(&self, path: &str) -> io::Result<Stamp> {
+        let path = path.to_owned();
+        let stamp = move |client: &Self| {
+            let inode = client.look_up(&path)?;
+            let node = &client.world.folder.tree.lock().nodes[inode];
+            let length = node.contents.length;
+            Ok(Stamp { inode: inode as u64, born: 0, length, modified: node.edits.into() })
+        };
+        self.call(false, stamp).await
+    }
+
+    async fn set_mark(&self, path: &str, mark: Vec<u8>) -> io::Result<()> {
+        let path = path.to_owned();
+        let set = move |client: &Self| {
+            let inode = client.find_file(&path, OpenMode::Write)?;
+            client.world.folder.tree.lock().nodes[inode].mark.clone_from(&mark);
+            Ok(())
+        };
+        self.call(true, set).await
+    }
+
+    async fn mark(&self, path: &str) -> io::Result<Vec<u8>> {
+        let path = path.to_owned();
+        let get = move |client: &Self| {
+            let inode = client.find_file(&path, OpenMode::Read)?;
+            Ok(client.world.folder.tree.lock().nodes[inode].mark.clone())
+        };
+        self.call(false, get).await
     }
 
     async fn check_replace(&self, path: &str) -> io::Result<()> {
@@ -602,6 +634,16 @@ impl OpenFile for Handle {
             Ok(buffer)
         };
         self.0.client.call(false, read).await
+    }
+
+    async fn skip_holes(&self, from: u64) -> io::Result<u64> {
+        let inode = self.0.inode;
+        let skip = move |client: &Client| {
+            let contents = &client.world.folder.tree.lock().nodes[inode].contents;
+            let later = contents.written().filter(|range| range.end > from);
+            Ok(later.map(|range| range.start.max(from)).min().unwrap_or(u64::MAX))
+        };
+        self.0.client.call(false, skip).await
     }
 
     async fn set_length(&self, length: u64) -> io::Result<()> {

@@ -122,6 +122,9 @@ pub struct Node {
     pub is_private: bool,
     pub contents: Contents,
     pub synced: Contents,
+    /// How often it has been written to, which stands for the time of that.
+    pub edits: u32,
+    pub mark: Vec<u8>,
     /// Whether a byte of it has been damaged.
     pub is_rotted: bool,
     /// The files that a purge has taken from this directory or from below it, each with the time.

@@ -1,0 +1,58 @@
+//! A file's stamp, and its mark, which is an extended attribute.
+
+use std::io;
+
+use rustix::fs::{self, OFlags, StatxFlags, StatxTimestamp, XattrFlags};
+use rustix::io::Errno;
+use sheaf_core::folder::Stamp;
+
+use super::beneath::Dir;
+
+const ATTRIBUTE: &str = "user.sheaf";
+/// A longer value is not one of Sheaf's.
+const LONGEST: usize = 256;
+
+/// The ways in which a file system says that it keeps no such attribute, or not for this file.
+const REFUSALS: [Errno; 8] = [
+    Errno::OPNOTSUPP,
+    Errno::NOSYS,
+    Errno::INVAL,
+    Errno::PERM,
+    Errno::ACCESS,
+    Errno::RANGE,
+    Errno::NOSPC,
+    Errno::DQUOT,
+];
+
+fn nanoseconds(time: StatxTimestamp) -> i128 {
+    i128::from(time.tv_sec) * 1_000_000_000 + i128::from(time.tv_nsec)
+}
+
+pub fn stamp(root: &Dir, path: &str) -> io::Result<Stamp> {
+    let fields = StatxFlags::INO | StatxFlags::BTIME | StatxFlags::SIZE | StatxFlags::MTIME;
+    let found = root.stat(path, fields)?;
+    let has_birth = found.stx_mask & StatxFlags::BTIME.bits() != 0;
+    Ok(Stamp {
+        inode: found.stx_ino,
+        born: if has_birth { nanoseconds(found.stx_btime) } else { 0 },
+        length: found.stx_size,
+        modified: nanoseconds(found.stx_mtime),
+    })
+}
+
+pub fn set(root: &Dir, path: &str, mark: &[u8]) -> io::Result<()> {
+    let (file, _) = root.open_file(path, OFlags::RDONLY)?;
+    match fs::fsetxattr(file, ATTRIBUTE, mark, XattrFlags::empty()) {
+        Err(errno) if REFUSALS.contains(&errno) => Ok(()),
+        set => Ok(set?),
+    }
+}
+
+pub fn get(root: &Dir, path: &str) -> io::Result<Vec<u8>> {
+    let (file, _) = root.open_file(path, OFlags::RDONLY)?;
+    let mut mark = [0; LONGEST];
+    match fs::fgetxattr(file, ATTRIBUTE, &mut mark[..]) {
+        Err(errno) if errno == Errno::NODATA || REFUSALS.contains(&errno) => Ok(Vec::new()),
+        length => Ok(mark[..length?].to_vec()),
+    }
+}

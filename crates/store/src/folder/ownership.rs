@@ -1,0 +1,221 @@
+//! Whether `DIR/FILE` is Sheaf's own, and so may be replaced or removed.
+//!
+//! That FILE has a flat checkpoint shows nothing, since one may have been copied in beside a file of
+//! the user's. It takes one of these:
+//!
+//! | `DIR/FILE` | as after |
+//! | --- | --- |
+//! | is a link to a kept image | any save, and a crash between a commit and the replacement |
+//! | has a [`Mark`] that vouches for it | the loss of its image, or the removal of its directory by hand |
+//! | has every byte of a kept image | `cp -r` or `rsync` of the folder |
+
+use std::io::{self, ErrorKind};
+
+use futures::future::try_join;
+use sheaf_core::extents::Extents;
+use sheaf_core::folder::{Format, Mark, Stamp, flat_image, object_path, parse_object};
+use sheaf_core::records::KeptCheckpoint;
+use sheaf_core::{ByteRange, FileName, SheafError, Status};
+use sheaf_net::{Buffer, FileKind, OpenFile, OpenMode, parent_dir};
+
+use super::afresh::unless_absent;
+use super::change::Change;
+use super::{Folder, Save};
+
+/// How much of each of two files is in memory while they are compared.
+const COMPARED_STRIPES: u64 = 4;
+
+/// What is missing, closed or no regular file is evidence of nothing. Any other error may pass.
+fn unless_unreadable<T: Default>(result: Result<T, SheafError>) -> Result<T, SheafError> {
+    match result {
+        Err(error) if matches!(error.status, Status::Corrupt | Status::Denied) => Ok(T::default()),
+        result => result,
+    }
+}
+
+async fn read_range(file: &dyn OpenFile, range: ByteRange) -> io::Result<Buffer> {
+    let buffer = Buffer::new(range.len() as usize).map_err(|_| ErrorKind::OutOfMemory)?;
+    file.read(Extents::from_iter([range]), buffer).await
+}
+
+impl Folder {
+    /// Warns if the flat `file` is not its `newest` checkpoint because of another program. Checksums
+    /// catch a change to bytes that are inherited, but not a replacement or a change of length.
+    pub async fn warn_if_changed(
+        &self,
+        file: &FileName,
+        newest: &KeptCheckpoint,
+    ) -> Result<(), SheafError> {
+        let change = self.no_change(file)?;
+        let Some(stamp) = change.target_stamp().await? else { return Ok(()) };
+        let image = object_path(&newest.root.dir, flat_image(newest.attempt));
+        let is_unchanged = if change.is_linked_to(&image).await? {
+            let kind = self.files.kind(&image).await.map_err(self.files.error("look at", &image))?;
+            kind == FileKind::File(newest.size)
+        } else {
+            change.is_known_image(stamp).await?
+        };
+        if is_unchanged {
+            return Ok(());
+        }
+        // Otherwise a later commit explains it.
+        let found = change.checkpoints.newest().await?;
+        if found.is_some_and(|found| found.may_be((newest.number, Some(newest.attempt)))) {
+            tracing::warn!(
+                "another program has changed, replaced or copied {}, and sheaf:{file} still gives \
+                 checkpoint {}. Use `sheaf import` to take the other file",
+                self.files.show(change.target()),
+                newest.number
+            );
+        }
+        Ok(())
+    }
+
+    async fn stamp(&self, path: &str) -> Result<Option<Stamp>, SheafError> {
+        self.refresh(parent_dir(path)).await?;
+        unless_absent(self.files.stamp(path).await).map_err(self.files.error("look at", path))
+    }
+
+    async fn have_same_bytes(&self, one: &str, other: &str) -> io::Result<bool> {
+        let FileKind::File(length) = self.files.kind(one).await? else { return Ok(false) };
+        if self.files.kind(other).await? != FileKind::File(length) {
+            return Ok(false);
+        }
+        tracing::info!("comparing {} with {}", self.files.show(one), self.files.show(other));
+        let one = self.files.open(one, OpenMode::Read).await?;
+        let other = self.files.open(other, OpenMode::Read).await?;
+        let mut compared = 0;
+        loop {
+            // A sparse file may have far more bytes than could ever be read.
+            let (ours, theirs) =
+                try_join(one.skip_holes(compared), other.skip_holes(compared)).await?;
+            let start = ours.min(theirs);
+            if start >= length {
+                return Ok(true);
+            }
+            compared = length.min(start + COMPARED_STRIPES * self.stripe);
+            let range = ByteRange::new(start, compared);
+            let read = try_join(read_range(&*one, range), read_range(&*other, range));
+            let (ours, theirs) = read.await?;
+            if ours[..] != theirs[..] {
+                return Ok(false);
+            }
+        }
+    }
+}
+
+impl Save {
+    /// Marks the image, which must be finished, if the `format` has one. `FILE.sheaf` must exist.
+    pub(super) async fn mark_image(&self, format: Format) -> Result<(), SheafError> {
+        if format != Format::Flat {
+            return Ok(());
+        }
+        let Change { folder, checkpoints, ticket, .. } = &self.change;
+        let image = self.image();
+        let (stamp, home) = try_join(folder.stamp(&image), folder.stamp(&checkpoints.dir)).await?;
+        let Some((stamp, home)) = stamp.zip(home) else {
+            return Err(folder.write_error("mark", &image, &ErrorKind::NotFound.into()));
+        };
+        let base = self.base.and_then(|(_, saved_by)| saved_by);
+        let Mark(mark) = Mark::new(stamp, home, ticket.attempt, base);
+        folder.files.set_mark(&image, mark).await.map_err(folder.cannot("mark", &image))
+    }
+
+    /// Whether the name of the flat file is free, or stands for one of its images.
+    pub(super) async fn may_replace_target(&self) -> Result<bool, SheafError> {
+        let change = &self.change;
+        let Some((number, saved_by)) = self.base else {
+            return Ok(!change.folder.exists(change.target()).await?);
+        };
+        // This is the usual case, and needs no listing.
+        if let Some(saved_by) = saved_by {
+            let image = object_path(&change.checkpoints.dir_of(number), flat_image(saved_by));
+            if change.is_linked_to(&image).await == Ok(true) {
+                return Ok(true);
+            }
+        }
+        change.owns_target().await
+    }
+}
+
+impl Change {
+    pub(super) fn foreign_target(&self) -> SheafError {
+        let target = self.target();
+        let shown = self.folder.files.show(target);
+        Status::Conflict.because(format!(
+            "{shown} exists and is no checkpoint's, so replacing it would destroy it. To carry on \
+             from it, run `sheaf import {shown} {target}`. Move it away to go on without it"
+        ))
+    }
+
+    /// Whether whatever has the name of this flat file may be replaced or removed.
+    pub(super) async fn owns_target(&self) -> Result<bool, SheafError> {
+        // Each further round needs another process to have replaced the file between two looks.
+        while let Some(stamp) = self.target_stamp().await? {
+            let is_still_there = async || {
+                let now = self.target_stamp().await?;
+                Ok::<_, SheafError>(now.is_some_and(|now| now.is_same_file(stamp)))
+            };
+            if self.is_known_image(stamp).await? {
+                return Ok(true);
+            }
+            // A race with a rival's commit must not cost a reading of the whole file.
+            if is_still_there().await? && self.is_copy_of_image(stamp).await? {
+                return Ok(true);
+            }
+            if is_still_there().await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    pub(super) async fn target_stamp(&self) -> Result<Option<Stamp>, SheafError> {
+        self.folder.stamp(self.target()).await
+    }
+
+    pub(super) async fn target_mark(&self) -> Result<Mark, SheafError> {
+        let files = &self.folder.files;
+        let mark = files.mark(self.target()).await.map(Mark);
+        unless_unreadable(mark.map_err(files.error("look at", self.target())))
+    }
+
+    pub(super) async fn is_linked_to(&self, image: &str) -> Result<bool, SheafError> {
+        let files = &self.folder.files;
+        let is_same = files.is_same_file(self.target(), image).await;
+        unless_unreadable(is_same.map_err(files.error("look at", image)))
+    }
+
+    /// Whether a link or a mark shows that the flat file, which has this `stamp`, is an image.
+    pub(super) async fn is_known_image(&self, stamp: Stamp) -> Result<bool, SheafError> {
+        let images = self.checkpoints.images().await?;
+        for image in images.iter().rev() {
+            if self.is_linked_to(image).await? {
+                return Ok(true);
+            }
+        }
+        let Some(home) = self.folder.stamp(&self.checkpoints.dir).await? else { return Ok(false) };
+        // A checkpoint that has lost its description is known by its image, and the other way round.
+        let described = self.checkpoints.record().await?.checkpoints;
+        let mut kept = Vec::from_iter(described.iter().map(|checkpoint| checkpoint.attempt));
+        let names = images.iter().filter_map(|image| image.rsplit('/').next());
+        kept.extend(names.filter_map(parse_object).map(|image| image.attempt));
+        Ok(self.target_mark().await?.vouches_for(stamp, home, &kept))
+    }
+
+    async fn is_copy_of_image(&self, stamp: Stamp) -> Result<bool, SheafError> {
+        // A save asks again in its turn, for which others wait only seconds.
+        if self.compared.get() == Some(&stamp) {
+            return Ok(true);
+        }
+        let folder = &self.folder;
+        for image in self.checkpoints.images().await?.iter().rev() {
+            let is_same = folder.have_same_bytes(self.target(), image).await;
+            if unless_unreadable(is_same.map_err(folder.files.error("compare", image)))? {
+                self.compared.get_or_init(|| stamp);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
