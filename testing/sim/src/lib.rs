@@ -111,6 +111,8 @@ pub enum Scenario {
     SegmentsCloses,
     /// As `Closes`, with a flat file.
     FlatCloses,
+    /// A restart is paused as it puts a flat file back, and another job saves meanwhile.
+    LateRestart,
 }
 
 /// What users may rely on. The numbers are those in `docs/guarantees.md`.
@@ -206,7 +208,9 @@ pub fn simulate(
         Scenario::Segments | Scenario::Rivals | Scenario::SegmentsCloses => {
             cluster = folder::draw_cluster(&rng, Format::Segments)
         }
-        Scenario::Flat | Scenario::FlatCloses => cluster = folder::draw_cluster(&rng, Format::Flat),
+        Scenario::Flat | Scenario::FlatCloses | Scenario::LateRestart => {
+            cluster = folder::draw_cluster(&rng, Format::Flat)
+        }
         Scenario::Wide => world::widen(&mut cluster, &rng),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&rng),
         Scenario::OldDisk => cluster = scripted::recovery::small_cluster(&rng, &cluster),

@@ -33,6 +33,9 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
         }
         return;
     }
+    if scenario == Scenario::LateRestart {
+        return crate::folder::late_restart::play(&world).await;
+    }
     if world.cluster.folder.is_some() {
         return crate::folder::drive(world, host).await;
     }

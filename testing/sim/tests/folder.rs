@@ -3,7 +3,7 @@
 mod common;
 
 use sheaf_net::{InjectedBug, Step};
-use sheaf_sim::Scenario::{self, Flat, Rivals, Segments};
+use sheaf_sim::Scenario::{self, Flat, LateRestart, Rivals, Segments};
 use sheaf_sim::{Promise, simulate};
 
 const SEEDS: u64 = 4000;
@@ -63,6 +63,15 @@ fn every_injected_bug_is_caught_by_the_promise_that_it_breaks() {
 fn of_two_rivals_over_one_base_only_one_commits() {
     common::holds(Rivals, 200, "status Conflict, overtaken changes");
     common::catches(Rivals, 200, InjectedBug::NoTurn, Promise::NoCollateralDamage);
+}
+
+#[test]
+fn a_restart_that_is_late_never_replaces_a_flat_file_by_an_older_one() {
+    common::holds(LateRestart, 50, "status Ok");
+    for seed in 0..50 {
+        let violation = simulate(LateRestart, seed, Some(InjectedBug::NoTurn), None).violation;
+        assert_eq!(violation.map(|it| it.promise), Some(Promise::NoMixing), "seed {seed}");
+    }
 }
 
 #[test]
