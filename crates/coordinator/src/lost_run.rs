@@ -32,15 +32,15 @@ impl Context {
         }
     }
 
-    /// As [`Self::give_up`], for a run's coordinator that has proposed no outcome for `id`, and has
-    /// the `known` outcomes of all calls before it. No server has to confirm that, so the ranks get
-    /// their outcome even if most servers are down.
+    /// As [`Self::give_up`], for a coordinator that has proposed no outcome for `id`, or a rank or a
+    /// leader that has not entered it. The caller has the `known` outcomes of all calls before. No
+    /// server has to confirm that, so the ranks get their outcome even if most servers are down.
     pub async fn end_run(&self, id: AttemptId, known: &RunOutcomes, reason: &str) -> RunOutcomes {
         events::lost(id.run, reason);
         self.backend.end_run(self, id, known, reason).await
     }
 
-    /// Waits until the catalog says that the coordinator has ended `run`.
+    /// Waits until the catalog says that `run` has been [ended](Self::end_run).
     async fn ended_by_coordinator(&self, run: RunId) -> RunOutcomes {
         loop {
             self.host.sleep(timeouts::run_ended_poll(&self.cluster)).await;

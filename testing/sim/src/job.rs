@@ -44,6 +44,8 @@ pub struct Job {
     calls: Mutex<Vec<Arc<Call>>>,
     processes: Mutex<Vec<Arc<Process>>>,
     counts: Watched<RankCounts>,
+    /// Whether its ranks are busy with work of their own, and so make no further call.
+    is_computing: Watched<bool>,
 }
 
 #[derive(Default)]
@@ -100,7 +102,7 @@ impl Job {
                 (0..=rng.below(8)).map(|_| rng.below(nodes)).collect()
             }
         };
-        let (calls, processes, counts) = Default::default();
+        let (calls, processes, counts, is_computing) = Default::default();
         let (began, domains) = (
             world.now(),
             rng.pick(&[
@@ -113,8 +115,18 @@ impl Job {
         );
         tracing::info!("lane {lane} starts a job, with ranks on nodes {nodes:?}");
         let world = world.clone();
-        let job =
-            Arc::new(Self { world, lane, began, nodes, domains, script, calls, processes, counts });
+        let job = Arc::new(Self {
+            world,
+            lane,
+            began,
+            nodes,
+            domains,
+            script,
+            calls,
+            processes,
+            counts,
+            is_computing,
+        });
         for rank in 0..job.nodes.len() {
             let name = format!("rank{rank}@{}", job.site(rank));
             let guard = RankGuard { job: job.clone(), has_calls_left: true };
@@ -122,6 +134,11 @@ impl Job {
             job.processes.lock().push(job.world.launch(name, job.site(rank), main));
         }
         job
+    }
+
+    /// Keeps the ranks from their next call, or lets them go on to it.
+    pub fn set_computing(&self, is_computing: bool) {
+        self.is_computing.update(|it| *it = is_computing);
     }
 
     pub async fn ended(&self) {
@@ -186,6 +203,7 @@ impl Job {
         };
         for index in 0..count {
             self.delay_at_random(rank).await;
+            self.is_computing.wait_until(|is_computing| !is_computing).await;
             self.make_call(&host, &mut member, rank, index).await;
         }
         Some(member)

@@ -174,8 +174,8 @@ fn every_call_ends_in_time_when_too_few_servers_are_left() {
 fn a_catalog_that_has_started_anew_holds_up_no_more_than_it_must() {
     let listed = "\
         case LostGeneration, case ReturningDisk, case SlowServer, case DeadCoordinator, \
-        case SecondRemoval, case RevivedAttempt";
-    holds(Scenario::Unverified, 400, listed);
+        case DeathInSave, case DeathBeforeSave, case SecondRemoval, case RevivedAttempt";
+    holds(Scenario::Unverified, 540, listed);
 }
 
 #[test]

@@ -189,8 +189,8 @@ impl Ledger {
         self.try_change(&keys_of(id.run, None), rule).await?.ok_or(CatalogError::OutcomeInDoubt)
     }
 
-    /// As [`Self::give_up`], for the run's own coordinator, which `knows` every outcome so far and
-    /// has proposed none since. No catalog can then have a later success, so no copies are needed.
+    /// As [`Self::give_up`], for a process that `knows` every outcome so far, and without which there
+    /// can be no other. No catalog can then have a later success, so no copies are needed.
     pub async fn end_run(
         &self,
         run: RunId,
@@ -210,7 +210,7 @@ impl Ledger {
         .await
     }
 
-    /// The outcomes of a run that its coordinator has ended. No server need confirm those.
+    /// The outcomes of a run that has been [ended](Self::end_run). No server need confirm those.
     pub async fn outcomes_if_ended(&self, run: RunId) -> Result<Option<RunOutcomes>, CatalogError> {
         let record = self.read_if_current(&[Key::run(run).into()]).await?.get(&Key::run(run))?;
         Ok(record.filter(|record| record.ended_by_coordinator).map(|record| record.outcomes))

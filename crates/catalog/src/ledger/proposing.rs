@@ -10,7 +10,7 @@ use sheaf_core::quorum::Copies;
 use sheaf_core::records::Run;
 use sheaf_core::retry::may_pass;
 use sheaf_core::tree::Proposals;
-use sheaf_core::{AttemptId, Call, Outcome};
+use sheaf_core::{AttemptId, Call, Outcome, timeouts};
 use sheaf_net::InjectedBug;
 
 use super::Ledger;
@@ -67,6 +67,18 @@ impl Ledger {
     /// call. If so, the catalog may have recorded that outcome, even if it has not answered.
     pub fn has_proposed(&self, call: Call) -> bool {
         self.proposer.as_ref().is_some_and(|it| it.proposals.lock().proposed_in(call).is_some())
+    }
+
+    /// Tells the ranks if `call` is being opened in a new `incarnation`. If this coordinator then dies,
+    /// they need no quorum to know that an earlier one has not committed the call.
+    pub(super) fn give_notice(&self, call: Call, incarnation: u64) {
+        let Some(proposer) = &self.proposer else { return };
+        let Some(notice) = proposer.proposals.lock().notice(call, incarnation) else { return };
+        let host = self.host.clone();
+        let ranks = proposer.ranks.clone();
+        // A paused rank must not use up the time in which a call has to be refused.
+        let tell = async move { _ = host.timeout(timeouts::NOTICE, ranks.call_roll(notice)).await };
+        self.host.task(tell).detach();
     }
 
     /// Applies a `rule` that [settles](Self::settle) call `id`, and waits until its outcome may be
@@ -154,7 +166,7 @@ impl Proposer {
         if is_lost && !is_decided {
             return self.accept_loss(transaction, id, rule).map(Progress::Decided);
         }
-        let roll_call = RollCall { call: id.call, incarnation, is_warning };
+        let roll_call = RollCall { call: id.call, incarnation, is_warning, is_notice: false };
         let mut proposals = self.proposals.lock();
         if (is_warning || !is_decided) && !proposals.covers(roll_call) {
             return Ok(Progress::NeedsRollCall(roll_call));

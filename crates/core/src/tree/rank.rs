@@ -19,7 +19,7 @@ pub struct RankProtocol {
     next_call: Call,
     /// The request whose answer the rank is waiting for.
     asked: Option<Asked>,
-    /// What the rank knows of the catalog's record. It is empty until the run is lost.
+    /// What the rank knows of the catalog's record.
     outcomes: RunOutcomes,
 }
 
@@ -57,6 +57,11 @@ impl RankProtocol {
         self.next_call
     }
 
+    /// All that the rank knows of the catalog's record of the run.
+    pub fn outcomes(&self) -> &RunOutcomes {
+        &self.outcomes
+    }
+
     /// Begins the next call.
     pub fn enter(&mut self) -> RankAction {
         let call = self.next_call;
@@ -73,9 +78,12 @@ impl RankProtocol {
     /// If the event breaks an invariant.
     pub fn handle(&mut self, event: RankEvent) -> Result<RankAction, SheafError> {
         let outcome = match (self.asked.take(), event) {
-            (Some(Asked::Leader(_)), RankEvent::LeaderAnswered(outcome)) => {
-                if let Err(SheafError { status: Status::PeerLost, message }) = &outcome {
-                    self.outcomes.give_up(message);
+            (Some(Asked::Leader(call)), RankEvent::LeaderAnswered(outcome)) => {
+                match &outcome {
+                    Err(SheafError { status: Status::PeerLost, message }) => {
+                        self.outcomes.give_up(message);
+                    }
+                    _ => self.outcomes.decided = Some((call, outcome.clone())),
                 }
                 Some(outcome)
             }

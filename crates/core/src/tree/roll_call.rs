@@ -15,6 +15,9 @@
 //!    until a rank that knows has recorded it again.
 //! 4. By the second, a rank knows which incarnations can have been sent an outcome for its call. If
 //!    only the one that it asks can, that one has lost nothing, even if no quorum has verified it.
+//! 5. A coordinator that begins a call in a new incarnation gives *notice* of that, and then calls the
+//!    roll afresh before it proposes anything. So a rank that has the notice can rule out the
+//!    incarnations of all earlier calls. Nobody waits for a notice, which may be late or lost.
 
 use crate::Call;
 use crate::message::job::{RollCall, Stale};
@@ -24,9 +27,11 @@ use crate::message::job::{RollCall, Stale};
 pub struct Attendance {
     /// The first warning for the latest call that had one.
     warning: Option<RollCall>,
-    /// The incarnation of the latest roll call.
-    latest: Option<u64>,
-    /// The latest call in which that changed from another.
+    /// The latest roll call that was no notice.
+    latest: Option<RollCall>,
+    /// The latest notice, unless a roll call has named another incarnation since.
+    notice: Option<RollCall>,
+    /// The latest call in which the incarnation of the roll calls changed.
     changed_in: Option<Call>,
     has_given_up: bool,
 }
@@ -37,12 +42,20 @@ impl Attendance {
         if self.has_given_up {
             return Err(Stale);
         }
+        if roll_call.is_notice {
+            // A roll call may have overtaken it, and an outcome may have followed that.
+            if self.latest.is_none_or(|latest| latest.call < roll_call.call) {
+                self.notice = Some(roll_call);
+            }
+            return Ok(());
+        }
+        self.notice.take_if(|notice| notice.incarnation != roll_call.incarnation);
         // Some rank may have taken the outcome from the first incarnation, so that one counts.
         if roll_call.is_warning && self.warning.is_none_or(|first| first.call < roll_call.call) {
             self.warning = Some(roll_call);
         }
-        let before = self.latest.replace(roll_call.incarnation);
-        if before.is_some_and(|before| before != roll_call.incarnation) {
+        let before = self.latest.replace(roll_call);
+        if before.is_some_and(|before| before.incarnation != roll_call.incarnation) {
             self.changed_in = self.changed_in.max(Some(roll_call.call));
         }
         Ok(())
@@ -50,7 +63,9 @@ impl Attendance {
 
     /// The incarnation that can have been sent an outcome for `call`, if there is just one.
     pub fn only_proposed_in(&self, call: Call) -> Option<u64> {
-        self.latest.filter(|_| self.changed_in < Some(call))
+        let notice = self.notice.filter(|notice| notice.call == call);
+        let unchanged = self.latest.filter(|_| self.changed_in < Some(call));
+        notice.or(unchanged).map(|roll_call| roll_call.incarnation)
     }
 
     /// Answers no more roll calls. Gives what [`Self::warned_in`] does.
@@ -72,6 +87,7 @@ pub struct Proposals {
     answered: Option<RollCall>,
     /// The latest call with a proposal, and the incarnation that got its first.
     first: Option<(Call, u64)>,
+    last_notice: Option<RollCall>,
 }
 
 impl Proposals {
@@ -81,6 +97,19 @@ impl Proposals {
             true => self.answered == Some(roll_call),
             false => self.answered.is_some_and(|last| last.incarnation == roll_call.incarnation),
         }
+    }
+
+    /// The notice to give, if any, for a `call` that is being opened in `incarnation`.
+    pub fn notice(&mut self, call: Call, incarnation: u64) -> Option<RollCall> {
+        let notice = RollCall { call, incarnation, is_warning: false, is_notice: true };
+        let is_known = self.covers(notice) || self.last_notice == Some(notice);
+        if is_known || self.proposed_in(call).is_some() {
+            return None;
+        }
+        // Otherwise a catalog that was replaced, and still runs, could be sent an outcome unannounced.
+        self.answered = None;
+        self.last_notice = Some(notice);
+        Some(notice)
     }
 
     /// Notes that every rank has answered.
@@ -106,7 +135,7 @@ mod tests {
     use super::*;
 
     fn roll_call(call: u64, incarnation: u64, is_warning: bool) -> RollCall {
-        RollCall { call: Call(call), incarnation, is_warning }
+        RollCall { call: Call(call), incarnation, is_warning, is_notice: false }
     }
 
     #[test]
@@ -131,6 +160,32 @@ mod tests {
         rank.answer(roll_call(2, 8, false)).unwrap();
         assert_eq!(rank.only_proposed_in(Call(2)), None);
         assert_eq!(rank.only_proposed_in(Call(3)), Some(8));
+    }
+
+    #[test]
+    fn a_notice_rules_out_earlier_incarnations_until_a_roll_call_names_another() {
+        let notice = RollCall { is_notice: true, ..roll_call(2, 8, false) };
+        let mut rank = Attendance::default();
+        for asked in [roll_call(0, 7, false), notice, roll_call(2, 8, true)] {
+            rank.answer(asked).unwrap();
+        }
+        assert_eq!(rank.only_proposed_in(Call(2)), Some(8));
+        for asked in [roll_call(2, 9, false), notice] {
+            rank.answer(asked).unwrap();
+            assert_eq!(rank.only_proposed_in(Call(2)), None);
+        }
+    }
+
+    #[test]
+    fn notice_is_given_once_of_a_new_incarnation_and_never_after_a_proposal() {
+        let mut coordinator = Proposals::default();
+        coordinator.note_answered(roll_call(0, 7, false));
+        assert_eq!(coordinator.notice(Call(1), 7), None);
+        assert!(coordinator.notice(Call(2), 8).is_some());
+        assert_eq!(coordinator.notice(Call(2), 8), None);
+        assert!(!coordinator.covers(roll_call(2, 7, false)));
+        coordinator.note_proposal(Call(2), 8);
+        assert_eq!(coordinator.notice(Call(2), 9), None);
     }
 
     #[test]

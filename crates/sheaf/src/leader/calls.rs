@@ -151,9 +151,11 @@ impl Leader {
         let warned_in = self.state.update(|state| state.attendance.give_up(id.call));
         let only_proposed_in = self.state.read(|state| state.attendance.only_proposed_in(id.call));
         *slot.lock().await = None;
-        // If the root has proposed no outcome, no catalog can have one for this call.
-        let is_root = self.state.read(|state| state.parent.is_none());
-        let is_undecided = is_root && !ledger.has_proposed(id.call);
+        // No catalog can have an outcome that the root has not proposed, or could not yet have.
+        let is_undecided = self.state.read(|state| match state.parent {
+            None => !ledger.has_proposed(id.call),
+            Some(_) => state.protocol.call() == id.call && !state.protocol.may_be_decided(),
+        });
         let known = self.state.read(|state| state.protocol.outcomes().clone());
         let recall = Recollection { decided: known.decided.clone(), warned_in, only_proposed_in };
         let ask_catalog = async {

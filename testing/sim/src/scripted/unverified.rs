@@ -6,7 +6,7 @@ use std::time::Duration;
 use sheaf_coordinator::StoreClient;
 use sheaf_core::records::Purpose;
 use sheaf_core::{AttemptId, Call, Cluster, Report, RunId, ServerId, Status, timeouts};
-use sheaf_net::Host;
+use sheaf_net::{Host, Step};
 
 use super::lost_changes::{A_CALL, SETTLING, isolate, returns, roll_back, stop};
 use super::{in_blocks, save};
@@ -15,7 +15,7 @@ use crate::fault_log::Effect;
 use crate::job::{Job, Script};
 use crate::pattern::File;
 use crate::times::{OUTCOME_AFTER_DEATH, SECOND, SILENCE};
-use crate::world::{Condition, Death, Site, World, plain_cluster};
+use crate::world::{Condition, Death, Site, Trigger, World, plain_cluster};
 
 #[derive(Debug, Clone, Copy)]
 enum Case {
@@ -27,6 +27,10 @@ enum Case {
     SlowServer,
     /// A job joins without a quorum, and then its coordinator dies.
     DeadCoordinator,
+    /// The catalog starts without a quorum after a job has joined. The coordinator dies in its save.
+    DeathInSave,
+    /// As `DeathInSave`, but the coordinator dies before that call.
+    DeathBeforeSave,
     /// A file is removed without a quorum, and the catalog loses that while it is removed again.
     SecondRemoval,
     /// The catalog loses the end of a call, and the job computes for longer than that call's lease.
@@ -40,11 +44,16 @@ pub fn cluster(drawn: &Cluster) -> Cluster {
 }
 
 pub async fn play(world: &Arc<World>, host: &Host) {
-    use Case::{
-        DeadCoordinator, LostGeneration, ReturningDisk, RevivedAttempt, SecondRemoval, SlowServer,
-    };
-    let cases =
-        [LostGeneration, ReturningDisk, SlowServer, DeadCoordinator, SecondRemoval, RevivedAttempt];
+    let cases = [
+        Case::LostGeneration,
+        Case::ReturningDisk,
+        Case::SlowServer,
+        Case::DeadCoordinator,
+        Case::DeathInSave,
+        Case::DeathBeforeSave,
+        Case::SecondRemoval,
+        Case::RevivedAttempt,
+    ];
     let case = world.rng.pick(&cases);
     tracing::info!("the case is {case:?}");
     world.count(format!("case {case:?}"));
@@ -52,12 +61,13 @@ pub async fn play(world: &Arc<World>, host: &Host) {
     let file = File::dense("climate", 12 * world.cluster.stripe);
     world.sleep(SETTLING).await;
     match case {
-        LostGeneration => lost_generation(world, host).await,
-        ReturningDisk => returning_disk(world, host).await,
-        SlowServer => slow_server(world, host).await,
-        DeadCoordinator => dead_coordinator(world, &file).await,
-        SecondRemoval => second_removal(world, host, &file).await,
-        RevivedAttempt => revived_attempt(world, host, &file).await,
+        Case::LostGeneration => lost_generation(world, host).await,
+        Case::ReturningDisk => returning_disk(world, host).await,
+        Case::SlowServer => slow_server(world, host).await,
+        Case::DeadCoordinator => dead_coordinator(world, &file).await,
+        Case::DeathInSave | Case::DeathBeforeSave => death_after_restart(world, &file, case).await,
+        Case::SecondRemoval => second_removal(world, host, &file).await,
+        Case::RevivedAttempt => revived_attempt(world, host, &file).await,
     }
 }
 
@@ -120,6 +130,30 @@ async fn dead_coordinator(world: &Arc<World>, file: &File) {
     world.executor.living(|site| site == root).iter().for_each(|rank| rank.kill(Death::Killed));
     if !returns(world, &job).await {
         world.violate(Promise::Progress, "ranks wait for a quorum, with nothing committed");
+    }
+}
+
+async fn death_after_restart(world: &Arc<World>, file: &File, case: Case) {
+    let ranks = world.rng.pick(&[2, 4, 6]);
+    let job = Job::start(world, 0, Script::Fixed(vec![in_blocks(world, file, ranks)]));
+    job.set_computing(true);
+    let announcing = world.triggers.wait_for(Trigger::Step(Step::LeaderAnnouncing), 0);
+    let coordinator = announcing.await.expect("the root announces the join first");
+    world.sleep(SETTLING).await;
+    let _down = stop(world, &world.servers()[1..]);
+    world.switch_off(Site::Catalog);
+    world.sleep(SETTLING).await;
+    if matches!(case, Case::DeathInSave) {
+        job.set_computing(false);
+        world.sleep(SECOND + world.rng.time(SETTLING)).await;
+    }
+    world.fault_log.add(coordinator.site, Effect::Fatal, world.now(), Duration::ZERO);
+    coordinator.kill(Death::Killed);
+    let died = world.now();
+    world.sleep(SECOND).await;
+    job.set_computing(false);
+    if !returns(world, &job).await || world.now() > died + OUTCOME_AFTER_DEATH {
+        world.violate(Promise::Progress, "ranks wait for a quorum that their save never had");
     }
 }
 

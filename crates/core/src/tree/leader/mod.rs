@@ -218,7 +218,10 @@ impl<S: Merge> LeaderProtocol<S> {
     /// Entering comes first, because the whole job is waiting for it.
     fn next_action_in_call(&mut self) -> Option<LeaderAction<S>> {
         let call = self.call;
-        if self.entered != Some(call) && self.children.yet_to_enter(call).next().is_none() {
+        // A leader that stays out knows that the call cannot commit, whatever the catalog has lost.
+        let stays_out = self.has_obstacle() && !self.is_root && !self.may_be_decided();
+        let is_complete = self.children.yet_to_enter(call).next().is_none();
+        if self.entered != Some(call) && is_complete && !stays_out {
             self.entered = Some(call);
             return Some(match (self.is_root, self.summary.take()) {
                 (true, summary) => LeaderAction::Decide(call, summary),
@@ -265,6 +268,11 @@ impl<S: Merge> LeaderProtocol<S> {
     /// Whether some rank has entered [`Self::call`]. Only then does a neighbour's silence count.
     pub fn is_in_call(&self) -> bool {
         self.started >= self.call
+    }
+
+    /// Whether the root may have decided [`Self::call`]. It does not wait for leaders to enter a join.
+    pub fn may_be_decided(&self) -> bool {
+        self.call == Call(0) || self.entered == Some(self.call)
     }
 
     /// Whether the leader knows a reason why no further call can be completed.

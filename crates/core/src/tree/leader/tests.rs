@@ -120,6 +120,17 @@ fn a_child_lost_between_calls_is_reported_when_a_call_starts_anywhere() {
 }
 
 #[test]
+fn a_leader_that_has_lost_its_parent_stays_out_of_the_next_call() {
+    let mut leader = joined(false);
+    on(&mut leader, CannotContinue("no parent".into()));
+    leader.handle(entry(RANK, 1, 5)).unwrap();
+    let expected = [AnnounceCall(Call(1)), GiveUp(Call(1), "no parent".into())];
+    assert_eq!(on(&mut leader, entry(NODE, 1, 7)), expected);
+    assert!(!leader.may_be_decided());
+    assert!(waiting_for_parent().may_be_decided());
+}
+
+#[test]
 fn news_of_the_next_call_may_overtake_the_outcome_of_this_one() {
     let mut leader = waiting_for_parent();
     assert_eq!(on(&mut leader, CallStarted(Call(2))), []);
