@@ -6,7 +6,7 @@ use std::time::Duration;
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{KeptCheckpoint, OpenAttempt, Purpose};
-use sheaf_core::{AttemptId, Epoch, FileName, SheafError, Status};
+use sheaf_core::{AttemptId, Epoch, FileName, SheafError, Status, timeouts};
 
 use super::Ledger;
 use super::transaction::Transaction;
@@ -77,10 +77,12 @@ impl Ledger {
             Ok(holds.map(|holds| Opened { holds, policy }))
         };
         let keys = keys_of(id.run, Some(file));
+        // A server that crawls could otherwise draw each try out to most of a minute.
+        let limit = self.replication_limit().map(timeouts::quorum_try);
         self.retry_forever(|| async {
-            match self.try_change_promptly(&keys, &rule).await {
-                Err(CatalogError::NoQuorum) => Ok(Err(CatalogError::NoQuorum.into())),
-                answer => answer,
+            match self.try_change_within(&keys, &rule, |_| limit).await {
+                None | Some(Err(CatalogError::NoQuorum)) => Ok(Err(CatalogError::NoQuorum.into())),
+                Some(answer) => answer,
             }
         })
         .await

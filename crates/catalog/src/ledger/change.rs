@@ -44,50 +44,33 @@ impl Ledger {
         keys: &[Selector],
         rule: impl FnMut(&mut Transaction) -> Result<T, CatalogError>,
     ) -> Result<T, CatalogError> {
-        let (result, unconfirmed) = self.swap_by(keys, rule).await?;
-        if let Some(Unconfirmed { head, written, needs }) = unconfirmed {
-            self.confirm(&head, written, needs, keys).await?;
-        }
-        Ok(result)
+        let changed = self.try_change_within(keys, rule, |_| None).await;
+        changed.unwrap_or(Err(CatalogError::NoQuorum))
     }
 
-    /// As [`Self::try_change`], for a caller that must be refused in time. A server that crawls
-    /// could otherwise draw each try out to most of a minute.
-    pub(super) async fn try_change_promptly<T>(
+    /// As [`Self::try_change`], but waits for the copies no longer than the `limit` for its result, if
+    /// that has one. Gives nothing if the change was then left unconfirmed.
+    pub(super) async fn try_change_within<T>(
         &self,
         keys: &[Selector],
         rule: impl FnMut(&mut Transaction) -> Result<T, CatalogError>,
-    ) -> Result<T, CatalogError> {
-        let Some((_, replication)) = &self.replicas else {
-            return self.try_change(keys, rule).await;
-        };
-        let (result, unconfirmed) = self.swap_by(keys, rule).await?;
-        if let Some(Unconfirmed { head, written, needs }) = unconfirmed {
-            let confirmed = self.confirm(&head, written, needs, keys);
-            let in_time = self.host.timeout(timeouts::quorum_try(*replication), confirmed).await;
-            in_time.ok_or(CatalogError::NoQuorum)??;
-        }
-        Ok(result)
-    }
-
-    /// As [`Self::try_change`], but if the result `is_urgent`, a server that crawls is waited for no
-    /// longer than a silent one. Gives nothing if the change was then left unconfirmed.
-    pub(super) async fn try_change_or_leave<T>(
-        &self,
-        keys: &[Selector],
-        rule: impl FnMut(&mut Transaction) -> Result<T, CatalogError>,
-        is_urgent: impl Fn(&T) -> bool,
+        limit: impl Fn(&T) -> Option<Duration>,
     ) -> Option<Result<T, CatalogError>> {
         let (result, Unconfirmed { head, written, needs }) = match self.swap_by(keys, rule).await {
             Ok((result, Some(unconfirmed))) => (result, unconfirmed),
             other => return Some(other.map(|(result, _)| result)),
         };
         let confirmed = self.confirm(&head, written, needs, keys);
-        let confirmed = match &self.replicas {
-            Some((_, limit)) if is_urgent(&result) => self.host.timeout(*limit, confirmed).await?,
-            _ => confirmed.await,
+        let confirmed = match limit(&result) {
+            Some(limit) => self.host.timeout(limit, confirmed).await?,
+            None => confirmed.await,
         };
         Some(confirmed.map(|()| result))
+    }
+
+    /// How long a silent server is waited for, if any server takes copies.
+    pub(super) fn replication_limit(&self) -> Option<Duration> {
+        self.replicas.as_ref().map(|(_, limit)| *limit)
     }
 
     /// The part of [`Self::try_change`] that concerns only the catalog.
@@ -148,7 +131,7 @@ impl Ledger {
         keys: &[Selector],
         rule: impl Fn(&mut Transaction) -> Result<Result<T, SheafError>, CatalogError>,
     ) -> Result<T, SheafError> {
-        let replication = self.replicas.as_ref().map(|(_, limit)| *limit).unwrap_or_default();
+        let replication = self.replication_limit().unwrap_or_default();
         let lacking_since = Mutex::new(None);
         let try_once = || async {
             let began = self.host.now();

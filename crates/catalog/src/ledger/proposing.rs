@@ -114,7 +114,8 @@ impl Ledger {
                 let ledger = if is_hurried.load(SeqCst) { self.hurried() } else { self.clone() };
                 // A refusal has little of its 60 s left, and a warning does as well as copies.
                 let is_urgent = |it: &Progress| saves_nothing && !warns && it.is_refusal();
-                let Some(progress) = ledger.try_change_or_leave(keys, step, is_urgent).await else {
+                let limit = |it: &Progress| ledger.replication_limit().filter(|_| is_urgent(it));
+                let Some(progress) = ledger.try_change_within(keys, step, limit).await else {
                     is_warning.store(true, SeqCst);
                     is_hurried.store(true, SeqCst);
                     return Err(CatalogError::NoQuorum);
