@@ -1,6 +1,7 @@
 # The tests that were changed
 
-Someone who wrote none of these changes compared each test at 5b18440 and at cc3a819 with the contract. This was done by reading. Nothing was run.
+Someone who wrote none of these changes compared each test at 5b18440 and in a later build with the contract. This was done by reading. Nothing was run.
+That build and the changes named here were steps on the way to 2622b70, and are not in the history.
 Most of the folder's checks were then [made strict again](folder-directories.md), and the end of [review 7](review-7.md) says which. The disks of `crawling` still
 take their calls in order.
 
@@ -35,8 +36,8 @@ exemption.
 so for a while it also excuses reads, other jobs and other files. Promise 7: "One job's trouble does not hold up another's call." An equally strict check
 excuses only the attempt whose file was taken.
 
-**`NoTurn` must break `NoMixing`, and only in `flat`.** The bug is new in this round, but what was expected of it shrank twice: 674d217 dropped `segments`,
-and c56a166 changed the promise. The second is right, since a flat file is replaced "never by an older one". The first is not. The turn exists so that two
+**`NoTurn` must break `NoMixing`, and only in `flat`.** The bug is new in this round, but what was expected of it shrank twice: one change dropped `segments`,
+and another changed the promise. The second is right, since a flat file is replaced "never by an older one". The first is not. The turn exists so that two
 rivals do not both commit over one base, which promise 4 and "another job committed first" require. Nothing now shows that the simulator would notice that
 in the default format. An equally strict check has `NoTurn` caught in `segments` too, if need be by a scripted race with one save paused between its look
 at the base and its rename. `docs/guarantees.md` still lists `NoTurn` under promise 2.
@@ -53,7 +54,7 @@ Also, `refusing.md` says that 2 of 500 seeds never end, and `seeds.rs` requires 
 | --- | --- |
 | `crawling` has stripes of 4 KiB, not 128 bytes | One write of an index took a disk about a minute, which no real stripe size gives. Promise 7: "A server whose disk hangs counts as paused", and "when too little is left to keep promise 1, the call is refused". The scenario must still reach a minute in which no task ends |
 | In the simulator, a read may get `SHEAF_EXPIRED` if its checkpoint goes meanwhile | Promise 3: "the whole image or an error, also while N is being written, repaired or reclaimed". Promise 11 leaves those who only look no way to hold a checkpoint. That very checkpoint must have gone during the call, and each expiry is judged by itself |
-| In chaos, a load of the newest may get `SHEAF_EXPIRED` (bf0d658) | The same. It holds only in a folder, and only if `keep` later saves may exist. A new test shows that one save fewer, or a cluster of servers, still fails |
+| In chaos, a load of the newest may get `SHEAF_EXPIRED` | The same. It holds only in a folder, and only if `keep` later saves may exist. A new test shows that one save fewer, or a cluster of servers, still fails |
 | Late writes may leave stray files in a checkpoint's directory, and a power cut may leave `turn/` | "A file system cannot refuse a replaced writer", which "can reach only files that no checkpoint names". The excuse is wider than its reason: it passes any file named after the root's first part, whoever made it, and `turn/` after any power cut in the seed. It should ask that the writer was dead or replaced |
 | "Exactly `keep`" became "never expires early", and a count after one last save | Under promise 9 a commit and an expiry are separate renames, and under promise 10 "no damage makes Sheaf delete anything". No promise says how soon a checkpoint expires. But only one file is counted, once, so saves that often skip expiry would pass. A count whenever a job leaves without a fault would close that |
 | A draft's revisions are not read back after a power cut | Promise 12: a close commits "nothing that a dead job wrote", and "until then the previous file stays whole". Closes are read back, and must be durable at the moment of success |

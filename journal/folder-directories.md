@@ -85,6 +85,7 @@ formats, `sheaf rm` and a job that has not asked for `flat` now touch that file 
 refuse every folder made by `cp -r`, and comparing all bytes would read terabytes. And if `keep` was raised by just the save whose description is lost,
 nothing in the folder knows. We had only warned. Now nothing expires until a job sets `SHEAF_KEEP` or that directory is removed, though the disk may fill.
 At first we compared the bytes for every flat file. That refused a file's own saves after its newest directory was removed, so it was narrowed to mixed formats.
+That still lost files, and [another rule](flat-name.md) has replaced it.
 
 ## Checks that were too loose
 
@@ -158,10 +159,11 @@ the median of three runs in turn, with every byte checked. [The raw figures](res
 The machines drifted: in another series the new build took 818 and 715 for the first two rows on CephFS. The worst small save there fell from 4 s
 to 134 ms. `flat` on CephFS was not compared, since the old build's runs reached their time limit or were lost.
 
-**After the checks of lengths** (3bc5047, [raw figures](results/folder-lengths.txt)), `flat` and restarts on ext4 still met the target. `segments` **missed** it:
+**After the checks of lengths** ([raw figures](results/folder-lengths.txt)), `flat` and restarts on ext4 still met the target. `segments` **missed** it:
 1.10 times the old time for a full save, 1.12 for a 2% update, and 1.03 for 1 MiB. The machine slowed down throughout, by more than that, and the new
-build always ran second. Six more runs with the new build first (eeb422b) gave 1.02, 1.05 and 1.03, and 0.95 for a restart.
+build always ran second. Six more runs with a later new build, which ran first, gave 1.02, 1.05 and 1.03, and 0.95 for a restart.
 All medians lie inside the old build's range, but the new one was slower in both orders. So an update and a small save narrowly miss. CephFS was not timed again.
+Both new builds were steps on the way to 2622b70, and are not in the history.
 
 **Inheriting is slow on CephFS.** A tiny update over about 260 files took 1,246 ms against 159, in one run each. That is 4 ms a file, so the links
 overlap far less than we meant them to. Thousands of files were not measured: 8 GiB made no more than these. We guessed that the writers' use of

@@ -1,6 +1,7 @@
 # The sixth review: servers
 
-A reviewer who wrote none of the code tried to lose data on servers, at dcbf677, with a debug build. Folders and the MPI-IO layer were left out.
+A reviewer who wrote none of the code tried to lose data on servers, with a debug build. Folders and the MPI-IO layer were left out.
+That build, and those of the repeats, were steps on the way to 2622b70, and are not in the history.
 
 A C program against `sheaf.h` played the ranks. A script recorded every call, and held it to the promises: one status on all ranks, every byte
 as a model has it, no failed number readable, no newest older than the last success, the 30 s and 60 s, and peak resident sizes. Each cluster had a network
@@ -130,7 +131,7 @@ warned rank fits promise 2, but not the 30 s. The exception to promise 2 for non
 
 ## Repeated after the fixes
 
-A reviewer who wrote none of the fixes ran the campaigns again at dd2699a, with a debug build and the same limits, timing, workloads and seeds.
+A reviewer who wrote none of the fixes ran the campaigns again, with a debug build that had those fixes and the same limits, timing, workloads and seeds.
 The two cases with 512 and 256 nodes were left out, since the whole test suite was loading the machine. The scenarios of the findings were then run once more,
 and both results are given.
 
@@ -162,9 +163,9 @@ Two more tests were replaced. These verdicts come from reading.
 
 ### A last repeat
 
-A reviewer who wrote none of the last fixes ran `all2` and `all3` once more at 8e80d37, with a debug build and the same limits, timing, workloads and seeds, under a load average of about 130 on 32 cores.
+A reviewer who wrote none of the last fixes ran `all2` and `all3` once more, with a debug build that had those too and the same limits, timing, workloads and seeds, under a load average of about 130 on 32 cores.
 In 39 scenarios, 721 calls read back 5.6 GB. No byte was wrong, no two ranks got different statuses, no failed or stale checkpoint was read, and nothing aborted.
 **Finding 3 stays:** in 2 runs of 2 there was no outcome after 100 s, so promise 7 is not kept there. Apart from that, no call took over 46 s and no command over 53 s.
 The counts of errors are those of the repeat before, but for one `SHEAF_NO_MEMORY` fewer. With 256 ranks, an aggregator peaked at 156 MB and a server at 51 MB.
 There is no new finding. The random campaigns and the scenarios of findings 1, 2 and 5 were not repeated. The last fixes were not aimed at, so this shows only that they broke nothing here.
-Nothing in `testing/sim` changed between eeb422b and 8e80d37, so there was no check or excuse to judge.
+Nothing in `testing/sim` changed between the build of [review 7](review-7.md)'s second repeat and this one, so there was no check or excuse to judge.

@@ -1,7 +1,8 @@
 # Review 7: the folder, once a checkpoint was a directory
 
-By someone who wrote none of it, at fa3563e, with a debug build on tmpfs. A client of its own used only `sheaf.h`, and
+By someone who wrote none of it, with a debug build on tmpfs. A client of its own used only `sheaf.h`, and
 every word that it saved named its save and its offset. Findings 1 to 6 led to [these changes](folder-directories.md#what-counts-as-whole-and-what-a-file-remembers).
+That build, and those of the repeats, were steps on the way to 2622b70, and are not in the history.
 
 The commit protocol held everywhere. What failed is in what Sheaf takes for a *whole* checkpoint, and in where a file's
 format and `keep` are remembered.
@@ -77,10 +78,10 @@ These were read, not run. None is weaker than the contract allows. One was remov
 
 ## Repeated after the fixes
 
-Twice, by people who wrote none of it, with debug builds on tmpfs and the same programs. The first repeat, at 3f73e2d, stopped when it lost data: 4 still
-stood, and 14 was new. The second, at eeb422b, ran everything. **The commit protocol held again. But 4 and 14 are only partly fixed, and 15 and 16 are new.**
+Twice, by people who wrote none of it, with debug builds on tmpfs and the same programs. The first repeat stopped when it lost data: 4 still
+stood, and 14 was new. The second ran everything. **The commit protocol held again. But 4 and 14 are only partly fixed, and 15 and 16 are new.**
 
-| trial at eeb422b | figures |
+| trial in the second repeat | figures |
 | --- | --- |
 | Two rival jobs of three ranks, six campaigns of 150 s, four of them with removals | 10,112 saves, 30,345 reads by ranks, 116 kills, 290 pauses, 187 removals. No wrong byte, split outcome, second winner or older checkpoint |
 | Each file call failed, or killed | 2,482 injections. No hang, and each outcome was what a restart found |
@@ -92,7 +93,7 @@ stood, and 14 was new. The second, at eeb422b, ran everything. **The commit prot
 
 Drafts, MPI-IO, power cuts and a network file system were not tried in either repeat.
 
-| | verdict at eeb422b | what was seen |
+| | verdict of the second repeat | what was seen |
 | --- | --- | --- |
 | 1, 2 | fixed | Each file of a 32 MiB checkpoint was also cut by one byte and by half: 28 cases. A partial save gets `SHEAF_CORRUPT`, a full one succeeds, and 1 stays |
 | 3 | fixed | The advice names the newest checkpoint that is whole |
@@ -106,26 +107,26 @@ Drafts, MPI-IO, power cuts and a network file system were not tried in either re
 | 14 | **fixed for saves, not for `sheaf rm`** | See below |
 
 **14: Sheaf destroys a file that is not its own.** The user has an ordinary `DIR/f` beside checkpoint 5 in `segments`, and copies in checkpoint 1 of a flat
-run. At 3f73e2d the next save replaced `DIR/f`. It now gets `SHEAF_CONFLICT`, whether the copy is the oldest, the newest or the only checkpoint. But
+run. In the first repeat the next save replaced `DIR/f`. It now gets `SHEAF_CONFLICT`, whether the copy is the oldest, the newest or the only checkpoint. But
 `sheaf rm f` still deletes that file, and `sheaf rm f --after 1` replaces it, both without a word. Without the copy, `sheaf rm f` leaves it. `remove_all` and
 `go_back_to` do not ask `shows_some_image`. A save also replaces a copy of an image that was edited between the 16 places that it compares.
 
 **15, new: a save never returns.** In `segments`, put a file in the place of `.sheaf/files/*/turn`. The save logs "waiting to learn the outcome" until it is
-killed: after 90 s once, and after 65 s in 10 of 10 more. It had given `SHEAF_INVALID`, as `flat` still does. `explain_abort_in` (b34a37e) passes "not a
+killed: after 90 s once, and after 65 s in 10 of 10 more. It had given `SHEAF_INVALID`, as `flat` still does. `explain_abort_in` passes "not a
 directory" on, and that is retried. Nothing is lost, and deleting `.sheaf` cures it. The check of damage printed the hang, but does not count one as a violation.
 
 **16, new: the fix of 14 refuses a flat file's own saves.** Remove the newest directory by hand, or lose its image, and `DIR/f` matches no image. Every save
 by a job that relies on the remembered format then gets `SHEAF_CONFLICT`, even a full one. So it does if `DIR/f` is damaged, or the newest directory is closed.
-These saves succeeded at 3f73e2d. Nothing is lost, and the message names `SHEAF_FORMAT=flat`, which works. But the contract says that a file remembers its format,
+These saves succeeded in the first repeat. Nothing is lost, and the message names `SHEAF_FORMAT=flat`, which works. But the contract says that a file remembers its format,
 that damage costs only its checkpoints, and that a directory that is gone counts as removed. The guide still says that the next save mends `DIR/f` after such a removal.
 
 ### The simulator's checks
 
-These were read, and not run: the first table at eeb422b, and the second at adf298f.
+These were read, and not run: the first table in the second repeat's build, and the second table in another.
 
 | changed check | verdict |
 | --- | --- |
-| A catalog counts as verified only by its own incarnation's mark (9f3c19f, for seed 21455 of `jobs`) | As strict as promise 7. An earlier start's mark verifies nothing, and Sheaf has the same rule. The excuse still needs at most 3 x `parity` domains, as 4 at parity 2 are, and too few servers heard. As before, it ends at Sheaf's own mark, and not when every server has been seen |
+| A catalog counts as verified only by its own incarnation's mark (for seed 21455 of `jobs`) | As strict as promise 7. An earlier start's mark verifies nothing, and Sheaf has the same rule. The excuse still needs at most 3 x `parity` domains, as 4 at parity 2 are, and too few servers heard. As before, it ends at Sheaf's own mark, and not when every server has been seen |
 | `verify` must report a missing file only if that is missing still | As strict. A late write can bring the file back, and a checkpoint that is incomplete throughout must still be reported |
 | `SHEAF_CORRUPT` for a truncating open over a damaged description | **Looser than promise 10.** The open needs nothing of that checkpoint, and a full save succeeds there |
 | `SHEAF_CORRUPT` for a close that meets a damaged newest description | **Looser.** Under a rival's checkpoint the status should be `SHEAF_CONFLICT`. Neither excuse lets a wrong byte or a false success pass. Both are narrower than before, and the journal admits both |
@@ -150,16 +151,18 @@ places that are compared is replaced. So is a `DIR/f` of the user's own, if all 
 
 ### A last repeat
 
-A third repeat, by a reviewer who wrote none of it, ran at d494e4d with the same programs and limits. Six campaigns of 150 s, four of them with removals, had 10,452 saves,
+A third repeat, by a reviewer who wrote none of it, ran a later build with the same programs and limits. Six campaigns of 150 s, four of them with removals, had 10,452 saves,
 31,369 reads by ranks, 136 kills, 288 pauses and 181 removals: no wrong byte, split outcome, second winner or older checkpoint. The 206 cases of damage had no hang, no wrong
 byte, no write by a look and no `SHEAF_CONFLICT`; the one flag is the known one under finding 6. The other trials were not repeated. **4 is fixed:** under a copied checkpoint too,
 nothing expires and the save warns. **15 is fixed:** 20 of 20 runs end with `SHEAF_INVALID`. **16 is fixed**, except that a flat file into which a checkpoint in `segments` was copied
 still gets `SHEAF_CONFLICT` once its newest directory or image is gone. **14 is only partly fixed, and one case is worse.** While a description in `segments` can be read, `sheaf rm` leaves the
-user's own `DIR/f`, and a save and `rm --after` are refused. But if the copied flat checkpoint is the file's only one, the next save replaces that file in silence, where eeb422b gave
+user's own `DIR/f`, and a save and `rm --after` are refused. But if the copied flat checkpoint is the file's only one, the next save replaces that file in silence, where the second repeat's build gave
 `SHEAF_CONFLICT`. The guide says so, and promise 11 covers only a file with no checkpoint. And if the only checkpoint in `segments` loses its description, a save, `sheaf rm` and
 `rm --after` each destroy that file, which all three spare without the damage. **That breaks promise 10:** `has_segments` passes over a description that it cannot read. They also destroy it if that
-directory is removed. A save still replaces a copy of an image that was edited between the 16 places compared. Nothing in `testing/sim` changed between eeb422b and d494e4d.
+directory is removed. A save still replaces a copy of an image that was edited between the 16 places compared. Nothing in `testing/sim` changed between the second repeat and the third.
 
 A directory with neither a description nor an image now counts as `segments`. That change has a test, and was not reviewed again.
 Its first version listed every directory at each removal. That shifted the simulator's seeds, and `NoTurn` then showed only as a leftover file, which failed
 the test of injected bugs. The listing is now made only if a description is damaged. So that test catches `NoTurn` in `flat` by a thin margin.
+
+What was left of 14, and of going back by hand, was then fixed by [asking for evidence](flat-name.md). `--scenario late-restart` now catches `NoTurn` in every seed.
