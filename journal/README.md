@@ -72,6 +72,7 @@ Older entries use words that the code has since dropped:
 | --- | --- |
 | [folder](folder.md) | One seam for three backends, and a catalog that is a log of hard links |
 | [folder-directories](folder-directories.md) | A checkpoint is a directory, committed by a rename in a turn that anybody may end. It replaces the folder's log |
+| [flat-name](flat-name.md) | `DIR/FILE` is replaced only if a link, a mark or its bytes show that it is Sheaf's own |
 | [joining](joining.md) | Ranks meet through one private file for each run |
 | [folder-drafts](folder-drafts.md) | A draft is a directory with numbered records, and its close is an ordinary save |
 | [stored-drafts](stored-drafts.md) | One draft protocol for every format, without a clock, whose closes count once for `keep` |
