@@ -289,11 +289,25 @@ but the leader's probe for a silent neighbour read that and ended the job. The p
 A root that writes its address again after a recovery adds nothing to the log, so a restore can lose the address and need no recovery (`old-racks`, seed 768).
 The root therefore also writes it again if the catalog has restarted and has no address for the job.
 
+**The coordinator died in a save that began after the catalog had restarted** ([review 6](review-6.md), finding 3). The ranks' last roll call was from
+the incarnation before, so for all they knew that one had committed the save. They waited for a quorum.
+
+| option | why not, or why |
+| --- | --- |
+| ask the catalog for its incarnation as each call begins | covers every death, but every node would pay a request for every call |
+| compare the age of the incarnation with that of the call | covers every death too, but promise 2 would rest on clocks |
+| call the roll before the attempt is opened | a paused rank would use up the 60 s of a refusal |
+| **the coordinator gives notice, and does not wait for answers** | chosen, for a death in the call (`core/tree/roll_call.rs`) |
+| **a rank or a leader that has not entered the call ends the run** | chosen, for a death before it. No call is decided without them |
+
+Only the last two were built. A healthy call sends nothing more. The cases `DeathInSave` and `DeathBeforeSave` failed in 29 of 29 seeds before.
+
 ## What is left
 
 - A commit waits if the quorum is lost just after its swap, as argued above. So does any other outcome, if a rank dies in that moment too. So do the
   ranks if the catalog has restarted, no quorum has been up since, and the coordinator has died or has proposed an outcome.
-  That does not hold for a call that began after a roll call in the new incarnation.
+  That does not hold for a call that began after a roll call in the new incarnation, or was opened in it, or that some rank could not enter.
+  So it remains if the coordinator dies unnoticed before it opens the call, or if the catalog restarts after that. No survivor can then rule out a commit.
 - A warned rank that finds no record waits for ever if every rank that knew the outcome has ended.
 - If the catalog loses a job that joined without a quorum, all its ranks get `SHEAF_PEER_LOST` from their next call.
 - A small cluster waits for an absent server if the catalog and another server start together, as argued above.

@@ -169,3 +169,8 @@ In 39 scenarios, 721 calls read back 5.6 GB. No byte was wrong, no two ranks got
 The counts of errors are those of the repeat before, but for one `SHEAF_NO_MEMORY` fewer. With 256 ranks, an aggregator peaked at 156 MB and a server at 51 MB.
 There is no new finding. The random campaigns and the scenarios of findings 1, 2 and 5 were not repeated. The last fixes were not aimed at, so this shows only that they broke nothing here.
 Nothing in `testing/sim` changed between the build of [review 7](review-7.md)'s second repeat and this one, so there was no check or excuse to judge.
+
+### After that
+
+**Finding 3** was [fixed](recovery.md#a-catalog-that-is-not-yet-verified) for a coordinator that dies in the save, or is seen to have died before it. That was tested
+in the simulator, and not reviewed again. **Finding 5 stays.** Member 1 never caught up, so member 2 is the second of three to be out, and promise 7 covers one.
