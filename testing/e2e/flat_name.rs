@@ -117,6 +117,16 @@ fn a_copy_can_be_saved_to_if_a_job_died_between_its_commit_and_the_replacement()
 }
 
 #[test]
+fn a_restart_does_not_take_a_flat_file_back_to_an_image_that_is_cut_short() {
+    let rig = rig(Format::Flat);
+    let first = rig.save_whole("f", 1, SIZE);
+    let second = rig.save_whole("f", 2, SIZE);
+    shell(&rig, "rm -r store/f.sheaf/2; truncate -s -1 store/f.sheaf/1/*-0-0");
+    rig.load("f", None, &vec![vec![piece(0, 100)]], &first).unwrap();
+    same_bytes(&shown(&rig), &second.bytes);
+}
+
+#[test]
 fn after_going_back_by_hand_a_restart_or_a_save_takes_the_flat_file_back_too() {
     for is_restart in [true, false] {
         let rig = Rig::folder_keeping(Format::Flat, 3);

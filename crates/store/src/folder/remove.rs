@@ -52,6 +52,8 @@ impl Folder {
         {
             return Ok(());
         }
+        // A restart has only listed the names, and the file may be better than an image that is cut short.
+        self.checkpoints(file)?.check_files(newest).await?;
         self.change_alone(file, async |change: Change| change.publish_again(newest).await).await
     }
 
