@@ -22,6 +22,8 @@ test-ceph test-gluster: test-%:
 	$(E2E) --no-run
 	scripts/with-file-system $*fs scripts/test-clients $(E2E)
 
+test-ceph: test-paths-ceph
+
 lint: tools
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --workspace --all-targets -- -D warnings

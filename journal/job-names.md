@@ -27,14 +27,14 @@ We had fixed the last by rounding up. That was the wrong lesson: the rule was a 
 Our first plan was that the first to call `MPI_Publish_name` wins. MPICH 4.0 works that way. Open MPI 4.1 lets a later call overwrite: six ranks
 that each published and then looked up saw three different values. So each key is now written once, by one rank. The ranks play a tournament on
 a binary tree, in which either side of a match may never come, and the winner publishes the name. It takes two or three calls for each
-level, about 0.3 ms each here, and only the first rank of an open plays. A job that only opens files on all its ranks never does.
+level, about 0.3 ms each here, and only the first rank of an open plays. A job that only opens files on all its ranks never plays.
 
 A launcher without a name service gives no name. An ordinary path is then left to MPI, with a notice. Separate opens of a stored file are
 then rivals, and all closes but the first fail. Neither is a wrong answer. We have not tried `srun` or Cray's launcher.
 
-A name server that several jobs share (`hydra_nameserver`) keeps a dead job's name. So each player first marks its own place, and one that finds its mark
-there already trusts nothing. That catches a job that is run again. It would miss a job of the same size, on the same shared server, in
-which a rank opens the file that opened nothing in any earlier job. `SHEAF_EVERY_RANK=1` never asks the server.
+A name server that several jobs share (`hydra_nameserver`) keeps a dead job's name. Open MPI can be told to keep a job's names apart, and MPICH cannot. At first each
+player marked its own place, and trusted nothing if its mark was there already. A review then committed a dead job's bytes, by having rank 0 open the file in one job and
+rank 1 in the next. So under MPICH every rank now posts its mark in `MPI_Init`, which costs one call. `SHEAF_EVERY_RANK=1` never asks the server.
 
 ## The last line
 

@@ -61,7 +61,9 @@ The first design was stricter than either MPI, and its tests relied on that. Run
 Those now test stored files only. On an ordinary path a program gets just what its MPI gives:
 
 - Both put stray bytes in the gaps of a write that extends a file, and report a full count for a read past the end.
-- OMPIO's `MPI_File_preallocate` fills the new space with old bytes, and some of its failed writes report success. So the layer looks at `errno` too.
+- OMPIO's `MPI_File_preallocate` fills the new space with old bytes.
+- OMPIO reports success after a short write, and MPICH after a nonblocking one that has failed. We first looked at `errno` after each call, and [a review](review-8.md) committed a
+  file with a hole. The layer now watches the write calls themselves, which no MPI can hide.
 - On ceph-fuse with its page cache, ROMIO's own rewriting of gaps reads stale pages, and damaged a quarter of the words in 7 of 7 runs. The tests on CephFS
   turn that cache off (`fuse disable pagecache`), and have their 50,000 pieces a call again. The layer's own copy always bypasses it.
 

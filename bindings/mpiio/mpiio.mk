@@ -38,5 +38,7 @@ run-mpiio-%:
 		TMPDIR=$$scratch $(MPIIO_PYTHON) -m unittest -v test_$*
 
 # The tests of SHEAF_PATHS, on a CephFS with a client for each rank. It needs root and FUSE.
+# With ceph-fuse's page cache, ROMIO damages files by itself.
+test-paths-ceph: PRODUCTS = --workspace --exclude sheaf-python --all-targets
 test-paths-ceph: debug-mpiio
-	scripts/with-file-system cephfs $(MAKE) run-mpiio-paths
+	CEPH_NO_PAGE_CACHE=true scripts/with-file-system cephfs $(MAKE) run-mpiio-paths

@@ -50,7 +50,8 @@ impl Folder {
         let Some(stamp) = change.target_stamp().await? else { return Ok(()) };
         let image = object_path(&newest.root.dir, flat_image(newest.attempt));
         let is_unchanged = if change.is_linked_to(&image).await? {
-            let kind = self.files.kind(&image).await.map_err(self.files.error("look at", &image))?;
+            let kind =
+                self.files.kind(&image).await.map_err(self.files.error("look at", &image))?;
             kind == FileKind::File(newest.size)
         } else {
             change.is_known_image(stamp).await?
