@@ -6,10 +6,10 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use rustix::fs::{FsWord, OFlags, SeekFrom, fcntl_setfl, fstatfs, ioctl_ficlone, seek};
+use rustix::fs::{OFlags, SeekFrom, fcntl_setfl, ioctl_ficlone, seek};
 use rustix::io::Errno;
 use sheaf_core::comm::Comm;
-use sheaf_net::os::find_lost_names;
+use sheaf_net::os::{find_lost_names, is_fuse};
 
 use crate::error::{Result, if_present, insist};
 use crate::permissions::make_file_like;
@@ -17,7 +17,6 @@ use crate::place::{Note, Place, Version, sync_dir};
 use crate::record::{Access, Draft, Stage};
 use crate::rivals::{self, conflict};
 
-const FUSE_SUPER_MAGIC: FsWord = 0x6573_5546;
 /// How much goes through memory at a time. With the test for zeros, this is the smallest hole that
 /// is kept on a file system that does not say where its holes are.
 const STEP: u64 = 1 << 20;
@@ -95,7 +94,14 @@ pub fn copy_share(comm: Comm, place: &Place, id: u64, stage: Stage, length: u64)
     }
     let target = if stage == Stage::Hollow { place.draft(id) } else { place.note(id, Note::Copy) };
     let target = open_to_write(&target)?;
-    Ok(copy_range(&insist(|| File::open(&place.file))?, &target, share)?)
+    let source = insist(|| File::open(&place.file))?;
+    // ceph-fuse's page cache can keep bytes that other nodes have overwritten. Those must neither be
+    // copied, nor be left there for MPI to read. FUSE needs no alignment for direct I/O.
+    if is_fuse(place.dir()) {
+        fcntl_setfl(&source, OFlags::DIRECT).ok();
+        fcntl_setfl(&target, OFlags::DIRECT).ok();
+    }
+    Ok(copy_range(&source, &target, share)?)
 }
 
 /// A name that is gone has been removed by a rival's commit.
@@ -112,11 +118,6 @@ fn share_of(length: u64, comm: Comm) -> Range<u64> {
 
 /// Copies `range` to the same place in `to`, which must have only zeros there, and syncs it.
 fn copy_range(from: &File, to: &File, mut range: Range<u64>) -> io::Result<()> {
-    // ceph-fuse's page cache can keep bytes that other nodes have overwritten. Those must neither be
-    // copied, nor be left there for MPI to read. FUSE needs no alignment for direct I/O.
-    if fstatfs(from)?.f_type == FUSE_SUPER_MAGIC {
-        fcntl_setfl(from, OFlags::DIRECT).and_then(|()| fcntl_setfl(to, OFlags::DIRECT)).ok();
-    }
     let mut buffer = vec![0; STEP as usize];
     while let Some(data) = next_data(from, range.clone()) {
         for offset in data.clone().step_by(STEP as usize) {

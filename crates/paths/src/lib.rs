@@ -19,6 +19,7 @@ mod beginning;
 mod closing;
 mod copy;
 mod error;
+mod flush;
 mod handle;
 mod opening;
 mod permissions;

@@ -17,6 +17,7 @@ use sheaf_core::codec::{decode, encode};
 use sheaf_core::timeouts;
 
 use crate::error::{if_present, insist};
+use crate::flush::Flusher;
 use crate::place::{Note, Place, Version, random, remove};
 
 /// What MPI is about to do.
@@ -139,6 +140,7 @@ pub struct Locked {
     job: u64,
     /// What the lock, which is a symbolic link, says while this process holds it.
     token: PathBuf,
+    _flusher: Option<Flusher>,
 }
 
 impl Locked {
@@ -156,9 +158,13 @@ impl Locked {
     pub fn try_take(place: &Place, job: u64) -> io::Result<Option<Self>> {
         let lock = place.note(job, Note::Lock);
         let token = PathBuf::from(format!("{:016x}", random()));
+        let mut flusher = None;
         let try_once = || {
             // The directories go whenever they are empty, by another close or by the user's hand.
-            let made = place.make_dirs().and_then(|()| symlink(&token, &lock));
+            let made = place.make_dirs().and_then(|()| {
+                flusher = Flusher::start(&place.hidden_dir());
+                symlink(&token, &lock)
+            });
             match made {
                 Ok(()) => Ok(true),
                 // A request that was sent twice reports a failure although it has made the link.
@@ -173,7 +179,8 @@ impl Locked {
         if !insist(try_once)? {
             return Ok(None);
         }
-        let mut locked = Self { record: Record::default(), place: place.clone(), job, token };
+        let record = Record::default();
+        let mut locked = Self { record, place: place.clone(), job, token, _flusher: flusher };
         locked.record = Record::read(place, job)?;
         Ok(Some(locked))
     }

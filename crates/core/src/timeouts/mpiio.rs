@@ -20,6 +20,9 @@ pub fn path_lock(size: u64) -> Duration {
     super::DEFAULT_LATENESS + Duration::from_micros(size)
 }
 
+/// How often the holder of that lock syncs its directory on FUSE. CephFS may hold up all nodes until then.
+pub const PATH_FLUSH: Duration = Duration::from_millis(25);
+
 /// The longest pause between two tries for that lock.
 pub const PATH_POLL: Duration = Duration::from_millis(500);
 
