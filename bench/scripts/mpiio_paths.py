@@ -4,7 +4,7 @@ python3 bench/scripts/mpiio_paths.py target/release --dir DIR [--ior IOR] [--e3s
 CEPH_OSD_GIB=4 scripts/with-file-system cephfs python3 bench/scripts/mpiio_paths.py target/release ...
 
 The second form needs no --dir: it deals the ranks to the file system's clients, as if each were a node.
-IOR and E3SM-IO must have been built for the MPI that --mpi names. The methods take turns:
+IOR, E3SM-IO and miniWeather must have been built for the MPI that --mpi names. The methods take turns:
 
   plain                     ROMIO, with a sync before each close
   old                       the library in --old, on an ordinary path
@@ -36,7 +36,7 @@ LAUNCH = {
 }
 STORED = ["segments", "flat", "cluster"]
 METHODS = ["plain", "old", "paths", *STORED]
-USUAL_CASES = "^(ior|e3sm|ocean|gaps|reopen)"
+USUAL_CASES = "^(ior|e3sm|ocean|gaps|reopen|miniweather)"
 # A command has this word where it names its file.
 FILE = "{file}"
 # With these, ROMIO writes only the bytes that it is given. Otherwise it may fill gaps with anything.
@@ -354,6 +354,7 @@ def parse_options():
     parser.add_argument("--e3sm-io", type=path)
     parser.add_argument("--e3sm-maps", type=path, help="E3SM-IO's folder `datasets`")
     parser.add_argument("--e3sm-scale", type=int, default=1, help="multiplies the number of records")
+    parser.add_argument("--miniweather", type=path, help="for ordinary paths alone, since it names its own file")
     parser.add_argument("--mpi", choices=LAUNCH, default="mpich")
     parser.add_argument("--cases", default=USUAL_CASES, help="a regular expression")
     parser.add_argument("--methods", help="with commas between them")
@@ -400,6 +401,9 @@ def main():
             cases.update(ior_cases(options))
         if options.e3sm_io:
             cases.update(e3sm_cases(options))
+        if options.miniweather:
+            # It opens its file again for each record, and computes in between.
+            cases["miniweather"] = Case([options.miniweather], reopens=True)
         cases.update(own_cases(scratch / "cases", options.mib))
         if options.mpi != "openmpi":
             del cases["netcdf"]
