@@ -61,11 +61,15 @@ The first design was stricter than either MPI, and its tests relied on that. Run
 Those now test stored files only. On an ordinary path a program gets just what its MPI gives:
 
 - Both put stray bytes in the gaps of a write that extends a file, and report a full count for a read past the end.
-- OMPIO's `MPI_File_preallocate` fills the new space with old bytes.
+- OMPIO's `MPI_File_preallocate` fills the new space with old bytes, and now and then leaves a stray broadcast on the program's communicator. That hung a test
+  of ours, and we looked for it in our own code first. Ten lines show it without the layer.
 - OMPIO reports success after a short write, and MPICH after a nonblocking one that has failed. We first looked at `errno` after each call, and [a review](review-8.md) committed a
   file with a hole. The layer now watches the write calls themselves, which no MPI can hide.
 - On ceph-fuse with its page cache, ROMIO's own rewriting of gaps reads stale pages, and damaged a quarter of the words in 7 of 7 runs. The tests on CephFS
   turn that cache off (`fuse disable pagecache`), and have their 50,000 pieces a call again. The layer's own copy always bypasses it.
+
+CephFS held every node for up to 5 s whenever the lock's holder changed the directory while others polled it. A sync of the directory after taking and releasing
+the lock did not cure that, since each change in between stalls too. A thread now syncs it every 25 ms while the lock is held, on FUSE only.
 
 A file system that reported a size of zero, as a new CephFS does, made the layer leave every file to MPI for lack of room. Only the tests on CephFS showed that.
 

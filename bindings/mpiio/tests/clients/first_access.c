@@ -38,13 +38,11 @@ enum { WAYS = 14 };
 static int reads(int way) { FORMS(read, way) }
 static int writes(int way) { FORMS(write, way) }
 
-/* A question mark stands for any byte. */
 static void expect(const char *text, int length) {
     char found[32];
     MPI_Barrier(WORLD);
     FILE *plain = fopen("first", "r");
-    CHECK(plain && fread(found, 1, sizeof found, plain) == length);
-    for (int at = 0; at < length; at++) CHECK(text[at] == '?' || found[at] == text[at]);
+    CHECK(plain && fread(found, 1, sizeof found, plain) == length && !memcmp(found, text, length));
     fclose(plain);
     MPI_Barrier(WORLD);
 }
@@ -89,9 +87,12 @@ int main(void) {
             OK(MPI_File_set_size(file, size));
             close_and_expect("ooooooo\0\0\0", size);
         }
+#ifndef OPEN_MPI
+        /* In OMPIO's, a rank can skip a broadcast, and then takes it for the program's next one. */
         reopen(has_twin);
         OK(MPI_File_preallocate(file, 9));
-        close_and_expect("ooooooo??", 9);
+        close_and_expect("ooooooo\0\0", 9);
+#endif
     }
     return MPI_Finalize();
 }
