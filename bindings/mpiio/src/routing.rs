@@ -7,7 +7,6 @@ use std::ffi::{CStr, CString, OsStr, c_char, c_int, c_void};
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 use std::sync::LazyLock;
 
 use parking_lot::Mutex;
@@ -77,19 +76,6 @@ unsafe fn place_of(path: *const c_char) -> Result<Place> {
         .ok_or_else(|| Class::BAD_FILE.because(format!("{path:?} is no file")))
 }
 
-/// A program that does not use MPI-IO knows nothing of `SHEAF_FILES`, and makes an ordinary file.
-fn warn_of_local_file(path: &Path) {
-    let is_prefixed = path.as_os_str().as_bytes().starts_with(b"sheaf:");
-    // A flat file is at that path too, but as a second name of its checkpoint's image.
-    if !is_prefixed && path.metadata().is_ok_and(|found| found.is_file() && found.nlink() == 1) {
-        let path = path.display();
-        say_once(format!(
-            "{path} matches SHEAF_FILES, so the stored file is used, and not the ordinary one that \
-             is there. `sheaf import` takes that one"
-        ));
-    }
-}
-
 /// Copies `text` and a terminator, or as much as fits.
 fn copy_out(text: &[u8], into: &mut [u8]) {
     let length = text.len().min(into.len() - 1);
@@ -125,7 +111,6 @@ unsafe extern "C" fn find_route(path: *const c_char, found: &mut FoundRoute) {
         Ok(Route::LeftToMpi) => RouteKind::LeftToMpi,
         Ok(Route::Ordinary) => RouteKind::Ordinary,
         Ok(Route::Stored(name)) => {
-            warn_of_local_file(Path::new(OsStr::from_bytes(path.to_bytes())));
             copy_out(&name, &mut found.name);
             RouteKind::Stored
         }

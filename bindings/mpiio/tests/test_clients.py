@@ -26,7 +26,8 @@ class Clients(Rig):
                 kept = {"even": [1], "odd": [1], "sizes": [2, 3]}
                 found = self.checkpoints()
                 # Its ranks close handles of their own at the same time, so some commits may merge.
-                self.assertIn(found.pop("overlaps")[-1], range(1, 6))
+                (only,) = found.pop("overlaps")
+                self.assertIn(only, range(1, 6))
                 self.assertEqual(found, kept)
                 self.assertEqual(self.export("overlaps").read_bytes(), b"0123----efghi")
                 self.assertEqual(self.export("odd").read_bytes(), b"13")

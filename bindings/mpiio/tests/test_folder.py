@@ -27,7 +27,8 @@ class FlatClients(Rig):
 
     def write(self, letter, start, length):
         """What the close gave, and what the layer said."""
-        job = self.launch("mpich", 2, "./client", "sheaf:state", letter, start, length)
+        writer = ["./client", "sheaf:state", letter, start, length]
+        job = self.launch("mpich", 2, "env", "SHEAF_LOG=warn", *writer)
         output, errors = job.communicate(timeout=TIMEOUT)
         return set(output.split()), errors
 

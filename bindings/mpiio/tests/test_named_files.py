@@ -41,9 +41,11 @@ class InSegments(Named, Rig):
         self.assertEqual((outcomes, list(self.dir.glob("rst_2*"))), ({"other"}, []))
         self.assertIn("is not in", said)
 
-    def test_an_ordinary_file_at_the_path_is_left_alone_with_a_warning(self):
+    def test_an_ordinary_file_at_the_path_is_left_alone_and_the_open_is_refused(self):
         (self.store / "rst_1").write_text("serial")
-        self.assertIn("not the ordinary one", self.write("store/rst_1")[1])
+        outcomes, said = self.write("store/rst_1")
+        self.assertEqual((outcomes, self.checkpoints()), ({"other"}, {}))
+        self.assertIn("use SHEAF_PATHS", said)
         self.assertEqual((self.store / "rst_1").read_text(), "serial")
 
 

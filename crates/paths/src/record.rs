@@ -157,6 +157,10 @@ impl Locked {
     /// `None` if it may work a moment later.
     pub fn try_take(place: &Place, job: u64) -> io::Result<Option<Self>> {
         let lock = place.note(job, Note::Lock);
+        // Ranks that wait must only look: a try to change the directory holds up the lock's holder.
+        if fs::read_link(&lock).is_ok() {
+            return Ok(None);
+        }
         let token = PathBuf::from(format!("{:016x}", random()));
         let mut flusher = None;
         let try_once = || {

@@ -6,6 +6,7 @@ use std::path::{Component, Path, PathBuf};
 use std::{env, fs};
 
 use glob::{MatchOptions, Pattern};
+use sheaf_core::folder::{CHECKPOINTS_SUFFIX, flat_image, parse_object};
 
 use crate::error::{ErrorKind, Result};
 use crate::place::Place;
@@ -61,7 +62,7 @@ impl Routes {
     /// Where the `path` that a program gives MPI leads.
     ///
     /// # Errors
-    /// If `SHEAF_FILES` matches a path that is outside the store's folder.
+    /// If `SHEAF_FILES` matches a path that is outside the store's folder, or has a file of its own.
     pub fn route(&self, path: &[u8]) -> Result<Route> {
         if let Some(name) = path.strip_prefix(b"sheaf:") {
             return Ok(Route::Stored(name.to_vec()));
@@ -79,6 +80,14 @@ impl Routes {
 
     fn stored_name(&self, given: &Path) -> Result<Vec<u8>> {
         let whole = with_resolved_parent(given);
+        // A program that also uses `fopen` would have half its file here, and half in the store.
+        if self.has_foreign_file(&whole) {
+            return Err(ErrorKind::Conflict.because(format!(
+                "{} matches SHEAF_FILES, but an ordinary file is there, which is not the stored one. \
+                 Move it away. If the program also writes it without MPI-IO, use SHEAF_PATHS",
+                whole.display()
+            )));
+        }
         let Some(store) = &self.store else { return Ok(whole.as_os_str().as_bytes().to_vec()) };
         let name = whole.strip_prefix(store).map_err(|_| {
             ErrorKind::Denied.because(format!(
@@ -88,6 +97,21 @@ impl Routes {
             ))
         })?;
         Ok(name.as_os_str().as_bytes().to_vec())
+    }
+
+    /// A flat file is at its path too, and the store itself checks that it is its own.
+    fn has_foreign_file(&self, path: &Path) -> bool {
+        let has_flat_image = || {
+            let mut checkpoints = path.as_os_str().to_owned();
+            checkpoints.push(CHECKPOINTS_SUFFIX);
+            let entries = |dir: &Path| fs::read_dir(dir).into_iter().flatten().flatten();
+            let mut objects = entries(checkpoints.as_ref()).flat_map(|dir| entries(&dir.path()));
+            objects.any(|object| {
+                let object = object.file_name().to_str().and_then(parse_object);
+                object.is_some_and(|object| object == flat_image(object.attempt))
+            })
+        };
+        path.is_file() && !(self.store.is_some() && has_flat_image())
     }
 
     /// A path is covered as it is written, with its directory's links resolved, or by its target.
