@@ -129,10 +129,9 @@ class Clients(PathRig):
         self.job("openmpi", 4, sys.executable, "-c", script)
 
     def test_random_calls_match_an_image_in_memory(self):
-        if self.mounts:
-            # OMPIO makes a request for each of a call's 50,000 pieces, with or without the layer.
-            self.env["OMPI_MCA_io"] = "romio321"
-        for seed, mpi in enumerate(MPIS, 1):
+        # On CephFS, Open MPI fails this without the layer. OMPIO takes many minutes, with a request
+        # for each of a call's 50,000 pieces, and its ROMIO aborts.
+        for seed, mpi in enumerate(["mpich"] * 2 if self.mounts else MPIS, 1):
             self.job(mpi, 4, self.compile(f"mpicc.{mpi}", "path_model.c", "-O2"), seed, 150, "model")
             self.succeeds("rm", "model")
 

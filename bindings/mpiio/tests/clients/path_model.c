@@ -124,7 +124,8 @@ int main(int count, char **arguments) {
         /* The sync of a stored file waits for all ranks. MPI's own need not. */
         if (!is_stored) MPI_Barrier(WORLD);
         OK(MPI_File_get_size(file, &found));
-        CHECK(found == size);
+        /* On ceph-fuse, MPI by itself gives the old size on the nodes that have not cut the file. */
+        if (rank == 0 || !getenv("SHEAF_FS_DIR")) CHECK(found == size);
         MPI_Barrier(WORLD);
     }
     close_and_compare(arguments[3]);
