@@ -89,7 +89,13 @@ impl InFolder {
                     draft.update(rule).await.ok();
                     return Ok(());
                 }
-                Err(error) if id == run => return Err(error),
+                Err(error) if id == run => {
+                    // If this open was given up meanwhile, its files went with it, and nothing is damaged.
+                    if error.status == Status::Corrupt {
+                        self.draft_of(&owner, id).await?;
+                    }
+                    return Err(error);
+                }
                 // Another member may have taken the turn away, and have yet to commit.
                 Err(error) if error.status == Status::Conflict => {
                     // A file that is in the way is a conflict too, and would be one for ever.
