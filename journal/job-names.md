@@ -36,6 +36,9 @@ A name server that several jobs share (`hydra_nameserver`) keeps a dead job's na
 player marked its own place, and trusted nothing if its mark was there already. A review then committed a dead job's bytes, by having rank 0 open the file in one job and
 rank 1 in the next. So under MPICH every rank now posts its mark in `MPI_Init`, which costs one call. `SHEAF_EVERY_RANK=1` never asks the server.
 
+**That is still not exact.** On a shared server, a rank that never posted its mark in the dead job, because it was still starting or had no layer, takes the old name in the
+next. The repeat of the review showed it. Distrusting any name that is there at `MPI_Init` would be exact, but would fail a job whenever one rank opens before another has started.
+
 ## The last line
 
 The summary at `MPI_Finalize` has the same trouble: a sum over all ranks could hang. It is made only if all ranks have met. Otherwise the

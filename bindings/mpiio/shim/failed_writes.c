@@ -33,18 +33,45 @@ void end_watch(struct watch *watch) {
     pthread_rwlock_unlock(&watches_lock);
 }
 
-static ssize_t check(int descriptor, ssize_t written, size_t wanted) {
-    if (!watches || written >= (ssize_t)wanted || written >= LARGEST_WRITE) return written;
+/* Says whether the descriptor is that of a draft. */
+static bool count_failures(int descriptor, int change) {
     int number = errno;
-    bool may_be_repeated = written < 0 && (number == EINTR || number == EAGAIN);
+    bool is_watched = false;
     struct stat found;
-    if (!may_be_repeated && fstat(descriptor, &found) == 0 && S_ISREG(found.st_mode) &&
+    if (fstat(descriptor, &found) == 0 && S_ISREG(found.st_mode) &&
         pthread_rwlock_rdlock(&watches_lock) == 0) {
         for (struct watch *it = watches; it; it = it->next)
-            if (it->inode == found.st_ino && it->device == found.st_dev) it->has_failed = true;
+            if (it->inode == found.st_ino && it->device == found.st_dev) {
+                it->failures += change;
+                is_watched = true;
+            }
         pthread_rwlock_unlock(&watches_lock);
     }
     errno = number;
+    return is_watched;
+}
+
+/* A write. `at` is IMPLIED if the call has no offset. */
+struct part {
+    int descriptor;
+    off64_t at;
+    size_t length;
+};
+enum { IMPLIED = -1 };
+
+static ssize_t check(struct part asked, ssize_t written) {
+    /* What this thread's last short write has left. ROMIO writes that next, and OMPIO never does. */
+    static _Thread_local struct part rest;
+    if (!watches || (written < 0 && (errno == EINTR || errno == EAGAIN))) return written;
+    if (rest.length > 0 && rest.descriptor == asked.descriptor) {
+        if (rest.at == asked.at && rest.length == asked.length) count_failures(rest.descriptor, -1);
+        rest.length = 0;
+    }
+    bool is_short = written < (ssize_t)asked.length && written < LARGEST_WRITE;
+    if (is_short && count_failures(asked.descriptor, 1) && written > 0) {
+        off64_t at = asked.at == IMPLIED ? IMPLIED : asked.at + written;
+        rest = (struct part){asked.descriptor, at, asked.length - written};
+    }
     return written;
 }
 
@@ -54,23 +81,24 @@ static size_t length_of(const struct iovec *parts, int count) {
     return length;
 }
 
-#define WATCH(function, parameters, arguments, descriptor, wanted)                                 \
+#define WATCH(function, parameters, arguments, at, length)                                         \
     ssize_t watched_##function parameters __asm__(#function);                                      \
     ssize_t watched_##function parameters {                                                        \
-        return check(descriptor, NEXT(function) arguments, wanted);                                \
+        ssize_t written = NEXT(function) arguments;                                                \
+        return check((struct part){file, at, length}, written);                                    \
     }
 
-WATCH(write, (int file, const void *bytes, size_t size), (file, bytes, size), file, size)
-WATCH(pwrite, (int file, const void *bytes, size_t size, off_t at), (file, bytes, size, at), file,
+WATCH(write, (int file, const void *bytes, size_t size), (file, bytes, size), IMPLIED, size)
+WATCH(pwrite, (int file, const void *bytes, size_t size, off_t at), (file, bytes, size, at), at,
       size)
-WATCH(pwrite64, (int file, const void *bytes, size_t size, off64_t at), (file, bytes, size, at),
-      file, size)
-WATCH(writev, (int file, const struct iovec *parts, int count), (file, parts, count), file,
+WATCH(pwrite64, (int file, const void *bytes, size_t size, off64_t at), (file, bytes, size, at), at,
+      size)
+WATCH(writev, (int file, const struct iovec *parts, int count), (file, parts, count), IMPLIED,
       length_of(parts, count))
 WATCH(pwritev, (int file, const struct iovec *parts, int count, off_t at), (file, parts, count, at),
-      file, length_of(parts, count))
+      at, length_of(parts, count))
 WATCH(pwritev64, (int file, const struct iovec *parts, int count, off64_t at),
-      (file, parts, count, at), file, length_of(parts, count))
+      (file, parts, count, at), at, length_of(parts, count))
 
 /* A caller that gets an error from aio_error need never call aio_return. So the first is watched.
  * glibc marks the operations of its 64-bit functions with a high bit. */
@@ -78,8 +106,9 @@ WATCH(pwritev64, (int file, const struct iovec *parts, int count, off64_t at),
     int watched_##function(const Block *block) __asm__(#function);                                 \
     int watched_##function(const Block *block) {                                                   \
         int number = NEXT(function)(block);                                                        \
-        if (number != EINPROGRESS && (block->aio_lio_opcode & 127) == LIO_WRITE)                    \
-            check(block->aio_fildes, number ? 0 : block->__return_value, block->aio_nbytes);       \
+        if (number == EINPROGRESS || (block->aio_lio_opcode & 127) != LIO_WRITE) return number;    \
+        struct part asked = {block->aio_fildes, block->aio_offset, block->aio_nbytes};             \
+        check(asked, number ? 0 : block->__return_value);                                          \
         return number;                                                                             \
     }
 

@@ -67,8 +67,8 @@ int before_access(struct file *file, struct transfer transfer, const int64_t *si
 int after_change(struct file *file, int code) {
     int number = errno, class = MPI_SUCCESS;
     if (code != MPI_SUCCESS) PMPI_Error_class(code, &class);
-    bool has_failed = class == MPI_ERR_NO_SPACE || class == MPI_ERR_QUOTA ||
-                      (class == MPI_ERR_IO && number != 0);
+    bool has_failed = file->watch.failures > 0 || class == MPI_ERR_NO_SPACE ||
+                      class == MPI_ERR_QUOTA || (class == MPI_ERR_IO && number != 0);
     path_after(file->path, code != MPI_SUCCESS, has_failed);
     return code;
 }
@@ -89,7 +89,7 @@ static enum ending ending_of(const struct file *file, bool is_one_of_several) {
 static int end_path(struct file *file, enum ending ending) {
     bool has_committed = false;
     end_watch(&file->watch);
-    path_after(file->path, false, file->watch.has_failed);
+    path_after(file->path, false, file->watch.failures > 0);
     int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed));
     file->path = NULL;
     if (has_committed && file->ranks.rank == 0) count_file(file->tally, COMMITTED);

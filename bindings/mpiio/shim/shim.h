@@ -18,7 +18,8 @@
 /* A draft whose writes are watched: see failed_writes.c. */
 struct watch {
     uint64_t device, inode;
-    _Atomic bool has_failed;
+    /* How many writes have fallen short, and have not been carried on. */
+    _Atomic int failures;
     struct watch *next;
 };
 

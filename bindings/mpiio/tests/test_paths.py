@@ -5,9 +5,10 @@ import signal
 import struct
 import subprocess
 import sys
+import tempfile
 from array import array
 
-from rig import LAUNCH, MPIS, TIMEOUT, Rig, library
+from rig import BUILD, CLIENTS, LAUNCH, MPIS, TIMEOUT, Rig, library
 
 MIB = 1 << 20
 
@@ -231,6 +232,13 @@ class Promises(Writers):
         unprivileged = ["setpriv", "--bounding-set=-dac_override"] if os.getuid() == 0 else []
         self.assertEqual(self.write("state", "a", 0, 2, *unprivileged), {"access"})
         self.assertEqual(self.file.read_text(), "before")
+
+    def test_a_short_write_that_mpi_carries_on_is_no_failure(self):
+        local = self.enterContext(tempfile.TemporaryDirectory(dir=BUILD))
+        self.succeeds("cc", "-shared", "-fPIC", CLIENTS / "short_writes.c", "-o", f"{local}/short.so")
+        preload = f"LD_PRELOAD={library('mpich')}:{local}/short.so"
+        self.assertEqual(self.write("state", "a", 0, 50000, "env", preload), {"success"})
+        self.assertEqual(self.file.read_text(), "a" * 50000)
 
     def test_holes_stay_holes(self):
         if self.mounts:

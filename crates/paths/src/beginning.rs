@@ -130,7 +130,7 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
     let needed = old.as_ref().map_or(0, |old| old.blocks() * 512);
     let room = if needed > 0 { room_beside(place)? } else { u64::MAX };
     if room < needed {
-        return Err(io::Error::other("there is no room for it twice"));
+        return Err(io::Error::new(io::ErrorKind::StorageFull, "there is no room for it twice"));
     }
 
     let mut draft = Draft {

@@ -43,12 +43,14 @@ pub enum Changes {
 pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes) -> Result<bool> {
     let leave = || {
         let mut locked = Locked::take(place, job)?;
+        let is_flawed = matches!(changes, Changes::Flawed(..));
         let own = [locked.record.ids(), vec![job]].concat();
         let Some(draft) = locked.record.draft(id) else {
             // Another job's commit has removed the record, and has spared a draft with no bytes.
             if Version::at(&place.note(id, Note::Spent))?.is_some() {
                 place.remove_draft(id);
             }
+            remove(&place.note(id, Note::Flawed))?;
             return if changes == Changes::None { Ok(false) } else { Err(conflict()) };
         };
         draft.handles -= 1;
@@ -64,7 +66,12 @@ pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes)
             (Some(link), Ending::Delete) => remove(link).map_err(Error::from).and(outcome),
             _ => outcome,
         };
-        match locked.save() {
+        let saved = locked.save();
+        // The record says it now.
+        if is_flawed && saved.is_ok() {
+            remove(&place.note(id, Note::Flawed)).ok();
+        }
+        match saved {
             Err(error) if is_left_to_others => outcome.and(Err(error.into())),
             // The commit stands. A record that lacks it only makes the job's later calls fail.
             _ => outcome,
@@ -111,7 +118,7 @@ fn settle(
 
 /// Gives the draft the file's name. `own` has the numbers of the job and of its drafts.
 fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
-    if draft.is_spoiled {
+    if draft.is_spoiled || Version::at(&place.note(draft.id, Note::Flawed))?.is_some() {
         return Err(ErrorKind::Io.because("another of this job's handles on it has failed"));
     }
     let path = place.draft(draft.id);

@@ -2,13 +2,14 @@
 //!
 //! Invariant: MPI changes a draft only once that is apart from the file, or has been committed.
 
+use std::fs::File;
 use std::path::PathBuf;
 
 use sheaf_core::comm::Comm;
 
 use crate::closing::{self, Changes, Ending};
 use crate::copy::{Copy, copy_share};
-use crate::error::{Error, ErrorKind, Result};
+use crate::error::{Error, ErrorKind, Result, insist};
 use crate::place::{Note, Place, Version, remove};
 use crate::record::{Access, Locked, Record, Stage, Wait};
 use crate::rivals::{self, conflict};
@@ -108,7 +109,7 @@ impl Handle {
             _ => Ok(()),
         };
         if changes && let Err(error) = &ready {
-            self.loss = Some(error.kind);
+            self.note_loss(error.kind);
         }
         ready.map_err(|error| error.explained(|why| format!("cannot use {}: {why}", self.place)))
     }
@@ -118,8 +119,17 @@ impl Handle {
     pub fn after(&mut self, was_refused: bool, has_failed: bool) {
         let has_cut_early = std::mem::take(&mut self.has_cut_early);
         if self.writes && (has_failed || (was_refused && has_cut_early)) {
-            self.loss.get_or_insert(ErrorKind::Io);
+            self.note_loss(ErrorKind::Io);
         }
+    }
+
+    /// Tells the job's other handles at once, since one of them may be closed first. The record is not
+    /// used for that, because the disk may be too full to write it.
+    fn note_loss(&mut self, kind: ErrorKind) {
+        if self.loss.is_none() {
+            insist(|| File::create(self.place.note(self.draft, Note::Flawed))).ok();
+        }
+        self.loss = Some(kind);
     }
 
     /// Copies the file, so that the draft and the file are apart, unless another process has done so.

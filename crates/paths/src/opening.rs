@@ -1,7 +1,7 @@
 //! Beginning the job's draft of a file, joining it, or leaving the file to MPI.
 
 use std::ffi::OsStr;
-use std::fs;
+use std::{fs, io};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
@@ -180,6 +180,14 @@ fn decide(place: &Place, request: Request, survey: Survey) -> Result<Decision> {
         // A job that has lost to a rival must not go on to write over the winner in place.
         _ if !locked.is_held() => return Err(conflict()),
         Ok(None) => Decision::LeaveToMpi(None),
+        // In place, the job would destroy the file, and might then lack the room that Sheaf has taken.
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+            if let Some(leftover) = rivals::leftovers(place, request.job).first() {
+                let why = format!("{error}. Remove or move {}", leftover.display());
+                return Err(ErrorKind::NoSpace.because(why));
+            }
+            Decision::LeaveToMpi(Some(error.to_string()))
+        }
         Err(error) => Decision::LeaveToMpi(Some(error.to_string())),
     })
 }

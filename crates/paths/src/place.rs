@@ -6,6 +6,7 @@
 //! | `.NAME/DRAFT.blank` | an empty file: the draft's *note*, while the draft has no bytes of its own |
 //! | `.NAME/DRAFT.unsynced`, then `.synced` | the note, once it has |
 //! | `.NAME/DRAFT.spent` | the note, once the draft has become the file, or a blank one has lost to a rival |
+//! | `.NAME/DRAFT.flawed` | an empty file, from a rank whose write has failed |
 //! | `.NAME/DRAFT.next` | what is about to be renamed to `D/NAME` |
 //! | `.NAME/DRAFT.copy` | a copy of the previous version that is being made |
 //! | `.NAME/JOB.record`, `.lock` and `.new` | the job's [record](crate::record) |
@@ -44,6 +45,7 @@ pub(crate) enum Note {
     Unsynced,
     Synced,
     Spent,
+    Flawed,
     Next,
     Copy,
     Record,
@@ -51,11 +53,12 @@ pub(crate) enum Note {
     NewRecord,
 }
 
-const SUFFIXES: [(Note, &str); 9] = [
+const SUFFIXES: [(Note, &str); 10] = [
     (Note::Blank, "blank"),
     (Note::Unsynced, "unsynced"),
     (Note::Synced, "synced"),
     (Note::Spent, "spent"),
+    (Note::Flawed, "flawed"),
     (Note::Next, "next"),
     (Note::Copy, "copy"),
     (Note::Record, "record"),

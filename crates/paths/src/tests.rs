@@ -144,6 +144,19 @@ fn handles_that_end_together_commit_once_or_not_at_all() {
 }
 
 #[test]
+fn no_handle_commits_a_draft_in_which_anothers_write_has_failed() {
+    let (_dir, path) = file_with("before");
+    let mut first = Open::new(&path, 1, false).unwrap();
+    let mut second = Open::new(&path, 1, false).unwrap();
+    first.write(0, b"a").unwrap();
+    second.write(1, b"b").unwrap();
+    second.handle.after(false, true);
+    assert!(first.end(Ending::Commit).is_err());
+    assert!(second.end(Ending::Commit).is_err());
+    assert_eq!(text(&path), "before");
+}
+
+#[test]
 fn a_resize_that_mpi_refuses_commits_no_file_that_lacks_its_tail() {
     let (_dir, path) = file_with("before");
     let mut open = Open::new(&path, 1, true).unwrap();

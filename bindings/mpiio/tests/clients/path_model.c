@@ -8,7 +8,7 @@ enum { LARGEST = 20 << 20, MIB = 1 << 20 };
 static unsigned char image[LARGEST], *buffer;
 static long size;
 static MPI_File file;
-static int is_stored;
+static int is_stored, was_resized;
 /* A stored file has zeros where nothing was written. MPI promises nothing there, and both MPIs put
  * stray bytes in the gaps of a write that extends a file. */
 static unsigned char is_written[LARGEST];
@@ -94,11 +94,13 @@ static void resize(void) {
     size = draw(4) ? draw(LARGEST) : draw(3) * MIB;
     memset(image + size, 0, LARGEST - size);
     memset(is_written + size, 0, LARGEST - size);
+    was_resized = 1;
     OK(MPI_File_set_size(file, size));
 }
 
 static void close_and_compare(const char *path) {
     OK(MPI_File_close(&file));
+    was_resized = 0;
     FILE *plain = rank == 0 ? fopen(getenv("READ_BACK") ?: path, "r") : NULL;
     if (plain) CHECK((long)fread(buffer, 1, LARGEST, plain) == size && matches(buffer, 0, size));
     if (rank == 0) CHECK(plain && !fclose(plain));
@@ -125,7 +127,7 @@ int main(int count, char **arguments) {
         if (!is_stored) MPI_Barrier(WORLD);
         OK(MPI_File_get_size(file, &found));
         /* On ceph-fuse, MPI by itself gives the old size on the nodes that have not cut the file. */
-        if (rank == 0 || !getenv("SHEAF_FS_DIR")) CHECK(found == size);
+        if (rank == 0 || is_stored || !was_resized || !getenv("SHEAF_FS_DIR")) CHECK(found == size);
         MPI_Barrier(WORLD);
     }
     close_and_compare(arguments[3]);
