@@ -50,6 +50,12 @@ class Handles(Rig):
                 self.kill_when_done(job)
                 self.assert_same_bytes(ranks, CLIENTS / "check.h")
 
+    def test_a_new_handle_appends_to_what_another_open_has_committed(self):
+        self.leaves("appends", b"abcdZZ", ["one"])
+
+    def test_a_new_handle_shrinks_what_another_open_has_committed(self):
+        self.leaves("shrinks", b"ab", ["one"])
+
 
 class HandlesInFolder(Handles):
     folder_format = "segments"

@@ -287,6 +287,11 @@ impl OpenDraft {
         self.has_ended
     }
 
+    /// Makes this rank ask for the draft's newest revision before it next uses one.
+    pub fn mark_stale(&mut self) {
+        self.stored.mark_stale();
+    }
+
     pub fn size(&mut self) -> Result<u64> {
         Ok(self.stored.size()?.max(self.buffer.pending().end()).max(self.order.least_size()))
     }

@@ -72,6 +72,9 @@ impl OpenFile {
     fn prepare(&self, options: OpenOptions, is_shared: bool) -> Result<()> {
         let mut state = self.lock();
         if is_shared {
+            // An open counts as a sync. With an older revision, an append would overwrite what the
+            // job's other opens have added since, and a shrink would pass for a growth.
+            state.draft.mark_stale();
             state.publish(self.comm)?;
         }
         // A draft that is shared or joined keeps its bytes, whatever the flags say.

@@ -24,6 +24,11 @@ static char get(MPI_File file, int row, int writer) {
     return byte;
 }
 
+/* Unlike a barrier, this publishes nothing. */
+static void meet(void) {
+    MPI_Allreduce(MPI_IN_PLACE, &(int){0}, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+}
+
 static void the_second_is_closed(MPI_Comm comm) {
     MPI_File first = open_file(MPI_COMM_WORLD), second = open_file(comm);
     put(second, 0, 'a');
@@ -89,6 +94,29 @@ static void a_mistake_comes_late(MPI_Comm comm) {
     CHECK(MPI_File_close(&file) == MPI_ERR_IO);
 }
 
+/* Rank 0 keeps a handle from before the file had any bytes, and then opens another. */
+static MPI_File reopen_after_a_close(MPI_Comm comm, int mode) {
+    MPI_File file = MPI_FILE_NULL;
+    if (rank == 0) open_file(comm);
+    file = open_file(MPI_COMM_WORLD);
+    put(file, 0, 'a');
+    OK(MPI_File_close(&file));
+    if (rank == 0) OK(MPI_File_open(comm, path, MPI_MODE_RDWR | mode, MPI_INFO_NULL, &file));
+    return file;
+}
+
+static void a_new_handle_appends(MPI_Comm comm) {
+    MPI_File file = reopen_after_a_close(comm, MPI_MODE_APPEND);
+    if (rank != 0) return;
+    CHECK(get(file, 0, 1) == 'b');
+    OK(MPI_File_write(file, "ZZ", 2, MPI_CHAR, MPI_STATUS_IGNORE) || MPI_File_close(&file));
+}
+
+static void a_new_handle_shrinks(MPI_Comm comm) {
+    MPI_File file = reopen_after_a_close(comm, 0);
+    if (rank == 0) OK(MPI_File_set_size(file, 2) || MPI_File_close(&file));
+}
+
 int main(int count, char **arguments) {
     MPI_Comm half;
     begin();
@@ -103,7 +131,9 @@ int main(int count, char **arguments) {
     if (!strcmp(how, "idle")) an_idle_handle_is_closed(comm);
     if (!strcmp(how, "late")) the_second_is_too_late(comm);
     if (!strcmp(how, "mistake")) a_mistake_comes_late(comm);
-    MPI_Allreduce(MPI_IN_PLACE, &(int){0}, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+    if (!strcmp(how, "appends")) a_new_handle_appends(comm);
+    if (!strcmp(how, "shrinks")) a_new_handle_shrinks(comm);
+    meet();
     if (rank == 0) puts("done"), fflush(stdout);
     pause();
 }
