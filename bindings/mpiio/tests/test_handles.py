@@ -56,6 +56,12 @@ class Handles(Rig):
     def test_a_new_handle_shrinks_what_another_open_has_committed(self):
         self.leaves("shrinks", b"ab", ["one"])
 
+    def test_a_close_fails_if_the_checkpoint_that_had_its_writes_is_removed(self):
+        for ranks in SECOND_HANDLES:
+            with self.subTest(ranks):
+                self.kill_when_done(self.launch("mpich", 4, self.client, "removed", ranks, "sheaf:f"))
+                self.assertEqual(self.checkpoints(), {})
+
 
 class HandlesInFolder(Handles):
     folder_format = "segments"

@@ -68,6 +68,18 @@ impl DraftBase {
     }
 }
 
+impl DraftRecord {
+    /// Judges a close that finds nothing left to commit to the `real` file, whose name is `name`.
+    ///
+    /// # Errors
+    /// If an earlier close has committed the writes, and its checkpoint is no longer the newest. It
+    /// may have been removed, and once it has expired nothing tells that from a later commit.
+    pub fn check_still_committed(&self, name: &FileName, real: &File) -> Result<(), SheafError> {
+        let is_standing = self.base.closes == 0 || self.base.is_newest_of(real);
+        if is_standing { Ok(()) } else { Err(outdated(name)) }
+    }
+}
+
 /// One open of a file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DraftMember {
@@ -142,6 +154,13 @@ pub fn given_up(owner: AttemptId) -> SheafError {
     Status::PeerLost.because(format!(
         "the writes of open {owner} are gone: it was silent for too long, another open of the \
          file in this job has failed, or the file was replaced and this job has opened it anew"
+    ))
+}
+
+/// The error for a draft whose base is no longer the newest checkpoint of `file`.
+pub fn outdated(file: &FileName) -> SheafError {
+    Status::Conflict.because(format!(
+        "another job committed to {file}, or it was removed, while this one had it open"
     ))
 }
 
@@ -250,6 +269,21 @@ impl File {
     /// Whether this is a draft whose base is still the `real` file's newest checkpoint.
     pub fn is_current_draft(&self, real: &Self) -> bool {
         self.draft.as_ref().is_some_and(|record| record.base.is_newest_of(real))
+    }
+
+    /// The record of this draft, if `owner` can still commit it to the `real` file, named `name`.
+    ///
+    /// # Errors
+    /// [`given_up`] or [`outdated`].
+    pub fn current_record(
+        &self,
+        owner: AttemptId,
+        name: &FileName,
+        real: &Self,
+    ) -> Result<DraftRecord, SheafError> {
+        let is_member = self.members().any(|member| member == owner.run);
+        let record = self.draft.as_ref().filter(|_| is_member).ok_or_else(|| given_up(owner))?;
+        if self.is_current_draft(real) { Ok(record.clone()) } else { Err(outdated(name)) }
     }
 
     /// Lets the job's readers see this draft, if a member `syncs`.
@@ -381,6 +415,22 @@ mod tests {
         draft.note_commit(DraftBase::after(&checkpoint(7, &[])), Checkpoint(3));
         draft.note_commit(DraftBase::after(&checkpoint(6, &[])), Checkpoint(2));
         assert!(draft.is_current_draft(&real(7)));
+    }
+
+    #[test]
+    fn a_close_with_nothing_left_to_commit_fails_if_the_earlier_commit_is_gone() {
+        let check = |draft: &File, real: File| {
+            draft.draft.as_ref().unwrap().check_still_committed(&file_name(), &real)
+        };
+        let mut draft = shared();
+        assert_eq!(check(&draft, File::default()), Ok(()), "nothing was written");
+        draft.note_commit(DraftBase::after(&checkpoint(6, &[])), Checkpoint(2));
+        assert_eq!(check(&draft, real(6)), Ok(()));
+        let mut saved_again = real(6);
+        saved_again.checkpoints[0].attempt = attempt(9);
+        for changed in [File::default(), real(5), saved_again, real(7)] {
+            assert_eq!(check(&draft, changed), Err(outdated(&file_name())));
+        }
     }
 
     #[test]

@@ -367,6 +367,11 @@ impl OpenDraft {
         self.publish_to(comm, PublishGoal::Stored)
     }
 
+    /// Collective. Fails if the draft has ended, or its file has been changed by anything else.
+    pub fn check_current(&self, comm: Comm) -> Result<()> {
+        comm.lead(|| self.stored.current(&self.name).map(drop))
+    }
+
     /// Commits the draft, and ends the open. All its ranks have just [stored](Self::store_all) their
     /// writes, which had `declared` bytes.
     pub fn commit_and_end(&mut self, comm: Comm, declared: u64) -> Result<()> {

@@ -165,12 +165,18 @@ impl FileState {
     /// Closes a handle, and says whether that has committed a change.
     pub(crate) fn close(&mut self, handle: HandleId, comm: Comm, how: Closing) -> Result<bool> {
         let own = self.handles.vote(handle, how == Closing::HandOver);
-        let flags = [own.keeps_open, own.has_changes, own.wants_commit];
-        let [keeps_open, has_changes, wants_commit] = comm.any_each(flags);
+        let has_ever_changed = self.handles.has_ever_changed(handle);
+        let flags = [own.keeps_open, own.has_changes, own.wants_commit, has_ever_changed];
+        let [keeps_open, has_changes, wants_commit, has_ever_changed] = comm.any_each(flags);
         let commits = CloseVote { keeps_open, has_changes, wants_commit }.commits()
             && how != Closing::Discard;
 
-        let mut outcome = if commits { self.store_for_commit(comm, how) } else { Ok(()) };
+        let mut outcome = match how {
+            _ if commits => self.store_for_commit(comm, how),
+            // Another handle's close has committed the changes, but they may have been removed since.
+            Closing::Commit if has_ever_changed => self.draft.check_current(comm),
+            _ => Ok(()),
+        };
         if !keeps_open {
             outcome = self.end_open(handle, comm, how, outcome.map(|()| commits));
         } else if commits && outcome.is_ok() {
@@ -223,7 +229,7 @@ impl FileState {
             }
         };
         if how == Closing::Discard {
-            self.handles.note_commit(handle);
+            self.handles.note_discard();
         }
         if let Some(successor) = successor {
             let ended = std::mem::replace(&mut self.draft, successor);

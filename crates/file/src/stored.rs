@@ -8,6 +8,7 @@ use sheaf::drafts::{
 };
 use sheaf::drafts::{RunId, Segment, Session, decode, encode};
 use sheaf::{Rank, RankMemory, Status};
+use sheaf_core::draft::DraftRecord;
 use sheaf_core::open_file::{RankHistory, WriteOrder, segments_in_order};
 
 use crate::Result;
@@ -136,6 +137,11 @@ impl StoredBytes {
     /// Fails if the open is no longer a member of its draft.
     pub fn newest(&mut self) -> Result<Revision> {
         self.session.wait(self.access.newest(self.revision.draft, false))
+    }
+
+    /// Fails if the open can no longer commit its draft to the file `name`.
+    pub fn current(&self, name: &FileName) -> Result<DraftRecord> {
+        self.session.wait(self.access.current(name))
     }
 
     fn refresh(&mut self) -> Result<()> {

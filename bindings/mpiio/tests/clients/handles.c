@@ -2,6 +2,7 @@
  * then waits to be killed, so only what its closes have committed is left. */
 #include "check.h"
 
+#include <stdbool.h>
 #include <unistd.h>
 
 static const char *path;
@@ -117,6 +118,26 @@ static void a_new_handle_shrinks(MPI_Comm comm) {
     if (rank == 0) OK(MPI_File_set_size(file, 2) || MPI_File_close(&file));
 }
 
+/* The first close commits the writes of all the handles, and then the file is deleted. */
+static void the_commit_is_removed(MPI_Comm comm) {
+    MPI_File file = open_file(comm);
+    MPI_File first = MPI_FILE_NULL;
+    if (comm == MPI_COMM_WORLD) first = open_file(comm);
+    else if (rank == 0) first = open_file(MPI_COMM_SELF);
+    put(file, 0, 'a');
+    if (first != MPI_FILE_NULL) put(first, 0, 'a');
+    OK(MPI_File_sync(file));
+    meet();
+    if (first != MPI_FILE_NULL) OK(MPI_File_close(&first));
+    if (rank == 0) OK(MPI_File_delete(path, MPI_INFO_NULL));
+    meet();
+    /* The last rank goes first, since a close that fails ends the draft for the others. */
+    bool is_early = comm == MPI_COMM_WORLD || rank == RANKS - 1 || (comm != MPI_COMM_SELF && rank % 2);
+    if (is_early) CHECK(MPI_File_close(&file) == MPI_ERR_FILE_IN_USE);
+    meet();
+    if (!is_early) CHECK(MPI_File_close(&file) != MPI_SUCCESS);
+}
+
 int main(int count, char **arguments) {
     MPI_Comm half;
     begin();
@@ -133,6 +154,7 @@ int main(int count, char **arguments) {
     if (!strcmp(how, "mistake")) a_mistake_comes_late(comm);
     if (!strcmp(how, "appends")) a_new_handle_appends(comm);
     if (!strcmp(how, "shrinks")) a_new_handle_shrinks(comm);
+    if (!strcmp(how, "removed")) the_commit_is_removed(comm);
     meet();
     if (rank == 0) puts("done"), fflush(stdout);
     pause();

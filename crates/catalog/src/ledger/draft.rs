@@ -6,7 +6,9 @@
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
-use sheaf_core::draft::{DraftBase, DraftStart, FIRST_REVISION, JobDraft, Revision, given_up};
+use sheaf_core::draft::{
+    DraftBase, DraftRecord, DraftStart, FIRST_REVISION, JobDraft, Revision, given_up,
+};
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, Purpose};
 use sheaf_core::{AttemptId, FileName, Outcome, RunId, SheafError};
@@ -76,10 +78,21 @@ impl Ledger {
     /// Applies `rule` to the record of a draft, if `owner` is still an open member of it.
     async fn change_draft(
         &self,
-        (owner, draft): (AttemptId, RunId),
+        member: (AttemptId, RunId),
         more_keys: &[Selector],
         rule: impl Fn(&mut Transaction, &mut File) -> Result<(), CatalogError>,
     ) -> Result<Revision, SheafError> {
+        self.change_draft_and_answer(member, more_keys, rule, |_, _, newest| Ok(Ok(newest))).await
+    }
+
+    /// As [`Self::change_draft`], but gives what `answer` makes of the new record and its revision.
+    async fn change_draft_and_answer<T>(
+        &self,
+        (owner, draft): (AttemptId, RunId),
+        more_keys: &[Selector],
+        rule: impl Fn(&mut Transaction, &mut File) -> Result<(), CatalogError>,
+        answer: impl Fn(&Transaction, &File, Revision) -> Result<Result<T, SheafError>, CatalogError>,
+    ) -> Result<T, SheafError> {
         let keys = [&Self::draft_keys(owner, draft), more_keys].concat();
         self.change_or_refuse(&keys, |transaction| {
             transaction.needs = Some(Copies::Quorum);
@@ -89,7 +102,10 @@ impl Ledger {
             }
             rule(transaction, &mut record)?;
             transaction.put_file(&FileName::of_draft(draft), &record);
-            Ok(record.revision(draft, owner.run).ok_or_else(|| given_up(owner)))
+            match record.revision(draft, owner.run) {
+                Some(newest) => answer(transaction, &record, newest),
+                None => Ok(Err(given_up(owner))),
+            }
         })
         .await
     }
@@ -145,8 +161,13 @@ impl Ledger {
 
     /// As [`Self::draft`], and adds it to what `owner` holds, since a repair may yet replace it.
     /// The draft is removed instead if a member was given up, because it may have only half of
-    /// that member's writes.
-    pub async fn hold_draft(&self, owner: AttemptId, draft: RunId) -> Result<Revision, SheafError> {
+    /// that member's writes. A revision that is committed must still be so in the `real` file.
+    pub async fn hold_draft(
+        &self,
+        owner: AttemptId,
+        real: &FileName,
+        draft: RunId,
+    ) -> Result<Revision, SheafError> {
         let rule = |transaction: &mut Transaction, file: &mut File| {
             end_unless_all_open(transaction, file)?;
             match file.revision(draft, owner.run).zip(transaction.attempt(owner)?) {
@@ -164,7 +185,32 @@ impl Ledger {
             }
             Ok(())
         };
-        self.change_draft((owner, draft), &[Key::all_open()], rule).await
+        let keys = [Key::all_open(), Key::file(real).into()];
+        let answer = |transaction: &Transaction, file: &File, newest: Revision| {
+            let found = transaction.get(&Key::file(real))?.unwrap_or_default();
+            Ok(match file.draft.as_ref().filter(|_| newest.is_committed) {
+                Some(record) => record.check_still_committed(real, &found).map(|()| newest),
+                None => Ok(newest),
+            })
+        };
+        self.change_draft_and_answer((owner, draft), &keys, rule, answer).await
+    }
+
+    /// The record of a draft, if `owner` can still commit it to the `real` file.
+    pub async fn current_draft(
+        &self,
+        owner: AttemptId,
+        real: &FileName,
+        draft: RunId,
+    ) -> Result<DraftRecord, SheafError> {
+        let keys = [Key::all_open(), Key::file(real).into()];
+        let rule =
+            |transaction: &mut Transaction, file: &mut File| end_unless_all_open(transaction, file);
+        let answer = |transaction: &Transaction, file: &File, _| {
+            let found = transaction.get(&Key::file(real))?.unwrap_or_default();
+            Ok(file.current_record(owner, real, &found))
+        };
+        self.change_draft_and_answer((owner, draft), &keys, rule, answer).await
     }
 
     /// As [`Self::commit`], for a `revision` of a draft, which `owner` then leaves. `apply` is also
@@ -191,7 +237,9 @@ impl Ledger {
                 Some(record) if is_member && record.committed < revision.checkpoint.number => {
                     apply(&mut file, record.base, keep)
                 }
-                Some(_) if is_member => Ok(Default::default()),
+                Some(record) if is_member => {
+                    record.check_still_committed(real, &file).map(|()| Default::default())
+                }
                 _ => Err(given_up(owner)),
             });
             let era = transaction.era()?;

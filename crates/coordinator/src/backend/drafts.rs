@@ -1,7 +1,7 @@
 //! The part of the seam that keeps drafts. The rules of their records are in [`sheaf_core::draft`].
 
 use async_trait::async_trait;
-use sheaf_core::draft::{DraftBase, DraftStart, JobDraft, Revision};
+use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision};
 use sheaf_core::image::Part;
 use sheaf_core::{FileName, RunId, SheafError};
 use sheaf_net::InjectedBug;
@@ -52,6 +52,14 @@ pub trait Drafts: Send + Sync {
         file: &FileName,
         job: JobDraft,
     ) -> Result<Revision, SheafError>;
+
+    /// The record of a draft, if `owner` can still commit it to `file`.
+    async fn current_draft(
+        &self,
+        owner: &Attempt<'_>,
+        file: &FileName,
+        draft: RunId,
+    ) -> Result<DraftRecord, SheafError>;
 
     /// Makes a draft's newest revision the next checkpoint of `file`, unless that has its bytes.
     async fn commit_draft(

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use sheaf_core::draft::{JobDraft, Revision, given_up};
+use sheaf_core::draft::{DraftRecord, JobDraft, Revision, given_up};
 use sheaf_core::durable::FIRST_RANK_EPOCH;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Manifest, Part, Root, Segment};
@@ -195,6 +195,14 @@ impl DraftAccess {
     /// The newest revision of the `draft`.
     pub async fn newest(&self, draft: RunId, syncs: bool) -> Result<Revision, SheafError> {
         self.client.context.backend.newest_revision(&self.attempt(), draft, syncs).await
+    }
+
+    /// The draft's record, if the open can still commit it to `file`.
+    ///
+    /// # Errors
+    /// [`Status::PeerLost`] or [`Status::Conflict`] if it never can.
+    pub async fn current(&self, file: &FileName) -> Result<DraftRecord, SheafError> {
+        self.client.context.backend.current_draft(&self.attempt(), file, self.draft).await
     }
 
     /// For a read-only open of `file`, takes in what has been synced or committed since.

@@ -17,6 +17,7 @@ struct Handle {
     id: HandleId,
     ranks: u32,
     has_uncommitted: bool,
+    has_ever_changed: bool,
 }
 
 /// One process's handles on one open.
@@ -63,7 +64,7 @@ impl Handles {
     pub fn add(&mut self, ranks: u32) -> HandleId {
         let id = HandleId(self.next_id);
         self.next_id += 1;
-        self.open.push(Handle { id, ranks, has_uncommitted: false });
+        self.open.push(Handle { id, ranks, has_uncommitted: false, has_ever_changed: false });
         id
     }
 
@@ -76,6 +77,21 @@ impl Handles {
     pub fn note_change(&mut self, id: HandleId) {
         for handle in self.open.iter_mut().filter(|handle| handle.id == id) {
             handle.has_uncommitted = true;
+            handle.has_ever_changed = true;
+        }
+    }
+
+    /// Whether `id` has changed the file. If another handle's close has committed that, its own
+    /// close commits nothing, but must fail if that checkpoint has been removed since.
+    pub fn has_ever_changed(&self, id: HandleId) -> bool {
+        self.open.iter().any(|handle| handle.id == id && handle.has_ever_changed)
+    }
+
+    /// Notes that the open has ended and its file is to be deleted, so no close answers for a change.
+    pub fn note_discard(&mut self) {
+        for handle in &mut self.open {
+            handle.has_uncommitted = false;
+            handle.has_ever_changed = false;
         }
     }
 

@@ -4,7 +4,7 @@
 //! finds that the file has its writes already, or that it may commit over the winner's checkpoint.
 //! The close of a flat file is a whole copy, so there the members take turns instead of racing.
 
-use sheaf_core::draft::{DraftBase, FIRST_REVISION, given_up};
+use sheaf_core::draft::{DraftBase, FIRST_REVISION, given_up, outdated};
 use sheaf_core::folder::{Description, Format};
 use sheaf_core::image::Root;
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
@@ -40,6 +40,7 @@ impl InFolder {
             let revision = record.revision(id, run).ok_or_else(|| given_up(owner.id))?;
             let number = revision.checkpoint.number;
             if revision.is_committed {
+                record.draft.unwrap_or_default().check_still_committed(file, &newest.record)?;
                 // Another member may have committed it, and not yet have made that durable.
                 let checkpoints = self.folder.checkpoints(file)?;
                 if newest.exists() && number > FIRST_REVISION {
@@ -50,9 +51,7 @@ impl InFolder {
             let is_shared = record.members().any(|member| member != run);
             let base = record.draft.map(|record| record.base).unwrap_or_default();
             if !self.is_still_base(&owner, file, base, &newest, at_open.as_ref()).await? {
-                return Err(Status::Conflict.because(format!(
-                    "another job committed to {file}, or removed it, while this one had it open"
-                )));
+                return Err(outdated(file));
             }
             // Only what another member has done since can make a second try go better.
             if let Some((error, _)) = failed.take_if(|(_, tried)| *tried == (base, number)) {
@@ -139,7 +138,7 @@ impl InFolder {
     }
 
     /// The draft `id`, unless one of its members has ended without leaving it.
-    async fn draft_to_commit(
+    pub(super) async fn draft_to_commit(
         &self,
         owner: &Attempt<'_>,
         id: RunId,

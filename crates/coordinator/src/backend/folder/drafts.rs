@@ -4,7 +4,8 @@
 //! first, and then catches up with any commit of the draft that it has yet to note.
 
 use async_trait::async_trait;
-use sheaf_core::draft::{DraftBase, DraftOrigin, DraftStart, JobDraft, Revision, given_up};
+use sheaf_core::draft::{DraftBase, DraftOrigin, DraftRecord, DraftStart};
+use sheaf_core::draft::{JobDraft, Revision, given_up};
 use sheaf_core::folder::{Format, Found, record_of};
 use sheaf_core::image::{Part, Root};
 use sheaf_core::records::{File, KeptCheckpoint};
@@ -344,6 +345,17 @@ impl Drafts for InFolder {
                 Try::Unlinked(why) => retries.wait_or_fail(why).await?,
             }
         }
+    }
+
+    async fn current_draft(
+        &self,
+        owner: &Attempt<'_>,
+        file: &FileName,
+        draft: RunId,
+    ) -> Result<DraftRecord, SheafError> {
+        let stored = self.draft_to_commit(owner, draft).await?;
+        let newest = self.newest(owner, file).await?;
+        newest.caught_up(Some(&stored)).current_record(owner.id, file, &newest.record)
     }
 
     async fn commit_draft(

@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use futures::FutureExt;
-use sheaf_core::draft::{DraftBase, DraftStart, JobDraft, Revision};
+use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision};
 use sheaf_core::image::{Manifest, Part, Root};
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
 use sheaf_core::{Boot, Checkpoint, FileName, Report, RunId, SheafError};
@@ -71,6 +71,15 @@ impl Drafts for OnServers {
         owner.context.ledger.follow_draft(owner.id, file, job).await
     }
 
+    async fn current_draft(
+        &self,
+        owner: &Attempt<'_>,
+        file: &FileName,
+        draft: RunId,
+    ) -> Result<DraftRecord, SheafError> {
+        owner.context.ledger.current_draft(owner.id, file, draft).await
+    }
+
     async fn commit_draft(
         &self,
         mut owner: Attempt<'_>,
@@ -78,7 +87,7 @@ impl Drafts for OnServers {
         draft: RunId,
     ) -> Result<(), SheafError> {
         let context = owner.context;
-        let revision = context.ledger.hold_draft(owner.id, draft).await?;
+        let revision = context.ledger.hold_draft(owner.id, file, draft).await?;
         if revision.is_committed {
             return Ok(());
         }
