@@ -21,6 +21,14 @@ class Handles(Rig):
                 self.kill_when_done(self.launch("mpich", 4, self.client, how, ranks, f"sheaf:{ranks}"))
                 self.assertEqual(self.export(ranks).read_bytes(), expected)
 
+    def run_with_a_rival(self, how, ranks):
+        job = self.launch("mpich", 4, self.client, how, ranks, f"sheaf:{ranks}")
+        self.assertEqual(job.stdout.readline(), "written\n")
+        self.sheaf("import", ranks, CLIENTS / "check.h")
+        job.stdin.write("\n")
+        job.stdin.flush()
+        self.kill_when_done(job)
+
     def test_the_close_of_a_second_handle_commits(self):
         self.leaves("closed", b"abcd")
 
@@ -42,12 +50,7 @@ class Handles(Rig):
     def test_the_close_of_a_second_handle_fails_if_another_job_has_committed(self):
         for ranks in SECOND_HANDLES:
             with self.subTest(ranks):
-                job = self.launch("mpich", 4, self.client, "late", ranks, f"sheaf:{ranks}")
-                self.assertEqual(job.stdout.readline(), "written\n")
-                self.sheaf("import", ranks, CLIENTS / "check.h")
-                job.stdin.write("\n")
-                job.stdin.flush()
-                self.kill_when_done(job)
+                self.run_with_a_rival("late", ranks)
                 self.assert_same_bytes(ranks, CLIENTS / "check.h")
 
     def test_a_new_handle_appends_to_what_another_open_has_committed(self):
@@ -61,6 +64,16 @@ class Handles(Rig):
             with self.subTest(ranks):
                 self.kill_when_done(self.launch("mpich", 4, self.client, "removed", ranks, "sheaf:f"))
                 self.assertEqual(self.checkpoints(), {})
+
+    def test_a_handle_that_can_never_commit_does_not_harm_later_opens(self):
+        for ranks in SECOND_HANDLES:
+            with self.subTest(ranks):
+                self.run_with_a_rival("doomed", ranks)
+                self.assertEqual(self.export(ranks).read_bytes(), b"abcdefgh")
+
+    def test_one_rank_gets_no_second_handle_on_an_open_that_can_never_commit(self):
+        self.run_with_a_rival("doomed-part", "one")
+        self.assert_same_bytes("one", CLIENTS / "check.h")
 
 
 class HandlesInFolder(Handles):

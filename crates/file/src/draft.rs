@@ -112,8 +112,12 @@ impl OpenDraft {
     }
 
     fn unless_ended(&self) -> Result<()> {
-        let why =
-            || format!("{} could not be kept open when its other handle was closed", self.name);
+        let why = || {
+            format!(
+                "{} could not be kept open when another handle on it was opened or closed",
+                self.name
+            )
+        };
         if self.has_ended { Err(Status::Unavailable.because(why())) } else { Ok(()) }
     }
 
@@ -281,6 +285,11 @@ impl OpenDraft {
     pub fn is_new(&self) -> bool {
         let revision = self.stored.revision();
         revision.checkpoint.number == FIRST_REVISION && !revision.is_committed
+    }
+
+    /// Whether `comm` has all the ranks of the open.
+    pub fn is_whole(&self, comm: Comm) -> bool {
+        self.stored.is_whole(comm)
     }
 
     pub fn has_ended(&self) -> bool {

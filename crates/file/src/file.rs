@@ -38,7 +38,7 @@ impl OpenFile {
     /// [`Status::NotCommitted`] if it is missing and may not be created.
     pub fn open(comm: Comm, name: FileName, options: OpenOptions) -> Result<Self> {
         let earlier = if options.writes { opens_for_writing(&name) } else { Vec::new() };
-        let (state, handle) = match open_to_share(comm, &earlier) {
+        let (state, handle) = match open_to_share(comm, &earlier)? {
             Some(_) if options.flags.exclusive => {
                 return Err(Status::Conflict.because(format!("there is already a file {name}")));
             }
@@ -133,13 +133,16 @@ fn opens_for_writing(name: &FileName) -> Vec<SharedState> {
     of_file.filter_map(|(_, state)| state.upgrade()).collect()
 }
 
-/// Collective. The newest of the `earlier` opens that admits `comm`, if all its ranks have that one.
-fn open_to_share(comm: Comm, earlier: &[SharedState]) -> Option<SharedState> {
+/// Collective. The newest of the `earlier` opens that admits `comm`, if all its ranks have that one
+/// and it can still commit.
+fn open_to_share(comm: Comm, earlier: &[SharedState]) -> Result<Option<SharedState>> {
     let admits = |open: &&SharedState| {
         let state = open.lock();
         !state.draft.has_ended() && state.handles.admits(comm.size)
     };
     let mine = earlier.iter().rfind(admits);
     let is_common = comm.all_have(mine.map_or(0, |open| open.lock().draft.id().0));
-    mine.filter(|_| is_common).cloned()
+    let Some(open) = mine.filter(|_| is_common) else { return Ok(None) };
+    let has_ended = open.lock().end_if_doomed(comm)?;
+    Ok((!has_ended).then(|| open.clone()))
 }

@@ -83,6 +83,35 @@ impl FileState {
         result.inspect_err(|error| _ = self.loss.get_or_insert_with(|| error.clone()))
     }
 
+    /// Ends the open if it can never commit, and says whether it has. Otherwise one handle that is
+    /// never closed would make all the job's later opens of the file stale, or fail them.
+    ///
+    /// # Errors
+    /// The open's own, if it can never commit and `comm` is only one of its ranks. That may be
+    /// PnetCDF's second handle, which as an open of its own would commit a part of the file.
+    pub(crate) fn end_if_doomed(&mut self, comm: Comm) -> Result<bool> {
+        let why = match comm.agree(self.check()) {
+            Err(loss) => loss,
+            Ok(()) => match self.draft.check_current(comm) {
+                Ok(()) => return Ok(false),
+                Err(error) if matches!(error.status, Status::Conflict | Status::PeerLost) => error,
+                // A store that does not answer says nothing about the open.
+                Err(error) => return Err(error),
+            },
+        };
+        if !self.draft.is_whole(comm) {
+            return Err(why);
+        }
+        self.give_up(comm, why);
+        Ok(true)
+    }
+
+    /// Ends the open and its draft. The calls on its handles then fail, for that reason.
+    fn give_up(&mut self, comm: Comm, why: SheafError) {
+        self.loss.get_or_insert(why);
+        self.draft.end(comm, true);
+    }
+
     /// Drops whatever is kept for `comm`, which makes no more calls. It is not collective.
     pub fn release(&mut self, comm: Comm) {
         self.draft.release(comm);

@@ -138,6 +138,33 @@ static void the_commit_is_removed(MPI_Comm comm) {
     if (!is_early) CHECK(MPI_File_close(&file) != MPI_SUCCESS);
 }
 
+/* A handle is never closed, and its file is replaced by another job and later deleted. */
+static void a_doomed_handle_stays_open(MPI_Comm comm) {
+    open_file(comm);
+    meet();
+    if (rank == 0) puts("written"), fflush(stdout), getchar();
+    meet();
+    MPI_File file = open_file(comm);
+    CHECK(get(file, 0, 0) == '/');
+    meet();
+    if (rank == 0) OK(MPI_File_delete(path, MPI_INFO_NULL));
+    meet();
+    for (int row = 0; row < 2; row++) {
+        file = open_file(comm);
+        put(file, row, row ? 'e' : 'a');
+        OK(MPI_File_close(&file));
+    }
+}
+
+/* As an open of its own, such a handle would commit its writes without those of the first. */
+static void one_rank_opens_a_doomed_file(MPI_Comm comm) {
+    MPI_File file = open_file(MPI_COMM_WORLD);
+    put(file, 0, 'a');
+    if (rank == 0) puts("written"), fflush(stdout), getchar();
+    meet();
+    CHECK(MPI_File_open(comm, path, MPI_MODE_RDWR, MPI_INFO_NULL, &file) == MPI_ERR_FILE_IN_USE);
+}
+
 int main(int count, char **arguments) {
     MPI_Comm half;
     begin();
@@ -155,6 +182,8 @@ int main(int count, char **arguments) {
     if (!strcmp(how, "appends")) a_new_handle_appends(comm);
     if (!strcmp(how, "shrinks")) a_new_handle_shrinks(comm);
     if (!strcmp(how, "removed")) the_commit_is_removed(comm);
+    if (!strcmp(how, "doomed")) a_doomed_handle_stays_open(comm);
+    if (!strcmp(how, "doomed-part")) one_rank_opens_a_doomed_file(comm);
     meet();
     if (rank == 0) puts("done"), fflush(stdout);
     pause();
