@@ -171,18 +171,27 @@ EXPORT(File_close, (MPI_File *handle)) {
     return class;
 }
 
-/* The open file with the lowest draft id. Closing is collective, and all ranks agree on this order
- * even if their threads opened the files in different ones. */
-static struct file *next_to_finalize(void) {
+static bool is_unannounced(const struct file *file) {
+    return file->core && !file->has_announced_end;
+}
+
+/* Of the files that are due, the one with the lowest draft id. Closing is collective, and all ranks
+ * agree on this order even if their threads opened the files in different ones. */
+static struct file *lowest_file(bool is_due(const struct file *)) {
     struct file *lowest = NULL;
     for (struct file *file = files; file; file = file->next)
-        if (is_open(file) && (!lowest || draft_of(file) < draft_of(lowest))) lowest = file;
+        if (is_due(file) && (!lowest || draft_of(file) < draft_of(lowest))) lowest = file;
     return lowest;
 }
 
 /* No other thread may be using MPI by now. */
 void finalize_files(void) {
-    for (struct file *file; (file = next_to_finalize());)
+    /* All are announced before any is waited for, or two processes could wait for each other. */
+    for (struct file *file; (file = lowest_file(is_unannounced));) {
+        core_announce_end(file->core);
+        file->has_announced_end = true;
+    }
+    for (struct file *file; (file = lowest_file(is_open));)
         file->final_class = file->core ? finalize_stored(file) : finalize_path(file);
     core_finish();
 }

@@ -30,6 +30,8 @@ struct file {
     struct core_file *core;
     struct path_handle *path;
     int final_class;
+    /* Whether MPI_Finalize has told the job's other opens of the file that it has begun. */
+    bool has_announced_end;
     MPI_Comm comm;
     struct comm ranks;
     int mode;

@@ -1,6 +1,11 @@
 /* Opening and closing a file of the store. */
 #include "shim.h"
 
+#include <unistd.h>
+
+/* Each look at a draft costs the store a read, and thousands of ranks may be waiting. */
+enum { FIRST_PAUSE_MICROSECONDS = 2000, LONGEST_PAUSE_MICROSECONDS = 512000 };
+
 static struct mode read_mode(int bits, enum clobber clobber) {
     int access = bits & (MPI_MODE_RDONLY | MPI_MODE_WRONLY | MPI_MODE_RDWR);
     bool is_valid = access == MPI_MODE_WRONLY || access == MPI_MODE_RDWR ||
@@ -73,8 +78,21 @@ int close_stored(struct file *file, bool is_one_of_several) {
     return class;
 }
 
+/* Waits until the job's other opens of the file are closed, or have reached MPI_Finalize too. There
+ * is no limit, since MPI_Finalize itself waits for their ranks. A barrier would be simpler, but would
+ * hang in a job that has ranks without this library. */
+static void await_other_opens(struct file *file) {
+    for (int pause = FIRST_PAUSE_MICROSECONDS; core_must_wait_to_end(file->core);) {
+        /* This keeps MPI going, since another rank may first need a message that this one has buffered. */
+        PMPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, file->comm, &(int){0}, MPI_STATUS_IGNORE);
+        usleep(pause);
+        if (pause < LONGEST_PAUSE_MICROSECONDS) pause *= 2;
+    }
+}
+
 /* The stand-in is left to MPI, whose own I/O layer may already have shut down. */
 int finalize_stored(struct file *file) {
+    await_other_opens(file);
     bool has_committed = false;
     int class = mpi_class(core_finalize(file->core, &has_committed));
     free_handles(file, has_committed);

@@ -88,6 +88,27 @@ extern "C" fn core_close(
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn core_announce_end(file: &Handle) {
+    guarded(|| {
+        let mut handle = file.lock();
+        let file = handle.together();
+        file.open.lock().announce_end(file.comm);
+        Ok(())
+    });
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn core_must_wait_to_end(file: &Handle) -> bool {
+    let mut must_wait = false;
+    guarded(|| {
+        let file = &file.lock().file;
+        must_wait = file.open.lock().must_wait_to_end(file.comm);
+        Ok(())
+    });
+    must_wait
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn core_finalize(file: Box<Handle>, has_committed: &mut bool) -> c_int {
     *has_committed = false;
     guarded(|| file.into_inner().close(Closing::IfSynced).map(|found| *has_committed = found))

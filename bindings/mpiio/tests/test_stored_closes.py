@@ -60,6 +60,30 @@ class Closes(Rig):
             self.assertEqual(self.contents(how), b"aabbbb")
         self.assertEqual(self.checkpoints(), {"apart": [1, 5], "at-once": [1, 2]})
 
+    def finalizing_leaves(self, how, expected, runs=1):
+        (self.dir / "old").write_bytes(b"oooo")
+        for mpi in MPIS:
+            client = self.compile(f"mpicc.{mpi}", "unclosed.c")
+            for run in range(runs):
+                name = f"{how}-{mpi}-{run}"
+                self.sheaf("import", name, "old")
+                self.job(mpi, 4, client, how, f"sheaf:{name}")
+                self.assertEqual(self.contents(name), expected, name)
+
+    # A process ends its opens in a random order, so these two run several times.
+    def test_a_sync_counts_for_a_header_that_was_written_through_an_earlier_handle(self):
+        self.finalizing_leaves("synced-after-header", b"abcdH", runs=3)
+
+    def test_a_synced_header_does_not_commit_what_another_open_has_not_synced(self):
+        self.finalizing_leaves("unsynced-after-header", b"oooo", runs=3)
+
+    def test_finalizing_commits_separate_opens_only_if_all_have_synced(self):
+        self.finalizing_leaves("all-synced", b"abcd")
+        self.finalizing_leaves("last-unsynced", b"oooo")
+
+    def test_finalizing_with_an_unsynced_open_does_not_fail_the_closes_of_other_ranks(self):
+        self.finalizing_leaves("closed-late", b"obcd")
+
 
 class SegmentsCloses(Closes):
     folder_format = "segments"

@@ -69,6 +69,11 @@ impl DraftBase {
 }
 
 impl DraftRecord {
+    /// Whether any member is at that `stage`.
+    pub fn has_member_at(&self, stage: Stage) -> bool {
+        self.members.iter().any(|member| member.stage == stage)
+    }
+
     /// Judges a close that finds nothing left to commit to the `real` file, whose name is `name`.
     ///
     /// # Errors
@@ -88,6 +93,21 @@ pub struct DraftMember {
     /// The newest generation of the open's overlay that the draft has. The *overlay* is small
     /// writes of which every rank has a copy, so several ranks may try to add it.
     pub overlay: u64,
+    /// Whether its program still uses it.
+    pub stage: Stage,
+}
+
+/// How far an open has got. A program that ends commits a file that it has left open only if all
+/// the file's opens are finished, so each says how it has ended and then waits for the others.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// It may yet write, sync or be closed.
+    #[default]
+    InUse,
+    /// Its program is ending, and has synced all its changes.
+    Finished,
+    /// Its program is ending, and has not.
+    Unfinished,
 }
 
 /// Which revision of which draft a checkpoint in a folder was made from. There a commit and the
@@ -177,7 +197,7 @@ impl DraftStart<'_> {
         real: &File,
         mut shared: File,
     ) -> Result<(RunId, File), SheafError> {
-        let member = DraftMember { owner, overlay: 0 };
+        let member = DraftMember { owner, overlay: 0, stage: Stage::InUse };
         let current = self.job.filter(|_| shared.is_current_draft(real));
         if let Some((job, record)) = current.filter(|job| job.writes).zip(shared.draft.as_mut()) {
             self.check(true)?;
@@ -289,6 +309,12 @@ impl File {
     /// Lets the job's readers see this draft, if a member `syncs`.
     pub fn note_sync(&mut self, syncs: bool) {
         self.draft.iter_mut().for_each(|record| record.is_synced |= syncs);
+    }
+
+    /// Notes that the member `owner` has reached a `stage`.
+    pub fn note_stage(&mut self, owner: RunId, stage: Stage) {
+        let members = self.draft.iter_mut().flat_map(|record| &mut record.members);
+        members.filter(|member| member.owner == owner).for_each(|member| member.stage = stage);
     }
 
     /// Replaces the revision `old` with the one that `owner` has made, unless another has replaced it.
@@ -454,6 +480,16 @@ mod tests {
         draft.note_sync(true);
         own.follow(&draft, &real(5));
         assert_eq!(own.checkpoints[0].attempt, attempt(8));
+    }
+
+    #[test]
+    fn a_draft_is_in_use_until_each_member_has_ended_or_left() {
+        let has = |draft: &File, stage| draft.draft.as_ref().unwrap().has_member_at(stage);
+        let mut draft = shared();
+        draft.note_stage(RunId(1), Stage::Unfinished);
+        assert!(has(&draft, Stage::InUse));
+        draft.leave(RunId(2), false);
+        assert!(!has(&draft, Stage::InUse) && has(&draft, Stage::Unfinished));
     }
 
     #[test]

@@ -51,13 +51,15 @@ impl Snapshot {
 mod tests {
     use super::*;
     use crate::RunId;
-    use crate::draft::{DraftMember, DraftRecord};
+    use crate::draft::{DraftMember, DraftRecord, Stage};
     use crate::records::Purpose;
     use crate::testing::{file_name, open_attempt};
 
     #[test]
     fn a_draft_is_abandoned_only_when_its_last_member_has_ended() {
-        let members = [1, 2].map(|run| DraftMember { owner: RunId(run), overlay: 0 }).into();
+        let members = [1, 2]
+            .map(|run| DraftMember { owner: RunId(run), overlay: 0, stage: Stage::InUse })
+            .into();
         let draft = Some(DraftRecord { members, ..DraftRecord::default() });
         let files = [
             (FileName::of_draft(RunId(1)), File { draft, ..File::default() }),

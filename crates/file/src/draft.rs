@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use sheaf::drafts::{Draft, DraftTicket, FIRST_REVISION, FileName, MAX_DEPTH, OpenFlags, RunId};
 use sheaf::drafts::{Session, decode, encode};
 use sheaf::{Piece, RankMemory, Status};
+use sheaf_core::draft::Stage;
 use sheaf_core::open_file::WriteOrder;
 
 use crate::access::{Access, AccessRuns};
@@ -379,6 +380,21 @@ impl OpenDraft {
     /// Collective. Fails if the draft has ended, or its file has been changed by anything else.
     pub fn check_current(&self, comm: Comm) -> Result<()> {
         comm.lead(|| self.stored.current(&self.name).map(drop))
+    }
+
+    /// Whether the open has a place in a draft that other opens may share.
+    pub fn is_member(&self) -> bool {
+        self.options.writes && !self.has_ended
+    }
+
+    /// Collective. Tells the draft's other members that the open has reached a `stage`.
+    pub fn note_stage(&self, comm: Comm, stage: Stage) -> Result<()> {
+        comm.lead(|| self.stored.note_stage(stage))
+    }
+
+    /// Whether any member of the draft is at that `stage`. Fails as [`Self::check_current`] does.
+    pub fn has_member_at(&self, stage: Stage) -> Result<bool> {
+        Ok(self.stored.current(&self.name)?.has_member_at(stage))
     }
 
     /// Commits the draft, and ends the open. All its ranks have just [stored](Self::store_all) their

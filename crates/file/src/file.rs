@@ -48,8 +48,8 @@ impl OpenFile {
             }
             None => {
                 // The new open must see what this process has written so far, such as a header.
-                earlier.iter().for_each(|open| open.lock().store_alone());
-                let (state, handle) = FileState::open(comm, &name, options)?;
+                let stored = earlier.iter().map(|open| open.lock().store_alone()).collect();
+                let (state, handle) = FileState::open(comm, &name, options, stored)?;
                 if options.writes {
                     WRITING.lock().push((name.clone(), Arc::downgrade(&state)));
                 }

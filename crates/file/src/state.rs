@@ -2,11 +2,13 @@
 //!
 //! Once a write has been lost, nothing more is committed through the open.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use sheaf::drafts::{FileName, RunId};
 use sheaf::{RankMemory, SheafError, Status};
+use sheaf_core::draft::Stage;
 use sheaf_core::open_file::{CloseVote, HandleId, Handles};
 
 use crate::Result;
@@ -28,11 +30,16 @@ pub enum Closing {
     /// left, or some rank does not ask for this, commit them after all.
     HandOver,
     /// The program is ending, and no handle will be used again. Only a sync shows that it meant the
-    /// file to be complete, so fail unless every rank has synced since its last change.
+    /// file to be complete, so fail unless every rank of every open of the file has synced since its
+    /// last change. See [`FileState::announce_end`] for what must come first.
     IfSynced,
     /// The file is about to be deleted, so commit nothing.
     Discard,
 }
+
+/// Set while changes that an open has put in the draft wait for a sync. The process's later opens of
+/// the file have a copy, since a sync or a commit of theirs covers those changes too.
+pub(crate) type AwaitsSync = Arc<AtomicBool>;
 
 /// A method that takes a `comm` is collective over it, and fails on all its ranks or on none. The
 /// `comm` has all the ranks of the open, or is [`Comm::ALONE`].
@@ -42,8 +49,14 @@ pub struct FileState {
     pub(crate) handles: Handles,
     /// How many bytes this process has written since it last committed.
     declared: u64,
-    /// Whether this process has changed the draft since it last synced.
+    /// Whether this process has changed the draft since it last synced or [stored](Self::store_alone).
     is_unsynced: bool,
+    /// For what it had changed when it last stored.
+    awaits_sync: AwaitsSync,
+    /// The same, for the opens that it had when it made this one.
+    earlier: Vec<AwaitsSync>,
+    /// Whether the draft's other members have been told that the program is ending.
+    has_announced_end: bool,
     loss: Option<SheafError>,
 }
 
@@ -53,6 +66,7 @@ impl FileState {
         comm: Comm,
         name: &FileName,
         options: OpenOptions,
+        earlier: Vec<AwaitsSync>,
     ) -> Result<(SharedState, HandleId)> {
         let draft = OpenDraft::open(comm, name, options)?;
         let mut handles = Handles::new(comm.size);
@@ -63,7 +77,17 @@ impl FileState {
         let is_unsynced = options.flags.truncate;
         let state = Arc::new_cyclic(|own| {
             let own = own.clone();
-            Mutex::new(Self { own, draft, handles, declared: 0, is_unsynced, loss: None })
+            Mutex::new(Self {
+                own,
+                draft,
+                handles,
+                declared: 0,
+                is_unsynced,
+                awaits_sync: AwaitsSync::default(),
+                earlier,
+                has_announced_end: false,
+                loss: None,
+            })
         });
         state.lock().open_account();
         Ok((state, first))
@@ -125,18 +149,60 @@ impl FileState {
     }
 
     /// Puts this process's writes in the draft. An error is kept for the next call on the file.
-    pub(crate) fn store_alone(&mut self) {
+    pub(crate) fn store_alone(&mut self) -> AwaitsSync {
         if !self.draft.has_ended() {
             let stored = self.draft.store_all(Comm::ALONE);
             self.note_loss(stored).ok();
         }
+        if std::mem::take(&mut self.is_unsynced) {
+            // A new flag, since the opens that have the old one may not have seen these changes.
+            self.awaits_sync = Arc::new(AtomicBool::new(true));
+        }
+        self.awaits_sync.clone()
+    }
+
+    fn note_synced(&mut self) {
+        self.is_unsynced = false;
+        self.awaits_sync.store(false, Relaxed);
+        self.earlier.drain(..).for_each(|awaits_sync| awaits_sync.store(false, Relaxed));
+    }
+
+    fn has_unsynced(&self) -> bool {
+        self.is_unsynced || self.awaits_sync.load(Relaxed)
+    }
+
+    /// Tells the job's other opens of the file that the program is ending, and whether it has synced.
+    ///
+    /// The program calls this for all its handles, and only then closes each with
+    /// [`Closing::IfSynced`], once it [need not wait](Self::must_wait_to_end). So all the opens of a file
+    /// decide alike, and one that is not synced cannot fail a close that another process has yet to make.
+    pub fn announce_end(&mut self, comm: Comm) {
+        if self.has_announced_end || !self.draft.is_member() || !self.draft.is_whole(comm) {
+            return;
+        }
+        self.has_announced_end = true;
+        let is_unfinished = self.handles.has_uncommitted() && self.has_unsynced();
+        let stage = if comm.any(is_unfinished) { Stage::Unfinished } else { Stage::Finished };
+        if let Err(why) = self.draft.note_stage(comm, stage) {
+            // Otherwise the other opens would wait for this one for ever.
+            self.give_up(comm, why);
+        }
+    }
+
+    /// Whether another process still uses an open of the file. It is not collective: rank zero of
+    /// `comm` waits, and the other ranks wait for it in the close.
+    pub fn must_wait_to_end(&self, comm: Comm) -> bool {
+        // The close asks again, and reports any error.
+        comm.rank == 0
+            && self.draft.is_member()
+            && self.draft.has_member_at(Stage::InUse).unwrap_or(false)
     }
 
     /// As [`Self::publish`], for all the job's opens. Fails if any rank has ever lost a write.
     pub fn sync(&mut self, comm: Comm) -> Result<()> {
         comm.agree(self.check())?;
         let synced = self.draft.sync(comm);
-        self.note_loss(synced).inspect(|()| self.is_unsynced = false)
+        self.note_loss(synced).inspect(|()| self.note_synced())
     }
 
     /// The size of the file, as far as this process can see.
@@ -214,7 +280,7 @@ impl FileState {
         if commits && outcome.is_ok() {
             self.handles.note_commit(handle);
             self.declared = 0;
-            self.is_unsynced = false;
+            self.note_synced();
         }
         self.handles.remove(handle);
         self.release(comm);
@@ -223,12 +289,15 @@ impl FileState {
 
     /// Puts all that the ranks of `comm` have written in the draft, if it may be committed.
     fn store_for_commit(&mut self, comm: Comm, how: Closing) -> Result<()> {
-        let is_unfinished = how == Closing::IfSynced && self.is_unsynced;
-        let finished = match is_unfinished {
-            true => Err(Status::Unavailable.because("some writes were not synced")),
-            false => Ok(()),
-        };
-        comm.agree(self.check().and(finished))?;
+        comm.agree(self.check())?;
+        if how == Closing::IfSynced {
+            let unsynced = || Status::Unavailable.because("some writes were not synced");
+            comm.agree(if self.has_unsynced() { Err(unsynced()) } else { Ok(()) })?;
+            comm.lead(|| match self.draft.has_member_at(Stage::Unfinished)? {
+                true => Err(unsynced()),
+                false => Ok(()),
+            })?;
+        }
         self.draft.store_all(comm)
     }
 

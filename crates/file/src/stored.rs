@@ -8,7 +8,7 @@ use sheaf::drafts::{
 };
 use sheaf::drafts::{RunId, Segment, Session, decode, encode};
 use sheaf::{Rank, RankMemory, Status};
-use sheaf_core::draft::DraftRecord;
+use sheaf_core::draft::{DraftRecord, Stage};
 use sheaf_core::open_file::{RankHistory, WriteOrder, segments_in_order};
 
 use crate::Result;
@@ -142,6 +142,10 @@ impl StoredBytes {
     /// Fails if the open can no longer commit its draft to the file `name`.
     pub fn current(&self, name: &FileName) -> Result<DraftRecord> {
         self.session.wait(self.access.current(name))
+    }
+
+    pub fn note_stage(&self, stage: Stage) -> Result<()> {
+        self.session.wait(self.access.note_stage(stage))
     }
 
     fn refresh(&mut self) -> Result<()> {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
 use sheaf_core::draft::{
-    DraftBase, DraftRecord, DraftStart, FIRST_REVISION, JobDraft, Revision, given_up,
+    DraftBase, DraftRecord, DraftStart, FIRST_REVISION, JobDraft, Revision, Stage, given_up,
 };
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, Purpose};
@@ -122,6 +122,22 @@ impl Ledger {
             Ok(())
         };
         self.change_draft((owner, draft), &[], rule).await
+    }
+
+    /// Notes that `owner` has reached a `stage`.
+    pub async fn note_stage(
+        &self,
+        owner: AttemptId,
+        draft: RunId,
+        stage: Stage,
+    ) -> Result<(), SheafError> {
+        let rule = |transaction: &mut Transaction, file: &mut File| {
+            // If the catalog lost this, the other members would wait for `owner`, and it for itself.
+            transaction.needs = Some(Copies::Durable);
+            file.note_stage(owner.run, stage);
+            Ok(())
+        };
+        self.change_draft((owner, draft), &[], rule).await.map(drop)
     }
 
     /// Replaces the revision `old` with `new`, unless another has replaced it. Gives what the draft

@@ -1,7 +1,7 @@
 //! The part of the seam that keeps drafts. The rules of their records are in [`sheaf_core::draft`].
 
 use async_trait::async_trait;
-use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision};
+use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage};
 use sheaf_core::image::Part;
 use sheaf_core::{FileName, RunId, SheafError};
 use sheaf_net::InjectedBug;
@@ -52,6 +52,14 @@ pub trait Drafts: Send + Sync {
         file: &FileName,
         job: JobDraft,
     ) -> Result<Revision, SheafError>;
+
+    /// Notes that `owner` has reached a `stage`.
+    async fn note_stage(
+        &self,
+        owner: &Attempt<'_>,
+        draft: RunId,
+        stage: Stage,
+    ) -> Result<(), SheafError>;
 
     /// The record of a draft, if `owner` can still commit it to `file`.
     async fn current_draft(

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use sheaf_core::draft::{DraftRecord, JobDraft, Revision, given_up};
+use sheaf_core::draft::{DraftRecord, JobDraft, Revision, Stage, given_up};
 use sheaf_core::durable::FIRST_RANK_EPOCH;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Manifest, Part, Root, Segment};
@@ -195,6 +195,11 @@ impl DraftAccess {
     /// The newest revision of the `draft`.
     pub async fn newest(&self, draft: RunId, syncs: bool) -> Result<Revision, SheafError> {
         self.client.context.backend.newest_revision(&self.attempt(), draft, syncs).await
+    }
+
+    /// Tells the draft's other members that the open has reached a `stage`.
+    pub async fn note_stage(&self, stage: Stage) -> Result<(), SheafError> {
+        self.client.context.backend.note_stage(&self.attempt(), self.draft, stage).await
     }
 
     /// The draft's record, if the open can still commit it to `file`.

@@ -81,6 +81,11 @@ impl Handles {
         }
     }
 
+    /// Whether any change is not committed.
+    pub fn has_uncommitted(&self) -> bool {
+        self.is_commit_owed || self.open.iter().any(|handle| handle.has_uncommitted)
+    }
+
     /// Whether `id` has changed the file. If another handle's close has committed that, its own
     /// close commits nothing, but must fail if that checkpoint has been removed since.
     pub fn has_ever_changed(&self, id: HandleId) -> bool {

@@ -2,7 +2,7 @@
 
 use prost::Message;
 use sheaf_core::codec::Malformed;
-use sheaf_core::draft::{DraftBase, DraftMember, DraftRecord, MAX_MEMBERS};
+use sheaf_core::draft::{DraftBase, DraftMember, DraftRecord, MAX_MEMBERS, Stage};
 use sheaf_core::folder::{FilePolicy, Format};
 use sheaf_core::records::{ExpiredSeries, File, KeptCheckpoint, MAX_KEPT, MAX_SERIES};
 use sheaf_core::{Checkpoint, RunId};
@@ -54,11 +54,21 @@ struct MemberSchema {
     owner: u64,
     #[prost(uint64, tag = 2)]
     overlay: u64,
+    #[prost(bool, tag = 3)]
+    is_ending: bool,
+    /// It counts only if the member is ending.
+    #[prost(bool, tag = 4)]
+    is_unfinished: bool,
 }
 
 impl From<&DraftRecord> for DraftSchema {
     fn from(draft: &DraftRecord) -> Self {
-        let member = |it: &DraftMember| MemberSchema { owner: it.owner.0, overlay: it.overlay };
+        let member = |it: &DraftMember| MemberSchema {
+            owner: it.owner.0,
+            overlay: it.overlay,
+            is_ending: it.stage != Stage::InUse,
+            is_unfinished: it.stage == Stage::Unfinished,
+        };
         Self {
             base: draft.base.attempt.map(Into::into),
             base_number: draft.base.number.0,
@@ -74,8 +84,14 @@ impl TryFrom<DraftSchema> for DraftRecord {
     type Error = Malformed;
 
     fn try_from(draft: DraftSchema) -> Result<Self, Malformed> {
-        let member =
-            |MemberSchema { owner, overlay }| Ok(DraftMember { owner: RunId(owner), overlay });
+        let member = |it: MemberSchema| {
+            let stage = match (it.is_ending, it.is_unfinished) {
+                (false, _) => Stage::InUse,
+                (true, false) => Stage::Finished,
+                (true, true) => Stage::Unfinished,
+            };
+            Ok(DraftMember { owner: RunId(it.owner), overlay: it.overlay, stage })
+        };
         Ok(Self {
             base: DraftBase {
                 number: Checkpoint(draft.base_number),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sheaf_core::arrays::{Array, Contents, Element, Metadata, Order, Value};
 use sheaf_core::band::{Band, Member};
-use sheaf_core::draft::{DraftBase, DraftMember, DraftRecord};
+use sheaf_core::draft::{DraftBase, DraftMember, DraftRecord, Stage};
 use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
 use sheaf_core::folder::{Description, FilePolicy, Format};
 use sheaf_core::image::{
@@ -235,11 +235,19 @@ pub fn file_closed_thrice() -> File {
 
 pub fn draft_file() -> File {
     let members = [(u64::MAX - 1, 0), (77, 300)];
-    let members =
-        members.map(|(owner, overlay)| DraftMember { owner: RunId(owner), overlay }).into();
+    let member =
+        |(owner, overlay)| DraftMember { owner: RunId(owner), overlay, stage: Stage::InUse };
+    let members = members.map(member).into();
     let base = DraftBase { number: Checkpoint(63), attempt: Some(attempt(7)), closes: 3 };
     let draft = Some(DraftRecord { base, committed: Checkpoint(48), is_synced: true, members });
     File { draft, ..folder_file(Format::Segments) }
+}
+
+pub fn ending_draft_file() -> File {
+    let mut file = draft_file();
+    file.note_stage(RunId(u64::MAX - 1), Stage::Finished);
+    file.note_stage(RunId(77), Stage::Unfinished);
+    file
 }
 
 pub fn description() -> Description {

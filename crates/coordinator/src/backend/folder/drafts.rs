@@ -5,7 +5,7 @@
 
 use async_trait::async_trait;
 use sheaf_core::draft::{DraftBase, DraftOrigin, DraftRecord, DraftStart};
-use sheaf_core::draft::{JobDraft, Revision, given_up};
+use sheaf_core::draft::{JobDraft, Revision, Stage, given_up};
 use sheaf_core::folder::{Format, Found, record_of};
 use sheaf_core::image::{Part, Root};
 use sheaf_core::records::{File, KeptCheckpoint};
@@ -345,6 +345,20 @@ impl Drafts for InFolder {
                 Try::Unlinked(why) => retries.wait_or_fail(why).await?,
             }
         }
+    }
+
+    async fn note_stage(
+        &self,
+        owner: &Attempt<'_>,
+        draft: RunId,
+        stage: Stage,
+    ) -> Result<(), SheafError> {
+        let stored = self.draft_of(owner, draft).await?;
+        let rule = |record: &mut File| {
+            record.note_stage(owner.id.run, stage);
+            Ok(())
+        };
+        revision_of(owner, draft, owner.retrying(|| stored.update(rule)).await?.as_ref()).map(drop)
     }
 
     async fn current_draft(

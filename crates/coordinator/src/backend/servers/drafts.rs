@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use futures::FutureExt;
-use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision};
+use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage};
 use sheaf_core::image::{Manifest, Part, Root};
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
 use sheaf_core::{Boot, Checkpoint, FileName, Report, RunId, SheafError};
@@ -69,6 +69,15 @@ impl Drafts for OnServers {
         job: JobDraft,
     ) -> Result<Revision, SheafError> {
         owner.context.ledger.follow_draft(owner.id, file, job).await
+    }
+
+    async fn note_stage(
+        &self,
+        owner: &Attempt<'_>,
+        draft: RunId,
+        stage: Stage,
+    ) -> Result<(), SheafError> {
+        owner.context.ledger.note_stage(owner.id, draft, stage).await
     }
 
     async fn current_draft(
