@@ -71,3 +71,15 @@ All runs are in [results/mpiio-closes.txt](results/mpiio-closes.txt). The machin
 
 What only ordinary paths had needed is gone, and the closes, the bounds and the unpacked lines have added a little more than that.
 The engine is a crate of its own, and not a part of `sheaf`, so that a program which links the library does not get it.
+
+## What a review found
+
+| fault | what was done | what was not, and why |
+| --- | --- | --- |
+| A handle that shared an open kept its old revision, so an append overwrote committed bytes | it asks for the newest | |
+| A close with nothing left to commit succeeded after that commit had been removed | it is a conflict unless the draft's commit is still the newest | succeeding under another job's later commit: once ours has expired, that looks the same as a removal |
+| A handle that was never closed, and could never commit, failed all later opens | an open by the same ranks ends it | doing so for one rank of several: PnetCDF's second handle would then commit its part of the file alone. That open is refused |
+| With several opens, the first to reach `MPI_Finalize` either spoiled the draft or committed the others' unsynced writes | each notes in the draft whether it has synced, waits until none is in use, and then all decide alike | a barrier hangs if some ranks lack the library. Marking each open at its first write costs every rank a swap for each sync. Leaving the commit to the last member gives the others no result |
+| `SHEAF_FILES` split a file whose header was written by `fopen`, with a warning | the open is refused | |
+
+The simulator's `closes` scenarios still neither remove a file nor end a program. Only the MPI tests cover these.

@@ -41,12 +41,22 @@ class InSegments(Named, Rig):
         self.assertEqual((outcomes, list(self.dir.glob("rst_2*"))), ({"other"}, []))
         self.assertIn("is not in", said)
 
-    def test_an_ordinary_file_at_the_path_is_left_alone_and_the_open_is_refused(self):
-        (self.store / "rst_1").write_text("serial")
-        outcomes, said = self.write("store/rst_1")
-        self.assertEqual((outcomes, self.checkpoints()), ({"other"}, {}))
-        self.assertIn("use SHEAF_PATHS", said)
-        self.assertEqual((self.store / "rst_1").read_text(), "serial")
+    def test_an_open_is_refused_while_an_ordinary_file_is_at_the_path(self):
+        self.write("store/rst_1")
+        for name in ["rst_1", "rst_2"]:
+            (self.store / name).write_text("serial")
+            outcomes, said = self.write(f"store/{name}")
+            self.assertEqual(outcomes, {"other"})
+            self.assertIn("use SHEAF_PATHS", said)
+            self.assertEqual((self.store / name).read_text(), "serial")
+        self.assertEqual(self.checkpoints(), {"rst_1": [1]})
+
+    def test_a_flat_file_in_a_copy_of_its_folder_is_not_taken_for_an_ordinary_one(self):
+        self.write("store/rst_1", "env", "SHEAF_FORMAT=flat")
+        self.succeeds("cp", "-r", "store", "copy")
+        self.env["SHEAF_STORE"] = str(self.dir / "copy")
+        del self.env["SHEAF_FORMAT"]
+        self.assertEqual(self.write("copy/rst_1")[0], {"success"})
 
 
 class Flat(Rig):
