@@ -6,6 +6,8 @@
 //! Quotas count both bytes and files, so the reserve is many small files. They are only ever created
 //! and removed, never opened again, so that nothing which is planted among them can be harmed.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use sheaf_core::codec::scramble;
 use sheaf_core::folder::RESERVE_DIR;
 use sheaf_core::{SheafError, Status};
@@ -18,6 +20,14 @@ const FILES: usize = 64;
 const FILE_BYTES: u64 = 16 << 10;
 /// So many files are kept for the runs that have begun, and for removing checkpoints.
 const KEPT_FOR_RUNS: usize = FILES / 4;
+
+/// The paths of the reserve's files, in order.
+#[derive(Default)]
+struct Reserve {
+    whole: Vec<String>,
+    /// These hold less room than their names promise: a refill is under way, or was cut short.
+    short: Vec<String>,
+}
 
 impl Folder {
     /// Does `step`, and again with more room for as long as it lacks some and the reserve has any.
@@ -53,18 +63,39 @@ impl Folder {
 
     /// Whether a run that has yet to begin would find some reserve to use.
     pub(super) async fn has_reserve(&self) -> bool {
-        self.list(RESERVE_DIR).await.is_ok_and(|names| names.len() > KEPT_FOR_RUNS)
+        self.look_at_reserve().await.whole.len() > KEPT_FOR_RUNS
     }
 
-    /// Frees one file unless only `kept` are left, and says whether there was one to free.
+    /// Frees some room unless only `kept` whole files are left, and says whether there was any to free.
     async fn release(&self, kept: usize) -> bool {
-        let names = self.list(RESERVE_DIR).await.unwrap_or_default();
-        if names.len() <= kept {
-            return false;
+        let Reserve { whole, short } = self.look_at_reserve().await;
+        let mut has_freed = false;
+        for path in short {
+            has_freed |= self.files.remove(&path).await.is_ok();
         }
-        let name = &names[self.host.random() as usize % names.len()];
-        self.files.remove(&format!("{RESERVE_DIR}/{name}")).await.ok();
+        // All spare the same files, or runs that start at once would each take one of the last.
+        let spare = whole.get(kept..).unwrap_or_default();
+        if spare.is_empty() {
+            return has_freed;
+        }
+        self.files.remove(&spare[self.host.random() as usize % spare.len()]).await.ok();
         true
+    }
+
+    async fn look_at_reserve(&self) -> Reserve {
+        let mut names = self.list(RESERVE_DIR).await.unwrap_or_default();
+        names.sort();
+        let mut reserve = Reserve::default();
+        for name in names {
+            let path = format!("{RESERVE_DIR}/{name}");
+            match self.files.stamp(&path).await {
+                Ok(stamp) if stamp.length < FILE_BYTES => reserve.short.push(path),
+                Ok(_) => reserve.whole.push(path),
+                // Another has just released it.
+                Err(_) => {}
+            }
+        }
+        reserve
     }
 
     /// Takes back what room it can.
@@ -76,11 +107,20 @@ impl Folder {
         // Zeros would take no room on a file system that compresses.
         let noise =
             Vec::from_iter((0..FILE_BYTES / 8).flat_map(|word| scramble(word).to_le_bytes()));
+        let is_full = AtomicBool::new(false);
         let create = async |name: String| {
+            if is_full.load(Relaxed) {
+                return Ok(());
+            }
             let path = format!("{RESERVE_DIR}/{name}");
             let written = self.files.write_unsynced(&path, noise.clone()).await;
             if written.as_ref().is_err_and(sheaf_net::is_full) {
+                is_full.store(true, Relaxed);
                 self.files.remove(&path).await.ok();
+            }
+            // An error would drop the other writes before they have removed their empty files.
+            if is_full.load(Relaxed) {
+                return Ok(());
             }
             written.map_err(self.cannot("write", &path))
         };

@@ -2,6 +2,7 @@
 
 mod changes;
 mod objects;
+mod reserve;
 mod sweeping;
 
 use std::collections::BTreeSet;
