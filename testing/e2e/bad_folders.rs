@@ -314,6 +314,33 @@ fn full_for_longer_than_the_reserve_lasts() {
     });
 }
 
+/// Each job tries to refill the reserve, and an empty file would keep its name from being refilled.
+#[test]
+fn jobs_in_a_full_folder_leave_room_for_rm_and_no_empty_files_in_the_reserve() {
+    on_tmpfs(96 * MIB, || {
+        let (setup, layout) = (Setup::new(Format::Segments), whole(4096, 1));
+        let image = setup.rig.save_whole("f", 1, 4096);
+        let lengths = || {
+            let files = fs::read_dir(setup.rig.store().join(".sheaf/reserve")).unwrap();
+            Vec::from_iter(files.map(|file| file.unwrap().metadata().unwrap().len()))
+        };
+        let full_length = lengths()[0];
+        for _ in 0..100 {
+            fill_disk(&setup.rig);
+            setup.rig.load("f", None, &layout, &image).unwrap();
+            let left = lengths();
+            assert!(left.iter().all(|length| *length == full_length), "{left:?}");
+        }
+        // Jobs of several ranks are now refused, which must cost nothing.
+        let left = lengths().len();
+        fill_disk(&setup.rig);
+        setup.assert_cannot_join(6, "No space left");
+        assert_eq!(lengths().len(), left);
+        fill_disk(&setup.rig);
+        succeeds(&mut setup.sheaf("rm f"));
+    });
+}
+
 #[test]
 fn not_shared() {
     let setup = Setup::new(Format::Segments);

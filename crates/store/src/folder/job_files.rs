@@ -12,7 +12,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::digest::Digest;
-use sheaf_core::folder::{JOBS_DIR, OWN_DIR};
+use sheaf_core::folder::{JOBS_DIR, OWN_DIR, run_dir};
 use sheaf_core::{RunId, SheafError, Status};
 use sheaf_net::{Host, Secret, file_error, if_present, is_full};
 
@@ -82,7 +82,15 @@ impl JobFiles {
     pub async fn publish(&self, file: &JobFile) -> Result<String, SheafError> {
         let write =
             async || self.link_new(&self.job, encode(file)).await.map_err(|it| self.io_error(&it));
-        self.folder.with_room(&write).await
+        let written = self.folder.with_room_to_start(&write).await;
+        // A job whose run was refused also publishes, and a series of those would use up all the reserve.
+        let has_begun = async || self.folder.exists(&run_dir(file.run)).await.unwrap_or(false);
+        match written {
+            Err(error) if error.status == Status::NoSpace && has_begun().await => {
+                self.folder.with_room(&write).await
+            }
+            written => written,
+        }
     }
 
     /// Whether a file that was published is known to have been removed.
