@@ -60,6 +60,21 @@ then exits leaves a record of about 130 bytes. The copies had 64 KiB to spare, a
 | a reserve in proportion to the copy | the copy is small until the jobs crash |
 | **set aside 1/64 of what the server stores, up to 8 MiB** | the more there is to remove, the more room. The limit moves to about 30,000 jobs; the embedded catalog has one too |
 
+## A folder's reserve that was only names
+
+A folder keeps a quarter of its 64 reserve files from new jobs, for `sheaf rm`. That was a count of names. In a full folder a refill's
+first error dropped its other writes, after they had made their files and before they could remove them. After 100 jobs the last 16 names
+had between none and two whole files, and `sheaf rm` failed in about one run of three on a busy machine.
+
+| option | why not, or why |
+| --- | --- |
+| write under a private name, and rename | more calls in every folder, and a power cut can still leave an unsynced file empty |
+| only let each write clear up | done, but a job may be killed in a refill, and others count a file that is still being written |
+| **count only files of full length, and remove the rest** | up to 64 `stat`s for each release, and none in a folder that has room |
+
+The same quarter leaked in two more ways. Jobs that started at once each saw a file to spare, and took different ones: all now spare the same 16.
+And a job of several ranks whose run had been refused still took a file in order to leave its address.
+
 ## Wrong guesses
 
 - That a reserve of 2 GiB is nothing on a large disk. On a busy development machine it refused saves of a few
