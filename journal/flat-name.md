@@ -7,7 +7,7 @@ save then destroyed the user's own file of that name. [Review 7](review-7.md) fo
 file, and only for mixed formats. They still lost a file beside a lone flat checkpoint, and a copy that had been edited between those places.
 
 The opposite case looks the same. After the newest directory is removed by hand, `DIR/FILE` is Sheaf's, and matches nothing that is kept. A save
-must replace it. A restart should too, and did not, so other programs went on reading the checkpoint that had been removed.
+must replace it. A restart must not: the directory may have been lost by accident, and then the file is the last copy.
 
 ## The rule
 
@@ -22,10 +22,21 @@ has all the bytes of one, or carries a mark. The options for that third kind wer
 | move an unknown file aside, and save | loses nothing, but a user's file would change its name, and each going back would leave an image behind |
 | **an extended attribute on the image** | chosen. It is set before the commit, and needs no sync, no name and no tidying |
 
-`cp -a` copies a mark, so it must say more than "Sheaf wrote this" (`core/folder/mark.rs`). It names the inode and the time of the last write,
-so that an edited copy fails. It names its `FILE.sheaf`, its own save and its base, so that another run's image fails.
+`cp -a` copies a mark, so it must say more than "Sheaf wrote this" (`core/folder/mark.rs`).
 
-The usual save looks at two inodes, as it used to look at one name. Marking takes five more calls, beside the writing of the description. That was not timed.
+| it names | so that |
+| --- | --- |
+| the time of the last write, and the length | an edited file fails |
+| its own save | it is known while its checkpoint is kept, even if the image is lost |
+| its `FILE.sheaf`, and up to 31 checkpoints that were kept then | it is known as a successor of the newest that is left. A fork's image fails, and so does one that has expired |
+| the inode that was `DIR/FILE` then | a replacement that a crash has cut short can be finished, even if the older directory has gone |
+
+A number alone would not show a successor, since numbers are used again after going back.
+
+A job that only reads replaces the file only if it is missing, is a link to an older image that is kept, or is what the newest was saved to replace.
+
+The usual save looks at two inodes, as it used to look at one name. Marking also lists `FILE.sheaf` and reads the kept descriptions, 32 at most, beside the
+writing of its own. That was not timed.
 
 ## What went wrong on the way
 
@@ -33,16 +44,23 @@ The usual save looks at two inodes, as it used to look at one name. Marking take
 - One seed of `flat` in 1,000 hung. A rival replaced the file between two looks, and the save began to compare 40 TB of holes. It now looks
   again before it compares, and skips holes.
 
-The simulator no longer excuses a flat file that stays at a removed or damaged checkpoint after a restart. It lets a job take the file back
-only as far as a person has gone back. Its folder always has marks, and is never a copy, so `testing/e2e/flat_name.rs` tests the rest.
+- **We let a restart take the file back**, so that other programs would not go on reading a checkpoint that had been removed, and we loosened two of the
+  simulator's rules to allow it. That took the absence of a directory for evidence, and a purge leaves the same absence. A review then had a job that only
+  reads destroy the last copy of a confirmed checkpoint. Both rules are back as they were. Having to loosen them should have stopped us.
+- The first mark vouched for any image that had ever been saved here, for a fork's image by its base, and for an edited one by its inode. Each of
+  those cost a person's file.
+
+The simulator's folder always has marks and is never a copy, and nobody puts files back in it, so `testing/e2e/flat_name.rs` tests the rest.
 
 ## What is left
 
 Each of these is refused, although the file was Sheaf's. Deleting `DIR/FILE` cures it.
 
 - The newest directory or image has gone, and there is no mark: the file system has no extended attributes, or the folder was copied without them.
-- A folder is copied by `cp -a`, and two or more of its newest directories are removed before any save there.
+- The newest directory or image has gone, and the file's time has changed, by `touch` or by a replaced writer that was late. That looks like an edit.
+- A folder is copied by `cp -a`, and its newest directory is removed before any save there. That looks like a fork.
+- More than 31 of the newest directories are removed by hand.
 - A copy that was taken under a running job has a `DIR/FILE` whose checkpoint it lacks.
 
-The first save in a copy without links or marks reads the file and an image, in one process. And a file that is overwritten in place is
-still the image, so it is replaced.
+The first save in a copy without links or marks reads the file and an image, in one process. And a file that is overwritten in place
+while its checkpoint is kept is still the image, so a save replaces it.

@@ -165,4 +165,4 @@ A directory with neither a description nor an image now counts as `segments`. Th
 Its first version listed every directory at each removal. That shifted the simulator's seeds, and `NoTurn` then showed only as a leftover file, which failed
 the test of injected bugs. The listing is now made only if a description is damaged. So that test catches `NoTurn` in `flat` by a thin margin.
 
-What was left of 14, and of going back by hand, was then fixed by [asking for evidence](flat-name.md). `--scenario late-restart` now catches `NoTurn` in every seed.
+What was left of 14 was then fixed by [asking for evidence](flat-name.md). `--scenario late-restart` now catches `NoTurn` in every seed.

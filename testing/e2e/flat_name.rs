@@ -117,27 +117,102 @@ fn a_copy_can_be_saved_to_if_a_job_died_between_its_commit_and_the_replacement()
 }
 
 #[test]
-fn a_restart_does_not_take_a_flat_file_back_to_an_image_that_is_cut_short() {
+fn a_restart_does_not_put_an_image_that_is_cut_short_in_the_place_of_a_whole_one() {
     let rig = rig(Format::Flat);
     let first = rig.save_whole("f", 1, SIZE);
     let second = rig.save_whole("f", 2, SIZE);
-    shell(&rig, "rm -r store/f.sheaf/2; truncate -s -1 store/f.sheaf/1/*-0-0");
-    rig.load("f", None, &vec![vec![piece(0, 100)]], &first).unwrap();
-    same_bytes(&shown(&rig), &second.bytes);
+    shell(&rig, "ln -f store/f.sheaf/1/*-0-0 store/f; truncate -s -1 store/f.sheaf/2/*-0-0");
+    rig.load("f", None, &vec![vec![piece(0, 100)]], &second).unwrap();
+    same_bytes(&shown(&rig), &first.bytes);
 }
 
 #[test]
-fn after_going_back_by_hand_a_restart_or_a_save_takes_the_flat_file_back_too() {
-    for is_restart in [true, false] {
+fn a_restart_leaves_the_flat_file_and_warns_if_the_newest_directory_is_lost() {
+    let purge = "find store/f.sheaf/2 -type f -delete; find store/f.sheaf -type d -empty -delete";
+    for loss in ["rm -r store/f.sheaf/2", purge] {
+        let rig = rig(Format::Flat);
+        (1..=2).for_each(|_| _ = Restart::new(&rig).run());
+        assert_eq!(Restart::new(&rig).only_read(), "from 2\n");
+        shell(&rig, loss);
+        let log = Restart::new(&rig).only_read();
+        same_bytes(&shown(&rig), &Restart::image(2).bytes);
+        mentions(&log, &["from 1", "`sheaf rm f --after 1`", "`sheaf import "]);
+
+        succeeds(&mut rig.sheaf("import store/f f"));
+        assert_eq!(Restart::new(&rig).only_read(), "from 2\n");
+    }
+}
+
+#[test]
+fn after_going_back_by_hand_it_takes_a_save_or_sheaf_rm_to_replace_the_flat_file() {
+    for is_save in [true, false] {
         let rig = Rig::folder_keeping(Format::Flat, 3);
         let [first, _, third] = save_three(&rig);
-        shell(&rig, "rm -r store/f.sheaf/20 store/f.sheaf/30 store/.sheaf; touch store/f");
+        shell(&rig, "rm -r store/f.sheaf/20 store/f.sheaf/30 store/.sheaf");
         leaving_alone(&rig.store(), || succeeds(&mut rig.sheaf("verify f")));
+        load_numbered(&rig, &first).unwrap();
         same_bytes(&shown(&rig), &third.bytes);
-        let newest = match is_restart {
-            true => load_numbered(&rig, &first).map(|_| first).unwrap(),
-            false => update(&rig, &first, 15),
+        let newest = if is_save {
+            update(&rig, &first, 15)
+        } else {
+            succeeds(&mut rig.sheaf("rm f --after 10"));
+            first
         };
         same_bytes(&shown(&rig), &newest.bytes);
     }
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build has traps")]
+fn a_restart_finishes_a_replacement_although_the_older_image_has_gone() {
+    let rig = Rig::folder_keeping(Format::Flat, 1);
+    Restart::new(&rig).run();
+    drop(Restart::new(&rig).stopped_at("Publishing"));
+    shell(&rig, "rm -r store/f.sheaf/1 store/.sheaf");
+    same_bytes(&shown(&rig), &Restart::image(1).bytes);
+    assert_eq!(Restart::new(&rig).only_read(), "from 2\n");
+    same_bytes(&shown(&rig), &Restart::image(2).bytes);
+}
+
+#[test]
+fn an_image_that_has_expired_is_spared_if_it_is_put_back() {
+    for keep_it in ["mv store/f precious", "cp -a store/f precious"] {
+        let rig = rig(Format::Flat);
+        rig.save_whole("f", 1, SIZE);
+        shell(&rig, keep_it);
+        let [.., newest] = [2, 3, 4].map(|number| rig.save_whole("f", number, SIZE));
+        shell(&rig, "mv precious store/f");
+        is_spared(&rig, &newest);
+    }
+}
+
+#[test]
+fn an_image_from_before_going_back_is_spared_if_it_is_put_back() {
+    let rig = Rig::folder_keeping(Format::Flat, 3);
+    save_three(&rig);
+    shell(&rig, "mv store/f precious");
+    succeeds(&mut rig.sheaf("rm f --after 10"));
+    let newest = rig.save_whole("f", 20, SIZE - 1);
+    shell(&rig, "mv precious store/f");
+    is_spared(&rig, &newest);
+}
+
+#[test]
+fn the_result_of_a_fork_is_spared() {
+    let rig = rig(Format::Flat);
+    let first = rig.save_whole("f", 1, SIZE);
+    let fork = copy_of(&rig);
+    fork.save_whole("f", 2, SIZE);
+    shell(&rig, &format!("mv {}/f store/f", fork.store().display()));
+    is_spared(&rig, &first);
+}
+
+#[test]
+fn an_image_is_spared_if_it_was_edited_after_its_directory_had_gone() {
+    let rig = rig(Format::Flat);
+    let first = rig.save_whole("f", 1, SIZE);
+    rig.save_whole("f", 2, SIZE);
+    shell(&rig, "rm -r store/f.sheaf/2");
+    flip_bit(&rig.store().join("f"), 5);
+    is_spared(&rig, &first);
 }

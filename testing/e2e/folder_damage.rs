@@ -313,7 +313,7 @@ fn a_file_remembers_that_it_is_flat_after_its_newest_directory_is_removed() {
     let flat = rig(Format::Flat);
     (1..=2).for_each(|number| _ = flat.save_whole("f", number, SIZE));
     let rig = rig(Format::Segments);
-    shell(&rig, &format!("cp -a {}/. store; rm -r store/f.sheaf/2", flat.store().display()));
+    shell(&rig, &format!("mv {}/* store; rm -r store/f.sheaf/2", flat.store().display()));
     rig.save_whole("f", 2, 1000);
     assert_eq!(fs::metadata(rig.store().join("f")).unwrap().len(), 1000);
 }

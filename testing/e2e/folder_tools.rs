@@ -152,6 +152,13 @@ impl Restart {
         succeeds(self.0.args(["-c", "exec ./program"])).trim_end().to_owned()
     }
 
+    /// Lets it only read, and gives its line and its warnings.
+    #[track_caller]
+    pub fn only_read(self) -> String {
+        let mut reader = self.env("ONLY_READ", "1").env("SHEAF_LOG", "warn");
+        succeeds(reader.0.args(["-c", "exec ./program 2>&1"]))
+    }
+
     /// Starts it, and waits until it has stopped at `step`.
     pub fn stopped_at(mut self, step: &str) -> Stopped {
         let script = format!("echo stop > $$.{step}; exec ./program");

@@ -126,10 +126,10 @@ fn removing_the_newest_directories_by_hand_goes_back_too() {
         shell(&rig, "rm -r store/f.sheaf/20 store/f.sheaf/30");
         assert_eq!(rig.load("f", None, &whole(SIZE, 3), &first).unwrap().checkpoint.0, 10);
         refused(load_numbered(&rig, &second), Status::NotCommitted);
-        let copy = copy_of(&rig);
-        succeeds(&mut copy.sheaf("rm f --after 10"));
-        copy.expect("f", &first);
         rig.expect("f", &update(&rig, &first, 15));
+        shell(&rig, "rm -r store/f.sheaf/15");
+        succeeds(&mut rig.sheaf("rm f --after 10"));
+        rig.expect("f", &first);
     });
 }
 

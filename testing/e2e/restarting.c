@@ -1,6 +1,7 @@
 /* Joins, restarts from the newest checkpoint of "f" if there is one, and saves the next. Every rank
  * prints one line: how far it came, with the status and the message of the call that failed.
- * With ONE_PIECE set it saves only its first piece, and inherits the rest. */
+ * With ONE_PIECE set it saves only its first piece, and inherits the rest.
+ * With ONLY_READ set it saves nothing. */
 #include <sheaf.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -31,6 +32,8 @@ int main(void) {
         printf("read %d: %s\n", status, sheaf_last_error());
     } else if (memcmp(state, expected, length) != 0) {
         printf("wrong bytes\n");
+    } else if (getenv("ONLY_READ")) {
+        printf("from %d\n", (int)number);
     } else {
         memset(state, (int)number + 1, length);
         if (getenv("ONE_PIECE")) count = 1;

@@ -3,13 +3,11 @@
 //! A mark is a list of facts, each stored as a short digest. A reader works out a fact for itself,
 //! and looks for it. So a mark that is missing, damaged or of another version shows nothing.
 //!
-//! Marks are copied with their files, to other runs too. So a mark counts only if it shows both:
-//!
-//! 1. The file is the image itself, or a copy that has not been written to since.
-//! 2. The image belongs with the checkpoints that are here now.
+//! Marks are copied with their files, to other runs too, and people edit those files and move them
+//! back. So it is never enough that Sheaf once wrote a file.
 
-use crate::AttemptId;
 use crate::digest::Digest;
+use crate::{AttemptId, Checkpoint};
 
 /// What a file system says of a file or a directory, without reading it. Times are in nanoseconds.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -31,26 +29,35 @@ impl Stamp {
     }
 }
 
+/// The [identity](super::Found::identity) of a checkpoint's directory.
+type Identity = (Checkpoint, Option<AttemptId>);
+
 #[derive(Clone, Copy)]
 enum Fact {
-    /// It is this file. That stays true if a replaced writer is late, or somebody runs `touch`.
-    File(Stamp),
-    /// It was finished at this time. That stays true of a copy by `cp -a`.
+    /// It was finished at this time. That stays true of a copy by `cp -a`, and of no edited file.
     Finished(Stamp),
     SavedBy(AttemptId),
-    BasedOn(AttemptId),
     /// It was saved to the `FILE.sheaf` that has this stamp.
     SavedTo(Stamp),
+    /// This checkpoint was kept when it was saved.
+    Follows(AttemptId),
+    /// It has this number, or follows a directory that had.
+    Reaches(Checkpoint),
+    /// This very file was `DIR/FILE` when it was saved.
+    Replaces(Stamp),
 }
 
 impl Fact {
     fn digest(self) -> [u8; 8] {
         let text = match self {
-            Self::File(it) => format!("file {} {} {}", it.inode, it.born, it.length),
             Self::Finished(it) => format!("finished {} {}", it.modified, it.length),
             Self::SavedBy(attempt) => format!("saved by {attempt}"),
-            Self::BasedOn(attempt) => format!("based on {attempt}"),
             Self::SavedTo(it) => format!("saved to {} {}", it.inode, it.born),
+            Self::Follows(attempt) => format!("follows {attempt}"),
+            Self::Reaches(number) => format!("reaches {number}"),
+            Self::Replaces(it) => {
+                format!("replaces {} {} {} {}", it.inode, it.born, it.modified, it.length)
+            }
         };
         Digest::of_bytes(text.as_bytes()).short()
     }
@@ -61,11 +68,18 @@ impl Fact {
 pub struct Mark(pub Vec<u8>);
 
 impl Mark {
-    /// The mark for a finished `image`, whose `home` is its `FILE.sheaf`.
-    pub fn new(image: Stamp, home: Stamp, saved_by: AttemptId, base: Option<AttemptId>) -> Self {
-        let mut facts = vec![Fact::File(image), Fact::Finished(image), Fact::SavedTo(home)];
-        facts.push(Fact::SavedBy(saved_by));
-        facts.extend(base.map(Fact::BasedOn));
+    /// How many directories a mark names at most, its own included. An attribute has little room.
+    pub const MOST_NAMED: usize = 32;
+
+    /// The mark for a finished `image`, whose `home` is its `FILE.sheaf`. It `replaces` what is now
+    /// `DIR/FILE`. Its `line` is the directories that are kept, the oldest first, and then its own.
+    pub fn new(image: Stamp, home: Stamp, replaces: Option<Stamp>, line: &[Identity]) -> Self {
+        let mut facts = vec![Fact::Finished(image), Fact::SavedTo(home)];
+        facts.extend(replaces.map(Fact::Replaces));
+        for (age, &(number, attempt)) in line.iter().rev().take(Self::MOST_NAMED).enumerate() {
+            facts.push(Fact::Reaches(number));
+            facts.extend(attempt.map(if age == 0 { Fact::SavedBy } else { Fact::Follows }));
+        }
         Self(facts.into_iter().flat_map(Fact::digest).collect())
     }
 
@@ -73,16 +87,25 @@ impl Mark {
         self.0.as_chunks().0.contains(&fact.digest())
     }
 
-    /// Whether the marked `file` is an image that belongs with the checkpoints `kept` in `home`.
-    pub fn vouches_for(&self, file: Stamp, home: Stamp, kept: &[AttemptId]) -> bool {
-        let is_image = self.has(Fact::File(file)) || self.has(Fact::Finished(file));
-        let is_related = |&kept: &AttemptId| self.is_of(kept) || self.has(Fact::BasedOn(kept));
-        is_image && (self.has(Fact::SavedTo(home)) || kept.iter().any(is_related))
+    /// Whether the marked `file` is the image of this `attempt`, unchanged.
+    pub fn is_image_of(&self, file: Stamp, attempt: AttemptId) -> bool {
+        self.has(Fact::Finished(file)) && self.has(Fact::SavedBy(attempt))
     }
 
-    /// Whether it was made for the image of this `attempt`.
-    pub fn is_of(&self, attempt: AttemptId) -> bool {
-        self.has(Fact::SavedBy(attempt))
+    /// Whether the marked `file` is unchanged, and was saved to `home` after what is now its `newest`
+    /// directory. If that has lost its description, the file may also be its own image.
+    pub fn is_successor(&self, file: Stamp, home: Stamp, newest: Identity) -> bool {
+        let follows = match newest {
+            // A number may have been used again since, so it counts only for want of an attempt.
+            (_, Some(attempt)) => Fact::Follows(attempt),
+            (number, None) => Fact::Reaches(number),
+        };
+        self.has(Fact::Finished(file)) && self.has(Fact::SavedTo(home)) && self.has(follows)
+    }
+
+    /// Whether the marked image was saved to take the place of `file`, as that is now.
+    pub fn replaces(&self, file: Stamp) -> bool {
+        self.has(Fact::Replaces(file))
     }
 }
 
@@ -92,41 +115,51 @@ mod tests {
     use crate::{Call, RunId};
 
     const IMAGE: Stamp = Stamp { inode: 7, born: 100, length: 4096, modified: 200 };
+    const BEFORE: Stamp = Stamp { inode: 6, born: 70, length: 512, modified: 80 };
     const HOME: Stamp = Stamp { inode: 3, born: 50, length: 0, modified: 60 };
 
     fn attempt(call: u64) -> AttemptId {
         AttemptId { run: RunId(0xabc), call: Call(call) }
     }
 
+    fn saved(number: u64) -> Identity {
+        (Checkpoint(number), Some(attempt(number)))
+    }
+
     fn mark() -> Mark {
-        Mark::new(IMAGE, HOME, attempt(3), Some(attempt(2)))
+        Mark::new(IMAGE, HOME, Some(BEFORE), &[saved(2), saved(3)])
     }
 
     #[test]
-    fn a_copy_is_vouched_for_only_until_it_is_written_to() {
-        let copy = Stamp { born: 300, ..IMAGE };
-        assert!(mark().vouches_for(copy, HOME, &[]));
-        assert!(!mark().vouches_for(Stamp { modified: 400, ..copy }, HOME, &[]));
-        assert!(mark().vouches_for(Stamp { modified: 400, ..IMAGE }, HOME, &[]));
-        assert!(!mark().vouches_for(Stamp { length: 4097, ..IMAGE }, HOME, &[]));
+    fn a_file_is_known_only_until_it_is_written_to() {
+        assert!(mark().is_image_of(Stamp { born: 300, ..IMAGE }, attempt(3)));
+        let edited = Stamp { modified: 400, ..IMAGE };
+        assert!(!mark().is_image_of(edited, attempt(3)));
+        assert!(!mark().is_successor(edited, HOME, saved(2)));
+        assert!(mark().replaces(BEFORE));
+        assert!(!mark().replaces(Stamp { modified: 400, ..BEFORE }));
     }
 
     #[test]
-    fn in_another_folder_it_takes_its_own_checkpoint_or_its_base() {
-        let elsewhere = Stamp { inode: 4, ..HOME };
-        for (kept, is_vouched_for) in [(1, false), (2, true), (3, true)] {
-            assert_eq!(mark().vouches_for(IMAGE, elsewhere, &[attempt(kept)]), is_vouched_for);
-        }
+    fn a_successor_follows_the_newest_checkpoint_of_its_own_home() {
+        assert!(mark().is_successor(IMAGE, HOME, saved(2)));
+        assert!(!mark().is_successor(IMAGE, Stamp { inode: 4, ..HOME }, saved(2)));
+        assert!(!mark().is_successor(IMAGE, HOME, saved(4)));
+        assert!(!mark().is_successor(IMAGE, HOME, (Checkpoint(2), Some(attempt(9)))));
+        assert!(mark().is_successor(IMAGE, HOME, (Checkpoint(3), None)));
+        assert!(!mark().is_successor(IMAGE, HOME, (Checkpoint(4), None)));
     }
 
     #[test]
     fn marks_that_are_stored_keep_their_meaning() {
         let facts = [
-            "file 7 100 4096",
             "finished 200 4096",
             "saved to 3 50",
+            "replaces 6 70 80 512",
+            "reaches 3",
             "saved by 0000000000000abc-3",
-            "based on 0000000000000abc-2",
+            "reaches 2",
+            "follows 0000000000000abc-2",
         ];
         let digests = facts.map(|fact| blake3::hash(fact.as_bytes()).as_bytes()[..8].to_vec());
         assert_eq!(mark().0, digests.concat());

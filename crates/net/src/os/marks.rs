@@ -10,7 +10,7 @@ use super::beneath::Dir;
 
 const ATTRIBUTE: &str = "user.sheaf";
 /// A longer value is not one of Sheaf's.
-const LONGEST: usize = 256;
+const LONGEST: usize = 1024;
 
 /// The ways in which a file system says that it keeps no such attribute, or not for this file.
 const REFUSALS: [Errno; 8] = [

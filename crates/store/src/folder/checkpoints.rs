@@ -161,6 +161,14 @@ impl Checkpoints {
         self.get_even_if_closed(number).await?.map(Some).ok_or(denied)
     }
 
+    /// The `count` newest directories, the oldest first, in the manner of [`Self::get_even_if_closed`].
+    pub(super) async fn latest(&self, count: usize) -> Result<Vec<Found>, SheafError> {
+        let numbers = self.numbers().await?;
+        let latest = numbers[numbers.len().saturating_sub(count)..].to_vec();
+        let found = for_all(latest, async |number| self.get_even_if_closed(number).await).await?;
+        Ok(found.into_iter().flatten().collect())
+    }
+
     /// The record of the file, with every checkpoint that it has.
     pub async fn record(&self) -> Result<File, SheafError> {
         let Some(mut newest) = self.newest_even_if_closed().await? else {

@@ -144,19 +144,22 @@ impl Change {
         folder.rename_once(&private, &format!("{dir}/{ARRAYS_AFTER}")).await
     }
 
-    /// Whether the flat file or its list is not that of the `newest` checkpoint, and can be replaced.
+    /// Whether the flat file or its list is behind the `newest` checkpoint, so that a job that only reads
+    /// may replace it. Any other file may be the last copy of something.
     pub(super) async fn is_out_of_date(&self, newest: &KeptCheckpoint) -> Result<bool, SheafError> {
         let Some(stamp) = self.target_stamp().await? else { return Ok(true) };
-        if self.is_linked_to(&object_path(&newest.root.dir, flat_image(newest.attempt))).await? {
+        let image = object_path(&newest.root.dir, flat_image(newest.attempt));
+        if self.is_linked_to(&image).await? {
             let shown = self.shown_list().await?;
             return Ok(arrays::replacements(shown.as_deref(), &newest.arrays).after.is_some());
         }
-        // A copy of the newest image is up to date, and may be better than an image that has rotted.
-        if self.target_mark().await?.is_of(newest.attempt) {
-            return Ok(false);
-        }
         // No bytes are compared, or every restart in a copy of a folder would read them twice more.
-        self.is_known_image(stamp).await
+        let images = self.checkpoints.images().await?;
+        if images.last() == Some(&image) && self.leads_up_to(&images, stamp).await? {
+            return Ok(true);
+        }
+        self.warn_if_successor(stamp, newest).await?;
+        Ok(false)
     }
 
     /// Renames whatever is still staged, and makes that durable.

@@ -6,14 +6,18 @@
 //! | `DIR/FILE` | as after |
 //! | --- | --- |
 //! | is a link to a kept image | any save, and a crash between a commit and the replacement |
-//! | has a [`Mark`] that vouches for it | the loss of its image, or the removal of its directory by hand |
+//! | is what the newest image's [`Mark`] says that it replaces | such a crash, if the older image has gone |
+//! | is unchanged, and marked as a kept image | the loss of that image |
+//! | is unchanged, and marked as a successor of the newest | the removal of the newest directories by hand |
 //! | has every byte of a kept image | `cp -r` or `rsync` of the folder |
+//!
+//! A job that only reads acts on the first two alone, and only to bring the file forward.
 
 use std::io::{self, ErrorKind};
 
 use futures::future::try_join;
 use sheaf_core::extents::Extents;
-use sheaf_core::folder::{Format, Mark, Stamp, flat_image, object_path, parse_object};
+use sheaf_core::folder::{Description, Format, Found, Mark, Stamp, flat_image, object_path};
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{ByteRange, FileName, SheafError, Status};
 use sheaf_net::{Buffer, FileKind, OpenFile, OpenMode, parent_dir};
@@ -54,6 +58,7 @@ impl Folder {
                 self.files.kind(&image).await.map_err(self.files.error("look at", &image))?;
             kind == FileKind::File(newest.size)
         } else {
+            change.warn_if_successor(stamp, newest).await?;
             change.is_known_image(stamp).await?
         };
         if is_unchanged {
@@ -106,9 +111,9 @@ impl Folder {
 }
 
 impl Save {
-    /// Marks the image, which must be finished, if the `format` has one. `FILE.sheaf` must exist.
-    pub(super) async fn mark_image(&self, format: Format) -> Result<(), SheafError> {
-        if format != Format::Flat {
+    /// Marks the image, which must be finished, if the format has one. `FILE.sheaf` must exist.
+    pub(super) async fn mark_image(&self, description: &Description) -> Result<(), SheafError> {
+        if description.policy.format != Format::Flat {
             return Ok(());
         }
         let Change { folder, checkpoints, ticket, .. } = &self.change;
@@ -117,8 +122,11 @@ impl Save {
         let Some((stamp, home)) = stamp.zip(home) else {
             return Err(folder.write_error("mark", &image, &ErrorKind::NotFound.into()));
         };
-        let base = self.base.and_then(|(_, saved_by)| saved_by);
-        let Mark(mark) = Mark::new(stamp, home, ticket.attempt, base);
+        let kept = checkpoints.latest(Mark::MOST_NAMED);
+        let (kept, replaces) = try_join(kept, self.change.target_stamp()).await?;
+        let mut line = Vec::from_iter(kept.iter().map(Found::identity));
+        line.push((description.checkpoint.number, Some(ticket.attempt)));
+        let Mark(mark) = Mark::new(stamp, home, replaces, &line);
         folder.files.set_mark(&image, mark).await.map_err(folder.cannot("mark", &image))
     }
 
@@ -175,10 +183,10 @@ impl Change {
         self.folder.stamp(self.target()).await
     }
 
-    pub(super) async fn target_mark(&self) -> Result<Mark, SheafError> {
+    async fn mark_on(&self, path: &str) -> Result<Mark, SheafError> {
         let files = &self.folder.files;
-        let mark = files.mark(self.target()).await.map(Mark);
-        unless_unreadable(mark.map_err(files.error("look at", self.target())))
+        let mark = unless_absent(files.mark(path).await).map(|it| Mark(it.unwrap_or_default()));
+        unless_unreadable(mark.map_err(files.error("look at", path)))
     }
 
     pub(super) async fn is_linked_to(&self, image: &str) -> Result<bool, SheafError> {
@@ -188,20 +196,59 @@ impl Change {
     }
 
     /// Whether a link or a mark shows that the flat file, which has this `stamp`, is an image.
-    pub(super) async fn is_known_image(&self, stamp: Stamp) -> Result<bool, SheafError> {
-        let images = self.checkpoints.images().await?;
+    async fn is_known_image(&self, stamp: Stamp) -> Result<bool, SheafError> {
+        if self.leads_up_to(&self.checkpoints.images().await?, stamp).await? {
+            return Ok(true);
+        }
+        let mark = self.mark_on(self.target()).await?;
+        let kept = self.checkpoints.record().await?.checkpoints;
+        if kept.iter().any(|checkpoint| mark.is_image_of(stamp, checkpoint.attempt)) {
+            return Ok(true);
+        }
+        self.is_successor(stamp).await
+    }
+
+    /// Whether the flat file is one of the `images`, or is what the last of them was saved to replace.
+    pub(super) async fn leads_up_to(
+        &self,
+        images: &[String],
+        stamp: Stamp,
+    ) -> Result<bool, SheafError> {
         for image in images.iter().rev() {
             if self.is_linked_to(image).await? {
                 return Ok(true);
             }
         }
+        let Some(last) = images.last() else { return Ok(false) };
+        Ok(self.mark_on(last).await?.replaces(stamp))
+    }
+
+    /// Whether the flat file is the image of a checkpoint that came after all that are left.
+    async fn is_successor(&self, stamp: Stamp) -> Result<bool, SheafError> {
+        let mark = self.mark_on(self.target()).await?;
         let Some(home) = self.folder.stamp(&self.checkpoints.dir).await? else { return Ok(false) };
-        // A checkpoint that has lost its description is known by its image, and the other way round.
-        let described = self.checkpoints.record().await?.checkpoints;
-        let mut kept = Vec::from_iter(described.iter().map(|checkpoint| checkpoint.attempt));
-        let names = images.iter().filter_map(|image| image.rsplit('/').next());
-        kept.extend(names.filter_map(parse_object).map(|image| image.attempt));
-        Ok(self.target_mark().await?.vouches_for(stamp, home, &kept))
+        // This comes last, or the image of a rival's commit could pass for one without a directory.
+        let newest = self.checkpoints.latest(1).await?.pop();
+        Ok(newest.is_some_and(|newest| mark.is_successor(stamp, home, newest.identity())))
+    }
+
+    /// Such a file may be the last copy of a checkpoint, and only its user knows whether that matters.
+    pub(super) async fn warn_if_successor(
+        &self,
+        stamp: Stamp,
+        newest: &KeptCheckpoint,
+    ) -> Result<(), SheafError> {
+        if self.is_successor(stamp).await? {
+            let file = self.target();
+            let shown = self.folder.files.show(file);
+            let number = newest.number;
+            tracing::warn!(
+                "{shown} is newer than checkpoint {number}, and its own directory has gone. The next \
+                 save will replace it. To go back now, run `sheaf rm {file} --after {number}`. To \
+                 keep it, run `sheaf import {shown} {file}`"
+            );
+        }
+        Ok(())
     }
 
     async fn is_copy_of_image(&self, stamp: Stamp) -> Result<bool, SheafError> {

@@ -30,7 +30,7 @@ impl Folder {
     }
 
     /// Makes the `newest` checkpoint of a flat `file` its ordinary file, if something has come between
-    /// the two: a power cut, a `sheaf rm` that died, the deletion of `.sheaf`, or going back by hand.
+    /// the two: a power cut, a `sheaf rm` that died, or the deletion of `.sheaf`.
     /// That is done in the background.
     pub fn catch_up_soon(&self, file: &FileName, newest: &KeptCheckpoint) {
         let (folder, file, newest) = (self.clone(), file.clone(), newest.clone());
@@ -167,6 +167,10 @@ impl Change {
         let found = self.checkpoints.newest().await?.as_ref().map(Found::identity);
         if found != Some((newest.number, Some(newest.attempt))) {
             return Err(busy());
+        }
+        // While this waited, another file may have taken the name.
+        if !self.is_out_of_date(newest).await? {
+            return Ok(());
         }
         self.check_staged_lists().await?;
         self.publish(Format::Flat).await

@@ -160,7 +160,7 @@ impl Save {
         let write = self.write_description(description);
         let mark = async {
             match self.base {
-                Some(_) => self.mark_image(description.policy.format).await,
+                Some(_) => self.mark_image(description).await,
                 // A first save has to wait for its turn, in which it makes `FILE.sheaf`.
                 None => Ok(()),
             }
@@ -214,7 +214,7 @@ impl Save {
         if self.base.is_none() {
             let made = folder.files.make_dirs(&checkpoints.dir).await;
             made.map_err(folder.cannot("make", &checkpoints.dir))?;
-            self.mark_image(description.policy.format).await?;
+            self.mark_image(description).await?;
         }
         let success = self.progress.lock().success.clone();
         if let Some(success) = success {

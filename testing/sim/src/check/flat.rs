@@ -30,8 +30,8 @@ struct Watched {
     taken_back_in: usize,
     /// The state in which a removal last changed the list of arrays.
     list_taken_in: usize,
-    /// The checkpoints whose directories a person has removed, each with the one that was then the newest.
-    removed_by_hand: BTreeMap<usize, usize>,
+    /// The checkpoints whose directories a person has removed.
+    removed_by_hand: Vec<AttemptId>,
 }
 
 type Verdict<T = ()> = Result<T, (Promise, String)>;
@@ -111,10 +111,6 @@ impl Watched {
     fn check(&mut self, world: &World) -> Verdict {
         let least = self.published.max(self.succeeded);
         self.published = self.judge(world, &world.folder.tree.lock(), least)?;
-        // A job may take it back as far as a person has gone back.
-        while let Some(&newest) = self.removed_by_hand.get(&self.published) {
-            self.published = newest;
-        }
         Ok(())
     }
 
@@ -153,7 +149,7 @@ impl FlatFiles {
             succeeded: 0,
             taken_back_in: 0,
             list_taken_in: 0,
-            removed_by_hand: BTreeMap::new(),
+            removed_by_hand: Vec::new(),
         };
         self.0.lock().insert(file.name.clone(), watched);
     }
@@ -186,11 +182,8 @@ impl FlatFiles {
 
     /// Notes that a person has removed the directory of `attempt`.
     pub fn removed_by_hand(&self, world: &World, name: &str, attempt: AttemptId) {
-        let state_of = |attempt| world.history.commit_of(attempt).map(|(state, _)| state);
-        let newest = world.history.kept(name).pop().and_then(|image| state_of(image.attempt));
         self.run(world, name, |file| {
-            let removed = state_of(attempt).expect("it was kept");
-            file.removed_by_hand.insert(removed, newest.unwrap_or(0));
+            file.removed_by_hand.push(attempt);
             file.take_back(world);
             file.check(world)
         });
@@ -242,7 +235,12 @@ impl FlatFiles {
             let found = find(world, &tree, name)?.map(|(_, image)| image.attempt);
             let has_newest =
                 newest.as_ref().is_none_or(|it| world.history.damage(it.attempt) < Damage::Object);
-            if !has_newest {
+            let is_last_copy = found.is_some_and(|attempt| {
+                world.history.damage(attempt) >= Damage::Object
+                    || file.removed_by_hand.contains(&attempt)
+            });
+            // A job that only reads replaces nothing that a person may still need.
+            if !has_newest || is_last_copy {
                 return Ok(());
             }
             if found != newest.as_ref().map(|image| image.attempt) {
