@@ -50,6 +50,9 @@ writing of its own. That was not timed.
 - The first mark vouched for any image that had ever been saved here, for a fork's image by its base, and for an edited one by its inode. Each of
   those cost a person's file.
 
+Seed 1351 of `flat` then showed an error in the simulator's model. A description rotted after a save had read it, so the folder still knew that a number had
+never been committed, and said so. The model demanded `SHEAF_EXPIRED`. It now allows the true answer too, if the save had begun before the damage.
+
 The simulator's folder always has marks and is never a copy, and nobody puts files back in it, so `testing/e2e/flat_name.rs` tests the rest.
 
 ## What is left

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use sheaf_core::{AttemptId, Checkpoint, RunId, Status, records};
 
@@ -37,6 +38,9 @@ struct Known {
     image: Arc<Image>,
     /// The numbers that were committed before it.
     earlier: BTreeSet<Checkpoint>,
+    /// See [`State::known_unused`].
+    known_unused: BTreeSet<Checkpoint>,
+    description_lost_at: Option<Duration>,
     /// The number of the state that its commit began.
     since: usize,
     has_been_durable: bool,
@@ -218,6 +222,9 @@ impl Model {
             known.has_been_durable |= directory.is_durable;
             known.is_incomplete = directory.damage >= Damage::Object;
             known.damage = known.damage.max(directory.damage);
+            if known.damage == Damage::Description {
+                known.description_lost_at.get_or_insert(world.now());
+            }
         }
         let attempts = Vec::from_iter(found.iter().map(|directory| directory.attempt));
         if current.attempts() == attempts {
@@ -245,7 +252,8 @@ impl Model {
         let known = Vec::from_iter(attempts.iter().map(|attempt| &self.folder.known[attempt]));
         let kept = known.iter().map(|known| known.image.clone()).collect();
         let expired = known.last().map(|newest| newest.earlier.clone()).unwrap_or_default();
-        let next = State { kept, expired, ..State::default() };
+        let known_unused = known.last().map(|it| it.known_unused.clone()).unwrap_or_default();
+        let next = State { kept, expired, known_unused, ..State::default() };
         self.files.entry(name.to_owned()).or_default().push(next);
         Ok(())
     }
@@ -256,16 +264,27 @@ impl Model {
             return Err((Promise::NoMixing, format!("{} has the wrong number", new.attempt)));
         }
         let mut earlier = state.expired.clone();
+        let mut known_unused = state.known_unused.clone();
         if let Some(base) = state.kept.last() {
+            earlier.insert(base.number);
             // Nobody knows any more what came before a description that is lost.
-            let is_unknown = self.folder.damage(base.attempt) == Damage::Description;
-            let first = if is_unknown { 1 } else { base.number.0 };
-            earlier.extend((first..=base.number.0).map(Checkpoint));
+            if let Some(lost_at) = self.folder.known[&base.attempt].description_lost_at {
+                let below = (1..base.number.0).map(Checkpoint);
+                // But a save that had begun by then may have read it.
+                if self.calls.get(&new.attempt).is_some_and(|call| call.span.call_began < lost_at) {
+                    known_unused.extend(below.clone().filter(|number| !earlier.contains(number)));
+                } else {
+                    known_unused.clear();
+                }
+                earlier.extend(below);
+            }
         }
         let since = self.files[name].len();
         let known = Known {
             image,
             earlier,
+            known_unused,
+            description_lost_at: None,
             since,
             has_been_durable: false,
             damage: Damage::None,
@@ -329,7 +348,9 @@ impl Model {
                     self.folder.damage(newest.attempt) == Damage::Description
                         && number < Some(newest.number)
                 };
+                let is_unused = number.is_some_and(|number| state.known_unused.contains(&number));
                 status == deserved
+                    || (status == Status::NotCommitted && is_unused)
                     || (status == Status::Expired && state.kept.last().is_some_and(is_unknown))
             }
         };

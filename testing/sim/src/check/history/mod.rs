@@ -76,6 +76,9 @@ impl Image {
 struct State {
     kept: Vec<Arc<Image>>,
     expired: BTreeSet<Checkpoint>,
+    /// Those of `expired` that were never committed, which a folder may still know: the description
+    /// that said so was lost only during the next save.
+    known_unused: BTreeSet<Checkpoint>,
     /// The file was a draft, and so cannot be made again.
     is_gone: bool,
 }
