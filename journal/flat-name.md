@@ -60,7 +60,8 @@ The simulator's folder always has marks and is never a copy, and nobody puts fil
 Each of these is refused, although the file was Sheaf's. Deleting `DIR/FILE` cures it.
 
 - The newest directory or image has gone, and there is no mark: the file system has no extended attributes, or the folder was copied without them.
-- The newest directory or image has gone, and the file's time has changed, by `touch` or by a replaced writer that was late. That looks like an edit.
+- The newest directory or image has gone, and the file's time has changed, by `touch` or by a write that landed late. That looks like an edit.
+  Seeds 5067 and 9612 of `flat` fail on it, of the first 10,000: `sheaf rm` leaves the file, or refuses to go back. Telling the two apart would take a checksum of the bytes in the mark.
 - A folder is copied by `cp -a`, and its newest directory is removed before any save there. That looks like a fork.
 - More than 31 of the newest directories are removed by hand.
 - A copy that was taken under a running job has a `DIR/FILE` whose checkpoint it lacks.
