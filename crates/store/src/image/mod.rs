@@ -120,6 +120,9 @@ impl Image {
         mut range: ByteRange,
         limit: usize,
     ) -> Result<(u64, Vec<ByteRange>), SheafError> {
+        // Ranks whose writes interleave have a layer each, which would otherwise take a round trip each.
+        let firsts = self.manifest.layers.iter().filter_map(|layer| first_slice(layer, range));
+        self.open_indexes(&Vec::from_iter(firsts.map(Slice::first_byte).take(AT_ONCE))).await?;
         let mut held = Vec::new();
         for layer in 0..self.depth() {
             let (until, extents) = self.list(layer, range, limit).await?;
@@ -290,6 +293,12 @@ fn slices_meeting<'a>(layer: &'a [Band], wanted: &'a Extents) -> Slices<'a> {
     };
     let slices = band::meeting(layer, hull).iter().flat_map(of_band);
     Box::new(slices.filter(move |slice| has_any(slice.range)))
+}
+
+/// The slice with which a list of `layer` in `range` begins.
+fn first_slice(layer: &[Band], range: ByteRange) -> Option<Slice<'_>> {
+    let band = band::meeting(layer, range).first()?;
+    slices_of(band, band.ranges_within(range).next()?).min_by_key(|slice| slice.range)
 }
 
 /// The slices of `band` in `range`, which is a part of one of its ranges.
