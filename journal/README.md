@@ -91,6 +91,7 @@ Older entries use words that the code has since dropped:
 | [mpiio-closes](mpiio-closes.md) | Every close commits, by joining its own draft a second time; the engine leaves the binding |
 | [mpiio-rules](mpiio-rules.md) | A thread in rank 0 serves the shared pointer, atomic mode and nonblocking collectives |
 | [ordinary-paths](ordinary-paths.md) | With `SHEAF_PATHS`, MPI itself writes a draft, which the close renames |
+| [mpiio-against-romio](mpiio-against-romio.md) | Ordinary paths and stored files beside ROMIO, with the targets that were met and missed |
 | [job-names](job-names.md) | A job's name is random, and agreed through MPI with no collective call that could hang |
 | [mount](mount.md) | `sheaf mount` reads ahead in blocks, and each open file holds its checkpoint |
 | [local-cluster](local-cluster.md) | `sheaf up` has no supervisor, and keeps all that it knows in the cluster's folder |
