@@ -38,7 +38,7 @@ enum ending { COMMIT, WITH_OTHERS, DELETE };
 int path_open(struct comm ranks, const char *path, struct path_request request,
               struct native_open *native, struct path_handle **handle);
 uint64_t path_draft(struct path_handle *handle);
-/* The draft as this node sees it. Both are left as they are if it cannot be found. */
+/* The draft as this node sees it. */
 void path_identify(struct path_handle *handle, uint64_t *device, uint64_t *inode);
 /* `ranks` is null in an independent call. `size` is null unless the call sets the size. */
 int path_before(struct path_handle *handle, const struct comm *ranks, bool writes,

@@ -1,7 +1,7 @@
 /* Opening and closing a file of the store. */
 #include "shim.h"
 
-#include <unistd.h>
+#include <sched.h>
 
 /* Each look at a draft costs the store a read, and thousands of ranks may be waiting. */
 enum { FIRST_PAUSE_MICROSECONDS = 2000, LONGEST_PAUSE_MICROSECONDS = 512000 };
@@ -83,9 +83,10 @@ int close_stored(struct file *file, bool is_one_of_several) {
  * hang in a job that has ranks without this library. */
 static void await_other_opens(struct file *file) {
     for (int pause = FIRST_PAUSE_MICROSECONDS; core_must_wait_to_end(file->core);) {
-        /* This keeps MPI going, since another rank may first need a message that this one has buffered. */
-        PMPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, file->comm, &(int){0}, MPI_STATUS_IGNORE);
-        usleep(pause);
+        /* MPI must be kept going all the while: another rank may first need a message that this one
+         * has buffered, and each call sends only a part of a large one. */
+        for (double end = PMPI_Wtime() + pause * 1e-6; PMPI_Wtime() < end; sched_yield())
+            PMPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_COMM_WORLD, &(int){0}, MPI_STATUS_IGNORE);
         if (pause < LONGEST_PAUSE_MICROSECONDS) pause *= 2;
     }
 }

@@ -160,7 +160,7 @@ extern "C" fn path_draft(handle: &Handle) -> u64 {
 
 #[unsafe(no_mangle)]
 extern "C" fn path_identify(handle: &Handle, device: &mut u64, inode: &mut u64) {
-    if let Ok(found) = std::fs::metadata(handle.lock().draft_path()) {
+    if let Some(found) = handle.lock().identify() {
         *device = found.dev();
         *inode = found.ino();
     }

@@ -191,11 +191,15 @@ impl FileState {
 
     /// Whether another process still uses an open of the file. It is not collective: rank zero of
     /// `comm` waits, and the other ranks wait for it in the close.
-    pub fn must_wait_to_end(&self, comm: Comm) -> bool {
-        // The close asks again, and reports any error.
-        comm.rank == 0
-            && self.draft.is_member()
-            && self.draft.has_member_at(Stage::InUse).unwrap_or(false)
+    pub fn must_wait_to_end(&mut self, comm: Comm) -> bool {
+        if comm.rank != 0 || !self.draft.is_member() {
+            return false;
+        }
+        self.draft.has_member_at(Stage::InUse).unwrap_or_else(|error| {
+            // The open that is still in use may never be synced, so the close must not commit.
+            self.loss.get_or_insert(error);
+            false
+        })
     }
 
     /// As [`Self::publish`], for all the job's opens. Fails if any rank has ever lost a write.

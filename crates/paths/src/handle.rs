@@ -2,8 +2,7 @@
 //!
 //! Invariant: MPI changes a draft only once that is apart from the file, or has been committed.
 
-use std::fs::File;
-use std::path::PathBuf;
+use std::fs::{self, File, Metadata};
 
 use sheaf_core::comm::Comm;
 
@@ -64,9 +63,12 @@ impl Handle {
         &self.place
     }
 
-    /// Where the draft is.
-    pub fn draft_path(&self) -> PathBuf {
-        self.place.draft(self.draft)
+    /// The draft as this node sees it. A caller that cannot know that cannot watch for failed writes,
+    /// so the close of a handle that writes then fails.
+    pub fn identify(&mut self) -> Option<Metadata> {
+        let found = insist(|| fs::metadata(self.place.draft(self.draft)));
+        self.after(false, found.is_err());
+        found.ok()
     }
 
     /// A number that all the job's handles on this draft have, and no others.

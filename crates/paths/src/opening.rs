@@ -1,9 +1,9 @@
 //! Beginning the job's draft of a file, joining it, or leaving the file to MPI.
 
 use std::ffi::OsStr;
-use std::{fs, io};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::{fs, io};
 
 use sheaf_core::comm::Comm;
 
