@@ -1,5 +1,7 @@
 """Promise 12 for stored files: a close that succeeds has committed its writes, and no dead job's."""
 
+import sys
+
 from rig import MPIS, TIMEOUT, Rig, library
 
 
@@ -83,6 +85,20 @@ class Closes(Rig):
 
     def test_finalizing_with_an_unsynced_open_does_not_fail_the_closes_of_other_ranks(self):
         self.finalizing_leaves("closed-late", b"obcd")
+
+    def test_a_rank_that_waits_in_finalize_goes_on_sending_what_it_has_buffered(self):
+        script = """if True:
+            from mpi4py import MPI
+            world, message = MPI.COMM_WORLD, bytearray(256 << 20)
+            file = MPI.File.Open(MPI.COMM_SELF, "sheaf:state", MPI.MODE_CREATE | MPI.MODE_RDWR)
+            file.Write_at(world.rank, b"a"), file.Sync(), world.Barrier()
+            if world.rank == 0:
+                MPI.Attach_buffer(bytearray(len(message) + 4096)), world.Bsend(message, 1)
+            else:
+                world.Recv(message, 0), file.Close()
+            MPI.Finalize()"""
+        self.job("openmpi", 2, sys.executable, "-c", script)
+        self.assertEqual(self.export("state").read_text(), "aa")
 
 
 class SegmentsCloses(Closes):
