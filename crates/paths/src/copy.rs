@@ -5,12 +5,11 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::thread;
 
 use rustix::fs::{OFlags, SeekFrom, fcntl_setfl, ioctl_ficlone, seek};
 use rustix::io::Errno;
 use sheaf_core::comm::Comm;
-use sheaf_net::os::{block_signals, find_lost_names, is_fuse};
+use sheaf_net::os::{find_lost_names, is_fuse};
 
 use crate::error::{Result, if_present, insist};
 use crate::permissions::make_file_like;
@@ -21,10 +20,7 @@ use crate::rivals::{self, conflict};
 /// How much goes through memory at a time. With the test for zeros, this is the smallest hole that
 /// is kept on a file system that does not say where its holes are.
 const STEP: u64 = 1 << 20;
-/// The fewest threads that share a copy, since one would wait for each request in turn. A rank that
-/// copies alone thus takes 4 MiB.
-const THREADS: u32 = 4;
-/// Ranks and threads share a copy in multiples of this, so that no two write to one stripe or object.
+/// Ranks share a copy in multiples of this, so that no two write to one stripe or object.
 const LEAST_SHARE: u64 = 4 << 20;
 
 /// The leader's part in copying the file: into a hollow draft, or beside a linked one.
@@ -92,7 +88,7 @@ impl Copy {
 
 /// Copies this rank's share of the first `length` bytes of the file.
 pub fn copy_share(comm: Comm, place: &Place, id: u64, stage: Stage, length: u64) -> Result<()> {
-    let share = part_of(0..length, comm.rank, comm.size);
+    let share = share_of(length, comm);
     if share.is_empty() {
         return Ok(());
     }
@@ -105,26 +101,7 @@ pub fn copy_share(comm: Comm, place: &Place, id: u64, stage: Stage, length: u64)
         fcntl_setfl(&source, OFlags::DIRECT).ok();
         fcntl_setfl(&target, OFlags::DIRECT).ok();
     }
-    let threads = THREADS.div_ceil(comm.size);
-    let copy_part = |thread| copy_range(&source, &target, part_of(share.clone(), thread, threads));
-    thread::scope(|scope| {
-        let start = |thread| {
-            let work = move || {
-                block_signals();
-                copy_part(thread)
-            };
-            (thread, thread::Builder::new().spawn_scoped(scope, work))
-        };
-        let others: Vec<_> = (1..threads).map(start).collect();
-        copy_part(0)?;
-        others.into_iter().try_for_each(|(thread, started)| match started {
-            Ok(started) => started.join().expect("a copy does not panic"),
-            Err(_) => copy_part(thread),
-        })
-    })?;
-    // An error in writing back is reported only to descriptors that were open, so not to MPI's sync
-    // on another node.
-    Ok(target.sync_all()?)
+    Ok(copy_range(&source, &target, share)?)
 }
 
 /// A name that is gone has been removed by a rival's commit.
@@ -132,14 +109,14 @@ fn open_to_write(path: &Path) -> Result<File> {
     insist(|| if_present(File::options().write(true).open(path)))?.ok_or_else(conflict)
 }
 
-/// Part number `index` of `count`. In a large job most ranks' parts are empty.
-fn part_of(whole: Range<u64>, index: u32, count: u32) -> Range<u64> {
-    let each = (whole.end - whole.start).div_ceil(count.into()).next_multiple_of(LEAST_SHARE);
-    let start = whole.start.saturating_add(each.saturating_mul(index.into()));
-    start.min(whole.end)..start.saturating_add(each).min(whole.end)
+/// This rank's part of the first `length` bytes. It is empty on most ranks of a large job.
+fn share_of(length: u64, comm: Comm) -> Range<u64> {
+    let each = length.div_ceil(comm.size.into()).next_multiple_of(LEAST_SHARE);
+    let start = each.saturating_mul(comm.rank.into());
+    start.min(length)..start.saturating_add(each).min(length)
 }
 
-/// Copies `range` to the same place in `to`, which must have only zeros there.
+/// Copies `range` to the same place in `to`, which must have only zeros there, and syncs it.
 fn copy_range(from: &File, to: &File, mut range: Range<u64>) -> io::Result<()> {
     let mut buffer = vec![0; STEP as usize];
     while let Some(data) = next_data(from, range.clone()) {
@@ -152,7 +129,9 @@ fn copy_range(from: &File, to: &File, mut range: Range<u64>) -> io::Result<()> {
         }
         range.start = data.end;
     }
-    Ok(())
+    // An error in writing back is reported only to descriptors that were open, so not to MPI's sync
+    // on another node.
+    to.sync_all()
 }
 
 /// The first part of `range` that is not known to be a hole.
