@@ -3,8 +3,35 @@
 There were two targets. An ordinary path takes at most 1.1 times as long as the same MPI with a sync. A stored file in `segments`, on
 CephFS, takes at most half as long, wherever ROMIO takes over a second.
 
-**The first is met where it could be measured on a quiet machine, but it is not shown for IOR itself or E3SM-IO. The second is MISSED
-for E3SM-IO's F, G and I, and for 8-byte pieces with gaps.**
+**The first is met in most series, and MISSED in some, mostly where a run takes about a second or less. The second is MISSED for E3SM-IO's F, G and I and for 8-byte pieces with gaps,
+and with four ranks for the ocean too. A program that reopens its file for each record is far slower than without Sheaf, and slower than under the old engine.**
+
+## The real programs, on quiet machines
+
+Each ran on a virtual machine of 8 cores that did nothing else: 8 ranks on ext4, and 4 on CephFS. A cell has the ratio of the medians to plain MPI with a sync.
+Two ratios are two series, of three or five runs each, in turn. On ext4 the second had larger files. [The raw results](results/machines/mpiio-applications.txt) have every run.
+
+| | ext4, pass-through | ext4, old | CephFS, pass-through | CephFS, old | CephFS, `segments` |
+| --- | --- | --- | --- | --- | --- |
+| IOR, blocks | 1.07, 1.06 | 0.87 | **1.11** | 1.08 | 0.40 |
+| IOR, records | 0.99, 1.01 | 1.15 | 1.06 | 0.71 | 0.21 |
+| E3SM-IO F | 1.00, 0.93 | 0.56 | **1.22**, 0.95 | 1.37 | **4.13, 3.25** |
+| G | **1.24**, 1.01 | 1.11 | 0.97, **1.13** | 1.78 | **1.44, 1.76** |
+| G through HDF5 | **1.14**, 1.07 | 2.00 | 1.08, 0.99 | 0.95 | 0.45, 0.46 |
+| I | 0.70, 1.04 | 0.39 | 1.00, 1.02 | over 9 | **0.97, 1.05** |
+| masked ocean | **1.44**, 0.88 | 1.23 | 1.10, 1.08 | over 18 | **0.51, 0.71** |
+| gaps, collective | 1.04 | 0.12 | **1.28** | over 100 | 2.17, of 0.4 s |
+| gaps, independent | **1.54, 1.19**, of 0.07 and 0.19 s | 1.11 | 1.01 | over 50 | 5.12, of 0.8 s |
+| miniWeather, which reopens | 2.53 | 1.80 | 11.2, and 10 to over 15 | 6.2, 5.6 | |
+
+Runs of one method differ by up to twice on ext4, so one series cannot tell 1.0 from 1.2. The pass-through was kept although the old engine is faster for some
+programs on a local disk: it has no case in which it cannot finish, and it is as right as the site's own MPI.
+
+miniWeather's first access after each open is by one rank, which then copies the whole file alone: 2 GB in all. The old engine copied at the close, on all ranks.
+We tried four threads for such a copy (f62d31a). On CephFS the run then took 30 to over 45 s, against 19 to 30, though polling for the lock had changed in between too.
+They gained nothing anywhere, and were taken out. The result was not timed again.
+
+The rest of this entry is from machines of 32 cores.
 
 ## The set-up
 

@@ -38,4 +38,4 @@ The last two come from samples five seconds apart, which lack one server.
 
 `plain-write-2.txt` is the final series in that shape, and `folder-power-loss.txt` the power cuts of [folder.md](../../folder.md#a-real-loss-of-power).
 `slow-disk.txt` belongs to [lost-and-slow-servers.md](../../lost-and-slow-servers.md).
-`mpiio-against-romio.txt` has the quiet series of [mpiio-against-romio.md](../../mpiio-against-romio.md), each on one machine of 32 cores.
+`mpiio-against-romio.txt` has the quiet series of [mpiio-against-romio.md](../../mpiio-against-romio.md), each on one machine of 32 cores. `mpiio-applications.txt` has its real programs.
