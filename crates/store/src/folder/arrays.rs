@@ -25,6 +25,10 @@ fn list_of(arrays: &Contents) -> Value {
     })
 }
 
+fn text(list: &Value) -> Vec<u8> {
+    Vec::from(format!("{list:#}\n"))
+}
+
 /// What the list is replaced by before the flat file is, and what after.
 #[derive(Default)]
 pub struct Replacements {
@@ -32,9 +36,14 @@ pub struct Replacements {
     pub after: Option<Vec<u8>>,
 }
 
+/// Whether the list that is `shown` may stand beside a file that has these `arrays`.
+pub fn is_true_of(shown: &[u8], arrays: &Contents) -> bool {
+    let lists = [arrays, &arrays.layout(), &Contents::default()].map(list_of);
+    lists.iter().any(|list| shown == text(list))
+}
+
 /// How to get from the list that is `shown` now, if there is one, to that of these `arrays`.
 pub fn replacements(shown: Option<&[u8]>, arrays: &Contents) -> Replacements {
-    let text = |list: &Value| Vec::from(format!("{list:#}\n"));
     let new = list_of(arrays);
     let Some(shown) = shown else {
         let after = (*arrays != Contents::default()).then(|| text(&new));

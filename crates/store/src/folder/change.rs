@@ -24,7 +24,7 @@ use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Statu
 use sheaf_net::{Backoff, InjectedBug, Step};
 
 use super::afresh::unless_absent;
-use super::flat::Staged;
+use super::flat::{Staged, sort_for_deletion};
 use super::runs::{Proposal, Verdict};
 use super::{Checkpoints, Folder};
 
@@ -139,7 +139,7 @@ impl Folder {
         let dir = format!("{work}/{TURN}/{holder}");
         for _ in 0..ROUNDS {
             let Some(names) = self.list_if_present(&dir).await? else { return Ok(()) };
-            let (removed, staged): (Vec<_>, Vec<_>) =
+            let (removed, mut staged): (Vec<_>, Vec<_>) =
                 names.into_iter().partition(|name| name.starts_with(REMOVED));
             if let Some(checkpoints) = checkpoints.filter(|_| !removed.is_empty()) {
                 // Otherwise a power cut could bring a checkpoint back with half of its files deleted.
@@ -149,6 +149,7 @@ impl Folder {
             for name in removed {
                 self.rename_once(&format!("{dir}/{name}"), &self.new_trash(work)).await?;
             }
+            sort_for_deletion(&mut staged);
             for name in staged {
                 let path = format!("{dir}/{name}");
                 if unless_absent(self.files.remove(&path).await).is_err() {
@@ -391,7 +392,8 @@ impl Change {
         self.abort().await?;
         let verdict = match self.committed().await? {
             Some((success, format)) => {
-                self.complete(format).await?;
+                let report = success.clone().into_outcome().ok();
+                self.complete(format, report.map(|it| it.checkpoint)).await?;
                 success
             }
             None => self.folder.reason_of(self.ticket).await?.unwrap_or(failure),
@@ -399,12 +401,17 @@ impl Change {
         self.folder.record_result(self.ticket, verdict).await
     }
 
-    /// Does all that must be done between a commit's rename and the first rank's success.
-    pub(super) async fn complete(&self, format: Format) -> Result<(), SheafError> {
+    /// Does all that must be done between a commit's rename and the first rank's success. `found` is
+    /// as for [`Self::publish`].
+    pub(super) async fn complete(
+        &self,
+        format: Format,
+        found: Option<Checkpoint>,
+    ) -> Result<(), SheafError> {
         if !self.folder.host.has_bug(InjectedBug::UnsyncedCommit) {
             self.folder.sync_unless_removed(&self.checkpoints.dir).await?;
         }
-        self.publish(format).await
+        self.publish(format, found).await
     }
 
     /// Takes a checkpoint's directory away, if this change still has the turn.

@@ -10,7 +10,7 @@
 use sheaf_core::arrays::Contents;
 use sheaf_core::folder::{ARRAYS_SUFFIX, Format, flat_image, object_path};
 use sheaf_core::records::KeptCheckpoint;
-use sheaf_core::{SheafError, Status};
+use sheaf_core::{Checkpoint, SheafError, Status};
 use sheaf_net::{FileKind, InjectedBug, OpenMode, Step, parent_dir};
 
 use super::afresh::unless_absent;
@@ -21,6 +21,16 @@ use super::{Save, arrays};
 const ARRAYS_BETWEEN: &str = "arrays-between";
 const IMAGE: &str = "image";
 const ARRAYS_AFTER: &str = "arrays-after";
+
+/// Puts the `names` in a holder's directory in the order in which to delete them. The holder may still
+/// be renaming them, and must never find one staged after it has missed an earlier one.
+pub fn sort_for_deletion(names: &mut [String]) {
+    names.sort_by_key(|name| match name.as_str() {
+        ARRAYS_AFTER => 0,
+        ARRAYS_BETWEEN => 2,
+        _ => 1,
+    });
+}
 
 /// What the staged lists of arrays were worked out from.
 pub struct Staged {
@@ -162,14 +172,54 @@ impl Change {
         Ok(false)
     }
 
-    /// Renames whatever is still staged, and makes that durable.
-    pub(super) async fn publish(&self, format: Format) -> Result<(), SheafError> {
+    /// If a dead job committed `number`, a name that is not `staged` may have been purged and not renamed.
+    /// This keeps those that are left from pairing a file with the list of another. A restart does the rest.
+    async fn allow_for_purge(
+        &self,
+        number: Checkpoint,
+        staged: &mut Vec<String>,
+    ) -> Result<(), SheafError> {
+        let is_staged = |name: &str| staged.iter().any(|it| it == name);
+        if is_staged(IMAGE) && !is_staged(ARRAYS_BETWEEN) {
+            let is_wrong = self.is_list_wrong_for(number).await?;
+            // If the image has gone meanwhile, the list may be that of a later change.
+            let image = format!("{}/{IMAGE}", self.dir_in_turn());
+            if is_wrong && self.folder.exists(&image).await? {
+                self.remove(&self.arrays_path(), "arrays").await?;
+                self.folder.sync_unless_removed(parent_dir(self.target())).await?;
+            }
+        }
+        let is_list_next = is_staged(ARRAYS_AFTER) && !is_staged(IMAGE);
+        if is_list_next && !self.has_published(number).await? {
+            staged.retain(|name| name != ARRAYS_AFTER);
+        }
+        Ok(())
+    }
+
+    /// Whether the description of checkpoint `number` contradicts the list that is beside the file now.
+    async fn is_list_wrong_for(&self, number: Checkpoint) -> Result<bool, SheafError> {
+        let Some(shown) = self.shown_list().await? else { return Ok(false) };
+        let found = self.checkpoints.get(number).await?;
+        let description = found.and_then(|found| found.description.ok());
+        Ok(description.is_some_and(|it| !arrays::is_true_of(&shown, &it.checkpoint.arrays)))
+    }
+
+    /// Renames whatever is still staged, and makes that durable. `found` is the change's commit, if
+    /// the caller has found that and not made it.
+    pub(super) async fn publish(
+        &self,
+        format: Format,
+        found: Option<Checkpoint>,
+    ) -> Result<(), SheafError> {
         if format != Format::Flat {
             return Ok(());
         }
         let (folder, dir, parent) = (&self.folder, self.dir_in_turn(), parent_dir(self.target()));
         folder.host.step(Step::Publishing).await;
-        let staged = folder.list(&dir).await?;
+        let mut staged = folder.list(&dir).await?;
+        if let Some(number) = found {
+            self.allow_for_purge(number, &mut staged).await?;
+        }
         let is_staged = |name: &str| staged.iter().any(|it| it == name);
         let has_lists = is_staged(ARRAYS_AFTER);
         let arrays = self.arrays_path();

@@ -19,7 +19,7 @@ use futures::future::try_join;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::{Description, Format, Found, Mark, Stamp, flat_image, object_path};
 use sheaf_core::records::KeptCheckpoint;
-use sheaf_core::{ByteRange, FileName, SheafError, Status};
+use sheaf_core::{ByteRange, Checkpoint, FileName, SheafError, Status};
 use sheaf_net::{Buffer, FileKind, OpenFile, OpenMode, parent_dir};
 
 use super::afresh::unless_absent;
@@ -193,6 +193,17 @@ impl Change {
         let files = &self.folder.files;
         let is_same = files.is_same_file(self.target(), image).await;
         unless_unreadable(is_same.map_err(files.error("look at", image)))
+    }
+
+    /// Whether the flat file is the image that this change has committed under `number`.
+    pub(super) async fn has_published(&self, number: Checkpoint) -> Result<bool, SheafError> {
+        let Some(stamp) = self.target_stamp().await? else { return Ok(false) };
+        let attempt = self.ticket.attempt;
+        let image = object_path(&self.checkpoints.dir_of(number), flat_image(attempt));
+        if self.is_linked_to(&image).await? {
+            return Ok(true);
+        }
+        Ok(self.mark_on(self.target()).await?.is_image_of(stamp, attempt))
     }
 
     /// Whether a link or a mark shows that the flat file, which has this `stamp`, is an image.

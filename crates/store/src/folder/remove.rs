@@ -117,7 +117,7 @@ impl Change {
         // It may have expired while this waited, and then nothing would be left.
         self.description_of(number, kept.attempt).await?;
         self.check_staged_lists().await?;
-        self.publish(format).await?;
+        self.publish(format, None).await?;
         let newer = self.checkpoints.numbers().await?.into_iter().filter(|it| *it > number);
         self.remove_in_order(newer.rev().collect()).await?;
         // If another has ended the turn, what was staged has been deleted and not renamed.
@@ -173,7 +173,7 @@ impl Change {
             return Ok(());
         }
         self.check_staged_lists().await?;
-        self.publish(Format::Flat).await
+        self.publish(Format::Flat, None).await
     }
 
     async fn stage_checkpoint(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {

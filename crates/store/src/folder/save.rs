@@ -254,7 +254,7 @@ impl Save {
     pub async fn finish(&self, description: &Description) -> Outcome {
         let Change { folder, ticket, .. } = &self.change;
         folder.host.step(Step::Renamed).await;
-        let complete = folder.persist(|| self.change.complete(description.policy.format));
+        let complete = folder.persist(|| self.change.complete(description.policy.format, None));
         let ((), expiring) = join(complete, self.expiring(description)).await;
         // Only now is the new checkpoint durable, and a flat file no longer one of the old.
         if let Err(why) = self.expire(expiring).await {

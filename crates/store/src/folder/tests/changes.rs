@@ -3,7 +3,7 @@
 use std::fs;
 use std::future::ready;
 
-use sheaf_core::arrays::Contents;
+use sheaf_core::arrays::{Array, Contents, Element, Order};
 use sheaf_core::folder::Format::{Flat, Segments};
 use sheaf_core::folder::object_path;
 use sheaf_core::{Checkpoint, Status};
@@ -82,6 +82,36 @@ fn a_commit_whose_description_is_lost_before_its_outcome_is_recorded_is_no_failu
         assert_eq!(told.decided.unwrap().1.unwrap().checkpoint, Checkpoint(7));
         assert_eq!(temp.published(), Some(7));
     });
+}
+
+#[test]
+fn no_purge_of_what_a_dead_job_has_staged_pairs_a_file_with_the_list_of_another() {
+    const STAGED: [&str; 3] = ["arrays-between", "image", "arrays-after"];
+    let arrays_of = |number: u64| {
+        let name = format!("saved_in_{number}");
+        let array = Array { name, element: Element::Uint8, order: Order::C, shape: vec![number] };
+        Contents::new([array]).unwrap()
+    };
+    for subset in 0..1 << STAGED.len() {
+        let temp = TempFolder::new();
+        temp.run(async {
+            temp.prepare_with(1, Flat, arrays_of(1)).await.commit().await.unwrap();
+            let dead = temp.prepare_with(2, Flat, arrays_of(2)).await;
+            dead.rename().await.unwrap();
+            let dir = dead.save.change.dir_in_turn();
+            for (bit, name) in STAGED.iter().enumerate() {
+                if subset & (1 << bit) != 0 {
+                    fs::remove_file(temp.path(&format!("{dir}/{name}"))).unwrap();
+                }
+            }
+            temp.folder.finish_commit(&file(), dead.id).await.unwrap();
+
+            let list = fs::read_to_string(temp.path("out/f.sheaf.json")).unwrap_or_default();
+            let other = if temp.published() == Some(1) { "saved_in_2" } else { "saved_in_1" };
+            assert!(!list.contains(other), "purge {subset:03b} has left {list}");
+            assert!(subset != 0 || list.contains("saved_in_2"));
+        });
+    }
 }
 
 #[test]

@@ -47,6 +47,11 @@ impl Prepared {
 impl TempFolder {
     /// Two checkpoints are kept. A flat one has as many bytes as its `number` says.
     async fn prepare(&self, number: u64, format: Format) -> Prepared {
+        self.prepare_with(number, format, Contents::default()).await
+    }
+
+    /// As [`Self::prepare`], for a checkpoint that has these `arrays`.
+    async fn prepare_with(&self, number: u64, format: Format, arrays: Contents) -> Prepared {
         let folder = &self.folder;
         let id = AttemptId { run: RunId(folder.host.random()), call: Call(1) };
         folder.start_run(id.run).await.unwrap();
@@ -57,7 +62,7 @@ impl TempFolder {
         let manifest = ObjectId { attempt: id, epoch: Epoch(1), serial: 0 };
         let mut objects = BTreeSet::from([manifest]);
         if format == Format::Flat {
-            save.create_image(number, &Contents::default()).await.unwrap();
+            save.create_image(number, &arrays).await.unwrap();
             objects.insert(flat_image(id));
         }
         let writer = folder.writer(&save.dir(), manifest, Format::Segments);
@@ -69,7 +74,7 @@ impl TempFolder {
             time: 0,
             report: Report { checkpoint: Checkpoint(number), ..Report::default() },
             root: writer.root(&Manifest::default()).await.unwrap(),
-            arrays: Contents::default(),
+            arrays,
             replaces: 0,
         };
         let description = Description {
