@@ -66,6 +66,20 @@ impl InFolder {
         state.read_elsewhere.extend(read);
     }
 
+    /// Gives the run the directory that it could not make when it joined. Without one, a save would
+    /// take its run for lost.
+    pub(super) async fn record_run(&self, attempt: &Attempt<'_>) -> Result<(), SheafError> {
+        let run = attempt.id.run;
+        match self.why_unrecorded(run) {
+            // There may be room by now.
+            Some(why) if why.status == Status::NoSpace => {
+                self.start_run(attempt.context, "", run).await
+            }
+            Some(why) => Err(why),
+            None => Ok(()),
+        }
+    }
+
     /// Gives the checkpoint that a save of this `number` may inherit from. A draft has no number yet.
     pub(super) async fn open_save(
         &self,
@@ -75,14 +89,7 @@ impl InFolder {
     ) -> Result<Option<KeptCheckpoint>, SheafError> {
         let (context, id) = (attempt.context, attempt.id);
         let own = self.folder.checkpoints(file)?;
-        match self.why_unrecorded(id.run) {
-            // There may be room by now.
-            Some(why) if why.status == Status::NoSpace => {
-                self.start_run(context, "", id.run).await?
-            }
-            Some(why) => return Err(why),
-            None => {}
-        }
+        self.record_run(attempt).await?;
         let options = context.cluster.folder.unwrap_or_default();
         let look = || try_join(own.newest(), own.policy(options));
         let (base, others) = attempt.retrying(look).await?;

@@ -24,6 +24,9 @@ impl InFolder {
         id: RunId,
         purpose: Purpose,
     ) -> Result<Vec<KeptCheckpoint>, SheafError> {
+        if let Purpose::Save(_) = purpose {
+            self.record_run(attempt).await?;
+        }
         let name = FileName::of_draft(id);
         let draft = attempt.retrying(|| self.folder.draft(id)).await?;
         let record = draft.as_ref().map(|draft| draft.record.clone()).unwrap_or_default();
