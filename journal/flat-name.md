@@ -53,6 +53,14 @@ writing of its own. That was not timed.
 Seed 1351 of `flat` then showed an error in the simulator's model. A description rotted after a save had read it, so the folder still knew that a number had
 never been committed, and said so. The model demanded `SHEAF_EXPIRED`. It now allows the true answer too, if the save had begun before the damage.
 
+Two more of the first 10,000 seeds were errors in Sheaf.
+
+- **4058, a wrong answer.** A job died between its renames, and a purge took its staged image. Whoever finished the commit took the missing name for one
+  that had been renamed, and put the new list of arrays beside the old file. It now looks at the file before it publishes a list, and at the list before it
+  publishes a file. Ending a turn could open the same gap under a holder that was only paused, so staged names are now deleted last first. That order has no test of its own.
+- **6987.** A job that had joined in a full folder had no directory for its run. A save to a file made one, but a save to a draft did not, and gave `SHEAF_PEER_LOST`.
+  Other changes have since moved this seed, so no test in the suite reaches the case. The fix was checked by replaying the seed on the code that had failed.
+
 The simulator's folder always has marks and is never a copy, and nobody puts files back in it, so `testing/e2e/flat_name.rs` tests the rest.
 
 ## What is left
@@ -62,9 +70,13 @@ Each of these is refused, although the file was Sheaf's. Deleting `DIR/FILE` cur
 - The newest directory or image has gone, and there is no mark: the file system has no extended attributes, or the folder was copied without them.
 - The newest directory or image has gone, and the file's time has changed, by `touch` or by a write that landed late. That looks like an edit.
   Seeds 5067 and 9612 of `flat` fail on it, of the first 10,000: `sheaf rm` leaves the file, or refuses to go back. Telling the two apart would take a checksum of the bytes in the mark.
+  Trusting a changed file whenever its save had replaced a writer would pass both seeds, but could destroy a person's edit.
 - A folder is copied by `cp -a`, and its newest directory is removed before any save there. That looks like a fork.
 - More than 31 of the newest directories are removed by hand.
 - A copy that was taken under a running job has a `DIR/FILE` whose checkpoint it lacks.
 
 The first save in a copy without links or marks reads the file and an image, in one process. And a file that is overwritten in place
 while its checkpoint is kept is still the image, so a save replaces it.
+
+If a job dies between its commit and its renames, and then loses both its staged lists and its checkpoint's description, its image is published
+beside the old list. Nothing then says that the list has changed.
