@@ -36,8 +36,6 @@ type Identity = (Checkpoint, Option<AttemptId>);
 enum Fact {
     /// It was finished at this time. That stays true of a copy by `cp -a`, and of no edited file.
     Finished(Stamp),
-    /// A writer that was replaced may yet repeat a write to this very file, and so change its time.
-    Unsettled(Stamp),
     SavedBy(AttemptId),
     /// It was saved to the `FILE.sheaf` that has this stamp.
     SavedTo(Stamp),
@@ -53,7 +51,6 @@ impl Fact {
     fn digest(self) -> [u8; 8] {
         let text = match self {
             Self::Finished(it) => format!("finished {} {}", it.modified, it.length),
-            Self::Unsettled(it) => format!("unsettled {} {} {}", it.inode, it.born, it.length),
             Self::SavedBy(attempt) => format!("saved by {attempt}"),
             Self::SavedTo(it) => format!("saved to {} {}", it.inode, it.born),
             Self::Follows(attempt) => format!("follows {attempt}"),
@@ -86,22 +83,13 @@ impl Mark {
         Self(facts.into_iter().flat_map(Fact::digest).collect())
     }
 
-    /// Makes the mark hold whatever time the `image` comes to have, though not on a copy of it.
-    pub fn allow_late_writes(&mut self, image: Stamp) {
-        self.0.extend(Fact::Unsettled(image).digest());
-    }
-
     fn has(&self, fact: Fact) -> bool {
         self.0.as_chunks().0.contains(&fact.digest())
     }
 
-    fn is_unchanged(&self, file: Stamp) -> bool {
-        self.has(Fact::Finished(file)) || self.has(Fact::Unsettled(file))
-    }
-
     /// Whether the marked `file` is the image of this `attempt`, unchanged.
     pub fn is_image_of(&self, file: Stamp, attempt: AttemptId) -> bool {
-        self.is_unchanged(file) && self.has(Fact::SavedBy(attempt))
+        self.has(Fact::Finished(file)) && self.has(Fact::SavedBy(attempt))
     }
 
     /// Whether the marked `file` is unchanged, and was saved to `home` after what is now its `newest`
@@ -112,7 +100,7 @@ impl Mark {
             (_, Some(attempt)) => Fact::Follows(attempt),
             (number, None) => Fact::Reaches(number),
         };
-        self.is_unchanged(file) && self.has(Fact::SavedTo(home)) && self.has(follows)
+        self.has(Fact::Finished(file)) && self.has(Fact::SavedTo(home)) && self.has(follows)
     }
 
     /// Whether the marked image was saved to take the place of `file`, as that is now.
@@ -150,17 +138,6 @@ mod tests {
         assert!(!mark().is_successor(edited, HOME, saved(2)));
         assert!(mark().replaces(BEFORE));
         assert!(!mark().replaces(Stamp { modified: 400, ..BEFORE }));
-    }
-
-    #[test]
-    fn a_late_write_is_allowed_only_to_the_very_file() {
-        let mut mark = mark();
-        mark.allow_late_writes(IMAGE);
-        let written = Stamp { modified: 400, ..IMAGE };
-        assert!(mark.is_image_of(written, attempt(3)));
-        assert!(mark.is_successor(written, HOME, saved(2)));
-        assert!(!mark.is_image_of(Stamp { inode: 8, ..written }, attempt(3)));
-        assert!(!mark.is_image_of(Stamp { length: 4097, ..written }, attempt(3)));
     }
 
     #[test]

@@ -126,11 +126,8 @@ impl Save {
         let (kept, replaces) = try_join(kept, self.change.target_stamp()).await?;
         let mut line = Vec::from_iter(kept.iter().map(Found::identity));
         line.push((description.checkpoint.number, Some(ticket.attempt)));
-        let mut mark = Mark::new(stamp, home, replaces, &line);
-        if description.checkpoint.report.revoked > 0 {
-            mark.allow_late_writes(stamp);
-        }
-        folder.files.set_mark(&image, mark.0).await.map_err(folder.cannot("mark", &image))
+        let Mark(mark) = Mark::new(stamp, home, replaces, &line);
+        folder.files.set_mark(&image, mark).await.map_err(folder.cannot("mark", &image))
     }
 
     /// Whether the name of the flat file is free, or stands for one of its images.
