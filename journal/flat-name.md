@@ -61,6 +61,10 @@ Two more of the first 10,000 seeds were errors in Sheaf.
 - **6987.** A job that had joined in a full folder had no directory for its run. A save to a file made one, but a save to a draft did not, and gave `SHEAF_PEER_LOST`.
   Other changes have since moved this seed, so no test in the suite reaches the case. The fix was checked by replaying the seed on the code that had failed.
 
+Seeds 1504, 2783, 3850, 5067 and 9612 lost the newest image or directory after a replaced writer's write had landed late. That changes no byte, but the
+file's new time looked like an edit. Trusting any file whose save had replaced a writer could destroy a real edit. So such a save now reads its image back, and puts
+a checksum in the mark. One process does that while the save waits, so it gives up after 256 reads of four stripes. That was not timed.
+
 The simulator's folder always has marks and is never a copy, and nobody puts files back in it, so `testing/e2e/flat_name.rs` tests the rest.
 
 ## What is left
@@ -68,9 +72,9 @@ The simulator's folder always has marks and is never a copy, and nobody puts fil
 Each of these is refused, although the file was Sheaf's. Deleting `DIR/FILE` cures it.
 
 - The newest directory or image has gone, and there is no mark: the file system has no extended attributes, or the folder was copied without them.
-- The newest directory or image has gone, and the file's time has changed, by `touch` or by a write that landed late. That looks like an edit.
-  Seeds 5067 and 9612 of `flat` fail on it, of the first 10,000: `sheaf rm` leaves the file, or refuses to go back. Telling the two apart would take a checksum of the bytes in the mark.
-  Trusting a changed file whenever its save had replaced a writer would pass both seeds, but could destroy a person's edit.
+- The newest directory or image has gone, and the file's time has changed, by `touch`, or by a write that landed late in an image that is too large
+  for a checksum. That looks like an edit. The simulator's images are all small, so it no longer shows this. A mark worked out from the writers'
+  own checksums would need no reading and no limit.
 - A folder is copied by `cp -a`, and its newest directory is removed before any save there. That looks like a fork.
 - More than 31 of the newest directories are removed by hand.
 - A copy that was taken under a running job has a `DIR/FILE` whose checkpoint it lacks.

@@ -45,6 +45,10 @@ enum Fact {
     Reaches(Checkpoint),
     /// This very file was `DIR/FILE` when it was saved.
     Replaces(Stamp),
+    /// It has this length, and its mark says what it holds.
+    Summed(u64),
+    /// Its bytes have this checksum.
+    Holds(u64),
 }
 
 impl Fact {
@@ -55,6 +59,8 @@ impl Fact {
             Self::SavedTo(it) => format!("saved to {} {}", it.inode, it.born),
             Self::Follows(attempt) => format!("follows {attempt}"),
             Self::Reaches(number) => format!("reaches {number}"),
+            Self::Summed(length) => format!("summed {length}"),
+            Self::Holds(sum) => format!("holds {sum}"),
             Self::Replaces(it) => {
                 format!("replaces {} {} {} {}", it.inode, it.born, it.modified, it.length)
             }
@@ -81,6 +87,33 @@ impl Mark {
             facts.extend(attempt.map(if age == 0 { Fact::SavedBy } else { Fact::Follows }));
         }
         Self(facts.into_iter().flat_map(Fact::digest).collect())
+    }
+
+    /// Adds the `bytes` at `offset` to the `sum` of those before. Zeros count as the holes that they may be.
+    pub fn add_to_sum(sum: u64, offset: u64, bytes: &[u8]) -> u64 {
+        if bytes.iter().all(|byte| *byte == 0) {
+            return sum;
+        }
+        let parts = [sum.to_le_bytes(), offset.to_le_bytes(), Digest::of_bytes(bytes).short()];
+        u64::from_le_bytes(Digest::of_bytes(&parts.concat()).short())
+    }
+
+    /// Records the `sum` of an `image` whose time a late write may yet change.
+    pub fn record_sum(&mut self, image: Stamp, sum: u64) {
+        self.0.extend(Fact::Summed(image.length).digest());
+        self.0.extend(Fact::Holds(sum).digest());
+    }
+
+    /// Whether only its sum can tell if the marked `file` is unchanged.
+    pub fn needs_sum(&self, file: Stamp) -> bool {
+        !self.has(Fact::Finished(file)) && self.has(Fact::Summed(file.length))
+    }
+
+    /// Takes the marked `file` for unchanged from now on, if its `sum` is the one that was recorded.
+    pub fn compare_sum(&mut self, file: Stamp, sum: u64) {
+        if self.has(Fact::Holds(sum)) {
+            self.0.extend(Fact::Finished(file).digest());
+        }
     }
 
     fn has(&self, fact: Fact) -> bool {
@@ -138,6 +171,18 @@ mod tests {
         assert!(!mark().is_successor(edited, HOME, saved(2)));
         assert!(mark().replaces(BEFORE));
         assert!(!mark().replaces(Stamp { modified: 400, ..BEFORE }));
+    }
+
+    #[test]
+    fn a_sum_tells_a_late_write_from_an_edit() {
+        let mut mark = mark();
+        mark.record_sum(IMAGE, Mark::add_to_sum(0, 0, b"saved"));
+        let written = Stamp { modified: 400, ..IMAGE };
+        assert!(mark.needs_sum(written));
+        mark.compare_sum(written, Mark::add_to_sum(0, 0, b"edits"));
+        assert!(!mark.is_image_of(written, attempt(3)));
+        mark.compare_sum(written, Mark::add_to_sum(0, 0, b"saved"));
+        assert!(mark.is_image_of(written, attempt(3)));
     }
 
     #[test]

@@ -28,6 +28,8 @@ use super::{Folder, Save};
 
 /// How much of each of two files is in memory while they are compared.
 const COMPARED_STRIPES: u64 = 4;
+/// An image is summed by one process, while its save waits. That is given up after so many reads.
+const MOST_SUMMED_READS: usize = 256;
 
 /// What is missing, closed or no regular file is evidence of nothing. Any other error may pass.
 fn unless_unreadable<T: Default>(result: Result<T, SheafError>) -> Result<T, SheafError> {
@@ -82,6 +84,26 @@ impl Folder {
         unless_absent(self.files.stamp(path).await).map_err(self.files.error("look at", path))
     }
 
+    /// The checksum of the file at `path`, which has this `length`, unless it has too many bytes.
+    async fn sum(&self, path: &str, length: u64) -> io::Result<Option<u64>> {
+        let file = self.files.open(path, OpenMode::Read).await?;
+        let step = COMPARED_STRIPES * self.stripe;
+        let mut sum = 0;
+        let mut summed = 0;
+        for _ in 0..MOST_SUMMED_READS {
+            let data = file.skip_holes(summed).await?;
+            if data >= length {
+                return Ok(Some(sum));
+            }
+            // The sum must not depend on where the holes are.
+            let start = data - data % step;
+            summed = length.min(start + step);
+            let bytes = read_range(&*file, ByteRange::new(start, summed)).await?;
+            sum = Mark::add_to_sum(sum, start, &bytes[..]);
+        }
+        Ok(None)
+    }
+
     async fn have_same_bytes(&self, one: &str, other: &str) -> io::Result<bool> {
         let FileKind::File(length) = self.files.kind(one).await? else { return Ok(false) };
         if self.files.kind(other).await? != FileKind::File(length) {
@@ -126,8 +148,15 @@ impl Save {
         let (kept, replaces) = try_join(kept, self.change.target_stamp()).await?;
         let mut line = Vec::from_iter(kept.iter().map(Found::identity));
         line.push((description.checkpoint.number, Some(ticket.attempt)));
-        let Mark(mark) = Mark::new(stamp, home, replaces, &line);
-        folder.files.set_mark(&image, mark).await.map_err(folder.cannot("mark", &image))
+        let mut mark = Mark::new(stamp, home, replaces, &line);
+        // A write of a replaced writer may yet land. It changes no byte, but its time looks like an edit.
+        if description.checkpoint.report.revoked > 0 {
+            // Without a sum such a file is only refused, which is no reason to fail the save.
+            if let Ok(Some(sum)) = folder.sum(&image, stamp.length).await {
+                mark.record_sum(stamp, sum);
+            }
+        }
+        folder.files.set_mark(&image, mark.0).await.map_err(folder.cannot("mark", &image))
     }
 
     /// Whether the name of the flat file is free, or stands for one of its images.
@@ -189,6 +218,20 @@ impl Change {
         unless_unreadable(mark.map_err(files.error("look at", path)))
     }
 
+    /// The mark of the flat file, which has this `stamp`, allowing for a write that has landed late.
+    async fn target_mark(&self, stamp: Stamp) -> Result<Mark, SheafError> {
+        let target = self.target();
+        let mut mark = self.mark_on(target).await?;
+        if mark.needs_sum(stamp) {
+            let sum = unless_absent(self.folder.sum(target, stamp.length).await);
+            let sum = unless_unreadable(sum.map_err(self.folder.files.error("read", target)))?;
+            if let Some(sum) = sum.flatten() {
+                mark.compare_sum(stamp, sum);
+            }
+        }
+        Ok(mark)
+    }
+
     pub(super) async fn is_linked_to(&self, image: &str) -> Result<bool, SheafError> {
         let files = &self.folder.files;
         let is_same = files.is_same_file(self.target(), image).await;
@@ -211,7 +254,7 @@ impl Change {
         if self.leads_up_to(&self.checkpoints.images().await?, stamp).await? {
             return Ok(true);
         }
-        let mark = self.mark_on(self.target()).await?;
+        let mark = self.target_mark(stamp).await?;
         let kept = self.checkpoints.record().await?.checkpoints;
         if kept.iter().any(|checkpoint| mark.is_image_of(stamp, checkpoint.attempt)) {
             return Ok(true);
@@ -236,7 +279,7 @@ impl Change {
 
     /// Whether the flat file is the image of a checkpoint that came after all that are left.
     async fn is_successor(&self, stamp: Stamp) -> Result<bool, SheafError> {
-        let mark = self.mark_on(self.target()).await?;
+        let mark = self.target_mark(stamp).await?;
         let Some(home) = self.folder.stamp(&self.checkpoints.dir).await? else { return Ok(false) };
         // This comes last, or the image of a rival's commit could pass for one without a directory.
         let newest = self.checkpoints.latest(1).await?.pop();
