@@ -84,3 +84,5 @@ while its checkpoint is kept is still the image, so a save replaces it.
 
 If a job dies between its commit and its renames, and then loses both its staged lists and its checkpoint's description, its image is published
 beside the old list. Nothing then says that the list has changed.
+
+Of the first 10,000 seeds of `flat`, only 9429 still fails. The simulator's own model of drafts panics (`check/history/drafts.rs`), and the cause is not known.
