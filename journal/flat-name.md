@@ -62,7 +62,7 @@ Two more of the first 10,000 seeds were errors in Sheaf.
   Other changes have since moved this seed, so no test in the suite reaches the case. The fix was checked by replaying the seed on the code that had failed.
 
 Seeds 1504, 2783, 3850, 5067 and 9612 lost the newest image or directory after a replaced writer's write had landed late. That changes no byte, but the
-file's new time looked like an edit. Trusting any file whose save had replaced a writer could destroy a real edit. So such a save now reads its image back, and puts
+file's new time looked like an edit. Trusting any file whose save had replaced a writer could destroy a real edit, and still failed 9612 (af62481). So such a save now reads its image back, and puts
 a checksum in the mark. One process does that while the save waits, so it gives up after 256 reads of four stripes. That was not timed.
 
 The simulator's folder always has marks and is never a copy, and nobody puts files back in it, so `testing/e2e/flat_name.rs` tests the rest.

@@ -80,3 +80,56 @@ These were judged by reading.
 - **Gaps.** `closes` never removes a file or goes back, and does not ask that a failed close stays invisible. The test of 200 files starts measuring after the opens, which cost their first rank 13 to 27 KB each.
 
 Not tried: several machines, a network file system, `srun`, a shared name server, three catalog members, and idle connections to rank 0.
+
+## Repeated after the fixes
+
+A second reviewer, who wrote neither the code nor the fixes, ran the same cases, and the same load with the same limits and seeds. **No confirmed write was lost.
+The new wait at `MPI_Finalize` brought two faults of its own**, A and B below. All of this describes the build before those were looked at.
+
+| finding | now |
+| --- | --- |
+| 1, an old view | fixed in all three stores |
+| 2, a restart destroys `DIR/FILE` | fixed. In all four cases the file is left. A lost directory gives a warning, and a save over a person's file is refused. But see D |
+| 3, a close of removed bytes | refused: each such close fails |
+| 4, `MPI_Finalize` | fixed: 12 of 12 synced files were committed, and none of 12 unsynced ones. But see A and B |
+| 5, an unclosed handle | fixed if all ranks open the file again. An open by one rank is refused for as long as the old handle is open |
+| 6, `SHEAF_FILES` and `fopen` | refused, and the message names `SHEAF_PATHS`. LAMMPS no longer restarts from wrong atoms. If its file is adopted in `flat`, its next `fopen` still cuts that checkpoint, which then gives an error |
+| 7, the trap | fixed, by reading |
+| 8, dead drafts | stands: 46 MB outlast later commits and `sheaf rm`. The guide now says so |
+| a delete of a file that is only a draft | stands: the delete fails, and the bytes are in the file that is created next |
+
+| new | what happened | cause |
+| --- | --- | --- |
+| A | Rank 0 left its own open to `MPI_Finalize` after an `MPI_Bsend`, which rank 1 had to receive before it closed. MPICH hung. Under Open MPI 4 MiB took 22 s. Before the fixes, 64 MiB took 0.3 s | The wait probed a communicator of one rank, which drives nothing in MPICH, and did so only twice a second |
+| B | One `EACCES` during that wait made `MPI_Finalize` commit a file that another rank had cut and never synced, at 10 of 13 steps. Standard error said that it had not | An error ended the wait, and the close did not ask again whether an open was in use |
+| C | On an ordinary path with no old file, a dead job's unsynced draft left too little room, and each restart failed | Only a commit removes such a draft. The repeat of review 8 had found this too |
+| D | With `keep` 1, an image that was kept by a hard link and moved back was replaced by a job that only read | The newest image's mark still names the file that it once replaced |
+
+| the load on stored files | |
+| --- | --- |
+| jobs | 602. Of those 142 were killed, and 84 were relaunches at once |
+| other faults | 39 paused ranks; 72 servers, aggregators or catalogs killed or paused; 187 jobs with a trap on one system call |
+| closes that succeeded, counted by rank | 3,184, for 7,761 confirmed writes |
+| checkpoints read; checks of `keep` | 1,599; 315 |
+| lost, mixed or dead bytes, and differing outcomes | 0 |
+| jobs with a failed call and no rival | 1, in which a rank had been killed |
+| hangs | 1, in the launcher. All ranks were dead, and Open MPI's `mpiexec` was stuck in `PMIx_server_finalize`. That cost one of the five runs half its time |
+
+The machine was busier, so fewer jobs ran than the first time. Three of five servers killed or paused still give errors after 26 s and 59 s.
+The wait at `MPI_Finalize` ended rightly with two handles or two files, a rival's commit, a dead rank, tidying, a rank that was 40 s late, and in 236 trials that each failed one changing call.
+
+**Ordinary paths**, on the same build. A handle no longer commits a draft in which another's write has failed. A short write that ROMIO completes no longer fails the close. A restart
+that lacks room because of a leftover draft is refused, and keeps the good file. Three minutes of that load ran 1,084 jobs with 743 faults. No successful close lost a byte, and no dead job's bytes were committed.
+Nine rounds had a part of a job whose ranks opened the file separately, which promise 12 allows. In two more, rival jobs wrote in place to a file with a second link, after the layer had said that it could not protect it.
+
+**The changed checks**, by reading.
+
+- The simulator's two rules for a flat file are exactly as they were before they were loosened.
+- The model's new allowance is sound. It accepts `SHEAF_NOT_COMMITTED` only for a number that was never committed, and only if the save began before the damage.
+- The size check on CephFS is now skipped only on ordinary paths, on ranks other than 0, from a change of size to the next open. That is sound.
+- The end-to-end tests of a flat file now ask what the contract does. Three of them dropped a case that used to succeed and is now refused: `touch`, and a save or going back in a copy of the folder, each after
+  the newest directory was removed by hand. The refusal is safe and clear, but no test asks for it in those three cases.
+- Seeds 5067 and 9612 of `flat` [fail](flat-name.md#what-is-left) since the new rule, and have not been fixed. They were not run here.
+
+**Since then**, and so not reviewed. A and B are fixed (341473c), and both reproducers pass. Seeds 5067 and 9612 pass, by a checksum in the mark, which only smaller
+images get. C and D stand.

@@ -16,16 +16,16 @@ int refusing_open(const char *path, int flags, int mode) {
     if (rank != 1 || !strstr(path, "sheaf-incomplete/file."))
         return ((__typeof__(refusing_open) *)dlsym(RTLD_NEXT, "open"))(path, flags, mode);
     static int has_met;
-    /* Rank 0 goes on to its close, and has begun that when it next makes a link: to take the lock. */
+    /* Rank 0 goes on to its close, and has begun that when it next reads a link: the lock. */
     if (!has_met++) meet(), meet();
     return errno = EMFILE, -1;
 }
 
 static int is_closing;
 
-int symlink(const char *text, const char *path) {
+ssize_t readlink(const char *path, char *text, size_t room) {
     if (is_closing) is_closing = 0, meet();
-    return ((__typeof__(symlink) *)dlsym(RTLD_NEXT, "symlink"))(text, path);
+    return ((__typeof__(readlink) *)dlsym(RTLD_NEXT, "readlink"))(path, text, room);
 }
 
 int main(void) {
