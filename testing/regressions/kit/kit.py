@@ -1,0 +1,325 @@
+"""What the reproductions share. They drive a release build from outside, from the checkout's root."""
+import atexit
+import json
+import os
+import select
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+import uuid
+from collections import namedtuple
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+
+sys.dont_write_bytecode = True
+KIT = Path(__file__).resolve().parent
+RELEASE = Path(os.environ.get("SHEAF_BUILD", "target/release")).resolve()
+SCRATCH = Path(tempfile.mkdtemp(prefix="repro-"))
+NAMES = "OK INVALID NOT_COMMITTED EXPIRED PEER_LOST UNAVAILABLE NO_SPACE CORRUPT CONFLICT DENIED NO_MEMORY".split()
+OK, INVALID, NOT_COMMITTED, EXPIRED, PEER_LOST, UNAVAILABLE, NO_SPACE, CORRUPT, CONFLICT, DENIED, NO_MEMORY = range(11)
+MiB = 1 << 20
+MPIEXEC = {
+    "openmpi": ["mpiexec.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "--mca", "btl", "self,vader",
+                "--mca", "oob_tcp_if_include", "lo", "--mca", "mpi_yield_when_idle", "1"],
+    "mpich": ["mpiexec.mpich"],
+}
+
+SCRATCH.chmod(0o755)
+atexit.register(shutil.rmtree, SCRATCH, ignore_errors=True)
+signal.signal(signal.SIGTERM, lambda *_: missed("stopped"))
+
+
+def verdict(holds, figure):
+    """Exits with 0 if the promise holds, and 1 if the bug shows."""
+    print("holds:" if holds else "BUG:", figure, flush=True)
+    sys.exit(0 if holds else 1)
+
+
+def missed(why):
+    """Exits with 2: the case was not set up as it meant to be, which says nothing of Sheaf."""
+    print("missed:", why, flush=True)
+    sys.exit(2)
+
+
+def crashed(*error):
+    traceback.print_exception(*error)
+    print("missed: the script failed", flush=True)
+    atexit._run_exitfuncs()
+    os._exit(2)
+
+
+sys.excepthook = crashed
+
+
+def require(holds, otherwise):
+    if not holds:
+        missed(otherwise)
+
+
+def require_root(why):
+    """Exits with 77, which is a skip, unless root runs this."""
+    if os.geteuid() != 0:
+        print(f"skipped: only root can {why}", flush=True)
+        sys.exit(77)
+
+
+def eventually(holds, seconds):
+    deadline = time.time() + seconds
+    while not holds():
+        if time.time() > deadline:
+            return False
+        time.sleep(0.1)
+    return True
+
+
+def attempt(*command, timeout=120, **env):
+    return subprocess.run([str(word) for word in command], capture_output=True, text=True, errors="replace",
+                          env=os.environ | env, timeout=timeout)
+
+
+def run(*command, **env):
+    done = attempt(*command, **env)
+    require(done.returncode == 0, f"{Path(command[0]).name}: {' '.join(done.stderr.split())[-300:]}")
+    return done.stdout
+
+
+def compiled(source, *flags, cc="cc"):
+    out = SCRATCH / f"{Path(source).stem}.{cc}"
+    if not out.exists():
+        run(cc, "-O2", source, "-o", out, *flags)
+    return out
+
+
+def client(source):
+    """A C program, linked against libsheaf."""
+    return compiled(source, "-Iinclude", f"-L{RELEASE}", "-lsheaf", f"-Wl,-rpath,{RELEASE}", "-lpthread")
+
+
+def shim(source):
+    """A library for LD_PRELOAD."""
+    return compiled(source, "-shared", "-fPIC", "-ldl")
+
+
+def layer(mpi):
+    """The MPI-IO layer, for LD_PRELOAD in the ranks: `mpiexec -n 4 env LD_PRELOAD=... program`."""
+    return RELEASE / f"libsheaf_mpiio_{mpi}.so"
+
+
+def send(pid, number):
+    with suppress(ProcessLookupError):
+        os.kill(pid, number)
+
+
+def layout(lists, size):
+    """A workload folder, from each rank's list of (offset, length)."""
+    out = SCRATCH / uuid.uuid4().hex[:8]
+    out.mkdir()
+    (out / "workload.json").write_text(json.dumps({"name": "repro", "ranks": len(lists), "file_size": int(size)}))
+    for rank, pieces in enumerate(lists):
+        np.array(pieces, "<u8").reshape(-1, 2).tofile(out / f"rank-{rank}.pieces")
+    return out
+
+
+def deal(size, piece, ranks):
+    """Lists that cover `size` bytes, dealt to the ranks in turn."""
+    at = np.arange(0, size, piece)
+    pieces = np.column_stack((at, np.minimum(piece, size - at)))
+    return [pieces[rank::ranks] for rank in range(ranks)]
+
+
+def image(size, seed):
+    """The bytes that `fill SEED` gives."""
+    z = np.arange(-(-size // 8), dtype=np.uint64) + np.uint64(seed * 0x9E3779B97F4A7C15 % 2**64)
+    z = (z ^ z >> np.uint64(30)) * np.uint64(0xBF58476D1CE4E5B9)
+    z = (z ^ z >> np.uint64(27)) * np.uint64(0x94D049BB133111EB)
+    return (z ^ z >> np.uint64(31)).tobytes()[:size]
+
+
+class Model:
+    """Which save each byte of an image is from."""
+
+    def __init__(self, at=(0,), seed=(0,), size=0):
+        self.at, self.seed, self.size = np.array(at, np.int64), np.array(seed, np.int64), size
+
+    def after(self, lists, size, seed):
+        pieces = np.concatenate([np.array(mine, np.int64).reshape(-1, 2) for mine in lists])
+        pieces = pieces[pieces[:, 1] > 0]
+        pieces = pieces[np.argsort(pieces[:, 0])]
+        start, end = pieces[:, 0], pieces.sum(axis=1)
+        at = np.unique(np.concatenate([self.at, start, end, [size]]))
+        new = self.seed[np.searchsorted(self.at, at, "right") - 1]
+        if len(start):
+            i = np.searchsorted(start, at, "right") - 1
+            new = np.where((i >= 0) & (at < end[np.maximum(i, 0)]), seed, new)
+        new = np.where(at >= size, 0, new)
+        keep = np.concatenate([[True], new[1:] != new[:-1]])
+        return Model(at[keep], new[keep], size)
+
+    def path(self):
+        out = SCRATCH / f"model-{uuid.uuid4().hex[:8]}"
+        np.column_stack((self.at, self.seed)).astype("<u8").tofile(out)
+        return out
+
+
+class Folder:
+    """A folder that jobs save to."""
+
+    def __init__(self, path=None, **env):
+        self.dir = Path(path or SCRATCH / uuid.uuid4().hex[:6])
+        self.dir.mkdir(exist_ok=True)
+        self.env = {"SHEAF_STORE": str(self.dir), "SHEAF_INTERFACE": "lo"} | env
+
+    def sheaf(self, *words, **env):
+        return attempt(RELEASE / "sheaf", *words, **self.env | env)
+
+
+class Cluster:
+    """`sheaf up`, in a `with`. With sick=True its servers run under disk_shim.c."""
+
+    def __init__(self, servers=6, aggregators=2, catalog="embedded", flags=(), sick=False, **env):
+        self.dir, self.processes = SCRATCH / uuid.uuid4().hex[:6], []
+        self.env = {"SHEAF_CLUSTER": str(self.dir / "cluster.toml")} | env
+        self.flags = ["--servers", servers, "--aggregators", aggregators, "--catalog", catalog, *flags]
+        self.faults = self.dir.with_suffix(".faults")
+        self.faults.mkdir()
+        if sick:
+            self.env |= {"LD_PRELOAD": str(shim(KIT / "disk_shim.c")), "SHIM_DIR": str(self.faults)}
+
+    def __enter__(self):
+        try:
+            self.up()
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        self.heal()
+        for process in self.processes:
+            send(process["pid"], signal.SIGCONT)
+        attempt(RELEASE / "sheaf", "down", self.dir)
+        shutil.rmtree(self.dir, ignore_errors=True)
+
+    def sheaf(self, *words, **env):
+        return attempt(RELEASE / "sheaf", *words, **self.env | env)
+
+    def status(self):
+        return json.loads(self.sheaf("status", "--json").stdout)
+
+    def up(self):
+        run(RELEASE / "sheaf", "up", self.dir, *self.flags, **self.env)
+        self.processes = [process for process in self.status()["processes"] if process["up"]]
+
+    def role(self, role):
+        return [process for process in self.processes if process["role"] == role]
+
+    def destroy(self, process):
+        """Kills a process, and removes its disk."""
+        send(process["pid"], signal.SIGKILL)
+        time.sleep(0.2)
+        folder = (self.dir / process["dir"]).resolve()
+        require(SCRATCH.resolve() in folder.parents, f"a data folder is outside its cluster: {folder}")
+        shutil.rmtree(folder)
+
+    def fault(self, server, flag):
+        (self.faults / f"{server}.{flag}").touch()
+
+    def heal(self):
+        for flag in self.faults.iterdir():
+            flag.unlink()
+
+
+class Hung(Exception):
+    """Some ranks died, or did not answer within the job's patience."""
+
+
+# `status` and `number` are sets where the ranks disagree.
+Outcome = namedtuple("Outcome", "status number wrong seconds error")
+
+
+class Job:
+    """Ranks of rank.c, in a `with`, which kills them at its end. `wrap(rank)` is a prefix for a rank's command."""
+
+    def __init__(self, store, ranks=4, nodes=2, patience=120, log=os.devnull, wrap=lambda rank: [], **env):
+        self.pipe, sink = os.pipe()
+        self.pending, self.patience, self.ranks, self.answers = b"", patience, [], {}
+        env = os.environ | store.env | {"SHEAF_JOB": uuid.uuid4().hex, "SHEAF_SIZE": str(ranks)} | env
+        program = client(KIT / "rank.c")
+        with open(log, "ab") as errors:
+            for rank in range(ranks):
+                own = {"SHEAF_RANK": str(rank), "SHEAF_NODE": f"n{rank * nodes // ranks}"}
+                self.ranks.append(subprocess.Popen([*map(str, wrap(rank)), program], stdin=subprocess.PIPE, stdout=sink,
+                                                   stderr=errors, env=env | own, bufsize=0))
+        os.close(sink)
+
+    def __enter__(self):
+        try:
+            self.joined = self.finish()
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        for rank in self.ranks:
+            rank.kill()
+        for rank in self.ranks:
+            rank.wait()
+            rank.stdin.close()
+        os.close(self.pipe)
+
+    def leave(self):
+        for rank in self.ranks:
+            rank.stdin.close()
+        for rank in self.ranks:
+            with suppress(subprocess.TimeoutExpired):
+                rank.wait(30)
+
+    def start(self, *words):
+        for rank in self.ranks:
+            with suppress(BrokenPipeError):
+                rank.stdin.write(" ".join(map(str, words)).encode() + b"\n")
+
+    def finish(self, without=()):
+        """Waits for all ranks but those of `without`. Each one's answer is left in `answers`."""
+        deadline, answers = time.time() + self.patience, {}
+        self.answers = answers
+        while waiting := set(range(len(self.ranks))) - set(answers) - set(without):
+            dead = {rank: self.ranks[rank].poll() for rank in waiting if self.ranks[rank].poll() is not None}
+            more = os.read(self.pipe, 1 << 16) if select.select([self.pipe], [], [], 0.5)[0] else b""
+            if not more and (dead or time.time() > deadline):
+                raise Hung(f"ranks {sorted(waiting)} gave no answer in {self.patience} s; ended: {dead}")
+            *lines, self.pending = (self.pending + more).split(b"\n")
+            answers |= {answer["rank"]: answer for answer in map(json.loads, lines)}
+
+        def every(key):
+            return [answer.get(key, 0) for answer in answers.values()]
+
+        def agreed(key):
+            values = set(every(key))
+            return values.pop() if len(values) == 1 else values
+
+        seconds = round(max(every("returned")) - max(every("entered")), 2)
+        return Outcome(agreed("status"), agreed("number"), sum(every("wrong")), seconds, max(every("err")))
+
+    def call(self, *words):
+        self.start(*words)
+        return self.finish()
+
+    def save(self, load, file, number, seed=None):
+        self.call("load", load)
+        self.call("fill", seed or number)
+        return self.call("write", file, number)
+
+    def read(self, load, file, number=0, expected=-1):
+        """`expected` is a Model, a seed, or -1 for the seed that is the checkpoint's number."""
+        self.call("load", load)
+        if isinstance(expected, Model):
+            return self.call("readm", file, number, expected.path())
+        return self.call("read", file, number, expected)
