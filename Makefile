@@ -6,7 +6,7 @@ export PATH := $(PATH):/usr/sbin:/sbin
 PRODUCTS = -p sheaf -p sheaf-cli -p sheaf-mpiio
 E2E = $(CARGO) test --workspace --exclude sheaf-python --test e2e
 
-.PHONY: build fuzz test test-ceph test-gluster lint tools clean
+.PHONY: build fuzz test test-with-ceph test-ceph test-gluster lint tools clean
 
 # Leaves target/release/sheaf and target/release/libsheaf.so.
 build:
@@ -15,6 +15,11 @@ build:
 # Everything that must hold before a change is merged.
 test: tools
 	scripts/test-all
+
+# What CI runs: the same, with test-ceph beside it.
+test-with-ceph: tools
+	scripts/cephfs install
+	scripts/test-all --ceph
 
 # Jobs on a distributed file system with a client for each node. These need root and FUSE. Each
 # installs, starts and stops its own file system.

@@ -1,11 +1,14 @@
 //! Any pattern is saved and read back exactly.
 
+use std::fs::File;
+use std::path::Path;
+
 use fastrand::Rng;
 use sheaf_core::{Checkpoint, MAX_FILE_SIZE};
 use sheaf_local::ClusterShape;
 
 use crate::image::*;
-use crate::rig::{MIB, Rig, agreed, write};
+use crate::rig::{MIB, Rig, SCRATCH, agreed, write};
 
 /// Each checkpoint has its own size, ranks, grain and density, and is compared with a plain image.
 fn random_series(rig: &Rig, seed: u64, length: usize) {
@@ -108,6 +111,9 @@ pub fn one_rank_has_nearly_everything_and_most_have_nothing() {
 #[test]
 pub fn a_piece_over_four_gibibytes() {
     const LARGE: u64 = (4 << 30) + 12_345;
+    // Each backend's variant fills over 4 GB of the disk, so they take turns.
+    let turn = File::create(Path::new(SCRATCH).join("four-gibibytes")).unwrap();
+    turn.lock().unwrap();
     let (rig, pieces) = (Rig::new(), [piece(777, LARGE)]);
     rig.job(1, |job, _| {
         let mut buffer = content(1, &pieces);
