@@ -22,6 +22,7 @@ def as_user(uid):
 
 
 def directory(name, uid, mode):
+    require_root("give a directory away")
     path = SCRATCH / name
     path.mkdir()
     os.chown(path, uid, uid)
