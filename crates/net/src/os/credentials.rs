@@ -2,7 +2,7 @@
 //!
 //! | | over the network | on a local socket |
 //! | --- | --- | --- |
-//! | with a cluster | the cluster's key | the cluster's key |
+//! | with a cluster | the cluster's key | the cluster's key, and the same user id |
 //! | with a folder | the run's secret | the same user id, as the kernel reports it |
 //!
 //! So with a folder only leaders need the secret, and other ranks need not read the folder.
@@ -45,10 +45,14 @@ impl Credentials {
     /// The keys for the handshake on `stream`, at either end, unless it must be closed at once.
     pub fn keys_for(&self, stream: &Stream) -> io::Result<Keys> {
         let denied = |why| io::Error::new(ErrorKind::PermissionDenied, why);
+        // Bulk data crosses a local socket bare. The key does not stop a stranger who relays the
+        // handshake between two of ours, and then reads and alters what follows.
+        if !stream.is_tcp && !stream.is_own_user()? {
+            return Err(denied("it belongs to another user"));
+        }
         match self {
             Self::Cluster(keys) => Ok(keys.clone()),
-            Self::Folder { local, .. } if stream.is_own_user()? => Ok(local.clone()),
-            Self::Folder { .. } if !stream.is_tcp => Err(denied("it belongs to another user")),
+            Self::Folder { local, .. } if !stream.is_tcp => Ok(local.clone()),
             Self::Folder { run, .. } => {
                 run.lock().clone().ok_or_else(|| denied("this process has no run's secret"))
             }

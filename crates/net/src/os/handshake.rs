@@ -29,8 +29,8 @@ type Greeting = Result<Terms, String>;
 pub struct Terms {
     /// For both directions.
     protection: Protection,
-    /// Anyone can take a free local name, and relay from it to a real listener to get at the bare
-    /// bulk. But that listener must have another name, and this gives the relay away.
+    /// Gives away a relay from another local name. A relay that has held this very name is stopped
+    /// only by its user id: see [`Credentials::keys_for`].
     local_name: Option<String>,
 }
 

@@ -58,11 +58,11 @@ impl Site {
         }
     }
 
-    /// Tells this cluster, or this user of this folder, from others on the same machine.
+    /// Tells this user of this cluster or folder from others on the same machine.
     pub fn scope(&self) -> Vec<u8> {
         match self.cluster.folder {
             Some(_) => format!("{} {}", geteuid(), self.path.display()).into_bytes(),
-            None => self.keys.authority().to_vec(),
+            None => [&geteuid().as_raw().to_le_bytes(), self.keys.authority()].concat(),
         }
     }
 

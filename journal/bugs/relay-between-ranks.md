@@ -1,0 +1,14 @@
+# A local user relayed a rank to its leader, and read and altered its bytes
+
+**Showed.** With a cluster, a user without the key took the name of a node's socket, kept one rank's connection, and passed it on to the
+real leader. He saw that rank's bytes and changed 16 of them. The save and the restart succeeded.
+
+**Cause.** Bulk data crosses local sockets bare. The guard against relays compared names, but a name can be given up while its connection
+lives.
+
+**Fix.** Both ends of a local socket check the other's user id, as they did in a folder. The names of a cluster's local sockets now depend
+on the user.
+
+**Test.** `interfaces/stranger_alters_a_save_between_ranks`.
+
+**Cost.** One system call for each local connection, not measured. Ranks of different users on one node no longer share a leader.
