@@ -86,6 +86,8 @@ async fn run_embedded(
              lost for good, do the same, and then run `sheaf recover`",
         ));
     }
+    // An earlier version may have left it open to other users.
+    folder.create().map_err(|error| folder.disk_error(error))?;
     let (disk, writer) = embedded::RedbCatalog::open(host, &folder.path)
         .map_err(|error| folder.disk_error(error))?;
     let serve = embedded::serve(host, &member.address, Arc::new(disk));

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use sheaf_core::cluster::CatalogMember;
 use sheaf_core::{SheafError, Status};
 use sheaf_format::HOW_TO_UPGRADE;
-use sheaf_net::os::Site;
+use sheaf_net::os::{Site, make_private_dir};
 
 /// Raised whenever the contents of a folder change their meaning.
 const FORMAT: u32 = 3;
@@ -47,11 +47,11 @@ impl MemberFolder {
         }
     }
 
-    /// Makes the folder if it is missing.
+    /// Makes the folder if it is missing, and closes it to other users.
     pub(crate) fn create(&self) -> io::Result<()> {
         let path = std::path::absolute(&self.path)?;
         let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
-        fs::create_dir_all(&path)?;
+        make_private_dir(&path)?;
         path.ancestors().skip(1).take(missing).try_for_each(sync)
     }
 

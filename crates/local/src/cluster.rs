@@ -4,6 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -18,6 +19,8 @@ use crate::{ClusterShape, Instance, Process, ProcessState, Role};
 
 /// The name of the cluster file in a cluster's folder.
 pub const CLUSTER_FILE: &str = "cluster.toml";
+
+const LOCK_FILE: &str = "lock";
 
 type Launcher = Arc<dyn Fn(Process) -> Command + Send + Sync>;
 
@@ -108,7 +111,9 @@ impl LocalCluster {
     /// Stops whatever was started in `dir`, even if its cluster file or key is gone, and says how
     /// many processes that was. The data stays.
     pub fn down(dir: &Path) -> Result<usize> {
-        let _lock = lock(dir)?;
+        fs::read_dir(dir).with_context(|| format!("cannot use the folder {}", dir.display()))?;
+        // A folder that holds no cluster gets no lock file.
+        let _lock = dir.join(LOCK_FILE).exists().then(|| lock(dir)).transpose()?;
         let pid_files = fs::read_dir(dir.join("run")).into_iter().flatten().flatten();
         let mut instances: Vec<_> =
             pid_files.filter_map(|file| Instance::recorded(&file.path())).collect();
@@ -186,8 +191,11 @@ fn publish(dir: &Path, cluster: &Cluster, prepare: impl FnOnce(&Site) -> Result<
 
 /// Keeps out others who would make, start or stop the cluster, until it is dropped.
 pub(crate) fn lock(dir: &Path) -> Result<File> {
-    let folder = File::open(dir).and_then(|folder| folder.lock().map(|()| folder));
-    folder.with_context(|| format!("cannot use the folder {}", dir.display()))
+    // Whoever can open a file can lock it. So this is not the folder, which others may list.
+    let mut options = File::options();
+    options.create(true).append(true).mode(0o600).custom_flags(libc::O_NOFOLLOW);
+    let locked = options.open(dir.join(LOCK_FILE)).and_then(|file| file.lock().map(|()| file));
+    locked.with_context(|| format!("cannot use the folder {}", dir.display()))
 }
 
 fn require_programs(cluster: &Cluster) -> Result<()> {

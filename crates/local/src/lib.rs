@@ -9,6 +9,7 @@
 //! | `data/server-0/` | a process's disk; removing it is the loss of that disk and nothing else |
 //! | `log/server-0.log` | what every instance of that process has printed |
 //! | `run/server-0.pid` | its latest instance |
+//! | `lock` | held by whoever makes, starts or stops the cluster |
 //!
 //! The command, the benchmark and the fault runs also share from here a [`CommandClient`] of any cluster,
 //! some [`options`], the [`limits`] on memory, and how the library's [`footprint`] is counted.

@@ -21,6 +21,7 @@ mod listener;
 mod location;
 mod marks;
 mod mount_check;
+mod private_dir;
 mod private_file;
 mod reader;
 mod replace;
@@ -42,6 +43,7 @@ pub use descriptors::{descriptor_limit, explain_shortage, raise_descriptor_limit
 pub use frame::Protection;
 pub use keys::Keys;
 pub use location::{Location, environment, parse_variable};
+pub use private_dir::make_private_dir;
 pub use reader::{Decrypt, FrameReader};
 pub use runtime::Runtime;
 pub use signals::{GuestStderr, block_signals};

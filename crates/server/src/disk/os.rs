@@ -38,6 +38,8 @@ use super::{Disk, Sharing, Space, Stat, if_present};
 
 const PAGE: usize = 4096;
 const LOCK: &str = "lock";
+/// For a folder that cannot be closed to other users.
+const FILE_MODE: u32 = 0o600;
 
 /// A folder that this process has to itself.
 pub struct OsDisk {
@@ -55,8 +57,9 @@ impl OsDisk {
     pub fn open(dir: &Path) -> io::Result<Self> {
         let dir = std::path::absolute(dir)?;
         make_folder(&dir)?;
+        sheaf_net::os::make_private_dir(&dir)?;
         let path = dir.join(LOCK);
-        let lock = File::options().create(true).append(true).open(&path)?;
+        let lock = File::options().create(true).append(true).mode(FILE_MODE).open(&path)?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::Error(error) => error,
             TryLockError::WouldBlock => {
@@ -101,7 +104,7 @@ impl OsDisk {
         if self.has_fault("fault.slow") {
             std::thread::sleep(Duration::from_millis(100));
         }
-        options.custom_flags(self.open_flags).open(self.folder()?.join(name))
+        options.custom_flags(self.open_flags).mode(FILE_MODE).open(self.folder()?.join(name))
     }
 
     fn has_fault(&self, marker: &str) -> bool {
