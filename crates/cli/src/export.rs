@@ -3,9 +3,9 @@
 //! Only the ranges that hold data are read or written, a batch at a time. The copy gets its name
 //! when it is complete and synced, and is known to have come from a single checkpoint.
 
-use std::fs::{File, Permissions};
-use std::os::unix::fs::{FileExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::{fmt, mem};
 
@@ -18,8 +18,10 @@ use sheaf_core::{ByteRange, Checkpoint, FileName, SheafError, Status};
 use sheaf_local::CommandClient;
 use sheaf_local::options::LocationOption;
 
+use crate::array_list;
 use crate::files::file_name;
 use crate::output::Output;
+use crate::replacement::Replacement;
 use crate::show::{self, Size};
 
 /// How often to start again with the newest checkpoint, if later saves make it expire meanwhile.
@@ -30,6 +32,8 @@ const BATCH_PIECES: usize = 1 << 16;
 const BLOCK: u64 = 4096;
 
 /// Copy a checkpoint to an ordinary file, which is sparse where the image is
+///
+/// If it has named arrays, their list is written to OUT.sheaf.json. Keep the two files together.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -84,20 +88,24 @@ impl Args {
 
     fn export(&self, client: &CommandClient, wanted: Option<Checkpoint>) -> Result<()> {
         let kept = self.find(client, wanted)?;
-        let data_bytes = replace(&self.out, |out| {
-            out.set_len(kept.size).with_context(|| {
-                format!("its file system cannot have a file of {}", Size(kept.size))
-            })?;
-            let bytes = self.copy(client, &kept, out)?;
-            // A number is used again if its file is removed and written anew. An attempt never is.
-            let now = self.find(client, Some(kept.number))?;
-            ensure!(now.attempt == kept.attempt, "{} was replaced while it was read", self.file);
-            Ok(bytes)
-        })
-        .with_context(|| format!("cannot export to {}", self.out.display()))?;
+        let cannot_export = || format!("cannot export to {}", self.out.display());
+        let data_bytes = self.write(client, &kept).with_context(cannot_export)?;
         let copied =
             Copied { file: &self.file, checkpoint: kept.number, size: kept.size, data_bytes };
         self.output.print(&copied, format_args!("Exported {copied} to {}.", self.out.display()))
+    }
+
+    /// Writes the ordinary file and its list of arrays, and returns how many bytes of data it has.
+    fn write(&self, client: &CommandClient, kept: &KeptCheckpoint) -> Result<u64> {
+        let image = Replacement::of(&self.out)?;
+        let too_large = || format!("its file system cannot have a file of {}", Size(kept.size));
+        image.file().set_len(kept.size).with_context(too_large)?;
+        let bytes = self.copy(client, kept, image.file())?;
+        // A number is used again if its file is removed and written anew. An attempt never is.
+        let now = self.find(client, Some(kept.number))?;
+        ensure!(now.attempt == kept.attempt, "{} was replaced while it was read", self.file);
+        array_list::publish(image, &kept.arrays)?;
+        Ok(bytes)
     }
 
     fn find(&self, client: &CommandClient, wanted: Option<Checkpoint>) -> Result<KeptCheckpoint> {
@@ -129,22 +137,6 @@ impl Args {
 
 fn has_expired(error: &anyhow::Error) -> bool {
     error.downcast_ref::<SheafError>().is_some_and(|error| error.status == Status::Expired)
-}
-
-/// Has `fill` write a file in the folder of `path`, which takes that name only if all goes well.
-fn replace<T>(path: &Path, fill: impl FnOnce(&File) -> Result<T>) -> Result<T> {
-    ensure!(path.is_file() || !path.exists(), "it is not an ordinary file");
-    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
-    let folder = path.parent().context("it has no folder")?;
-    let draft = tempfile::Builder::new()
-        .prefix(".sheaf-export-")
-        .permissions(Permissions::from_mode(0o666))
-        .tempfile_in(folder)?;
-    let filled = fill(draft.as_file())?;
-    draft.as_file().sync_all()?;
-    draft.persist(&path)?;
-    File::open(folder)?.sync_all()?;
-    Ok(filled)
 }
 
 /// Pieces that are read in one call.

@@ -17,6 +17,7 @@ use sheaf::Piece;
 use sheaf_core::{Checkpoint, FileName};
 use sheaf_local::options::LocationOption;
 
+use crate::array_list;
 use crate::export::Copied;
 use crate::output::Output;
 use crate::show;
@@ -31,6 +32,8 @@ const RELEASE_EVERY: Duration = Duration::from_millis(20);
 /// The checkpoint has exactly that file's bytes: its holes read as zeros and take no space, and
 /// nothing is inherited. If IN is not a file here and FILE is, they are taken the other way round,
 /// so the arguments of an export also undo it.
+///
+/// If there is an IN.sheaf.json, the checkpoint has the named arrays that it lists.
 ///
 /// In a folder, importing DIR/FILE as FILE adopts it: flat saves may replace it from then on.
 #[derive(clap::Args)]
@@ -58,6 +61,7 @@ impl Args {
         let (input, name) = self.direction()?;
         let image =
             Image::open(input).with_context(|| format!("cannot read {}", input.display()))?;
+        let arrays = array_list::arrays_of(input, image.size)?;
         let client = self.location.connect()?;
         let checkpoint = Checkpoint(match self.checkpoint {
             Some(number) => number,
@@ -67,8 +71,11 @@ impl Args {
         let adopts = is_same_file(input, &client.site.path.join(name.as_str()));
         let mut job = client.join_alone(|options| options.adopts = adopts)?;
         let spinner = show::spinner("Importing");
-        let report = image.lend(|data| {
-            job.replace_all(name.as_str(), checkpoint, image.size, &image.pieces, data)
+        let report = image.lend(|data| match &arrays {
+            Some(arrays) => {
+                job.replace_arrays(name.as_str(), checkpoint, arrays, &image.pieces, data)
+            }
+            None => job.replace_all(name.as_str(), checkpoint, image.size, &image.pieces, data),
         });
         job.leave();
         drop(spinner);

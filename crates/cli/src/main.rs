@@ -1,5 +1,6 @@
 //! The `sheaf` command. Results go to stdout, and everything else to stderr.
 
+mod array_list;
 mod demo;
 mod export;
 mod files;
@@ -10,6 +11,7 @@ mod metrics;
 mod mount;
 mod output;
 mod recover;
+mod replacement;
 mod role;
 mod run;
 mod show;

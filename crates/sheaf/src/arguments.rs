@@ -42,6 +42,15 @@ pub enum CallArguments<'a> {
         /// A digest of the names of the replicated arrays, on which the ranks must agree too.
         replicated: Digest,
     },
+    /// Save a checkpoint that inherits nothing, and whose bytes are the cells of arrays.
+    ReplaceArrays {
+        /// The file.
+        file: &'a str,
+        /// The checkpoint's number.
+        number: Checkpoint,
+        /// The arrays.
+        arrays: &'a Contents,
+    },
     /// Read this very checkpoint.
     LoadPinned(&'a Pinned),
     /// Save to a draft, or read from one. The library has made the arguments itself.
@@ -52,7 +61,8 @@ impl CallArguments<'_> {
     pub(crate) fn check(self) -> Result<Intent, SheafError> {
         match self {
             Self::Save { number: Checkpoint(0), .. }
-            | Self::SaveArrays { number: Checkpoint(0), .. } => {
+            | Self::SaveArrays { number: Checkpoint(0), .. }
+            | Self::ReplaceArrays { number: Checkpoint(0), .. } => {
                 Err(Status::Invalid.because("checkpoints are numbered from 1"))
             }
             Self::Save { size, .. } if size > MAX_FILE_SIZE => {
@@ -74,6 +84,14 @@ impl CallArguments<'_> {
                     (FileName::new(file)?, arrays.file_size(), arrays.clone());
                 Ok(Intent::Save { file, number, size, inherit: true, arrays, replicated })
             }
+            Self::ReplaceArrays { file, number, arrays } => Ok(Intent::Save {
+                file: FileName::new(file)?,
+                number,
+                size: arrays.file_size(),
+                inherit: false,
+                arrays: arrays.clone(),
+                replicated: Digest::default(),
+            }),
             Self::Load { file, number } => {
                 Ok(Intent::Load { file: FileName::new(file)?, number, saved_by: None })
             }

@@ -108,6 +108,19 @@ impl Job {
         self.write(arguments, pieces, buffer)
     }
 
+    /// As [`Self::replace_all`], for a file that consists of `arrays`.
+    pub fn replace_arrays(
+        &mut self,
+        file: &str,
+        checkpoint: Checkpoint,
+        arrays: &Contents,
+        pieces: &[Piece],
+        buffer: &[u8],
+    ) -> Outcome {
+        let arguments = CallArguments::ReplaceArrays { file, number: checkpoint, arrays };
+        self.write(arguments, pieces, buffer)
+    }
+
     fn write(&mut self, arguments: CallArguments<'_>, pieces: &[Piece], buffer: &[u8]) -> Outcome {
         // SAFETY: the buffer is borrowed for the whole call, and a save never writes to it.
         unsafe { self.call(arguments, pieces, buffer.as_ptr().cast_mut(), buffer.len()) }

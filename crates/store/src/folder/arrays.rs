@@ -1,7 +1,10 @@
-//! `FILE.sheaf.json`: where the named arrays of a flat file are, for programs that do not link Sheaf.
+//! `FILE.sheaf.json`: where the named arrays of a flat or an exported file are, for programs that do
+//! not link Sheaf, and for `sheaf import`.
 
 use serde_json::{Map, Value, json};
 use sheaf_core::arrays::{Array, Contents, Order};
+
+use super::arrays_reader::number_named;
 
 fn list_of(arrays: &Contents) -> Value {
     let describe = |(Array { name, element, order, shape }, offset): (&Array, u64)| {
@@ -16,13 +19,39 @@ fn list_of(arrays: &Contents) -> Value {
         let attributes = array.attributes.for_json();
         (name.to_owned(), json!({ "dimensions": array.dimensions, "attributes": attributes }))
     });
-    json!({
+    let mut list = json!({
         "version": 1,
         "byte_order": byte_order,
         "arrays": layout,
         "metadata": Map::from_iter(metadata),
         "attributes": arrays.metadata().attributes.for_json(),
-    })
+    });
+    let texts = texts_like_numbers(arrays);
+    if !texts.is_empty() {
+        list["texts"] = texts.into();
+    }
+    list
+}
+
+/// The array and the name of each attribute that is a text such as "NaN", and so looks like a number.
+fn texts_like_numbers(arrays: &Contents) -> Vec<Value> {
+    let metadata = arrays.metadata();
+    let of_arrays = metadata.arrays().map(|(name, array)| (Some(name), &array.attributes));
+    let mut texts = Vec::new();
+    for (array, attributes) in of_arrays.chain([(None, &metadata.attributes)]) {
+        for (name, value) in attributes.iter() {
+            if matches!(value, sheaf_core::arrays::Value::Text(text) if number_named(text).is_some())
+            {
+                texts.push(json!([array, name]));
+            }
+        }
+    }
+    texts
+}
+
+/// The text of the list of `arrays`.
+pub fn write_array_list(arrays: &Contents) -> Vec<u8> {
+    text(&list_of(arrays))
 }
 
 fn text(list: &Value) -> Vec<u8> {

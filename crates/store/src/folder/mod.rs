@@ -26,6 +26,7 @@
 
 mod afresh;
 mod arrays;
+mod arrays_reader;
 mod change;
 mod checkpoints;
 mod draft;
@@ -50,6 +51,8 @@ use sheaf_core::{SheafError, Status};
 use sheaf_net::{FileSystem, Host, Watched, folder_error};
 use tokio::sync::Semaphore;
 
+pub use self::arrays::write_array_list;
+pub use self::arrays_reader::read_array_list;
 pub use self::checkpoints::Checkpoints;
 pub use self::draft::StoredDraft;
 pub use self::job_files::{JobFile, JobFiles};

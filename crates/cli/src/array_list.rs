@@ -1,0 +1,93 @@
+//! `IMAGE.sheaf.json`, in which a checkpoint's list of arrays travels beside its ordinary file.
+//!
+//! Two files cannot be replaced at one stroke. So while an export replaces an image, the list says
+//! that it is unfinished. An import then refuses, and never takes an image with another's list or
+//! without its own.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use sheaf_core::arrays::Contents;
+use sheaf_core::folder::ARRAYS_SUFFIX;
+use sheaf_store::{read_array_list, write_array_list};
+
+use crate::replacement::Replacement;
+
+const UNFINISHED: &[u8] = b"{ \"unfinished\": \"sheaf export has not ended. Run it again\" }\n";
+/// Far more than the longest list takes.
+const MAX_LENGTH: u64 = 16 << 20;
+
+fn beside(image: &Path) -> PathBuf {
+    let mut path = image.as_os_str().to_owned();
+    path.push(ARRAYS_SUFFIX);
+    path.into()
+}
+
+fn read(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    // Opening a FIFO would otherwise wait for its other end.
+    let file = match File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path) {
+        // An image may have so long a name that there can be no list.
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidFilename) => {
+            return Ok(None);
+        }
+        opened => opened?,
+    };
+    let mut text = Vec::new();
+    file.take(MAX_LENGTH).read_to_end(&mut text)?;
+    Ok(Some(text))
+}
+
+/// The arrays that are listed beside `image`, which has `size` bytes, unless there are none.
+pub fn arrays_of(image: &Path, size: u64) -> Result<Option<Contents>> {
+    // An export through a link puts the list beside the file itself.
+    for path in [beside(&image.canonicalize()?), beside(image)] {
+        let text = read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let Some(text) = text else { continue };
+        return parse(&text, size).with_context(|| {
+            format!("cannot use {}. To import only the bytes, move it away", path.display())
+        });
+    }
+    Ok(None)
+}
+
+fn parse(text: &[u8], size: u64) -> Result<Option<Contents>> {
+    ensure!(text != UNFINISHED, "the export that wrote it has not ended");
+    let arrays = read_array_list(text).map_err(|why| anyhow!(why))?;
+    if arrays == Contents::default() {
+        return Ok(None);
+    }
+    let listed = arrays.file_size();
+    ensure!(listed == size, "its arrays have {listed} bytes, and the file has {size}");
+    Ok(Some(arrays))
+}
+
+/// Gives `image` its name, with the list of its `arrays` beside it.
+pub fn publish(image: Replacement, arrays: &Contents) -> Result<()> {
+    let path = beside(image.path());
+    let old = read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let is_own = |text: &Vec<u8>| text == UNFINISHED || read_array_list(text).is_ok();
+    let has_arrays = *arrays != Contents::default();
+    if !has_arrays && !old.as_ref().is_some_and(is_own) {
+        return image.publish();
+    }
+    ensure!(old.as_ref().is_none_or(is_own), "{} is in the way of the list", path.display());
+
+    // All three are written first, so that a full disk leaves the old pair as it was.
+    let draft = |text: &[u8]| -> Result<Replacement> {
+        let draft = Replacement::of(&path)?;
+        draft.file().write_all(text)?;
+        draft.file().sync_all()?;
+        Ok(draft)
+    };
+    let cannot_write = || format!("cannot write {}", path.display());
+    let unfinished = draft(UNFINISHED).with_context(cannot_write)?;
+    let list = draft(&write_array_list(arrays)).with_context(cannot_write)?;
+    image.file().sync_all()?;
+
+    unfinished.publish()?;
+    image.publish()?;
+    list.publish()
+}
