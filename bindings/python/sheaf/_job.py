@@ -2,6 +2,9 @@
 
 If one rank raises an exception while it prepares a call, it still enters the call and reports the
 error there. All ranks then raise the same `Invalid`, or `NoMemory`, and none is left waiting.
+
+A signal's handler may also raise one just after a call. The others have then gone on, so that
+exception is passed on as it is. Only the native count of calls tells the two cases apart.
 """
 
 import os
@@ -14,7 +17,7 @@ from numpy.typing import NDArray
 
 from . import _native
 from ._arrays import Arrays, Order, Stored, describe, describe_metadata
-from ._errors import Error, Expired, Invalid
+from ._errors import Expired, Invalid
 from ._metadata import Attrs, numpy_attrs
 
 if TYPE_CHECKING:
@@ -129,11 +132,14 @@ class Job:
         attrs: Attrs | None = None,
     ) -> Saving:
         """Begins to save. Without a snapshot, the arrays must not change until it has ended."""
+        before, _ = self._job.progress
         try:
             blocks, metadata = describe(arrays), describe_metadata(arrays, attrs)
             return Saving(self._job.begin_save(file, checkpoint, blocks, metadata, snapshot))
         except Exception as error:
-            return Saving(self._job.begin_refusal(str(error), isinstance(error, MemoryError)))
+            if self._job.progress[0] != before:
+                raise
+            return Saving(self._job.begin_refusal(*_refusal(error)))
 
     def find(self, file: str, checkpoint: int | None = None) -> Checkpoint:
         """A checkpoint, or the newest, and what it holds."""
@@ -188,22 +194,49 @@ class Job:
 
     def _with_found(self, file: str, checkpoint: int | None, call: Callable[[Checkpoint], T]) -> T:
         """Finds a checkpoint for a call. If the newest expires before that, finds it again."""
-        while True:
-            found = self.find(file, checkpoint)
-            try:
-                return self._together(lambda: call(found))
-            except Expired:
-                if checkpoint:
-                    raise
 
-    def _together(self, call: Callable[[], T]) -> T:
+        def find_and_call() -> T:
+            while True:
+                found = Checkpoint(self._job.pin(file, checkpoint))
+                before, _ = self._job.progress
+                try:
+                    return call(found)
+                except Expired:
+                    # Unless the call itself said so, the others do not look again.
+                    if checkpoint or self._job.progress != (before + 1, Expired.status):
+                        raise
+
+        def others_go_on(calls: int, status: int) -> bool:
+            has_just_looked = calls % 2 == 1
+            return status == 0 if has_just_looked else status == Expired.status and not checkpoint
+
+        return self._together(find_and_call, others_go_on)
+
+    def _together(
+        self, work: Callable[[], T], others_go_on: Callable[[int, int], bool] | None = None
+    ) -> T:
+        """Does `work`. If it raises while the others enter a call, this rank refuses that call.
+
+        Work of several calls says whether another follows so many, of which the last had a status.
+        """
+        before, _ = self._job.progress
         try:
-            return call()
-        except Error:
-            raise
+            return work()
         except Exception as error:
-            self._job.refuse(str(error), isinstance(error, MemoryError))
+            calls, status = self._job.progress
+            if calls == before or (others_go_on and others_go_on(calls - before, status)):
+                self._job.refuse(*_refusal(error))
             raise
+
+
+def _refusal(error: Exception) -> tuple[str, bool]:
+    """Why a call is refused, and whether for lack of memory. If this raised, none would be."""
+    try:
+        # The message may quote a name that UTF-8 cannot hold.
+        why = str(error).encode(errors="backslashreplace").decode()
+    except Exception:
+        why = type(error).__name__
+    return why, isinstance(error, MemoryError)
 
 
 def cluster_file(cluster: Cluster) -> str | None:

@@ -141,6 +141,15 @@ struct JoinedJob {
     lent: Vec<NativeBlock>,
 }
 
+/// How far a rank has come. An exception does not tell: a signal's handler may raise one at any time.
+#[derive(Clone, Copy, Default, IntoPyObject)]
+struct Progress(
+    /// How many collective calls it has entered.
+    u64,
+    /// The status of the last of them, or 0 if that went to the background.
+    u8,
+);
+
 #[pyclass(frozen)]
 struct Job {
     #[pyo3(get)]
@@ -148,6 +157,7 @@ struct Job {
     #[pyo3(get)]
     size: u32,
     joined: Mutex<Option<JoinedJob>>,
+    progress: Mutex<Progress>,
 }
 
 impl Job {
@@ -158,10 +168,29 @@ impl Job {
         sheaf::log_to_stderr();
         let job = py.detach(|| sheaf::Job::join_with(&settings()?)).map_err(raise)?;
         let (rank, size) = (job.rank().0, job.size());
-        Ok(Self { rank, size, joined: Mutex::new(Some(JoinedJob { job, lent: Vec::new() })) })
+        let joined = Mutex::new(Some(JoinedJob { job, lent: Vec::new() }));
+        Ok(Self { rank, size, joined, progress: Mutex::default() })
     }
 
+    /// Makes one collective call.
     fn call<T: Send>(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce(&mut JoinedJob) -> Result<T, SheafError> + Send,
+    ) -> PyResult<T> {
+        self.with_joined(py, |joined| {
+            let outcome = call(joined);
+            self.count_call(outcome.as_ref().map_or_else(|error| error.status as u8, |_| 0));
+            outcome
+        })
+    }
+
+    fn count_call(&self, status: u8) {
+        let mut progress = self.progress.lock();
+        *progress = Progress(progress.0 + 1, status);
+    }
+
+    fn with_joined<T: Send>(
         &self,
         py: Python<'_>,
         call: impl FnOnce(&mut JoinedJob) -> Result<T, SheafError> + Send,
@@ -171,7 +200,7 @@ impl Job {
     }
 }
 
-/// A plain `MemoryError`, so that `sheaf._job` knows that the call has yet to be entered.
+/// A plain `MemoryError`, since only this rank has it so far.
 fn memory_error(error: SheafError) -> PyErr {
     PyMemoryError::new_err(error.message)
 }
@@ -219,6 +248,11 @@ impl Job {
         Self::join_with(py, || Settings::for_part(name, Rank(rank), size))
     }
 
+    #[getter]
+    fn progress(&self) -> Progress {
+        *self.progress.lock()
+    }
+
     fn save(
         &self,
         py: Python<'_>,
@@ -249,11 +283,14 @@ impl Job {
         let (checkpoint, metadata) = (Checkpoint(checkpoint), metadata.into());
         let buffers = if snapshot { Buffers::Snapshot } else { Buffers::Lent };
         // One lock covers beginning and keeping, so that no thread can come between the two.
-        let (saving, _released) = self.call(py, |JoinedJob { job, lent }| {
+        let (saving, _released) = self.with_joined(py, |JoinedJob { job, lent }| {
             let saving = with_views(&arrays, false, |views| {
                 // SAFETY: what is lent is kept until a later save has begun, or the job is gone.
                 Ok(unsafe { job.begin_save_from(buffers, file, checkpoint, &views, metadata) })
             });
+            if saving.is_ok() {
+                self.count_call(0);
+            }
             let is_replaced = saving.is_ok() && !snapshot;
             Ok((saving, if is_replaced { std::mem::replace(lent, arrays) } else { arrays }))
         })?;
