@@ -194,7 +194,7 @@ module sheaf
       integer(c_int64_t), value :: checkpoint, file_size
       type(sheaf_piece), intent(in) :: pieces(*)
       integer(c_size_t), value :: count
-      type(*), intent(in) :: buffer(*)
+      type(c_ptr), value :: buffer
     end function
 
     integer(c_int) function c_read_all(job, file, checkpoint, pieces, count, buffer) &
@@ -205,7 +205,7 @@ module sheaf
       integer(c_int64_t), intent(inout) :: checkpoint
       type(sheaf_piece), intent(in) :: pieces(*)
       integer(c_size_t), value :: count
-      type(*), intent(inout) :: buffer(*)
+      type(c_ptr), value :: buffer
     end function
 
     type(c_ptr) function c_last_error() bind(c, name="sheaf_last_error")
@@ -314,15 +314,16 @@ contains
     status = c_load(job%handle, c_text(file), checkpoint, arrays(layout), length(layout))
   end subroutine
 
+  ! If `buffer` had an assumed size, gfortran would overlook the gaps in a pointer to a component.
   subroutine sheaf_write_all(job, file, checkpoint, file_size, pieces, buffer, status)
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: file
     integer(c_int64_t), intent(in) :: checkpoint, file_size
     type(sheaf_piece), intent(in) :: pieces(:)
-    type(*), intent(in) :: buffer(*)
+    type(*), intent(in), contiguous, target :: buffer(..)
     integer, intent(out) :: status
     status = c_write_all(job%handle, c_text(file), checkpoint, file_size, pieces, &
-      size(pieces, kind=c_size_t), buffer)
+      size(pieces, kind=c_size_t), c_loc(buffer))
   end subroutine
 
   subroutine sheaf_read_all(job, file, checkpoint, pieces, buffer, status)
@@ -330,10 +331,10 @@ contains
     character(len=*), intent(in) :: file
     integer(c_int64_t), intent(inout) :: checkpoint
     type(sheaf_piece), intent(in) :: pieces(:)
-    type(*), intent(inout) :: buffer(*)
+    type(*), intent(inout), contiguous, target :: buffer(..)
     integer, intent(out) :: status
     status = c_read_all(job%handle, c_text(file), checkpoint, pieces, &
-      size(pieces, kind=c_size_t), buffer)
+      size(pieces, kind=c_size_t), c_loc(buffer))
   end subroutine
 
   ! The name of an array's axis, counted from 1, in the checkpoint that the last sheaf_load read.
@@ -542,7 +543,7 @@ contains
     character(len=*), intent(in) :: name
     integer, intent(in) :: type
     type(*), target :: data(..)
-    logical, intent(in) :: is_dense
+    logical(c_bool), intent(in) :: is_dense
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
     type(variable) :: new
@@ -612,66 +613,106 @@ contains
     end subroutine
   end subroutine
 
-  ! In these procedures, intent(inout) makes the compiler refuse an expression, which would not
-  ! outlive the call.
+  subroutine add_unallocated(layout, name)
+    class(sheaf_layout), intent(inout) :: layout
+    character(len=*), intent(in) :: name
+    integer(c_int32_t), target :: nothing(0)
+    call add(layout, name, INT32, nothing, .true._c_bool)
+    layout%variables(length(layout))%refusal = c_text("is not allocated")
+  end subroutine
+
+  ! Without bind(c), gfortran takes a component such as cells%t for contiguous. It does so
+  ! too unless the caller knows the type of `data`.
+  logical(c_bool) function has_no_gaps(data) bind(c, name="")
+    type(*), intent(in) :: data(..)
+    has_no_gaps = is_contiguous(data)
+  end function
+
+  ! In these procedures `data` is a pointer, because for any other argument the compiler may pass a
+  ! copy, which would not outlive the call. It also refuses an expression, and what is no TARGET.
+  ! ASYNCHRONOUS makes it refuse a vector subscript.
 
   subroutine add_int32(layout, name, data, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
-    integer(c_int32_t), intent(inout), target :: data(..)
+    integer(c_int32_t), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    call add(layout, name, INT32, data, is_contiguous(data), shape, start, halo, halo_after, &
-      dimensions)
+    if (.not. associated(data)) then
+      call add_unallocated(layout, name)
+    else
+      call add(layout, name, INT32, data, has_no_gaps(data), shape, start, halo, halo_after, &
+        dimensions)
+    end if
   end subroutine
 
   subroutine add_int64(layout, name, data, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
-    integer(c_int64_t), intent(inout), target :: data(..)
+    integer(c_int64_t), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    call add(layout, name, INT64, data, is_contiguous(data), shape, start, halo, halo_after, &
-      dimensions)
+    if (.not. associated(data)) then
+      call add_unallocated(layout, name)
+    else
+      call add(layout, name, INT64, data, has_no_gaps(data), shape, start, halo, halo_after, &
+        dimensions)
+    end if
   end subroutine
 
   subroutine add_float32(layout, name, data, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
-    real(c_float), intent(inout), target :: data(..)
+    real(c_float), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    call add(layout, name, FLOAT32, data, is_contiguous(data), shape, start, halo, halo_after, &
-      dimensions)
+    if (.not. associated(data)) then
+      call add_unallocated(layout, name)
+    else
+      call add(layout, name, FLOAT32, data, has_no_gaps(data), shape, start, halo, halo_after, &
+        dimensions)
+    end if
   end subroutine
 
   subroutine add_float64(layout, name, data, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
-    real(c_double), intent(inout), target :: data(..)
+    real(c_double), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    call add(layout, name, FLOAT64, data, is_contiguous(data), shape, start, halo, halo_after, &
-      dimensions)
+    if (.not. associated(data)) then
+      call add_unallocated(layout, name)
+    else
+      call add(layout, name, FLOAT64, data, has_no_gaps(data), shape, start, halo, halo_after, &
+        dimensions)
+    end if
   end subroutine
 
   subroutine add_complex64(layout, name, data, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
-    complex(c_float_complex), intent(inout), target :: data(..)
+    complex(c_float_complex), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    call add(layout, name, COMPLEX64, data, is_contiguous(data), shape, start, halo, halo_after, &
-      dimensions)
+    if (.not. associated(data)) then
+      call add_unallocated(layout, name)
+    else
+      call add(layout, name, COMPLEX64, data, has_no_gaps(data), shape, start, halo, halo_after, &
+        dimensions)
+    end if
   end subroutine
 
   subroutine add_complex128(layout, name, data, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
-    complex(c_double_complex), intent(inout), target :: data(..)
+    complex(c_double_complex), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
-    call add(layout, name, COMPLEX128, data, is_contiguous(data), shape, start, halo, halo_after, &
-      dimensions)
+    if (.not. associated(data)) then
+      call add_unallocated(layout, name)
+    else
+      call add(layout, name, COMPLEX128, data, has_no_gaps(data), shape, start, halo, halo_after, &
+        dimensions)
+    end if
   end subroutine
 end module

@@ -13,6 +13,7 @@ program interface_test
   call expect(sheaf_size(job) == 3, "size")
   call every_type()
   call mistakes()
+  call components()
   call pieces()
   call metadata()
   call sheaf_leave(job, status)
@@ -85,6 +86,66 @@ contains
       call expect(status == SHEAF_INVALID, words(at))
       call expect(index(sheaf_last_error(), trim(words(at))) > 0, words(at))
     end do
+  end subroutine
+
+  ! A component of an array has gaps, however it is passed. One of a single element has none.
+  subroutine components()
+    type cell
+      real(real64) :: t, q, levels(2)
+    end type
+    type(cell), target :: cells(4)
+    complex(real64), target :: waves(4)
+    real(real64), pointer :: q(:)
+    real(real64), allocatable, target :: unallocated(:), empty(:)
+    type(sheaf_layout) :: refused(7), saved
+    integer(int64) :: newest
+    integer :: at
+    q => cells%q
+    call refused(1)%add("u", cells%t)
+    call refused(2)%add("u", q)
+    call add_pointer(refused(3), q)
+    call refused(4)%add("u", waves%re)
+    call refused(5)%add("u", cells%levels(2))
+    call refused(6)%add("u", cells(2:2)%q)
+    call refused(7)%add("u", unallocated)
+    do at = 1, size(refused)
+      call sheaf_save(job, "components", 1_int64, refused(at), status)
+      call expect(status == SHEAF_INVALID, "a component")
+      call expect(index(sheaf_last_error(), merge("not contig", "not alloca", at < 7)) > 0, "why")
+    end do
+
+    allocate(empty(0))
+    call saved%add("empty", empty)
+    call saved%add("q", cells(3)%q)
+    call saved%add("levels", cells(2)%levels)
+    cells = [(cell(at, 10 * at, [100, 200] * at), at = 1, 4)]
+    call sheaf_save(job, "components", 1_int64, saved, status)
+    cells = cell(0, 0, 0)
+    newest = 0
+    call sheaf_load(job, "components", newest, saved, status)
+    call expect(status == SHEAF_OK .and. nint(cells(3)%q) == 30, "a scalar component")
+    call expect(all(nint(cells(2)%levels) == [200, 400]), "a component of one element")
+
+    cells%q = [1, 2, 3, 4]
+    call write_and_read(q)
+    call expect(all(nint(cells%q) == [1, 2, 3, 4]), "pieces of a component")
+  end subroutine
+
+  subroutine write_and_read(values)
+    real(real64), pointer, intent(in) :: values(:)
+    type(sheaf_piece) :: whole(1) = sheaf_piece(0, 32)
+    integer(int64) :: second
+    second = 2
+    call sheaf_write_all(job, "components", second, 32_int64, whole(:merge(1, 0, me == 0)), values, &
+      status)
+    values = 0
+    call sheaf_read_all(job, "components", second, whole, values, status)
+  end subroutine
+
+  subroutine add_pointer(layout, values)
+    type(sheaf_layout), intent(inout) :: layout
+    real(real64), pointer, intent(in) :: values(:)
+    call layout%add("u", values)
   end subroutine
 
   subroutine metadata()

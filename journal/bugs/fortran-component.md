@@ -1,0 +1,14 @@
+# A Fortran component saved freed memory
+
+**Showed.** `layout%add` of `cells%t`, or of a pointer to it, saved 1000 wrong cells of 1000 with `SHEAF_OK`. Such a pointer, passed on as
+an argument, also made `sheaf_write_all` and `sheaf_read_all` move the wrong cells.
+
+**Cause.** gfortran passed a temporary copy, whose address the layout kept. Where it makes no copy, `is_contiguous` and its packing for an
+assumed size both overlook the gaps.
+
+**Fix.** `add` takes a pointer, for which no copy is made, and asks a `bind(c)` function whether there are gaps. If so, the next call fails
+on all ranks. The buffer of pieces is `contiguous` with an assumed rank, which gfortran packs rightly.
+
+**Test.** `interfaces/fortran_component_saves_garbage`, and `components` in `bindings/tests/interface.f90`. Only gfortran 12 was tried.
+
+**Cost.** A program that adds a variable without the `target` attribute, against the guide, no longer compiles.
