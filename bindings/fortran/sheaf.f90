@@ -377,13 +377,16 @@ contains
     integer, intent(out) :: status
     character(len=*), intent(in), optional :: array
     character(kind=c_char, len=:), allocatable, target :: found
+    type(c_ptr) :: place
     integer(c_size_t) :: count
     count = 0
     value = ""
     call get(job, name, UTF8, c_null_ptr, count, status, array)
     if (status /= SHEAF_OK) return
     allocate(character(kind=c_char, len=count) :: found)
-    call get(job, name, UTF8, c_loc(found), count, status, array)
+    ! As an argument, c_loc of a text makes gfortran pass that text's length for the one of `array`.
+    place = c_loc(found)
+    call get(job, name, UTF8, place, count, status, array)
     value = found(:count - 1)
   end subroutine
 

@@ -82,6 +82,11 @@ class Compiled(ClusterTest):
         ]
         self.assertEqual(listed, expected)
 
+    def test_the_module_works_without_optimisation(self):
+        sources = f"{PREFIX}/share/sheaf/sheaf.f90 {REPOSITORY}/bindings/tests/interface.f90"
+        self.succeeds(f"gfortran -O0 {sources} $(pkg-config --libs sheaf) -o interface")
+        self.assertEqual(self.succeeds("sheaf run -n 3 --nodes 2 -- ./interface"), "")
+
     def test_the_c_example_builds_with_pkg_config(self):
         self.succeeds(f"cc {REPOSITORY}/examples/arrays.c $(pkg-config --cflags --libs sheaf)")
         self.assertEqual(self.succeeds("mpiexec.mpich -n 2 ./a.out"), "saved step 3\n")
