@@ -44,6 +44,14 @@ class Xarray(ClusterTest):
     def open(self, **options):
         return self.enterContext(xr.open_dataset("f", engine="sheaf", **options))
 
+    def test_a_reversed_slice_that_starts_before_the_first_cell_is_empty(self):
+        cells = np.arange(5.0)
+        filled = sheaf.Whole(cells, ["x"], {"_FillValue": -1.0})
+        sheaf.save("f", 1, {"plain": sheaf.Whole(cells, ["x"]), "filled": filled})
+        for variable in self.open(cache=False).values():
+            for key in slice(-9, None, -1), slice(-7, -8, -2), slice(-5, None, -1):
+                assert_array_equal(variable[key].values, cells[key], strict=True)
+
     def test_times_coordinates_and_packed_values_are_decoded(self):
         packing = {"_FillValue": -1, "scale_factor": 0.5, "coordinates": "height", "units": "K"}
         arrays = {

@@ -51,6 +51,16 @@ def _plain_if_empty(at: Any, length: int) -> Any:
     return slice(0, 0) if isinstance(at, slice) and not range(length)[at] else at
 
 
+class _LazySelection(indexing.LazilyIndexedArray):
+    """xarray's own takes an empty slice such as `[-9::-1]` of five cells for all of them."""
+
+    __slots__ = ()
+
+    def _updated_key(self, new_key: indexing.ExplicitIndexer) -> Any:
+        plain = tuple(map(_plain_if_empty, new_key.tuple, self.shape))
+        return super()._updated_key(type(new_key)(plain))
+
+
 def _indices(at: int | slice | NDArray[np.int64], length: int) -> Indices:
     """xarray has made steps positive, and has sorted lists."""
     if isinstance(at, slice):
@@ -76,7 +86,7 @@ class _Store(AbstractDataStore):
     def _variable(self, name: str) -> xr.Variable:
         stored = self._checkpoint.arrays[name]
         dims = stored.dims or [f"{name}_dim_{axis}" for axis in range(len(stored.shape))]
-        cells = indexing.LazilyIndexedArray(_LazyArray(self._location, self._checkpoint, name))
+        cells = _LazySelection(_LazyArray(self._location, self._checkpoint, name))
         attrs = dict(stored.attrs)
         if stored.dtype.kind == "f":
             # Attributes are float64, and a fill value such as 1e20 would match no float32 cell.
@@ -144,6 +154,9 @@ class SheafBackend(BackendEntrypoint):
         for variable in dataset.variables.values():
             if type(variable) is xr.Variable:
                 variable.__class__ = _PinnedVariable
+            # Decoding may have put a selection of its own around the cells.
+            if type(variable._data) is indexing.LazilyIndexedArray:
+                variable._data.__class__ = _LazySelection
         dataset.encoding["checkpoint"] = found.number
         dataset.set_close(None)
         return dataset
