@@ -77,7 +77,7 @@ pub fn publish(image: Replacement, arrays: &Contents) -> Result<()> {
 
     // All three are written first, so that a full disk leaves the old pair as it was.
     let draft = |text: &[u8]| -> Result<Replacement> {
-        let draft = Replacement::of(&path)?;
+        let draft = image.companion(&path)?;
         draft.file().write_all(text)?;
         draft.file().sync_all()?;
         Ok(draft)

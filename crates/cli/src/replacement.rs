@@ -1,10 +1,12 @@
 //! A file that takes its name only when it is complete and synced.
 
-use std::fs::{File, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::fs::{File, Metadata, Permissions};
+use std::io::ErrorKind;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use sheaf_net::os::pass_on_rights;
 use tempfile::NamedTempFile;
 
 /// It is removed if it is dropped before it has been published.
@@ -14,14 +16,35 @@ pub struct Replacement {
 }
 
 impl Replacement {
-    /// An empty file that is to take the place of the one at `path`, if there is one.
+    /// An empty file that is to take the place of the one at `path`, with its rights. It follows a
+    /// link, and refuses a file, just where `cp` would.
     pub fn of(path: &Path) -> Result<Self> {
-        ensure!(path.is_file() || !path.exists(), "it is not an ordinary file");
-        let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+        let Some(old) = open_old(path)? else {
+            return Self::new(std::path::absolute(path)?, None);
+        };
+        // This follows links by itself, also one that was planted since the kernel has judged them.
+        let resolved = path.canonicalize()?;
+        let identity = |found: Metadata| (found.dev(), found.ino());
+        let is_same = identity(resolved.symlink_metadata()?) == identity(old.metadata()?);
+        ensure!(is_same, "it was replaced meanwhile");
+        Self::new(resolved, Some(&old))
+    }
+
+    /// An empty file with the rights of this one. It is to take the place of whatever is at `path`.
+    pub fn companion(&self, path: &Path) -> Result<Self> {
+        Self::new(path.to_owned(), Some(self.file()))
+    }
+
+    fn new(path: PathBuf, model: Option<&File>) -> Result<Self> {
+        // Whoever opened it before a change of mode could read all that is written later.
+        let mode = if model.is_some() { 0o600 } else { 0o666 };
         let draft = tempfile::Builder::new()
             .prefix(".sheaf-export-")
-            .permissions(Permissions::from_mode(0o666))
+            .permissions(Permissions::from_mode(mode))
             .tempfile_in(folder_of(&path)?)?;
+        if let Some(model) = model {
+            pass_on_rights(model, draft.as_file())?;
+        }
         Ok(Self { draft, path })
     }
 
@@ -44,4 +67,15 @@ impl Replacement {
 
 fn folder_of(path: &Path) -> Result<&Path> {
     path.parent().context("it has no folder")
+}
+
+/// The file at `path`, if there is one. It is opened for writing, so that the kernel says whether
+/// this user may follow the links to it, and overwrite it.
+fn open_old(path: &Path) -> Result<Option<File>> {
+    let found = match path.metadata() {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        found => found?,
+    };
+    ensure!(found.is_file(), "it is not an ordinary file");
+    Ok(Some(File::options().write(true).custom_flags(libc::O_NONBLOCK).open(path)?))
 }

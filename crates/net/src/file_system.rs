@@ -63,6 +63,14 @@ pub trait FileSystem: Send + Sync {
     }
     /// Opens or creates a file.
     async fn open(&self, path: &str, mode: OpenMode) -> io::Result<Arc<dyn OpenFile>>;
+    /// As [`OpenMode::CreateShared`], for a file that is to replace `model`, and so must be as private.
+    async fn create_like(&self, path: &str, _model: &str) -> io::Result<Arc<dyn OpenFile>> {
+        self.open(path, OpenMode::CreateShared).await
+    }
+    /// Closes the new directory `dir` to whoever cannot enter the directory `goal`.
+    async fn close_like(&self, _dir: &str, _goal: &str) -> io::Result<()> {
+        Ok(())
+    }
     /// Creates a file that holds `contents`, syncs it and closes it.
     async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()>;
     /// As [`Self::write_new`] without the sync, so a loss of power may leave the file empty or torn.

@@ -261,6 +261,10 @@ impl Change {
         let make = async {
             folder.files.ensure_dir(&format!("{}/{TURN}", self.dir())).await?;
             folder.files.ensure_dir(&inner).await?;
+            // Both will hold the file's bytes, outside the directories that may keep those private.
+            for dir in [&self.dir(), &inner] {
+                folder.files.close_like(dir, &self.checkpoints.dir).await?;
+            }
             folder.files.write_unsynced(&format!("{inner}/{MARKER}"), name).await
         };
         make.await.map_err(|error| match error.kind() {

@@ -24,7 +24,9 @@ use sheaf_core::draft::DraftOrigin;
 use sheaf_core::folder::{DRAFTS_DIR, RUNS_DIR, Ticket, parse_run};
 use sheaf_core::image::Root;
 use sheaf_core::records::File;
-use sheaf_core::{AttemptId, Checkpoint, ObjectId, Report, RunId, SheafError, Status, timeouts};
+use sheaf_core::{
+    AttemptId, Checkpoint, FileName, ObjectId, Report, RunId, SheafError, Status, timeouts,
+};
 use sheaf_format::folder::{from_file, to_file};
 use sheaf_net::{Backoff, parent_dir};
 
@@ -206,6 +208,12 @@ impl StoredDraft {
     /// The directory that has all its objects.
     pub fn dir(&self) -> &str {
         &self.dir
+    }
+
+    /// Closes it to whoever cannot reach the checkpoints of `file`. It must have no objects yet.
+    pub async fn close_like(&self, file: &FileName) -> Result<(), SheafError> {
+        let (folder, goal) = (&self.folder, self.folder.checkpoints(file)?.dir);
+        folder.files.close_like(&self.dir, &goal).await.map_err(folder.cannot("close", &self.dir))
     }
 
     /// What a checkpoint that is made from this `revision` of it says of itself.

@@ -11,7 +11,7 @@ use sheaf_core::arrays::Contents;
 use sheaf_core::folder::{ARRAYS_SUFFIX, Format, flat_image, object_path};
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{Checkpoint, SheafError, Status};
-use sheaf_net::{FileKind, InjectedBug, OpenMode, Step, parent_dir};
+use sheaf_net::{FileKind, InjectedBug, Step, parent_dir};
 
 use super::afresh::unless_absent;
 use super::change::Change;
@@ -48,7 +48,7 @@ impl Save {
             self.check_target().await?;
             let image = self.image();
             let write = async {
-                let file = folder.files.open(&image, OpenMode::CreateShared).await?;
+                let file = folder.files.create_like(&image, self.change.target()).await?;
                 file.set_length(size).await?;
                 file.sync().await
             };

@@ -179,6 +179,7 @@ impl InFolder {
         start: &DraftStart<'_>,
         mut record: File,
     ) -> Result<Try, SheafError> {
+        owner.retrying(|| draft.close_like(start.real)).await?;
         let first = &mut record.checkpoints[0];
         if within_from(&first.root.dir).is_some() {
             // A link into another's folder would change it, and would not stand alone.

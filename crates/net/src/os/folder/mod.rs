@@ -20,7 +20,7 @@ use super::file_io::{FileIo, LUSTRE};
 use super::flush::flushing;
 use super::mount_check::MountCheck;
 use super::write_turn::{Turn, wait_for_turn};
-use super::{descriptor_limit, guest, marks, private_file, replace};
+use super::{descriptor_limit, guest, marks, private_file, replace, rights};
 use crate::{Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, SharedWrites, within_from};
 
 /// A call that takes longer is logged.
@@ -169,6 +169,18 @@ impl FileSystem for OsFolder {
         let owned_path = path.to_owned();
         let open = async move { folder.open_file(&owned_path, mode, turn).await };
         SHARED_WRITES.open(&self.host, self.show(path), open).await
+    }
+
+    async fn create_like(&self, path: &str, model: &str) -> io::Result<Arc<dyn OpenFile>> {
+        let model = model.to_owned();
+        let create = move |root: &Dir, path: &str| rights::create_if_private(root, path, &model);
+        let is_created = self.change(path, create).await?;
+        self.open(path, if is_created { OpenMode::Write } else { OpenMode::CreateShared }).await
+    }
+
+    async fn close_like(&self, dir: &str, goal: &str) -> io::Result<()> {
+        let goal = goal.to_owned();
+        self.change(dir, move |root: &Dir, dir: &str| rights::close_like(root, dir, &goal)).await
     }
 
     async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {

@@ -1,0 +1,17 @@
+# Private files and directories became readable
+
+**Showed.** A file of mode 0600 had 0644 after a flat save, an adoption or an export. A save to a directory of mode 0700 could be read by
+any user while it was built.
+
+**Cause.** Each replacement is a new file, and took the umask. Saves and drafts are built in `.sheaf`, outside the directories that guard
+their file.
+
+**Fix.** An export, and a flat image whose `DIR/FILE` not everybody may read, begin with mode 0600 and take the old file's group, access
+control list and mode. The directories of a save or a draft are closed like those on the way to `FILE.sheaf`, before they hold any of its
+bytes.
+
+**Test.** `interfaces/private_file_becomes_readable` and `interfaces/save_to_a_closed_directory_is_readable`.
+
+**Cost.** Each save makes two `statx` for each part of its file's name, and a flat one opens `DIR/FILE`. Not measured. A checkpoint stays
+closed if the directory above it is opened later. A job's records in `.sheaf/runs`, and `FILE.sheaf.json`, still take the umask. They have
+names and attributes, and no cells.
