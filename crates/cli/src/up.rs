@@ -21,7 +21,7 @@ Examples:
   sheaf up /tmp/cluster
   sheaf up /tmp/large --servers 32 --aggregators 16 --catalog etcd")]
 pub struct Up {
-    /// The folder for cluster.toml, the key, the data and the logs
+    /// The folder for cluster.toml, the key, the data and the logs. It must be yours, or new
     dir: PathBuf,
     /// How many storage servers [default: 10]
     #[arg(long, value_name = "N")]

@@ -15,7 +15,7 @@ use sheaf_core::catalog_log::Policy;
 use sheaf_core::cluster::CatalogKind;
 use sheaf_net::os::{Keys, Site};
 
-use crate::{ClusterShape, Instance, Process, ProcessState, Role};
+use crate::{ClusterShape, Instance, Process, ProcessState, Role, own_folder};
 
 /// The name of the cluster file in a cluster's folder.
 pub const CLUSTER_FILE: &str = "cluster.toml";
@@ -45,7 +45,7 @@ impl LocalCluster {
 
     /// The cluster in `dir`. If there is none, it is first made as `describe` says, but not started.
     pub fn open_or_make(dir: &Path, describe: impl FnOnce() -> Result<Cluster>) -> Result<Self> {
-        fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
+        own_folder::make(dir)?;
         let _lock = lock(dir)?;
         if !dir.join(CLUSTER_FILE).exists() {
             let cluster = describe()?;
@@ -181,7 +181,9 @@ pub fn write_site(
 
 fn publish(dir: &Path, cluster: &Cluster, prepare: impl FnOnce(&Site) -> Result<()>) -> Result<()> {
     let draft = dir.join(CLUSTER_FILE).with_extension("draft");
-    let mut file = File::create(&draft)?;
+    // What has that name may be a link.
+    fs::remove_file(&draft).ok();
+    let mut file = File::create_new(&draft)?;
     file.write_all(cluster.to_toml().as_bytes())?;
     file.sync_all()?;
     prepare(&Site::load(&draft)?)?;

@@ -7,6 +7,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -51,7 +52,9 @@ impl Instance {
         pid_file: &Path,
     ) -> io::Result<impl FnMut() -> io::Result<()> + Send + Sync + use<>> {
         // Overwritten in place, so that a process can be started again on a full disk.
-        let mut record = File::options().create(true).write(true).truncate(false).open(pid_file)?;
+        let mut options = File::options();
+        options.create(true).write(true).truncate(false).custom_flags(libc::O_NOFOLLOW);
+        let mut record = options.mode(0o644).open(pid_file)?;
         let boot = fs::read(BOOT_ID)?;
         Ok(move || {
             let mut stat = [0; 2048];

@@ -20,6 +20,7 @@ pub mod footprint;
 mod instance;
 pub mod limits;
 pub mod options;
+mod own_folder;
 mod ports;
 mod process;
 mod ranks;

@@ -4,6 +4,7 @@
 //! silent gets a moment to answer or to die, since it may have been killed an instant ago.
 
 use std::fs::{self, File};
+use std::os::unix::fs::OpenOptionsExt;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use sheaf_net::os::Runtime;
 use sheaf_net::{Backoff, Host};
 
 use crate::cluster::lock;
-use crate::{CommandClient, LocalCluster, Process, ProcessState, Role, sys};
+use crate::{CommandClient, LocalCluster, Process, ProcessState, Role, own_folder, sys};
 
 const START_LIMIT: Duration = Duration::from_secs(60);
 /// How long a process that was already there may be silent before it is left as it is.
@@ -61,8 +62,10 @@ impl LocalCluster {
         [&log_file, &pid_file]
             .iter()
             .filter_map(|file| file.parent())
-            .try_for_each(fs::create_dir_all)?;
-        let log = File::options().create(true).append(true).open(log_file)?;
+            .try_for_each(own_folder::make_dirs)?;
+        let mut options = File::options();
+        let log =
+            options.create(true).append(true).custom_flags(libc::O_NOFOLLOW).open(log_file)?;
         let mut command = (self.launcher)(process);
         command.args([&process.role.to_string(), "--id", &process.id.to_string(), "--cluster"]);
         command.arg(&self.site().path).current_dir(self.dir());
