@@ -99,7 +99,7 @@ impl LocalCluster {
 
     /// The process that was started for `process`, unless it is dead.
     fn started(&self, process: Process) -> Option<Instance> {
-        Instance::recorded(&self.pid_file(process))
+        Instance::started_in(self.dir(), &self.pid_file(process))
             .filter(|instance| instance.state() != ProcessState::Dead)
     }
 
@@ -116,7 +116,7 @@ impl LocalCluster {
         let _lock = dir.join(LOCK_FILE).exists().then(|| lock(dir)).transpose()?;
         let pid_files = fs::read_dir(dir.join("run")).into_iter().flatten().flatten();
         let mut instances: Vec<_> =
-            pid_files.filter_map(|file| Instance::recorded(&file.path())).collect();
+            pid_files.filter_map(|file| Instance::started_in(dir, &file.path())).collect();
         instances.retain(|instance| instance.state() != ProcessState::Dead);
         Instance::end_all(&instances)?;
         Ok(instances.len())

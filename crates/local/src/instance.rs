@@ -47,6 +47,22 @@ impl Instance {
         Some(parse_stat(record.strip_suffix(&fs::read_to_string(BOOT_ID).ok()?)?)?.0)
     }
 
+    /// As [`Self::recorded`], for a pid file in the cluster's folder `dir`. A copy of a folder has the
+    /// pid files of the original, and another user's may name anything.
+    pub(crate) fn started_in(dir: &Path, pid_file: &Path) -> Option<Self> {
+        let instance = Self::recorded(pid_file)?;
+        // Each process works in its cluster's folder.
+        let found = (fs::metadata(format!("/proc/{}/cwd", instance.pid)), fs::metadata(dir));
+        let is_elsewhere = match found {
+            // One whose folder has been removed, and put back from a copy, still holds its ports.
+            (Ok(home), Ok(dir)) => {
+                home.nlink() > 0 && (home.dev(), home.ino()) != (dir.dev(), dir.ino())
+            }
+            _ => false,
+        };
+        (!is_elsewhere).then_some(instance)
+    }
+
     /// A function that records its caller. It allocates nothing, so it may follow a `fork`.
     pub(crate) fn recorder(
         pid_file: &Path,
