@@ -4,13 +4,15 @@
 //! holds no socket, so each block of ports is also claimed by a link to the cluster's folder, and
 //! the claim lapses when that folder is removed.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use sheaf_net::os::make_private_dir;
 use socket2::{Domain, Socket, Type};
 
 const PORTS: Range<u16> = 10_240..32_768;
@@ -19,12 +21,31 @@ const BLOCK: u16 = 32;
 /// Claims `count` ports for the cluster in `owner`, which is an absolute path that exists.
 pub fn claim(owner: &Path, count: usize) -> Result<Vec<u16>> {
     let claims = PathBuf::from(format!("/tmp/sheaf-ports-{}", nix::unistd::getuid()));
-    claim_in(&claims, owner, count)
-        .with_context(|| format!("cannot claim {count} ports in {}", claims.display()))
+    let cannot = || format!("cannot claim {count} ports in {}", claims.display());
+    if is_own(&claims).with_context(cannot)? {
+        return claim_in(&claims, owner, count).with_context(cannot);
+    }
+    // The claims only make it rarer that two clusters get the same ports.
+    tracing::warn!("{} is another user's, so the ports are not claimed", claims.display());
+    claim_in(tempfile::tempdir()?.path(), owner, count).with_context(cannot)
+}
+
+/// Makes the folder of claims, and closes it to others, unless another user has been first. He could
+/// lock it for ever, or have made it a link to a folder whose own links would then be replaced.
+fn is_own(claims: &Path) -> io::Result<bool> {
+    match DirBuilder::new().mode(0o700).create(claims) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
+        _ => {}
+    }
+    let found = claims.symlink_metadata()?;
+    let is_own = found.is_dir() && found.uid() == nix::unistd::geteuid().as_raw();
+    if is_own {
+        make_private_dir(claims)?;
+    }
+    Ok(is_own)
 }
 
 fn claim_in(claims: &Path, owner: &Path, count: usize) -> Result<Vec<u16>> {
-    fs::create_dir_all(claims)?;
     let lock = File::open(claims)?;
     lock.lock()?;
     let link = |block: u16| claims.join(block.to_string());
