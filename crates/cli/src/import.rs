@@ -15,6 +15,7 @@ use anyhow::{Context, Result, ensure};
 use nix::unistd::{Whence, lseek};
 use sheaf::Piece;
 use sheaf_core::{Checkpoint, FileName};
+use sheaf_local::CommandClient;
 use sheaf_local::options::LocationOption;
 
 use crate::array_list;
@@ -31,7 +32,7 @@ const RELEASE_EVERY: Duration = Duration::from_millis(20);
 ///
 /// The checkpoint has exactly that file's bytes: its holes read as zeros and take no space, and
 /// nothing is inherited. If IN is not a file here and FILE is, they are taken the other way round,
-/// so the arguments of an export also undo it.
+/// so the arguments of an export also undo it. That is refused if the store has FILE too.
 ///
 /// If there is an IN.sheaf.json, the checkpoint has the named arrays that it lists.
 ///
@@ -63,6 +64,9 @@ impl Args {
             Image::open(input).with_context(|| format!("cannot read {}", input.display()))?;
         let arrays = array_list::arrays_of(input, image.size)?;
         let client = self.location.connect()?;
+        if input != self.input {
+            self.check_reversal(&client)?;
+        }
         let checkpoint = Checkpoint(match self.checkpoint {
             Some(number) => number,
             None => client.file(&name)?.highest_number().0.saturating_add(1),
@@ -82,6 +86,19 @@ impl Args {
         let copied =
             Copied { file: &name, checkpoint, size: image.size, data_bytes: report?.bytes };
         self.output.print(&copied, format_args!("Imported {} as {copied}.", input.display()))
+    }
+
+    /// Fails if the second argument means something as FILE, so that the first is more likely mistyped.
+    fn check_reversal(&self, client: &CommandClient) -> Result<()> {
+        let is_in_folder = self.file.canonicalize()?.starts_with(client.site.path.canonicalize()?);
+        let name = self.file.to_str().and_then(|name| FileName::new(name).ok());
+        // A folder refuses many a path as a name, and then has no such file.
+        let stored = name.and_then(|name| client.file(&name).ok());
+        let is_stored = stored.is_some_and(|file| file.highest_number() > Checkpoint(0));
+        let input = self.input.display();
+        ensure!(!is_in_folder && !is_stored, "cannot read {input}: there is no such ordinary file");
+        tracing::warn!("{input} is no ordinary file, so it is taken for the name to import to");
+        Ok(())
     }
 
     fn direction(&self) -> Result<(&Path, FileName)> {
