@@ -4,6 +4,7 @@
 //! handshake makes way, so strangers who stall cannot keep others out. It is first given a grace
 //! period, so that in a crowd of honest clients the late ones wait and do not push the early out.
 //! Grace is counted in ticks, which stretch when it is we who are too busy to finish handshakes.
+//! A caller who has not even begun its handshake gets far less, or a queue of such would outlast a dial.
 //!
 //! A listener that is short of descriptors tells each caller so, and hangs up.
 
@@ -28,7 +29,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::credentials::Credentials;
 use super::handshake::{Terms, greet, turn_away};
-use super::socket::{self, Priority, Stream, explain};
+use super::socket::{self, Priority, Stream, StreamWatch, explain};
 use super::{Site, address, descriptors, sys};
 use crate::{Address, Interface, Listener, Pipe, Watched};
 
@@ -37,6 +38,7 @@ const LEAST_HANDSHAKES: u64 = 8;
 /// How often to look for a free place while there is none.
 const TICK: Duration = Duration::from_millis(5);
 const GRACE_TICKS: u32 = 100;
+const MUTE_GRACE_TICKS: u32 = 10;
 const GRACE: Duration = TICK.saturating_mul(GRACE_TICKS);
 
 /// How many listeners this process has.
@@ -152,9 +154,23 @@ struct Acceptor {
     terms: Terms,
     turned_away: TurnedAway,
     ticks: u64,
-    /// With the tick at which each one's grace ends, oldest first.
-    handshakes: VecDeque<(u64, AbortOnDropHandle<()>)>,
+    /// Oldest first.
+    handshakes: VecDeque<Handshake>,
     admitted: mpsc::UnboundedSender<Pipe>,
+}
+
+struct Handshake {
+    /// The tick at which it began.
+    began: u64,
+    stream: StreamWatch,
+    task: AbortOnDropHandle<()>,
+}
+
+impl Handshake {
+    fn has_had_grace(&self, now: u64) -> bool {
+        let age = now - self.began;
+        age >= GRACE_TICKS.into() || age >= MUTE_GRACE_TICKS.into() && self.stream.is_mute()
+    }
 }
 
 impl Acceptor {
@@ -198,7 +214,7 @@ impl Acceptor {
     /// Gives the handshakes in progress their grace, and then closes those that have not finished.
     async fn end_handshakes(&mut self) {
         let deadline = Instant::now() + GRACE;
-        for (_, mut handshake) in self.handshakes.drain(..) {
+        for Handshake { task: mut handshake, .. } in self.handshakes.drain(..) {
             if timeout_at(deadline, &mut handshake).await.is_err() {
                 handshake.abort();
                 handshake.await.ok();
@@ -221,20 +237,24 @@ impl Acceptor {
 
     async fn make_room(&mut self) {
         loop {
-            self.handshakes.retain(|(_, handshake)| !handshake.is_finished());
+            self.handshakes.retain(|handshake| !handshake.task.is_finished());
             if self.handshakes.len() < handshake_places() {
                 return;
-            } else if self.ticks < self.handshakes[0].0 {
-                sleep(TICK).await;
-                self.ticks += 1;
-            } else {
-                self.handshakes.pop_front();
+            }
+            match self.handshakes.iter().position(|handshake| handshake.has_had_grace(self.ticks)) {
+                Some(oldest) => drop(self.handshakes.remove(oldest)),
+                None => {
+                    sleep(TICK).await;
+                    self.ticks += 1;
+                }
             }
         }
     }
 
     fn start_greeting(&mut self, socket: Socket, peer: SockAddr) -> io::Result<()> {
-        let greeting = greet(Stream::adopt(socket, &peer)?, self.keys.clone(), self.terms.clone());
+        let stream = Stream::adopt(socket, &peer)?;
+        let watch = stream.watch();
+        let greeting = greet(stream, self.keys.clone(), self.terms.clone());
         self.turned_away.update(Option::take);
         let (admitted, peer) = (self.admitted.clone(), peer.as_socket());
         let handshake = tokio::spawn(async move {
@@ -247,8 +267,8 @@ impl Acceptor {
                 Err(error) => tracing::debug!(?peer, "turned a connection away: {error}"),
             }
         });
-        let grace_ends = self.ticks + u64::from(GRACE_TICKS);
-        self.handshakes.push_back((grace_ends, AbortOnDropHandle::new(handshake)));
+        let task = AbortOnDropHandle::new(handshake);
+        self.handshakes.push_back(Handshake { began: self.ticks, stream: watch, task });
         Ok(())
     }
 }

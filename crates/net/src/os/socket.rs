@@ -5,9 +5,10 @@
 
 use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSlice, Read};
+use std::mem::MaybeUninit;
 use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -51,14 +52,36 @@ pub enum Priority {
 #[derive(Clone)]
 pub struct Stream {
     socket: Arc<AsyncFd<Socket>>,
+    has_written: Arc<AtomicBool>,
     pub is_tcp: bool,
+}
+
+/// A look at a [`Stream`] that does not keep it open.
+pub struct StreamWatch {
+    socket: Weak<AsyncFd<Socket>>,
+    has_written: Arc<AtomicBool>,
+}
+
+impl StreamWatch {
+    /// Whether the other end has sent nothing that was worth an answer, and nothing is unread.
+    pub fn is_mute(&self) -> bool {
+        let is_unread = |socket: Arc<AsyncFd<Socket>>| {
+            socket.get_ref().peek(&mut [MaybeUninit::uninit()]).is_ok_and(|bytes| bytes > 0)
+        };
+        !self.has_written.load(Relaxed) && !self.socket.upgrade().is_some_and(is_unread)
+    }
 }
 
 impl Stream {
     /// Hands a socket to the current runtime.
     pub fn adopt(socket: Socket, peer: &SockAddr) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
-        Ok(Self { socket: Arc::new(sys::register(socket)?), is_tcp: !peer.is_unix() })
+        let socket = Arc::new(sys::register(socket)?);
+        Ok(Self { socket, has_written: Arc::default(), is_tcp: !peer.is_unix() })
+    }
+
+    pub fn watch(&self) -> StreamWatch {
+        StreamWatch { socket: Arc::downgrade(&self.socket), has_written: self.has_written.clone() }
     }
 
     /// Connects to the first of the address's places that answers.
@@ -129,6 +152,7 @@ impl Stream {
         let mut slices: Vec<_> = parts.map(|part| IoSlice::new(part)).collect();
         let mut unsent = &mut slices[..];
         while !unsent.is_empty() {
+            self.has_written.store(true, Relaxed);
             let next = &unsent[..unsent.len().min(MAX_SLICES)];
             let sent = poll_fn(|context| self.poll_write(context, next)).await.map_err(explain)?;
             self.count(&SENT, sent);
