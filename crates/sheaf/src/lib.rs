@@ -30,6 +30,7 @@ mod ffi;
 mod job;
 mod launcher;
 mod leader;
+mod leader_names;
 mod loan;
 mod log;
 mod member;

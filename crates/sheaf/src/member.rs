@@ -3,6 +3,7 @@
 //! A rank talks to its node's leader and to nobody else, unless the leader is lost. Then it asks
 //! the catalog, for as long as it takes. Those rules are in [`RankProtocol`].
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,12 +19,11 @@ use sheaf_core::tree::{RankAction, RankEvent, RankProtocol};
 use sheaf_core::{
     AttemptId, MAX_FILE_SIZE, Outcome, Piece, Rank, RunId, SheafError, Status, timeouts,
 };
-use sheaf_net::{
-    Address, Backoff, InjectedBug, JoinHandle, Link, LinkError, Service, Step, ensure_room,
-};
+use sheaf_net::{Backoff, InjectedBug, JoinHandle, Link, LinkError, Service, Step, ensure_room};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::leader::Leader;
+use crate::leader_names::LeaderNames;
 use crate::loan::{Lender, LoanAccess, copy_overlaps};
 use crate::log::warn_of_short_lease;
 use crate::{CallArguments, RankMemory, Settings};
@@ -68,9 +68,9 @@ impl Member {
         warn_of_short_lease(&context.cluster, settings);
         let lender = Lender::new(&context.host, context.cluster.stripe as usize);
         let name = sheaf_core::codec::encode(&(scope, &settings.job, &settings.node));
-        let address = Address::Local(format!("sheaf-{:032x}", xxh3_128(&name)));
+        let names = LeaderNames::new(xxh3_128(&name));
         let (link, Welcome { run }, leader) =
-            greet_leader(&context, settings, &address, lender.service()).await?;
+            greet_leader(&context, settings, names, lender.service()).await?;
         let Settings { rank, size, .. } = *settings;
         let (protocol, last_pieces) = Default::default();
         let mut member = Self { context, rank, run, protocol, link, lender, last_pieces, leader };
@@ -268,18 +268,31 @@ impl Drop for Member {
 async fn greet_leader(
     context: &Context,
     settings: &Settings,
-    address: &Address,
+    mut names: LeaderNames,
     service: Service,
 ) -> Result<(Link, Welcome, Option<JoinHandle<()>>), SheafError> {
     let (host, mut leader) = (&context.host, None);
     let mut backoff = Backoff::up_to(Duration::from_millis(100));
     let mut deadline = host.now() + settings.silence;
     let (error, linger) = loop {
-        if let Ok(listener) = host.listen(address) {
-            leader = Some(Leader::start(context, settings, listener)?);
+        let address = names.current();
+        let is_taken = match host.listen(&address) {
+            Ok(listener) => {
+                leader = Some(Leader::start(context, settings, listener)?);
+                false
+            }
+            Err(error) => error.kind() == ErrorKind::AddrInUse,
+        };
+        let silence = settings.link_silence();
+        let dialled = host.timeout(silence, host.dial(&address)).await;
+        let refusal = dialled.as_ref().and_then(|dialled| dialled.as_ref().err());
+        if names.passes_over(host, refusal.filter(|_| is_taken)) {
+            deadline = host.now() + settings.silence;
+            continue;
         }
         let greeting = async {
-            let link = Link::dial(host, address, service.clone(), settings.link_silence()).await?;
+            let pipe = dialled.ok_or(LinkError::Silent(silence))??;
+            let link = Link::open(host, pipe, service.clone(), silence);
             let asked = host.now();
             let welcome = link.call(&Greet(settings.rank)).await;
             // A leader answers only once it has found rank zero, which may be late.

@@ -61,6 +61,10 @@ pub fn job_file_retry(silence: Duration) -> Duration {
     silence / 4
 }
 
+/// How long the name of a node's leader may be taken, and yet refuse callers, before ranks pass it over.
+/// A leader is in that state only for a moment, as it starts.
+pub const NAME_REFUSES: Duration = Duration::from_secs(1);
+
 /// After a rank has joined with bad settings, the rest get this long to arrive and be told.
 pub const FAILED_JOIN_LINGER: Duration = Duration::from_secs(5);
 

@@ -23,6 +23,10 @@ pub const REDIAL_PAUSE: Duration = Duration::from_millis(100);
 /// longer between its own tries, so it would be slow to notice that a cut has ended.
 pub const CONNECT_PER_SOCKET: Duration = Duration::from_secs(2);
 
+/// How long a local listener's backlog may stay full before that counts as a refusal. It is less than
+/// [`CONNECT_PER_SOCKET`], after which the wait would begin again.
+pub const FULL_BACKLOG: Duration = Duration::from_millis(1500);
+
 /// How long an accepted connection may take to prove that it has the key. This is long because
 /// thousands of ranks may connect at once.
 pub const HANDSHAKE: Duration = Duration::from_secs(30);

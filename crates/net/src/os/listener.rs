@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Shutdown, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
@@ -143,7 +143,10 @@ impl Listener for OsListener {
 
 impl Drop for OsListener {
     fn drop(&mut self) {
-        self.listening.lock().take();
+        if let (Some(socket), Address::Local(_)) = (self.listening.lock().take(), &self.address) {
+            // A forked child keeps the socket and its name. Callers must not wait there for ever.
+            socket.get_ref().shutdown(Shutdown::Both).ok();
+        }
         LISTENERS.fetch_sub(1, Relaxed);
     }
 }

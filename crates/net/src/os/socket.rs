@@ -10,7 +10,7 @@ use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use nix::sys::socket::{getsockopt, sockopt};
@@ -112,9 +112,17 @@ impl Stream {
 
     async fn connect_to(place: &SockAddr, priority: Priority) -> io::Result<Self> {
         let socket = open(place, priority)?;
+        let began = Instant::now();
         while let Err(error) = socket.connect(place) {
             match error.raw_os_error() {
                 Some(libc::EINPROGRESS) => break,
+                // Anybody can hold a local name with a backlog that is always full.
+                Some(libc::EAGAIN) if began.elapsed() > timeouts::FULL_BACKLOG => {
+                    return Err(io::Error::new(
+                        ErrorKind::ConnectionRefused,
+                        "its backlog is full",
+                    ));
+                }
                 Some(libc::EAGAIN) => tokio::time::sleep(BACKLOG_PAUSE).await,
                 _ => return Err(error),
             }
