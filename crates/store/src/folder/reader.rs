@@ -12,8 +12,9 @@ use sheaf_core::codec::checksum;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::object_path;
 use sheaf_core::image::{Blob, Entry, FileSpan, Manifest, Root};
+use sheaf_core::memory::try_vec;
 use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
-use sheaf_net::{Buffer, OpenFile, OpenMode, parent_dir};
+use sheaf_net::{Buffer, OpenFile, OpenMode, ensure_room, parent_dir};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::Folder;
@@ -22,6 +23,8 @@ use super::objects::for_all;
 use crate::SegmentReader;
 use crate::backend::decode_manifest;
 use crate::recently_used::RecentlyUsed;
+
+const IMPOSSIBLE_ZEROS: usize = 8 << 20;
 
 /// The files that one reader keeps open. Each may take two descriptors.
 const OPEN_FILES: usize = 16;
@@ -156,6 +159,13 @@ impl FolderReader {
     }
 }
 
+/// An empty vector that takes a list of `length` bytes. The length may be a stranger's.
+fn room_for(length: u64) -> Result<Vec<u8>, SheafError> {
+    let length = usize::try_from(length).unwrap_or(usize::MAX);
+    let room = ensure_room(length).and_then(|()| try_vec(length));
+    room.map_err(|error| error.needed_for("one of a checkpoint's lists"))
+}
+
 #[async_trait]
 impl SegmentReader for FolderReader {
     async fn read_entry(
@@ -171,8 +181,18 @@ impl SegmentReader for FolderReader {
         // In steps, so that a length which the file does not have takes no memory.
         let (step, mut whole) = (self.folder.stripe * 8, Vec::new());
         for start in (0..blob.length()).step_by(step as usize) {
-            whole
-                .extend_from_slice(&self.read(blob, None, ByteRange::at(start, step), None).await?);
+            let bytes = self.read(blob, None, ByteRange::at(start, step), None).await?;
+            // A hole costs its maker nothing. No list that Sheaf writes has so many zeros in a row.
+            if bytes.len() >= IMPOSSIBLE_ZEROS && bytes.iter().all(|byte| *byte == 0) {
+                let dir = self.folder.files.show(&self.dir);
+                return Err(
+                    Status::Corrupt.because(format!("{dir} has a hole for one of its lists"))
+                );
+            }
+            if start == 0 {
+                whole = room_for(blob.length())?;
+            }
+            whole.extend_from_slice(&bytes);
         }
         Ok(whole)
     }
