@@ -13,6 +13,7 @@ mod read_ahead;
 mod refusals;
 mod store;
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{io, process, thread};
@@ -77,7 +78,7 @@ impl Args {
     }
 }
 
-/// `dir` as an absolute path, unless a mount there would hide the `source`.
+/// `dir` as an absolute path, unless a mount there would hide the `source`, or be part of it.
 fn mount_point(dir: &Path, source: &Path) -> Result<PathBuf> {
     if dir.read_dir().is_err_and(|error| error.kind() == io::ErrorKind::NotConnected) {
         bail!("an earlier mount was killed; run `fusermount3 -u {}` first", dir.display());
@@ -85,6 +86,10 @@ fn mount_point(dir: &Path, source: &Path) -> Result<PathBuf> {
     let dir = dir.canonicalize()?;
     ensure!(dir.is_dir(), "it is not a directory");
     ensure!(!source.canonicalize()?.starts_with(&dir), "that would hide {}", source.display());
+    // Listing the folder would walk into the mount, and wait for itself beyond the reach of SIGKILL.
+    let identity = |path: &Path| path.metadata().map(|found| (found.dev(), found.ino())).ok();
+    let is_inside = dir.ancestors().any(|above| identity(above) == identity(source));
+    ensure!(!is_inside, "it is inside {}; choose a directory outside", source.display());
     Ok(dir)
 }
 
