@@ -48,6 +48,11 @@ fn invalid(message: String) -> SheafError {
     Status::Invalid.because(message)
 }
 
+/// A name for a job of one rank, so that two such programs never meet.
+fn random_name(prefix: &str) -> String {
+    format!("{prefix}-{:016x}", RandomState::new().hash_one(std::process::id()))
+}
+
 impl Settings {
     /// How long a link within the job may hear nothing.
     pub(crate) fn link_silence(&self) -> Duration {
@@ -115,13 +120,14 @@ impl Settings {
     fn from_variables(variable: &dyn Fn(&str) -> Option<String>) -> Result<Self, SheafError> {
         let launcher = JobLauncher::detect(variable);
         if launcher.is_absent() {
-            // The name is random, so that two such programs on one node never meet.
-            let job = format!("alone-{:016x}", RandomState::new().hash_one(std::process::id()));
-            return Self::with_variables(variable, &job, Rank(0), 1);
+            return Self::with_variables(variable, &random_name("alone"), Rank(0), 1);
         }
         let rank = launcher.rank()?;
         let size = launcher.size()?;
         let job = launcher.run().ok_or_else(|| launcher.missing("SHEAF_JOB"))?;
+        // The launcher gives one name to all the serial programs that a batch script starts.
+        let is_serial = size == 1 && variable("SHEAF_JOB").is_none();
+        let job = if is_serial { random_name(&job) } else { job };
         Self::with_variables(variable, &job, rank, size)
     }
 
