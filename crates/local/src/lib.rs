@@ -17,6 +17,7 @@
 mod client;
 mod cluster;
 pub mod footprint;
+mod hangup;
 mod instance;
 pub mod limits;
 pub mod options;
@@ -31,6 +32,7 @@ mod temporary;
 
 pub use client::CommandClient;
 pub use cluster::{CLUSTER_FILE, LocalCluster, write_site};
+pub use hangup::unless_nohup;
 pub use instance::{Instance, ProcessState};
 pub use nix::sys::signal::Signal;
 pub use process::{Process, Role};

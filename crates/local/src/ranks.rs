@@ -21,7 +21,7 @@ use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SI
 use signal_hook::iterator::SignalsInfo;
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 
-use crate::sys;
+use crate::{sys, unless_nohup};
 
 /// A name that no other job has.
 pub fn fresh_job_name() -> String {
@@ -127,7 +127,7 @@ impl NodeRanks {
         mut ended: impl FnMut(Rank, u8),
     ) -> Result<()> {
         let watched = [SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2];
-        let mut signals = SignalsInfo::<WithRawSiginfo>::new(watched)?;
+        let mut signals = SignalsInfo::<WithRawSiginfo>::new(unless_nohup(&watched))?;
         let mut ranks = self.start(command)?;
         let mut living: BTreeMap<_, _> =
             ranks.children.iter().map(|(rank, child)| (pid(child), *rank)).collect();

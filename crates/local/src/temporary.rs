@@ -12,7 +12,7 @@ use signal_hook::iterator::Signals;
 use signal_hook::low_level::emulate_default_handler;
 use tempfile::TempDir;
 
-use crate::{ClusterShape, LocalCluster};
+use crate::{ClusterShape, LocalCluster, unless_nohup};
 
 /// A running cluster in a folder of its own. Dropping this stops the cluster and removes the
 /// folder.
@@ -51,7 +51,8 @@ impl TemporaryCluster {
 
     /// Cleans up also if a signal ends this process. For programs: it installs signal handlers.
     pub fn clean_up_on_signal(&self) -> io::Result<()> {
-        let (mut signals, dir) = (Signals::new([SIGHUP, SIGINT, SIGTERM])?, self.dir().to_owned());
+        let mut signals = Signals::new(unless_nohup(&[SIGHUP, SIGINT, SIGTERM]))?;
+        let dir = self.dir().to_owned();
         thread::spawn(move || {
             let Some(signal) = signals.forever().next() else { return };
             stop(&dir);

@@ -55,7 +55,7 @@ impl Args {
         let (runtime, host) = (&client.runtime, client.runtime.host());
         runtime.block_on(async { client.store.files().await })?;
 
-        let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
+        let mut signals = Signals::new(sheaf_local::unless_nohup(&[SIGHUP, SIGINT, SIGTERM]))?;
         let threads = runtime.block_on(async { tokio::runtime::Handle::current() });
         let files =
             FileSystem::new(&host, &client.site.cluster, Store::new(&host, client.store.clone()));
