@@ -158,6 +158,17 @@ struct Job {
     size: u32,
     joined: Mutex<Option<JoinedJob>>,
     progress: Mutex<Progress>,
+    /// The process that has joined.
+    pid: u32,
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        // Dropping it would wait for threads that only the parent has.
+        if self.is_in_forked_child() {
+            std::mem::forget(self.joined.get_mut().take());
+        }
+    }
 }
 
 impl Job {
@@ -169,7 +180,11 @@ impl Job {
         let job = py.detach(|| sheaf::Job::join_with(&settings()?)).map_err(raise)?;
         let (rank, size) = (job.rank().0, job.size());
         let joined = Mutex::new(Some(JoinedJob { job, lent: Vec::new() }));
-        Ok(Self { rank, size, joined, progress: Mutex::default() })
+        Ok(Self { rank, size, joined, progress: Mutex::default(), pid: std::process::id() })
+    }
+
+    fn is_in_forked_child(&self) -> bool {
+        self.pid != std::process::id()
     }
 
     /// Makes one collective call.
@@ -195,6 +210,9 @@ impl Job {
         py: Python<'_>,
         call: impl FnOnce(&mut JoinedJob) -> Result<T, SheafError> + Send,
     ) -> PyResult<T> {
+        if self.is_in_forked_child() {
+            return Err(raise(Status::Invalid.because("a job cannot be used after a fork")));
+        }
         let left = || Status::Invalid.because("the job has been left");
         py.detach(|| call(self.joined.lock().as_mut().ok_or_else(left)?)).map_err(raise)
     }
@@ -363,6 +381,9 @@ impl Job {
     }
 
     fn leave(&self, py: Python<'_>) {
+        if self.is_in_forked_child() {
+            return;
+        }
         let leave = |JoinedJob { job, lent }| {
             job.leave();
             lent
