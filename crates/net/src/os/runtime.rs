@@ -4,7 +4,9 @@
 
 use std::future::poll_fn;
 use std::num::NonZero;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::{Duration, Instant, SystemTime};
 use std::{io, process, thread};
@@ -23,7 +25,7 @@ use super::client_cache::ClientCache;
 use super::cluster_file::ClusterFile;
 use super::credentials::Credentials;
 use super::folder::OsFolder;
-use super::frugal_threads::FrugalThreads;
+use super::frugal_threads::{FrugalThreads, Work};
 use super::listener::OsListener;
 use super::mount_check::MountCheck;
 use super::socket::Priority;
@@ -56,6 +58,8 @@ struct RuntimeState {
     stopped: RwLock<bool>,
     wide: Mutex<Option<Threads>>,
     frugal: Arc<FrugalThreads>,
+    /// Whether tokio has ever failed to start a thread for blocking work. It is not asked again.
+    has_lacked_threads: AtomicBool,
 }
 
 impl Runtime {
@@ -70,6 +74,7 @@ impl Runtime {
             stopped: RwLock::new(false),
             wide: Mutex::new(None),
             frugal: Arc::default(),
+            has_lacked_threads: AtomicBool::new(false),
         };
         Ok(Self { threads: start_threads(threads.max(1))?, shared: Arc::new(shared) })
     }
@@ -117,7 +122,7 @@ fn start_threads(workers: usize) -> io::Result<Threads> {
         .on_thread_start(block_signals)
         .enable_all();
     // tokio panics if the system will not give it a thread.
-    std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| builder.build()))
+    catch_unwind(AssertUnwindSafe(|| builder.build()))
         .unwrap_or_else(|_| Err(io::Error::other("cannot start a thread: see `ulimit -u`")))
 }
 
@@ -131,6 +136,20 @@ struct Os {
 }
 
 impl Os {
+    /// Gives `work` back if there is no thread for it.
+    fn offer_to_tokio(&self, work: Work) -> Option<Work> {
+        // tokio then panics, and keeps what it was given in its queue.
+        let offered = Arc::new(Mutex::new(Some(work)));
+        let queued = offered.clone();
+        let run = move || {
+            let work = queued.lock().take();
+            work.into_iter().for_each(|work| work());
+        };
+        catch_unwind(AssertUnwindSafe(|| self.handle.spawn_blocking(run))).err()?;
+        self.shared.has_lacked_threads.store(true, Relaxed);
+        offered.lock().take()
+    }
+
     /// The wider set of threads, which is started when it is first asked for.
     fn wide_handle(&self) -> Option<Handle> {
         // More than there are cores, so that a long merge of lists holds up no answer to another node.
@@ -175,12 +194,13 @@ impl Machine for Os {
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        let left = match has_limit() {
-            true => self.shared.frugal.run(work, MAX_BLOCKING_THREADS),
-            false => Err(work),
+        let left = match has_limit() || self.shared.has_lacked_threads.load(Relaxed) {
+            true => self.shared.frugal.run(work, MAX_BLOCKING_THREADS).err(),
+            false => self.offer_to_tokio(work),
         };
-        if let Err(work) = left {
-            self.handle.spawn_blocking(work);
+        // The system will start no thread. This holds up the caller's other tasks, but ends no job.
+        if let Some(work) = left {
+            work();
         }
     }
 
