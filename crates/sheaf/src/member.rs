@@ -74,7 +74,8 @@ impl Member {
         let Settings { rank, size, .. } = *settings;
         let (protocol, last_pieces) = Default::default();
         let mut member = Self { context, rank, run, protocol, link, lender, last_pieces, leader };
-        let arrival = Arrive { rank, ticket: member.context.host.random(), size, node_ranks: 1 };
+        let ticket = member.context.host.random();
+        let arrival = Arrive { rank, ticket, size, node_ranks: 1, mistake: None };
         let joined = match member.link.call(&arrival).await {
             Ok(false) => {
                 let job = &settings.job;

@@ -101,6 +101,8 @@ pub struct Arrive {
     pub size: u32,
     /// The most ranks on the node of any leader that has passed this request on.
     pub node_ranks: usize,
+    /// What is wrong with the settings of a leader that has passed this request on.
+    pub mistake: Option<SheafError>,
 }
 
 /// A rank gives its leader the next batch of its piece list.

@@ -55,7 +55,8 @@ impl Arrivals {
 
     /// Counts a rank. Returns false if the job was complete without this process. A rank with bad
     /// settings is counted, so that it learns of the error together with the others.
-    pub fn count_rank(&mut self, Arrive { rank, ticket, size, node_ranks }: Arrive) -> bool {
+    pub fn count_rank(&mut self, arrival: Arrive) -> bool {
+        let Arrive { rank, ticket, size, node_ranks, mistake } = arrival;
         if self.is_complete() {
             return self.ranks.get(&rank) == Some(&ticket);
         }
@@ -70,7 +71,7 @@ impl Arrivals {
         let crowded = (node_ranks > MAX_NODE_RANKS)
             .then(|| format!("a node may have at most {MAX_NODE_RANKS} ranks: see SHEAF_NODE"));
         let error = disagrees.or(twice).or(crowded).map(|why| Status::Invalid.because(why));
-        self.error = self.error.take().or(error);
+        self.error = self.error.take().or(mistake).or(error);
         true
     }
 
@@ -123,7 +124,7 @@ mod tests {
     }
 
     fn arrival(rank: u32, ticket: u64) -> Arrive {
-        Arrive { rank: Rank(rank), ticket, size: 2, node_ranks: 1 }
+        Arrive { rank: Rank(rank), ticket, size: 2, node_ranks: 1, mistake: None }
     }
 
     #[test]
@@ -157,6 +158,7 @@ mod tests {
     fn one_rank_with_bad_settings_fails_joining_for_all() {
         for (bad, message) in [
             (arrival(0, 99), "two processes claim to be rank 0"),
+            (Arrive { mistake: Some(Status::Invalid.because("typo")), ..arrival(1, 71) }, "typo"),
             (Arrive { size: 3, ..arrival(1, 71) }, "rank 1 has a job of 3 ranks"),
             (Arrive { node_ranks: MAX_NODE_RANKS + 1, ..arrival(1, 71) }, "see SHEAF_NODE"),
         ] {

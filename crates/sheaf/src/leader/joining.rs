@@ -31,11 +31,12 @@ impl Leader {
                 self.meeting.advice(self)
             )
         };
+        let why_not = || self.mistake.clone().unwrap_or_else(|| Status::PeerLost.because(late()));
         tokio::select! {
             biased;
             () = self.state.wait_until(has_rank_zero) => Ok((self.start_run().await?, None)),
             joined = joined => {
-                let (run, position) = joined.ok_or_else(|| Status::PeerLost.because(late()))??;
+                let (run, position) = joined.ok_or_else(why_not)??;
                 Ok((run, Some(position)))
             }
             reason = self.state.wait_for(|state| state.shut_out.clone()) => {
@@ -105,6 +106,7 @@ impl Leader {
         Incoming { mut request, .. }: Incoming<Arrive>,
     ) -> bool {
         request.node_ranks = request.node_ranks.max(self.state.read(|state| state.ranks.len()));
+        request.mistake = request.mistake.or_else(|| self.mistake.clone());
         let count = |arrivals: &mut Arrivals| arrivals.count_rank(request.clone());
         if let Some(is_counted) = self.state.update(|state| state.arrivals.as_mut().map(count)) {
             return is_counted;
@@ -130,7 +132,13 @@ mod tests {
         let node = Node { name: "n".repeat(name_length), address: "10.0.0.1:1".into() };
         let mut arrivals = Arrivals::new(1, node.clone(), "0".into());
         (1..nodes).for_each(|number| _ = arrivals.place_node(node.clone(), number.to_string()));
-        arrivals.count_rank(Arrive { rank: Rank(0), ticket: 0, size: 1, node_ranks });
+        arrivals.count_rank(Arrive {
+            rank: Rank(0),
+            ticket: 0,
+            size: 1,
+            node_ranks,
+            mistake: None,
+        });
         arrivals.nodes(MAX_NAMES).is_ok()
     }
 

@@ -22,6 +22,8 @@ pub struct Leader {
     pub(super) node: Node,
     /// Where other leaders reach this one.
     pub(super) tree_address: String,
+    /// What is wrong with its settings. It joins all the same, so that every rank gets this error.
+    pub(super) mistake: Option<SheafError>,
     /// Where leaders find the root.
     pub(super) meeting: Box<dyn Meeting>,
     /// Limits the bytes that are passing through the leader at a time.

@@ -36,9 +36,20 @@ impl Leader {
         // store has no such machines.
         let is_alone = settings.size == 1 && !context.cluster.traits.has_machines;
         let interface = settings.interface.clone().or(is_alone.then(Interface::loopback));
-        let host = host.for_leader(interface).unwrap_or(host);
-        let listen = || host.listen_anywhere().map_err(|error| cannot_listen(settings, &error));
-        let (for_leaders, for_aggregators) = (listen()?, listen()?);
+        let listen_on = |interface| -> Result<_, SheafError> {
+            let host = host.for_leader(interface).unwrap_or_else(|| host.clone());
+            let listen = || host.listen_anywhere().map_err(|error| cannot_listen(settings, &error));
+            Ok((listen()?, listen()?, host))
+        };
+        let (listening, mistake) = match listen_on(interface) {
+            // The other nodes would otherwise wait for this one, and then call it lost.
+            Err(mistake) if mistake.status == Status::Invalid && settings.size > 1 => {
+                tracing::warn!("{mistake}. The join will fail on all ranks");
+                (listen_on(None).map_err(|_| mistake.clone())?, Some(mistake))
+            }
+            listening => (listening?, None),
+        };
+        let (for_leaders, for_aggregators, host) = listening;
         let room = STRIPES_IN_TRANSIT * context.cluster.stripe as usize;
         sheaf_net::retain_buffers(room);
         let leader = Arc::new(Self {
@@ -49,6 +60,7 @@ impl Leader {
                 address: for_aggregators.address().to_string(),
             },
             tree_address: for_leaders.address().to_string(),
+            mistake,
             meeting: meeting::open(&host, context.cluster.stripe, &settings.job),
             budget: Budget::new(room),
             arenas: Arc::new(Arenas::new(&host, &context.cluster, settings)),
