@@ -6,6 +6,7 @@
 //! failed in this process since its writer opened the file. For that:
 //!
 //! - Every call runs to its end in a task of its own, even if its caller is dropped.
+//! - An open is such a call too. If it fails halfway, it closes a descriptor and drops what that says.
 //! - A sync waits for the calls that are in progress beside it, since one may hold its error.
 
 use std::collections::BTreeMap;
@@ -54,7 +55,7 @@ impl SharedWrites {
             return open.await;
         }
         let calls = self.calls_on(path);
-        let owned_host = host.clone();
+        let (owned_host, shared) = (host.clone(), calls.clone());
         // If the caller is dropped meanwhile, the file's close must be counted all the same.
         let watch = async move {
             let file = open.await?;
@@ -62,7 +63,7 @@ impl SharedWrites {
             let descriptor = Descriptor { host: owned_host, file, calls, failures_before };
             Ok(Arc::new(Writer(Arc::new(descriptor))) as Arc<dyn OpenFile>)
         };
-        to_its_end(host, watch).await
+        start(host, shared, watch).await
     }
 
     fn calls_on(&self, path: String) -> Arc<Mutex<Calls>> {
@@ -90,6 +91,32 @@ fn to_its_end<T: Send + 'static, W: Future<Output = T> + Send + 'static>(
     }
 }
 
+/// Starts a `call` that may be given any writer's error, as one of the `calls` on its file.
+fn start<T: Send + 'static, C: Future<Output = io::Result<T>> + Send + 'static>(
+    host: &Host,
+    calls: Arc<Mutex<Calls>>,
+    call: C,
+) -> impl Future<Output = io::Result<T>> + use<T, C> {
+    let (is_running, ended) = oneshot::channel();
+    let number = {
+        let mut calls = calls.lock();
+        calls.begun += 1;
+        let number = calls.begun;
+        calls.running.insert(number, ended.shared());
+        number
+    };
+    let count = move |result: &io::Result<T>| {
+        let mut calls = calls.lock();
+        if let Err(error) = result {
+            calls.failures += 1;
+            calls.last_failure = Some((error.kind(), error.to_string()));
+        }
+        calls.running.remove(&number);
+        drop(is_running);
+    };
+    to_its_end(host, call.inspect(count))
+}
+
 struct Writer(Arc<Descriptor>);
 
 /// One writer's descriptor, which its calls keep open.
@@ -102,30 +129,11 @@ struct Descriptor {
 }
 
 impl Descriptor {
-    /// Starts a `call` that may be given any writer's error.
     fn start<C: Future<Output = io::Result<()>> + Send + 'static>(
         &self,
         call: C,
     ) -> impl Future<Output = io::Result<()>> + use<C> {
-        let (is_running, ended) = oneshot::channel();
-        let calls = self.calls.clone();
-        let number = {
-            let mut calls = calls.lock();
-            calls.begun += 1;
-            let number = calls.begun;
-            calls.running.insert(number, ended.shared());
-            number
-        };
-        let count = move |result: &io::Result<()>| {
-            let mut calls = calls.lock();
-            if let Err(error) = result {
-                calls.failures += 1;
-                calls.last_failure = Some((error.kind(), error.to_string()));
-            }
-            calls.running.remove(&number);
-            drop(is_running);
-        };
-        to_its_end(&self.host, call.inspect(count))
+        start(&self.host, self.calls.clone(), call)
     }
 
     /// Fails if any writer's call has failed since this one opened the file. The error keeps its

@@ -77,3 +77,24 @@ fn a_sync_whose_caller_was_dropped_fails_the_other_writers() {
 fn a_close_fails_the_other_writers() {
     fails_its_neighbour(async |_| None);
 }
+
+#[test]
+fn an_open_that_fails_late_fails_the_other_writers() {
+    let location = Location::folder("unused".into(), &|_| None).unwrap();
+    let runtime = Runtime::new(&Site::for_rank(&location).unwrap(), 1).unwrap();
+    let host = runtime.host();
+    let writes = SharedWrites::new();
+    runtime.block_on(async {
+        let file = Arc::new(Fake { failures: None }) as Arc<dyn OpenFile>;
+        let victim = writes.open(&host, "image".into(), async { Ok(file) }).await.unwrap();
+        let (fail, failure) = oneshot::channel();
+        let open = async { Err(failure.await.unwrap()) };
+        assert!(poll_immediate(writes.open(&host, "image".into(), open)).await.is_none());
+
+        let mut sync = pin!(victim.sync());
+        let early = host.timeout(std::time::Duration::from_millis(50), &mut sync).await;
+        assert!(early.is_none(), "the sync did not wait for the open beside it");
+        fail.send(io::Error::other("evicted")).unwrap();
+        sync.await.unwrap_err();
+    });
+}
