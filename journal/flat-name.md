@@ -1,5 +1,8 @@
 # Whose is `DIR/FILE`?
 
+The rule has since become stricter: see [flat-users-file](bugs/flat-users-file.md) and [flat-late-write](bugs/flat-late-write.md).
+The checksum in the mark has gone, and a claim on the older file now ends.
+
 ## The problem
 
 A save took `DIR/FILE` for its own if FILE had a flat checkpoint. But a checkpoint is a directory that anybody may copy in, and the next
@@ -72,17 +75,11 @@ The simulator's folder always has marks and is never a copy, and nobody puts fil
 Each of these is refused, although the file was Sheaf's. Deleting `DIR/FILE` cures it.
 
 - The newest directory or image has gone, and there is no mark: the file system has no extended attributes, or the folder was copied without them.
-- The newest directory or image has gone, and the file's time has changed, by `touch`, or by a write that landed late in an image that is too large
-  for a checksum. That looks like an edit. The simulator's images are all small, so it no longer shows this. A mark worked out from the writers'
-  own checksums would need no reading and no limit.
+- The newest directory or image has gone, and the file's time has been changed by `touch`. That looks like an edit.
 - A folder is copied by `cp -a`, and its newest directory is removed before any save there. That looks like a fork.
 - More than 31 of the newest directories are removed by hand.
 - A copy that was taken under a running job has a `DIR/FILE` whose checkpoint it lacks.
 
-The first save in a copy without links or marks reads the file and an image, in one process. And a file that is overwritten in place
-while its checkpoint is kept is still the image, so a save replaces it.
-
-If a job dies between its commit and its renames, and then loses both its staged lists and its checkpoint's description, its image is published
-beside the old list. Nothing then says that the list has changed.
+The first save in a copy without links or marks reads the file and an image, in one process.
 
 Of the first 10,000 seeds of `flat`, only 9429 still fails. The simulator's own model of drafts panics (`check/history/drafts.rs`), and the cause is not known.

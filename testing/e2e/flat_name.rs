@@ -174,6 +174,99 @@ fn a_restart_finishes_a_replacement_although_the_older_image_has_gone() {
     same_bytes(&shown(&rig), &Restart::image(2).bytes);
 }
 
+/// `DIR/f` is the image of a checkpoint 2 that was removed by hand, and so is `precious`.
+fn gone_back_by_hand() -> Rig {
+    let rig = rig(Format::Flat);
+    Restart::new(&rig).run();
+    rig.save_whole("f", 2, SIZE);
+    shell(&rig, "rm -r store/f.sheaf/2; ln store/f precious");
+    rig
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build has traps")]
+fn a_staged_image_keeps_its_claim_if_its_checkpoint_loses_it() {
+    let rig = gone_back_by_hand();
+    drop(Restart::new(&rig).stopped_at("Publishing"));
+    shell(&rig, "rm store/f.sheaf/2/*-0-0; printf new > other");
+    succeeds(&mut rig.sheaf("import other f"));
+    same_bytes(&shown(&rig), b"new");
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build has traps")]
+fn a_dead_job_claims_the_image_of_a_removed_checkpoint_only_until_that_is_replaced() {
+    for loss in ["true", "rm -r store/.sheaf"] {
+        let rig = gone_back_by_hand();
+        drop(Restart::new(&rig).stopped_at("Publishing"));
+        shell(&rig, loss);
+        assert_eq!(Restart::new(&rig).only_read(), "from 2\n");
+        same_bytes(&shown(&rig), &Restart::image(2).bytes);
+        shell(&rig, "mv precious store/f");
+        is_spared(&rig, &Restart::image(2));
+    }
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build has traps")]
+fn a_file_is_spared_if_it_took_the_name_after_a_replacement_was_cut_short() {
+    let rig = rig(Format::Flat);
+    Restart::new(&rig).run();
+    drop(Restart::new(&rig).stopped_at("Publishing"));
+    shell(&rig, "echo mine > precious; mv precious store/f");
+    is_spared(&rig, &Restart::image(2));
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build has traps")]
+fn a_restart_in_a_copy_finishes_a_replacement_that_was_cut_short() {
+    let run = rig(Format::Flat);
+    Restart::new(&run).run();
+    drop(Restart::new(&run).stopped_at("Publishing"));
+    let copy = made_from(&run, Format::Flat, "cp -r $run/* store");
+    assert_eq!(Restart::new(&copy).only_read(), "from 2\n");
+    same_bytes(&shown(&copy), &Restart::image(2).bytes);
+}
+
+#[test]
+fn going_back_does_not_renew_a_checkpoints_claim_to_the_file_that_it_replaced() {
+    let rig = rig(Format::Flat);
+    rig.save_whole("f", 1, SIZE);
+    shell(&rig, "ln store/f precious");
+    let [second, _] = [2, 3].map(|number| rig.save_whole("f", number, SIZE));
+    succeeds(&mut rig.sheaf("rm f --after 2"));
+    shell(&rig, "mv precious store/f");
+    is_spared(&rig, &second);
+}
+
+#[test]
+fn an_edit_in_place_is_spared_with_or_without_marks_and_a_touch_is_no_edit() {
+    let run = rig(Format::Flat);
+    let first = run.save_whole("f", 1, SIZE);
+    run.save_whole("f", 2, SIZE);
+    for copy in ["cp -a $run/. store", "cp -a --no-preserve=xattr $run/. store"] {
+        let touched = made_from(&run, Format::Flat, &format!("{copy}; touch store/f"));
+        let third = touched.save_whole("f", 3, SIZE);
+        same_bytes(&shown(&touched), &third.bytes);
+
+        let edit = "printf edited | dd of=store/f conv=notrunc status=none";
+        is_spared(&made_from(&run, Format::Flat, &format!("{copy}; {edit}")), &first);
+    }
+}
+
+#[test]
+fn an_image_that_was_edited_under_another_name_is_not_put_back() {
+    let rig = rig(Format::Flat);
+    let first = rig.save_whole("f", 1, SIZE);
+    shell(&rig, "mv store/f precious; echo more >> precious");
+    rig.load("f", None, &vec![vec![piece(0, 100)]], &first).unwrap();
+    assert!(!rig.store().join("f").exists());
+
+    let second = rig.save_whole("f", 2, SIZE);
+    mentions(&fails(&mut rig.sheaf("rm f --after 1")), &["has been edited"]);
+    same_bytes(&shown(&rig), &second.bytes);
+}
+
 #[test]
 fn an_image_that_has_expired_is_spared_if_it_is_put_back() {
     for keep_it in ["mv store/f precious", "cp -a store/f precious"] {

@@ -12,6 +12,7 @@ use sheaf_core::Status;
 use sheaf_local::{NodeRanks, Signal};
 
 use crate::c_program::link;
+use crate::folder_tools::rot;
 use crate::image::{Image, piece, same_bytes, whole};
 use crate::rig::*;
 
@@ -108,16 +109,14 @@ fn a_flat_file_needs_a_name_that_can_be_its_path() {
 
 #[test]
 fn damage_is_never_read() {
-    let flip = |file: File| {
-        let mut byte = [0];
-        file.read_exact_at(&mut byte, 70_000).unwrap();
-        file.write_all_at(&[byte[0] ^ 1], 70_000).unwrap();
+    // A flat file that has been cut looks edited, and would be in the way of the next save.
+    let cut = |path: PathBuf| {
+        File::options().write(true).open(&path).unwrap().set_len(100).unwrap();
+        fs::remove_file(path.ancestors().nth(3).unwrap().join("f")).ok();
     };
-    let open = |path| File::options().read(true).write(true).open(path).unwrap();
-    let faults: [&dyn Fn(PathBuf); 3] =
-        [&|path| flip(open(path)), &|path| open(path).set_len(100).unwrap(), &|path| {
-            files_under(path.parent().unwrap()).iter().for_each(|it| fs::remove_file(it).unwrap())
-        }];
+    let faults: [&dyn Fn(PathBuf); 3] = [&|path| rot(&path, 70_000), &cut, &|path| {
+        files_under(path.parent().unwrap()).iter().for_each(|it| fs::remove_file(it).unwrap())
+    }];
     for (format, fault) in FORMATS.into_iter().flat_map(|it| faults.map(|fault| (it, fault))) {
         let rig = rig(format);
         let image = rig.save_whole("f", 1, SIZE);

@@ -62,7 +62,7 @@ fn a_lost_file_costs_only_the_checkpoint_whose_directory_held_it() {
 #[test]
 fn a_flipped_bit_costs_only_the_checkpoints_whose_directories_hold_it() {
     let flip = |path: &Path, rig: &Rig| {
-        flip_bit(path, 5);
+        rot(path, 5);
         let inode = |path: &Path| path.metadata().unwrap().ino();
         files_under(&rig.store()).into_iter().filter(|it| inode(it) == inode(path)).collect()
     };
@@ -72,7 +72,7 @@ fn a_flipped_bit_costs_only_the_checkpoints_whose_directories_hold_it() {
 #[test]
 fn the_error_names_the_damaged_file_and_the_newest_whole_checkpoint() {
     let remove = |path: &Path| fs::remove_file(path).unwrap();
-    let faults: [&(dyn Fn(&Path) + Sync); 2] = [&remove, &|path| flip_bit(path, 5)];
+    let faults: [&(dyn Fn(&Path) + Sync); 2] = [&remove, &|path| rot(path, 5)];
     in_both_formats(|format| {
         let original = Rig::folder_keeping(format, 3);
         let [_, second, third] = save_three(&original);
@@ -187,6 +187,12 @@ fn the_mount_gives_an_error_for_a_damaged_newest_checkpoint_and_never_an_older_o
 fn cut_short(rig: &Rig, dir: &str) {
     let file = fs::File::options().write(true).open(largest_file(rig, dir)).unwrap();
     file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+    // A flat file that has been cut looks edited, and would be in the way of every save.
+    if fs::metadata(rig.store().join("f"))
+        .is_ok_and(|it| it.ino() == file.metadata().unwrap().ino())
+    {
+        fs::remove_file(rig.store().join("f")).unwrap();
+    }
 }
 
 #[test]

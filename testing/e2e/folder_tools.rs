@@ -77,6 +77,13 @@ pub fn flip_bit(path: &Path, offset: u64) {
     file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
 }
 
+/// As [`flip_bit`], as a disk does it: the file's time stays. An edit would make a flat file its user's.
+pub fn rot(path: &Path, offset: u64) {
+    let modified = path.metadata().unwrap().modified().unwrap();
+    flip_bit(path, offset);
+    File::open(path).unwrap().set_modified(modified).unwrap();
+}
+
 /// All that would show a change to a file or a directory. Reading changes only its access time.
 #[derive(Debug, PartialEq, Eq)]
 pub struct FileStatus {

@@ -53,7 +53,8 @@ impl File {
         comm.lead(|| check_no_local_namesake(&name, mode))?;
 
         let Mode { writes, create, exclusive, truncate, has_collective_barriers, job, .. } = mode;
-        let flags = OpenFlags { create, exclusive, truncate };
+        let by_path = crate::routing::is_stored_by_name(&name);
+        let flags = OpenFlags { create, exclusive, truncate, by_path };
         let options = OpenOptions { writes, flags, has_collective_barriers, job };
         match OpenFile::open(comm, name, options) {
             Ok(open) => Ok(Self { mode, comm, open }),

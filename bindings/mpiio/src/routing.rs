@@ -98,6 +98,11 @@ struct FoundRoute {
     name: [u8; sheaf_core::FileName::MAX_LENGTH + 8],
 }
 
+/// Whether `SHEAF_FILES` leads a path to the stored `file`.
+pub fn is_stored_by_name(file: &sheaf_core::FileName) -> bool {
+    ROUTES.is_stored_by_name(file.as_str().rsplit('/').next().unwrap_or_default())
+}
+
 #[unsafe(no_mangle)]
 extern "C" fn read_routes() {
     LazyLock::force(&ROUTES);

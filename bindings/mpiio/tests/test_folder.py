@@ -1,5 +1,6 @@
 """The layer on a shared folder, in both formats."""
 
+import os
 import shutil
 import sys
 
@@ -35,9 +36,12 @@ class FlatClients(Rig):
     def test_damage_is_not_inherited(self):
         self.compile("mpicc.mpich", "path_writer.c")
         self.write("a", 0, 4 << 20)
+        before = (self.store / "state").stat()
         with (self.store / "state").open("r+b") as file:
             file.seek(3 << 20)
             file.write(b"x")
+        # Rot leaves the time as it was. An edit does not, and makes the file its user's.
+        os.utime(self.store / "state", ns=(before.st_atime_ns, before.st_mtime_ns))
         outcomes, said = self.write("b", 0, 2)
         self.assertEqual((outcomes, self.checkpoints()), ({"other"}, {"state": [1]}))
         self.assertIn("does not match its checksums", said)

@@ -3,9 +3,8 @@
 //! A checkpoint is one call, so all the file's data must be in one buffer. That buffer is made of
 //! mappings, whose pages are let go of as the call proceeds. Holes are neither read nor stored.
 
-use std::fs::{File, Metadata};
+use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
@@ -14,8 +13,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use nix::unistd::{Whence, lseek};
 use sheaf::Piece;
+use sheaf_core::folder::Stamp;
 use sheaf_core::{Checkpoint, FileName};
 use sheaf_local::options::LocationOption;
+use sheaf_net::os::stamp_of;
 
 use crate::export::Copied;
 use crate::output::Output;
@@ -56,6 +57,8 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         let (input, name) = self.direction()?;
+        // This comes before the file is opened, so that any change from then on shows.
+        let stamps = [stamp_of(input), input.canonicalize().and_then(|real| stamp_of(&real))];
         let image =
             Image::open(input).with_context(|| format!("cannot read {}", input.display()))?;
         let client = self.location.connect()?;
@@ -64,7 +67,8 @@ impl Args {
             None => client.file(&name)?.highest_number().0.saturating_add(1),
         });
         // Only the very file that is imported may be replaced, since then none of its bytes are lost.
-        let adopts = is_same_file(input, &client.site.path.join(name.as_str()));
+        let target = client.site.path.join(name.as_str());
+        let adopts = stamp_among(stamps.into_iter().flatten(), &target);
         let mut job = client.join_alone(|options| options.adopts = adopts)?;
         let spinner = show::spinner("Importing");
         let report = image.lend(|data| {
@@ -86,10 +90,10 @@ impl Args {
     }
 }
 
-fn is_same_file(one: &Path, other: &Path) -> bool {
-    let identity = |found: Metadata| (found.dev(), found.ino());
-    let one = one.metadata().map(identity).ok();
-    one.is_some() && one == other.symlink_metadata().map(identity).ok()
+/// The one of the `stamps` that is of `target`, which may be a symbolic link.
+fn stamp_among(mut stamps: impl Iterator<Item = Stamp>, target: &Path) -> Option<Stamp> {
+    let target = stamp_of(target).ok()?;
+    stamps.find(|stamp| stamp.is_same_version(target))
 }
 
 /// The data of a file, back to back.

@@ -52,6 +52,9 @@ impl Attempt<'_> {
         let copies = segments.map_ok(|windows| copy.copy_segment(windows));
         // The compiler cannot otherwise tell that the stream may move between threads.
         let bands: Vec<Band> = copies.try_buffered(SEGMENTS_AT_ONCE).boxed().try_collect().await?;
+        // A try that has failed is a writer that has been replaced, whose bytes may still land.
+        let failed_tries = copy.serials.into_inner() - bands.len() as u32;
+        self.report.revoked += failed_tries;
         Ok(Manifest::of([bands]))
     }
 }
@@ -66,7 +69,7 @@ impl Flattening<'_> {
         let mut windows = Vec::new();
         let mut index_bytes = 0;
         while windows.len() < WINDOWS_PER_SEGMENT && index_bytes < stripe as usize / 8 {
-            let next = || next_window(&self.image, rest, stripe);
+            let next = || self.image.next_window(rest, stripe);
             let Some((window, left)) = self.attempt.retrying(next).await? else { break };
             rest = left;
             index_bytes += window.encoded_len();
@@ -98,28 +101,4 @@ impl Flattening<'_> {
         let data = writer.put_window(extents, window.freeze()).await?;
         Ok(Entry { extents: extents.clone(), data })
     }
-}
-
-/// Takes up to `limit` bytes that `image` holds from the start of `rest`. Also gives what is left.
-async fn next_window(
-    image: &Image,
-    mut rest: ByteRange,
-    limit: u64,
-) -> Result<Option<(Extents, ByteRange)>, SheafError> {
-    /// Extents that are read of each layer at a time.
-    const BATCH: usize = 4096;
-    let mut window = Extents::default();
-    while window.count() == 0 && !rest.is_empty() {
-        let (until, held) = image.list_all(rest, BATCH).await?;
-        rest.start = until;
-        for range in held {
-            let taken = ByteRange::at(range.start, range.len().min(limit - window.bytes()));
-            window.push(taken);
-            if window.bytes() == limit {
-                rest.start = taken.end;
-                break;
-            }
-        }
-    }
-    Ok((window.count() > 0).then_some((window, rest)))
 }

@@ -151,6 +151,8 @@ pub struct OpenFlags {
     pub exclusive: bool,
     /// The draft starts empty, whatever the file holds.
     pub truncate: bool,
+    /// The application has named the file by its path, so no other file may be there.
+    pub by_path: bool,
 }
 
 /// What an attempt knows when it starts a draft.

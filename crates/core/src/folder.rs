@@ -58,8 +58,8 @@ pub struct FolderOptions {
     pub format: Format,
     /// How many checkpoints to keep, if the job says.
     pub keep: Option<NonZero<u32>>,
-    /// Whether a flat file that has no checkpoint may be replaced, because it is being imported.
-    pub adopts: bool,
+    /// The user's own `DIR/FILE` that is being imported, and so may be replaced while it has this stamp.
+    pub adopts: Option<Stamp>,
     /// Whether the job is one rank that only reads, and must leave the folder as it is.
     pub only_looks: bool,
 }
@@ -95,7 +95,7 @@ impl FolderOptions {
             }
             Some(old) => FilePolicy { keep: old.keep.max(self.keep.unwrap_or(old.keep)), ..old },
             // An adopted file that was not flat would stay as it is, and look like the newest.
-            None if self.adopts => self.new_policy(Format::Flat),
+            None if self.adopts.is_some() => self.new_policy(Format::Flat),
             None => self.new_policy(self.format),
         }
     }

@@ -71,11 +71,16 @@ impl Routes {
         let Some(name) = given.file_name().filter(|_| !path.ends_with(b"/")) else {
             return Ok(Route::LeftToMpi);
         };
-        if self.names.iter().any(|pattern| pattern.matches(&name.to_string_lossy())) {
+        if self.is_stored_by_name(&name.to_string_lossy()) {
             return self.stored_name(given).map(Route::Stored);
         }
         let is_covered = !self.paths.is_empty() && self.covers(path, given);
         Ok(if is_covered { Route::Ordinary } else { Route::LeftToMpi })
+    }
+
+    /// Whether `SHEAF_FILES` matches `name`, which is the last part of a path.
+    pub fn is_stored_by_name(&self, name: &str) -> bool {
+        self.names.iter().any(|pattern| pattern.matches(name))
     }
 
     fn stored_name(&self, given: &Path) -> Result<Vec<u8>> {

@@ -113,6 +113,8 @@ pub enum Scenario {
     FlatCloses,
     /// A restart is paused as it puts a flat file back, and another job saves meanwhile.
     LateRestart,
+    /// A person edits, moves, links and replaces a flat file, at any step of the jobs.
+    FlatUser,
 }
 
 /// What users may rely on. The numbers are those in `docs/guarantees.md`.
@@ -136,7 +138,7 @@ pub enum Promise {
     StandsAlone,
     /// 10. Damage costs only the checkpoints that hold it, and makes Sheaf delete nothing.
     DamageStays,
-    /// 11. Looking changes nothing.
+    /// 11. Looking changes nothing, and no file of a person's is destroyed.
     LookingOnly,
     /// 12. A close that succeeds has committed all of its writes, and none of a dead job's.
     CloseCommits,
@@ -208,7 +210,7 @@ pub fn simulate(
         Scenario::Segments | Scenario::Rivals | Scenario::SegmentsCloses => {
             cluster = folder::draw_cluster(&rng, Format::Segments)
         }
-        Scenario::Flat | Scenario::FlatCloses | Scenario::LateRestart => {
+        Scenario::Flat | Scenario::FlatCloses | Scenario::LateRestart | Scenario::FlatUser => {
             cluster = folder::draw_cluster(&rng, Format::Flat)
         }
         Scenario::Wide => world::widen(&mut cluster, &rng),

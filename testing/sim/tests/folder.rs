@@ -3,7 +3,7 @@
 mod common;
 
 use sheaf_net::{InjectedBug, Step};
-use sheaf_sim::Scenario::{self, Flat, LateRestart, Rivals, Segments};
+use sheaf_sim::Scenario::{self, Flat, FlatUser, LateRestart, Rivals, Segments};
 use sheaf_sim::{Promise, simulate};
 
 const SEEDS: u64 = 4000;
@@ -39,7 +39,18 @@ fn every_promise_holds_for_segments() {
 
 #[test]
 fn every_promise_holds_for_flat_files() {
-    holds(Flat, &format!("{WORTH_REACHING}, late writes to a published file"), &[]);
+    holds(Flat, &format!("{WORTH_REACHING}, writes after their commit"), &[]);
+}
+
+#[test]
+fn no_file_that_a_person_puts_in_a_flat_files_place_is_destroyed() {
+    let deeds = ["replaced", "edited", "touched", "moved away", "linked", "put back", "deleted"];
+    let deeds = deeds.map(|deed| format!("files {deed} by a person")).join(", ");
+    common::holds(
+        FlatUser,
+        SEEDS / 4,
+        &format!("{deeds}, expired images put back, status Conflict"),
+    );
 }
 
 #[test]

@@ -20,12 +20,29 @@ pub struct Stamp {
     pub length: u64,
     /// When it was last written to.
     pub modified: i128,
+    /// When it was last read, as far as the file system records that.
+    pub accessed: i128,
+    /// The user who owns it.
+    pub owner: u32,
+    /// Whether it is a directory in which not every writer may replace every name.
+    pub is_sticky: bool,
 }
 
 impl Stamp {
     /// Whether both are stamps of one file, which may have changed in between.
     pub fn is_same_file(self, other: Self) -> bool {
         self.inode == other.inode && self.born == other.born
+    }
+
+    /// Whether both are stamps of one file, which nobody has written to in between.
+    pub fn is_same_version(self, other: Self) -> bool {
+        self.is_same_file(other) && self.length == other.length && self.modified == other.modified
+    }
+
+    /// Whether the owner of this file could replace `file`, given the right to write its directory `dir`.
+    pub fn owner_may_replace(self, file: Self, dir: Self) -> bool {
+        const ROOT: u32 = 0;
+        !dir.is_sticky || [ROOT, file.owner, dir.owner].contains(&self.owner)
     }
 }
 
@@ -45,10 +62,8 @@ enum Fact {
     Reaches(Checkpoint),
     /// This very file was `DIR/FILE` when it was saved.
     Replaces(Stamp),
-    /// It has this length, and its mark says what it holds.
-    Summed(u64),
-    /// Its bytes have this checksum.
-    Holds(u64),
+    /// It has yet to take that file's place.
+    Pending,
 }
 
 impl Fact {
@@ -59,8 +74,7 @@ impl Fact {
             Self::SavedTo(it) => format!("saved to {} {}", it.inode, it.born),
             Self::Follows(attempt) => format!("follows {attempt}"),
             Self::Reaches(number) => format!("reaches {number}"),
-            Self::Summed(length) => format!("summed {length}"),
-            Self::Holds(sum) => format!("holds {sum}"),
+            Self::Pending => "pending".into(),
             Self::Replaces(it) => {
                 format!("replaces {} {} {} {}", it.inode, it.born, it.modified, it.length)
             }
@@ -77,11 +91,11 @@ impl Mark {
     /// How many directories a mark names at most, its own included. An attribute has little room.
     pub const MOST_NAMED: usize = 32;
 
-    /// The mark for a finished `image`, whose `home` is its `FILE.sheaf`. It `replaces` what is now
-    /// `DIR/FILE`. Its `line` is the directories that are kept, the oldest first, and then its own.
+    /// The mark for a finished `image`, whose `home` is its `FILE.sheaf`. It claims the `DIR/FILE`
+    /// that it `replaces`. Its `line` is the directories that are kept, the oldest first, and then its own.
     pub fn new(image: Stamp, home: Stamp, replaces: Option<Stamp>, line: &[Identity]) -> Self {
         let mut facts = vec![Fact::Finished(image), Fact::SavedTo(home)];
-        facts.extend(replaces.map(Fact::Replaces));
+        facts.extend(replaces.into_iter().flat_map(|file| [Fact::Replaces(file), Fact::Pending]));
         for (age, &(number, attempt)) in line.iter().rev().take(Self::MOST_NAMED).enumerate() {
             facts.push(Fact::Reaches(number));
             facts.extend(attempt.map(if age == 0 { Fact::SavedBy } else { Fact::Follows }));
@@ -89,31 +103,9 @@ impl Mark {
         Self(facts.into_iter().flat_map(Fact::digest).collect())
     }
 
-    /// Adds the `bytes` at `offset` to the `sum` of those before. Zeros count as the holes that they may be.
-    pub fn add_to_sum(sum: u64, offset: u64, bytes: &[u8]) -> u64 {
-        if bytes.iter().all(|byte| *byte == 0) {
-            return sum;
-        }
-        let parts = [sum.to_le_bytes(), offset.to_le_bytes(), Digest::of_bytes(bytes).short()];
-        u64::from_le_bytes(Digest::of_bytes(&parts.concat()).short())
-    }
-
-    /// Records the `sum` of an `image` whose time a late write may yet change.
-    pub fn record_sum(&mut self, image: Stamp, sum: u64) {
-        self.0.extend(Fact::Summed(image.length).digest());
-        self.0.extend(Fact::Holds(sum).digest());
-    }
-
-    /// Whether only its sum can tell if the marked `file` is unchanged.
-    pub fn needs_sum(&self, file: Stamp) -> bool {
-        !self.has(Fact::Finished(file)) && self.has(Fact::Summed(file.length))
-    }
-
-    /// Takes the marked `file` for unchanged from now on, if its `sum` is the one that was recorded.
-    pub fn compare_sum(&mut self, file: Stamp, sum: u64) {
-        if self.has(Fact::Holds(sum)) {
-            self.0.extend(Fact::Finished(file).digest());
-        }
+    /// Whether there is no mark at all, as on a file system that keeps none.
+    pub fn is_missing(&self) -> bool {
+        self.0.is_empty()
     }
 
     fn has(&self, fact: Fact) -> bool {
@@ -136,9 +128,16 @@ impl Mark {
         self.has(Fact::Finished(file)) && self.has(Fact::SavedTo(home)) && self.has(follows)
     }
 
-    /// Whether the marked image was saved to take the place of `file`, as that is now.
-    pub fn replaces(&self, file: Stamp) -> bool {
-        self.has(Fact::Replaces(file))
+    /// Whether the marked image has yet to take the place of `file`, as that is now.
+    pub fn claims(&self, file: Stamp) -> bool {
+        self.has(Fact::Pending) && self.has(Fact::Replaces(file))
+    }
+
+    /// This mark without its claim, if it has one.
+    pub fn without_claim(&self) -> Option<Self> {
+        let pending = Fact::Pending.digest();
+        let others = self.0.as_chunks().0.iter().filter(|fact| **fact != pending);
+        self.has(Fact::Pending).then(|| Self(others.flatten().copied().collect()))
     }
 }
 
@@ -147,9 +146,13 @@ mod tests {
     use super::*;
     use crate::{Call, RunId};
 
-    const IMAGE: Stamp = Stamp { inode: 7, born: 100, length: 4096, modified: 200 };
-    const BEFORE: Stamp = Stamp { inode: 6, born: 70, length: 512, modified: 80 };
-    const HOME: Stamp = Stamp { inode: 3, born: 50, length: 0, modified: 60 };
+    const IMAGE: Stamp = stamp(7, 100, 4096, 200);
+    const BEFORE: Stamp = stamp(6, 70, 512, 80);
+    const HOME: Stamp = stamp(3, 50, 0, 60);
+
+    const fn stamp(inode: u64, born: i128, length: u64, modified: i128) -> Stamp {
+        Stamp { inode, born, length, modified, accessed: 0, owner: 1000, is_sticky: false }
+    }
 
     fn attempt(call: u64) -> AttemptId {
         AttemptId { run: RunId(0xabc), call: Call(call) }
@@ -169,20 +172,25 @@ mod tests {
         let edited = Stamp { modified: 400, ..IMAGE };
         assert!(!mark().is_image_of(edited, attempt(3)));
         assert!(!mark().is_successor(edited, HOME, saved(2)));
-        assert!(mark().replaces(BEFORE));
-        assert!(!mark().replaces(Stamp { modified: 400, ..BEFORE }));
+        assert!(mark().claims(BEFORE));
+        assert!(!mark().claims(Stamp { modified: 400, ..BEFORE }));
     }
 
     #[test]
-    fn a_sum_tells_a_late_write_from_an_edit() {
-        let mut mark = mark();
-        mark.record_sum(IMAGE, Mark::add_to_sum(0, 0, b"saved"));
-        let written = Stamp { modified: 400, ..IMAGE };
-        assert!(mark.needs_sum(written));
-        mark.compare_sum(written, Mark::add_to_sum(0, 0, b"edits"));
-        assert!(!mark.is_image_of(written, attempt(3)));
-        mark.compare_sum(written, Mark::add_to_sum(0, 0, b"saved"));
-        assert!(mark.is_image_of(written, attempt(3)));
+    fn a_claim_can_be_withdrawn_and_the_rest_stands() {
+        let mark = mark().without_claim().unwrap();
+        assert!(!mark.claims(BEFORE));
+        assert!(mark.is_image_of(IMAGE, attempt(3)));
+        assert_eq!(mark.without_claim(), None);
+    }
+
+    #[test]
+    fn only_a_sticky_directory_keeps_a_stranger_from_a_file() {
+        let stranger = Stamp { owner: 1001, ..IMAGE };
+        let sticky = Stamp { is_sticky: true, ..HOME };
+        assert!(stranger.owner_may_replace(BEFORE, HOME));
+        assert!(!stranger.owner_may_replace(BEFORE, sticky));
+        assert!(IMAGE.owner_may_replace(BEFORE, sticky));
     }
 
     #[test]
@@ -201,6 +209,7 @@ mod tests {
             "finished 200 4096",
             "saved to 3 50",
             "replaces 6 70 80 512",
+            "pending",
             "reaches 3",
             "saved by 0000000000000abc-3",
             "reaches 2",

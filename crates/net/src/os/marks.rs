@@ -1,8 +1,9 @@
 //! A file's stamp, and its mark, which is an extended attribute.
 
 use std::io;
+use std::path::Path;
 
-use rustix::fs::{self, OFlags, StatxFlags, StatxTimestamp, XattrFlags};
+use rustix::fs::{self, AtFlags, Mode, OFlags, Statx, StatxFlags, StatxTimestamp, XattrFlags};
 use rustix::io::Errno;
 use sheaf_core::folder::Stamp;
 
@@ -11,6 +12,8 @@ use super::beneath::Dir;
 const ATTRIBUTE: &str = "user.sheaf";
 /// A longer value is not one of Sheaf's.
 const LONGEST: usize = 1024;
+
+const STAMPED: StatxFlags = StatxFlags::BASIC_STATS.union(StatxFlags::BTIME);
 
 /// The ways in which a file system says that it keeps no such attribute, or not for this file.
 const REFUSALS: [Errno; 8] = [
@@ -29,15 +32,25 @@ fn nanoseconds(time: StatxTimestamp) -> i128 {
 }
 
 pub fn stamp(root: &Dir, path: &str) -> io::Result<Stamp> {
-    let fields = StatxFlags::INO | StatxFlags::BTIME | StatxFlags::SIZE | StatxFlags::MTIME;
-    let found = root.stat(path, fields)?;
+    root.stat(path, STAMPED).map(stamp_from)
+}
+
+/// The stamp of whatever has the name `path`, which may be a symbolic link.
+pub fn stamp_of(path: &Path) -> io::Result<Stamp> {
+    Ok(stamp_from(fs::statx(fs::CWD, path, AtFlags::SYMLINK_NOFOLLOW, STAMPED)?))
+}
+
+fn stamp_from(found: Statx) -> Stamp {
     let has_birth = found.stx_mask & StatxFlags::BTIME.bits() != 0;
-    Ok(Stamp {
+    Stamp {
         inode: found.stx_ino,
         born: if has_birth { nanoseconds(found.stx_btime) } else { 0 },
         length: found.stx_size,
         modified: nanoseconds(found.stx_mtime),
-    })
+        accessed: nanoseconds(found.stx_atime),
+        owner: found.stx_uid,
+        is_sticky: Mode::from_raw_mode(found.stx_mode.into()).contains(Mode::SVTX),
+    }
 }
 
 pub fn set(root: &Dir, path: &str, mark: &[u8]) -> io::Result<()> {

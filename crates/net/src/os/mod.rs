@@ -42,6 +42,7 @@ pub use descriptors::{descriptor_limit, explain_shortage, raise_descriptor_limit
 pub use frame::Protection;
 pub use keys::Keys;
 pub use location::{Location, environment, parse_variable};
+pub use marks::stamp_of;
 pub use reader::{Decrypt, FrameReader};
 pub use runtime::Runtime;
 pub use signals::{GuestStderr, block_signals};

@@ -19,12 +19,13 @@
 use std::io::ErrorKind;
 use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use sheaf_core::folder::{Format, Stamp, Ticket, work_dir};
 use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
 use sheaf_net::{Backoff, InjectedBug, Step};
 
 use super::afresh::unless_absent;
-use super::flat::{Staged, sort_for_deletion};
+use super::flat::{Commit, Staged, sort_for_deletion};
 use super::runs::{Proposal, Verdict};
 use super::{Checkpoints, Folder};
 
@@ -49,8 +50,8 @@ pub struct Change {
     work: String,
     /// What it has staged for a flat file, if this process has begun it.
     pub(super) staged: Arc<OnceLock<Staged>>,
-    /// The flat file as it was when it was found to have all the bytes of an image.
-    pub(super) compared: Arc<OnceLock<Stamp>>,
+    /// The flat file as it was when this change last found that it may replace it.
+    pub(super) vetted: Arc<Mutex<Option<Stamp>>>,
 }
 
 /// The changes that are being prepared, given the `names` in a file's directory of work.
@@ -67,7 +68,7 @@ impl Folder {
             ticket,
             work: work_dir(file),
             staged: Arc::default(),
-            compared: Arc::default(),
+            vetted: Arc::default(),
         })
     }
 
@@ -392,8 +393,8 @@ impl Change {
         self.abort().await?;
         let verdict = match self.committed().await? {
             Some((success, format)) => {
-                let report = success.clone().into_outcome().ok();
-                self.complete(format, report.map(|it| it.checkpoint)).await?;
+                let report = success.clone().into_outcome()?;
+                self.complete(format, report.checkpoint, Commit::Found).await?;
                 success
             }
             None => self.folder.reason_of(self.ticket).await?.unwrap_or(failure),
@@ -401,17 +402,22 @@ impl Change {
         self.folder.record_result(self.ticket, verdict).await
     }
 
-    /// Does all that must be done between a commit's rename and the first rank's success. `found` is
-    /// as for [`Self::publish`].
+    /// Does all that must be done between the rename that has committed `number` and the first rank's
+    /// success.
     pub(super) async fn complete(
         &self,
         format: Format,
-        found: Option<Checkpoint>,
+        number: Checkpoint,
+        commit: Commit,
     ) -> Result<(), SheafError> {
         if !self.folder.host.has_bug(InjectedBug::UnsyncedCommit) {
             self.folder.sync_unless_removed(&self.checkpoints.dir).await?;
         }
-        self.publish(format, found).await
+        if format == Format::Flat && !self.publish(number, self.ticket.attempt, commit).await? {
+            // The commit cannot be taken back, and the next save is refused in the same words.
+            tracing::warn!("{}", self.foreign_target().message);
+        }
+        Ok(())
     }
 
     /// Takes a checkpoint's directory away, if this change still has the turn.
@@ -422,11 +428,15 @@ impl Change {
     /// Takes `path` away, if this change still has the turn. `label` tells it from all else that
     /// the change removes.
     pub(super) async fn remove(&self, path: &str, label: &str) -> Result<(), SheafError> {
-        let into = match self.folder.host.has_bug(InjectedBug::LateRemoval) {
+        self.folder.rename_once(path, &self.removed_as(label)).await
+    }
+
+    /// Where [`Self::remove`] puts what has this `label`.
+    pub(super) fn removed_as(&self, label: &str) -> String {
+        match self.folder.host.has_bug(InjectedBug::LateRemoval) {
             true => self.folder.new_trash(&self.work),
             false => format!("{}/{REMOVED}{label}", self.dir_in_turn()),
-        };
-        self.folder.rename_once(path, &into).await
+        }
     }
 
     /// Frees the turn, if this change has it. The change must have been [settled](Self::settle).

@@ -4,14 +4,19 @@
 //! After the commit, whoever settles the change renames that link to the file's own name. That can
 //! happen only once, and only before the turn ends. So an older checkpoint never replaces a newer.
 //!
+//! The name is its user's too. So [`Change::rename_flat`] makes every rename onto it or away from it,
+//! and only straight after it has found that the file there is Sheaf's own.
+//!
 //! Two files cannot be replaced at one stroke. So if the list of arrays changes, it is first replaced
 //! by one that is true of both files. A crash may leave that one, but never one that is wrong.
 
+use std::io::ErrorKind;
+
 use sheaf_core::arrays::Contents;
-use sheaf_core::folder::{ARRAYS_SUFFIX, Format, flat_image, object_path};
+use sheaf_core::folder::ARRAYS_SUFFIX;
 use sheaf_core::records::KeptCheckpoint;
-use sheaf_core::{Checkpoint, SheafError, Status};
-use sheaf_net::{FileKind, InjectedBug, OpenMode, Step, parent_dir};
+use sheaf_core::{AttemptId, Checkpoint, SheafError, Status};
+use sheaf_net::{FileKind, InjectedBug, Step, parent_dir};
 
 use super::afresh::unless_absent;
 use super::change::Change;
@@ -21,6 +26,17 @@ use super::{Save, arrays};
 const ARRAYS_BETWEEN: &str = "arrays-between";
 const IMAGE: &str = "image";
 const ARRAYS_AFTER: &str = "arrays-after";
+/// A copy of the list that may stand beside the image. It is never renamed.
+const ARRAYS_BESIDE: &str = "arrays-beside";
+
+/// How the caller knows that a staged image is committed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Commit {
+    /// It has staged the image itself.
+    Own,
+    /// It has found another's change, which anything may have befallen since that was staged.
+    Found,
+}
 
 /// Puts the `names` in a holder's directory in the order in which to delete them. The holder may still
 /// be renaming them, and must never find one staged after it has missed an earlier one.
@@ -40,45 +56,10 @@ pub struct Staged {
 }
 
 impl Save {
-    /// Creates the image, as one hole of `size` bytes, and stages it with the list of its `arrays`.
-    /// After an error the save must be begun anew, or a staged name could be made twice.
-    pub async fn create_image(&self, size: u64, arrays: &Contents) -> Result<(), SheafError> {
-        let folder = &self.change.folder;
-        let create = async {
-            self.check_target().await?;
-            let image = self.image();
-            let write = async {
-                let file = folder.files.open(&image, OpenMode::CreateShared).await?;
-                file.set_length(size).await?;
-                file.sync().await
-            };
-            write.await.map_err(folder.cannot("create", &image))?;
-            self.change.stage(&image, arrays).await
-        };
-        match create.await {
-            Ok(()) => Ok(()),
-            Err(error) => Err(self.change.discard(error).await),
-        }
-    }
-
-    /// The path of the image.
-    pub(super) fn image(&self) -> String {
-        object_path(&self.dir(), flat_image(self.change.ticket.attempt))
-    }
-
-    /// The boundaries on which to divide the image among writers. They only affect speed.
-    pub async fn image_stripe(&self) -> u64 {
-        /// Some file systems report far more, which would leave a file to too few writers.
-        const MOST_STRIPES: u64 = 16;
-        let folder = &self.change.folder;
-        let stripe = folder.files.stripe(&self.image()).await.unwrap_or(1);
-        stripe.clamp(folder.stripe, MOST_STRIPES * folder.stripe)
-    }
-
     /// Finds what would stop the rename to the file's name, which may not fail after the commit.
     pub async fn check_target(&self) -> Result<(), SheafError> {
         self.change.check_replace().await?;
-        if self.options.adopts || self.may_replace_target().await? {
+        if self.may_replace_target().await? {
             return Ok(());
         }
         // A rival's save would explain the file.
@@ -116,11 +97,12 @@ impl Change {
         }
     }
 
-    /// Stages the file at `image`, which has these `arrays`.
-    pub(super) async fn stage(&self, image: &str, arrays: &Contents) -> Result<(), SheafError> {
+    /// Stages the lists that lead to these `arrays`. That must come before their image is staged.
+    pub(super) async fn stage_lists(&self, arrays: &Contents) -> Result<(), SheafError> {
         let (folder, dir) = (&self.folder, self.dir_before_turn());
         let shown = self.shown_list().await?;
         let lists = arrays::replacements(shown.as_deref(), arrays);
+        let beside = lists.between.clone().or_else(|| shown.clone());
         self.staged.get_or_init(|| Staged { arrays: arrays.clone(), shown });
         let stage = async {
             for (name, list) in [(ARRAYS_BETWEEN, &lists.between), (ARRAYS_AFTER, &lists.after)] {
@@ -131,9 +113,26 @@ impl Change {
             if lists.between.is_some() {
                 folder.files.sync_dir(&dir).await?;
             }
-            folder.files.link(image, &format!("{dir}/{IMAGE}")).await
+            // If this is lost, the list is only removed without need.
+            let Some(list) = beside else { return Ok(()) };
+            folder.files.write_unsynced(&format!("{dir}/{ARRAYS_BESIDE}"), list).await
         };
         stage.await.map_err(folder.cannot("write to", &dir))
+    }
+
+    /// Stages the sealed file at `image`. This may be repeated: a link that lands late can only make
+    /// the same image be published again, in the same turn.
+    pub(super) async fn stage_image(&self, image: &str) -> Result<(), SheafError> {
+        let (folder, staged) = (&self.folder, format!("{}/{IMAGE}", self.dir_before_turn()));
+        match folder.files.link(image, &staged).await {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            linked => linked.map_err(folder.cannot("write", &staged)),
+        }
+    }
+
+    /// Where the image is staged, once the change has the turn.
+    pub(super) fn staged_image(&self) -> String {
+        format!("{}/{IMAGE}", self.dir_in_turn())
     }
 
     /// Another change may have replaced the list of arrays before this one got its turn, and then the
@@ -158,14 +157,11 @@ impl Change {
     /// may replace it. Any other file may be the last copy of something.
     pub(super) async fn is_out_of_date(&self, newest: &KeptCheckpoint) -> Result<bool, SheafError> {
         let Some(stamp) = self.target_stamp().await? else { return Ok(true) };
-        let image = object_path(&newest.root.dir, flat_image(newest.attempt));
-        if self.is_linked_to(&image).await? {
+        if self.is_linked_to(&self.image_of(newest.number, newest.attempt)).await? {
             let shown = self.shown_list().await?;
             return Ok(arrays::replacements(shown.as_deref(), &newest.arrays).after.is_some());
         }
-        // No bytes are compared, or every restart in a copy of a folder would read them twice more.
-        let images = self.checkpoints.images().await?;
-        if images.last() == Some(&image) && self.leads_up_to(&images, stamp).await? {
+        if self.is_behind(stamp, newest).await? {
             return Ok(true);
         }
         self.warn_if_successor(stamp, newest).await?;
@@ -183,8 +179,7 @@ impl Change {
         if is_staged(IMAGE) && !is_staged(ARRAYS_BETWEEN) {
             let is_wrong = self.is_list_wrong_for(number).await?;
             // If the image has gone meanwhile, the list may be that of a later change.
-            let image = format!("{}/{IMAGE}", self.dir_in_turn());
-            if is_wrong && self.folder.exists(&image).await? {
+            if is_wrong && self.folder.exists(&self.staged_image()).await? {
                 self.remove(&self.arrays_path(), "arrays").await?;
                 self.folder.sync_unless_removed(parent_dir(self.target())).await?;
             }
@@ -196,65 +191,113 @@ impl Change {
         Ok(())
     }
 
-    /// Whether the description of checkpoint `number` contradicts the list that is beside the file now.
+    /// Whether nothing shows that the list beside the file now is true of checkpoint `number`.
     async fn is_list_wrong_for(&self, number: Checkpoint) -> Result<bool, SheafError> {
         let Some(shown) = self.shown_list().await? else { return Ok(false) };
         let found = self.checkpoints.get(number).await?;
-        let description = found.and_then(|found| found.description.ok());
-        Ok(description.is_some_and(|it| !arrays::is_true_of(&shown, &it.checkpoint.arrays)))
+        if let Some(description) = found.and_then(|found| found.description.ok()) {
+            return Ok(!arrays::is_true_of(&shown, &description.checkpoint.arrays));
+        }
+        match self.folder.read(&format!("{}/{ARRAYS_BESIDE}", self.dir_in_turn())).await {
+            Err(error) if error.status == Status::Corrupt => Ok(true),
+            beside => Ok(beside? != Some(shown)),
+        }
     }
 
-    /// Renames whatever is still staged, and makes that durable. `found` is the change's commit, if
-    /// the caller has found that and not made it.
+    /// Renames whatever is still staged of checkpoint `number`, which `attempt` has saved, and makes
+    /// that durable. Gives false if it has left a file of somebody else's in the image's place.
     pub(super) async fn publish(
         &self,
-        format: Format,
-        found: Option<Checkpoint>,
-    ) -> Result<(), SheafError> {
-        if format != Format::Flat {
-            return Ok(());
-        }
-        let (folder, dir, parent) = (&self.folder, self.dir_in_turn(), parent_dir(self.target()));
+        number: Checkpoint,
+        attempt: AttemptId,
+        commit: Commit,
+    ) -> Result<bool, SheafError> {
+        let folder = &self.folder;
         folder.host.step(Step::Publishing).await;
-        let mut staged = folder.list(&dir).await?;
-        if let Some(number) = found {
+        let staged = folder.list(&self.dir_in_turn()).await?;
+        let has_image = staged.iter().any(|name| name == IMAGE);
+        let is_published = self.rename_staged(staged, number, commit).await?;
+        folder.host.step(Step::Published).await;
+        if !folder.host.has_bug(InjectedBug::UnsyncedRename) {
+            // Even if nothing was staged any more, since whoever renamed it may not have synced yet.
+            folder.sync_unless_removed(parent_dir(self.target())).await?;
+        }
+        self.withdraw_claim(&self.image_of(number, attempt), has_image && is_published).await?;
+        Ok(is_published)
+    }
+
+    async fn rename_staged(
+        &self,
+        mut staged: Vec<String>,
+        number: Checkpoint,
+        commit: Commit,
+    ) -> Result<bool, SheafError> {
+        let (folder, dir, parent) = (&self.folder, self.dir_in_turn(), parent_dir(self.target()));
+        let list = self.arrays_path();
+        if staged.is_empty() {
+            return Ok(true);
+        }
+        if commit == Commit::Found && !self.may_finish().await? {
+            return Ok(false);
+        }
+        // A list beside a file of the user's is left alone too.
+        if staged.iter().any(|name| name == IMAGE) && !self.owns_target().await? {
+            return Ok(false);
+        }
+        if commit == Commit::Found {
             self.allow_for_purge(number, &mut staged).await?;
         }
         let is_staged = |name: &str| staged.iter().any(|it| it == name);
         let has_lists = is_staged(ARRAYS_AFTER);
-        let arrays = self.arrays_path();
-        for (name, path) in
-            [(ARRAYS_BETWEEN, &*arrays), (IMAGE, self.target()), (ARRAYS_AFTER, &arrays)]
-        {
-            if !is_staged(name) {
-                continue;
-            }
+        for name in [ARRAYS_BETWEEN, IMAGE, ARRAYS_AFTER].into_iter().filter(|it| is_staged(it)) {
             // A power cut may undo one rename and keep a later one, which would pair a file with the
             // list of another.
             if has_lists && name != ARRAYS_BETWEEN {
                 folder.sync_dir(parent).await?;
             }
-            folder.rename_once(&format!("{dir}/{name}"), path).await?;
+            let from = format!("{dir}/{name}");
+            if name != IMAGE {
+                folder.rename_once(&from, &list).await?;
+            } else if !self.rename_flat(&from, self.target()).await? {
+                return Ok(false);
+            }
         }
-        folder.host.step(Step::Published).await;
-        if folder.host.has_bug(InjectedBug::UnsyncedRename) {
-            return Ok(());
+        Ok(true)
+    }
+
+    /// As `rename_once`, where either name is the flat file's. It gives false, and renames nothing, if
+    /// that file is not Sheaf's own.
+    async fn rename_flat(&self, from: &str, to: &str) -> Result<bool, SheafError> {
+        let folder = &self.folder;
+        let mut is_last_try = false;
+        // Nothing may come between the look and the rename, since a person can take the name at any time.
+        while self.owns_target().await? {
+            let Err(error) = folder.files.rename(from, to).await else { return Ok(true) };
+            // The try may have been refused from the cache, or its reply may have been lost.
+            if !folder.exists(from).await? {
+                return Ok(true);
+            }
+            if is_last_try {
+                return Err(folder.write_error("rename to", to, &error));
+            }
+            is_last_try = true;
+            folder.refresh(parent_dir(to)).await?;
         }
-        // Even if nothing was staged any more, since whoever renamed it may not have synced yet.
-        folder.sync_unless_removed(parent).await
+        Ok(false)
     }
 
     /// Takes the ordinary file away, and the list of its arrays.
     pub(super) async fn unpublish(&self) -> Result<(), SheafError> {
-        let folder = &self.folder;
-        for (path, label) in [(&*self.arrays_path(), "arrays"), (self.target(), "image")] {
-            folder.refresh(parent_dir(path)).await?;
-            let kind = unless_absent(folder.files.kind(path).await);
-            // A directory in the place of a file is somebody else's.
-            if !matches!(kind, Ok(None | Some(FileKind::Directory))) {
-                self.remove(path, label).await?;
-            }
+        let (folder, list, parent) = (&self.folder, self.arrays_path(), parent_dir(self.target()));
+        folder.refresh(parent).await?;
+        // A directory in the place of a file is somebody else's.
+        let kind = unless_absent(folder.files.kind(&list).await);
+        if !matches!(kind, Ok(None | Some(FileKind::Directory))) {
+            self.remove(&list, "arrays").await?;
         }
-        folder.sync_dir(parent_dir(self.target())).await
+        if self.target_stamp().await?.is_some() {
+            self.rename_flat(self.target(), &self.removed_as(IMAGE)).await?;
+        }
+        folder.sync_dir(parent).await
     }
 }

@@ -9,6 +9,7 @@
 //! | a checkpoint is built, and committed by one rename | [`save`] |
 //! | one process at a time changes a file, although any may die or pause | [`change`] |
 //! | all ranks get one outcome | [`runs`] |
+//! | a flat image is written, and then never again | [`image`] |
 //! | a flat checkpoint becomes an ordinary file | [`flat`] |
 //! | a file of the user's is told from Sheaf's own | [`ownership`] |
 //! | the opens of a job write one file together | [`draft`] |
@@ -22,7 +23,7 @@
 //! - In `flat`, all grants of an attempt write one new file, in which each offset has only one
 //!   possible value. A window has every byte that belongs between its ends, inherited ones too, and
 //!   its writer stays between those ends. So a gap there is a hole, and the writer may fill a short
-//!   one with zeros.
+//!   one with zeros. If a writer has been replaced, that file is copied, and only the copy is kept.
 
 mod afresh;
 mod arrays;
@@ -30,6 +31,7 @@ mod change;
 mod checkpoints;
 mod draft;
 mod flat;
+mod image;
 mod job_files;
 mod objects;
 mod ownership;

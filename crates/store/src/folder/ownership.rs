@@ -1,35 +1,37 @@
 //! Whether `DIR/FILE` is Sheaf's own, and so may be replaced or removed.
 //!
-//! That FILE has a flat checkpoint shows nothing, since one may have been copied in beside a file of
-//! the user's. It takes one of these:
+//! It is Sheaf's while it has the very bytes that a checkpoint of FILE committed. A sealed image is
+//! never [written again](super::image), so any change makes it its user's. That FILE has a flat
+//! checkpoint shows nothing, since one may have been copied in. It takes one of these:
 //!
 //! | `DIR/FILE` | as after |
 //! | --- | --- |
-//! | is a link to a kept image | any save, and a crash between a commit and the replacement |
-//! | is what the newest image's [`Mark`] says that it replaces | such a crash, if the older image has gone |
-//! | is unchanged, and marked as a kept image | the loss of that image |
+//! | is unchanged, and [marked](Mark) as a kept image | any save |
 //! | is unchanged, and marked as a successor of the newest | the removal of the newest directories by hand |
-//! | has every byte of a kept image | `cp -r` or `rsync` of the folder |
+//! | is an unmarked link to a kept image, and no younger than its directory | a save where no marks are kept |
+//! | is unchanged, and still claimed by the newest image | a crash between a commit and the replacement |
+//! | has every byte that a kept checkpoint's checksums vouch for | `touch`, or `cp -r` of the folder |
 //!
-//! A job that only reads acts on the first two alone, and only to bring the file forward.
+//! Only the first two rest on the file itself. The others rest on a directory that a stranger may have
+//! planted, and count only if its owner could have replaced the file himself.
+//!
+//! A job that only reads replaces the file only to bring it forward.
 
 use std::io::{self, ErrorKind};
 
 use futures::future::try_join;
 use sheaf_core::extents::Extents;
-use sheaf_core::folder::{Description, Format, Found, Mark, Stamp, flat_image, object_path};
+use sheaf_core::folder::{
+    Description, Format, Found, Mark, Stamp, flat_image, object_path, parse_object,
+};
 use sheaf_core::records::KeptCheckpoint;
-use sheaf_core::{ByteRange, Checkpoint, FileName, SheafError, Status};
-use sheaf_net::{Buffer, FileKind, OpenFile, OpenMode, parent_dir};
+use sheaf_core::{AttemptId, ByteRange, Checkpoint, FileName, SheafError, Status};
+use sheaf_net::{Budget, Buffer, FileKind, OpenFile, OpenMode, parent_dir};
 
 use super::afresh::unless_absent;
 use super::change::Change;
 use super::{Folder, Save};
-
-/// How much of each of two files is in memory while they are compared.
-const COMPARED_STRIPES: u64 = 4;
-/// An image is summed by one process, while its save waits. That is given up after so many reads.
-const MOST_SUMMED_READS: usize = 256;
+use crate::Image;
 
 /// What is missing, closed or no regular file is evidence of nothing. Any other error may pass.
 fn unless_unreadable<T: Default>(result: Result<T, SheafError>) -> Result<T, SheafError> {
@@ -44,6 +46,11 @@ async fn read_range(file: &dyn OpenFile, range: ByteRange) -> io::Result<Buffer>
     file.read(Extents::from_iter([range]), buffer).await
 }
 
+/// The attempt that has saved the image at `path`.
+fn saver_of(path: &str) -> Option<AttemptId> {
+    Some(parse_object(path.rsplit('/').next()?)?.attempt)
+}
+
 impl Folder {
     /// Warns if the flat `file` is not its `newest` checkpoint because of another program. Checksums
     /// catch a change to bytes that are inherited, but not a replacement or a change of length.
@@ -54,16 +61,8 @@ impl Folder {
     ) -> Result<(), SheafError> {
         let change = self.no_change(file)?;
         let Some(stamp) = change.target_stamp().await? else { return Ok(()) };
-        let image = object_path(&newest.root.dir, flat_image(newest.attempt));
-        let is_unchanged = if change.is_linked_to(&image).await? {
-            let kind =
-                self.files.kind(&image).await.map_err(self.files.error("look at", &image))?;
-            kind == FileKind::File(newest.size)
-        } else {
-            change.warn_if_successor(stamp, newest).await?;
-            change.is_known_image(stamp).await?
-        };
-        if is_unchanged {
+        change.warn_if_successor(stamp, newest).await?;
+        if change.is_known_image(stamp).await? {
             return Ok(());
         }
         // Otherwise a later commit explains it.
@@ -79,61 +78,52 @@ impl Folder {
         Ok(())
     }
 
-    async fn stamp(&self, path: &str) -> Result<Option<Stamp>, SheafError> {
+    /// Fails if a file that is not Sheaf's own has the name of the flat `file`.
+    pub async fn check_is_own(&self, file: &FileName) -> Result<(), SheafError> {
+        let change = self.no_change(file)?;
+        if change.owns_target().await? { Ok(()) } else { Err(change.foreign_target()) }
+    }
+
+    pub(super) async fn stamp(&self, path: &str) -> Result<Option<Stamp>, SheafError> {
         self.refresh(parent_dir(path)).await?;
         unless_absent(self.files.stamp(path).await).map_err(self.files.error("look at", path))
     }
 
-    /// The checksum of the file at `path`, which has this `length`, unless it has too many bytes.
-    async fn sum(&self, path: &str, length: u64) -> io::Result<Option<u64>> {
-        let file = self.files.open(path, OpenMode::Read).await?;
-        let step = COMPARED_STRIPES * self.stripe;
-        let mut sum = 0;
-        let mut summed = 0;
-        for _ in 0..MOST_SUMMED_READS {
-            let data = file.skip_holes(summed).await?;
-            if data >= length {
-                return Ok(Some(sum));
-            }
-            // The sum must not depend on where the holes are.
-            let start = data - data % step;
-            summed = length.min(start + step);
-            let bytes = read_range(&*file, ByteRange::new(start, summed)).await?;
-            sum = Mark::add_to_sum(sum, start, &bytes[..]);
-        }
-        Ok(None)
-    }
-
-    async fn have_same_bytes(&self, one: &str, other: &str) -> io::Result<bool> {
-        let FileKind::File(length) = self.files.kind(one).await? else { return Ok(false) };
-        if self.files.kind(other).await? != FileKind::File(length) {
+    /// Whether the file at `path` has every byte of `kept`. Comparing it with the image would show
+    /// nothing, since an edit in place changes both.
+    async fn has_bytes_of(&self, path: &str, kept: &KeptCheckpoint) -> Result<bool, SheafError> {
+        let failed = || self.files.error("read", path);
+        if self.files.kind(path).await.map_err(failed())? != FileKind::File(kept.size) {
             return Ok(false);
         }
-        tracing::info!("comparing {} with {}", self.files.show(one), self.files.show(other));
-        let one = self.files.open(one, OpenMode::Read).await?;
-        let other = self.files.open(other, OpenMode::Read).await?;
+        tracing::info!("comparing {} with checkpoint {}", self.files.show(path), kept.number);
+        let reader = self.reader(&kept.root.dir);
+        let image = Image::new(reader.clone(), reader.manifest(&kept.root).await?);
+        let file = self.files.open(path, OpenMode::Read).await.map_err(failed())?;
         let mut compared = 0;
-        loop {
+        while compared < kept.size {
             // A sparse file may have far more bytes than could ever be read.
-            let (ours, theirs) =
-                try_join(one.skip_holes(compared), other.skip_holes(compared)).await?;
-            let start = ours.min(theirs);
-            if start >= length {
-                return Ok(true);
+            let (until, held) = image.list_all(ByteRange::new(compared, kept.size), 1).await?;
+            let first_held = held.first().map_or(until, |range| range.start);
+            let start = first_held.min(file.skip_holes(compared).await.map_err(failed())?);
+            if start >= kept.size {
+                break;
             }
-            compared = length.min(start + COMPARED_STRIPES * self.stripe);
+            compared = kept.size.min(start + self.stripe);
             let range = ByteRange::new(start, compared);
-            let read = try_join(read_range(&*one, range), read_range(&*other, range));
-            let (ours, theirs) = read.await?;
-            if ours[..] != theirs[..] {
+            let mut due = Buffer::new(range.len() as usize)?;
+            let memory = Budget::new(self.stripe as usize);
+            image.read(&Extents::from_iter([range]), &mut due, &memory).await?;
+            if read_range(&*file, range).await.map_err(failed())?[..] != due[..] {
                 return Ok(false);
             }
         }
+        Ok(true)
     }
 }
 
 impl Save {
-    /// Marks the image, which must be finished, if the format has one. `FILE.sheaf` must exist.
+    /// Marks the image, which must be sealed, if the format has one. `FILE.sheaf` must exist.
     pub(super) async fn mark_image(&self, description: &Description) -> Result<(), SheafError> {
         if description.policy.format != Format::Flat {
             return Ok(());
@@ -144,35 +134,22 @@ impl Save {
         let Some((stamp, home)) = stamp.zip(home) else {
             return Err(folder.write_error("mark", &image, &ErrorKind::NotFound.into()));
         };
-        let kept = checkpoints.latest(Mark::MOST_NAMED);
-        let (kept, replaces) = try_join(kept, self.change.target_stamp()).await?;
+        let kept = checkpoints.latest(Mark::MOST_NAMED).await?;
         let mut line = Vec::from_iter(kept.iter().map(Found::identity));
         line.push((description.checkpoint.number, Some(ticket.attempt)));
-        let mut mark = Mark::new(stamp, home, replaces, &line);
-        // A write of a replaced writer may yet land. It changes no byte, but its time looks like an edit.
-        if description.checkpoint.report.revoked > 0 {
-            // Without a sum such a file is only refused, which is no reason to fail the save.
-            if let Ok(Some(sum)) = folder.sum(&image, stamp.length).await {
-                mark.record_sum(stamp, sum);
-            }
-        }
+        // Not whatever has the name now, which may be a file of the user's.
+        let replaces = *self.change.vetted.lock();
+        let mark = Mark::new(stamp, home, replaces, &line);
         folder.files.set_mark(&image, mark.0).await.map_err(folder.cannot("mark", &image))
     }
 
     /// Whether the name of the flat file is free, or stands for one of its images.
     pub(super) async fn may_replace_target(&self) -> Result<bool, SheafError> {
         let change = &self.change;
-        let Some((number, saved_by)) = self.base else {
-            return Ok(!change.folder.exists(change.target()).await?);
-        };
-        // This is the usual case, and needs no listing.
-        if let Some(saved_by) = saved_by {
-            let image = object_path(&change.checkpoints.dir_of(number), flat_image(saved_by));
-            if change.is_linked_to(&image).await == Ok(true) {
-                return Ok(true);
-            }
+        if self.base.is_some() {
+            return change.owns_target().await;
         }
-        change.owns_target().await
+        Ok(change.target_stamp().await?.is_none_or(|stamp| change.is_vetted(stamp)))
     }
 }
 
@@ -186,26 +163,57 @@ impl Change {
         ))
     }
 
-    /// Whether whatever has the name of this flat file may be replaced or removed.
+    /// Whether whatever has the name of this flat file may be replaced or removed. The last call that
+    /// it makes is a look at that name.
     pub(super) async fn owns_target(&self) -> Result<bool, SheafError> {
+        let mut found = self.target_stamp().await?;
         // Each further round needs another process to have replaced the file between two looks.
-        while let Some(stamp) = self.target_stamp().await? {
-            let is_still_there = async || {
-                let now = self.target_stamp().await?;
-                Ok::<_, SheafError>(now.is_some_and(|now| now.is_same_file(stamp)))
-            };
-            if self.is_known_image(stamp).await? {
-                return Ok(true);
-            }
+        while let Some(stamp) = found.filter(|stamp| !self.is_vetted(*stamp)) {
+            let mut is_own = self.is_known_image(stamp).await?;
             // A race with a rival's commit must not cost a reading of the whole file.
-            if is_still_there().await? && self.is_copy_of_image(stamp).await? {
-                return Ok(true);
+            if !is_own && self.target_stamp().await?.is_some_and(|now| now.is_same_file(stamp)) {
+                let kept = self.checkpoints.record().await?.checkpoints;
+                is_own = self.has_bytes_of_any(stamp, &kept).await?;
             }
-            if is_still_there().await? {
+            // All of that went by the name, and holds only if the name still stands for the same bytes.
+            found = self.target_stamp().await?;
+            match found.filter(|now| now.is_same_file(stamp)) {
+                Some(now) if is_own && now.is_same_version(stamp) => *self.vetted.lock() = found,
+                Some(_) => return Ok(false),
+                None => {}
+            }
+        }
+        Ok(true)
+    }
+
+    fn is_vetted(&self, stamp: Stamp) -> bool {
+        self.vetted.lock().is_some_and(|vetted| vetted.is_same_version(stamp))
+    }
+
+    /// Whether what the directory `dir` holds may be believed about the file that has this `stamp`.
+    /// In a sticky folder a stranger can make directories, but cannot replace the file.
+    async fn may_speak_for(&self, dir: &str, stamp: Stamp) -> Result<bool, SheafError> {
+        let home = self.folder.stamp(parent_dir(self.target())).await?;
+        let Some(home) = home.filter(|home| home.is_sticky) else { return Ok(true) };
+        let found = unless_unreadable(self.folder.stamp(dir).await)?;
+        Ok(found.is_some_and(|found| found.owner_may_replace(stamp, home)))
+    }
+
+    /// Whether the user who has staged this change could have published it himself.
+    pub(super) async fn may_finish(&self) -> Result<bool, SheafError> {
+        for path in [self.target(), &self.arrays_path()] {
+            if let Some(stamp) = self.folder.stamp(path).await?
+                && !self.may_speak_for(&self.dir_in_turn(), stamp).await?
+            {
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// The path of the image that `attempt` has committed under `number`.
+    pub(super) fn image_of(&self, number: Checkpoint, attempt: AttemptId) -> String {
+        object_path(&self.checkpoints.dir_of(number), flat_image(attempt))
     }
 
     pub(super) async fn target_stamp(&self) -> Result<Option<Stamp>, SheafError> {
@@ -218,20 +226,6 @@ impl Change {
         unless_unreadable(mark.map_err(files.error("look at", path)))
     }
 
-    /// The mark of the flat file, which has this `stamp`, allowing for a write that has landed late.
-    async fn target_mark(&self, stamp: Stamp) -> Result<Mark, SheafError> {
-        let target = self.target();
-        let mut mark = self.mark_on(target).await?;
-        if mark.needs_sum(stamp) {
-            let sum = unless_absent(self.folder.sum(target, stamp.length).await);
-            let sum = unless_unreadable(sum.map_err(self.folder.files.error("read", target)))?;
-            if let Some(sum) = sum.flatten() {
-                mark.compare_sum(stamp, sum);
-            }
-        }
-        Ok(mark)
-    }
-
     pub(super) async fn is_linked_to(&self, image: &str) -> Result<bool, SheafError> {
         let files = &self.folder.files;
         let is_same = files.is_same_file(self.target(), image).await;
@@ -242,19 +236,34 @@ impl Change {
     pub(super) async fn has_published(&self, number: Checkpoint) -> Result<bool, SheafError> {
         let Some(stamp) = self.target_stamp().await? else { return Ok(false) };
         let attempt = self.ticket.attempt;
-        let image = object_path(&self.checkpoints.dir_of(number), flat_image(attempt));
-        if self.is_linked_to(&image).await? {
+        if self.is_linked_to(&self.image_of(number, attempt)).await? {
             return Ok(true);
         }
         Ok(self.mark_on(self.target()).await?.is_image_of(stamp, attempt))
     }
 
-    /// Whether a link or a mark shows that the flat file, which has this `stamp`, is an image.
+    /// Whether the flat file, which has this `stamp`, can be told for Sheaf's own without being read.
     async fn is_known_image(&self, stamp: Stamp) -> Result<bool, SheafError> {
-        if self.leads_up_to(&self.checkpoints.images().await?, stamp).await? {
+        let mark = self.mark_on(self.target()).await?;
+        // This is the usual case, and a file may keep thousands of checkpoints.
+        let newest = self.checkpoints.latest(1).await?.pop().as_ref().map(Found::identity);
+        if let Some((number, Some(attempt))) = newest
+            && self.is_image(stamp, &mark, &self.image_of(number, attempt)).await?
+        {
             return Ok(true);
         }
-        let mark = self.target_mark(stamp).await?;
+        let images = self.checkpoints.images().await?;
+        for image in images.iter().rev() {
+            if self.is_image(stamp, &mark, image).await? {
+                return Ok(true);
+            }
+        }
+        // A checkpoint may have lost its image, while that is still staged.
+        for image in images.last().into_iter().chain([&self.staged_image()]) {
+            if self.is_claimed_by(image, stamp).await? {
+                return Ok(true);
+            }
+        }
         let kept = self.checkpoints.record().await?.checkpoints;
         if kept.iter().any(|checkpoint| mark.is_image_of(stamp, checkpoint.attempt)) {
             return Ok(true);
@@ -262,24 +271,101 @@ impl Change {
         self.is_successor(stamp).await
     }
 
-    /// Whether the flat file is one of the `images`, or is what the last of them was saved to replace.
-    pub(super) async fn leads_up_to(
+    /// Whether the flat file, which has this `stamp` and `mark`, is `image` as that was sealed.
+    async fn is_image(&self, stamp: Stamp, mark: &Mark, image: &str) -> Result<bool, SheafError> {
+        let is_vouched_for = !mark.is_missing()
+            || self.is_linked_to(image).await?
+                && self.may_speak_for(parent_dir(image), stamp).await?;
+        Ok(is_vouched_for && self.is_unchanged(stamp, mark, image).await?)
+    }
+
+    /// Whether a file that was sealed as `image`, and now has this `stamp` and `mark`, is as it was then.
+    async fn is_unchanged(
         &self,
-        images: &[String],
         stamp: Stamp,
+        mark: &Mark,
+        image: &str,
     ) -> Result<bool, SheafError> {
+        if !mark.is_missing() {
+            return Ok(saver_of(image).is_some_and(|attempt| mark.is_image_of(stamp, attempt)));
+        }
+        // The description is added to the directory after the image has been sealed.
+        let dir = unless_unreadable(self.folder.stamp(parent_dir(image)).await)?;
+        Ok(dir.is_some_and(|dir| stamp.modified <= dir.modified))
+    }
+
+    /// Fails if the image of `kept` has been edited, which can be done through any link to it.
+    pub(super) async fn check_unedited(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {
+        let image = self.image_of(kept.number, kept.attempt);
+        // If it has gone, the next step says so.
+        let Some(stamp) = self.folder.stamp(&image).await? else { return Ok(()) };
+        if self.is_unchanged(stamp, &self.mark_on(&image).await?, &image).await? {
+            return Ok(());
+        }
+        let error = match self.folder.has_bytes_of(&image, kept).await {
+            Ok(true) => return Ok(()),
+            Ok(false) => Status::Corrupt
+                .because(format!("{} has been edited", self.folder.files.show(&image))),
+            Err(error) => error,
+        };
+        Err(self.checkpoints.explain((kept.number, Some(kept.attempt)), &error).await?)
+    }
+
+    async fn is_claimed_by(&self, image: &str, stamp: Stamp) -> Result<bool, SheafError> {
+        let claims = self.mark_on(image).await?.claims(stamp);
+        Ok(claims && self.may_speak_for(parent_dir(image), stamp).await?)
+    }
+
+    /// Ends the claim of `image`, since a person may move the old file back once that has expired.
+    /// Any replacement must be durable. `has_replaced` says that the caller has seen to one.
+    pub(super) async fn withdraw_claim(
+        &self,
+        image: &str,
+        has_replaced: bool,
+    ) -> Result<(), SheafError> {
+        let mark = self.mark_on(image).await?;
+        let Some(rest) = mark.without_claim() else { return Ok(()) };
+        // The staged name has been lost, and a restart needs the claim.
+        if !has_replaced && self.target_stamp().await?.is_some_and(|stamp| mark.claims(stamp)) {
+            return Ok(());
+        }
+        let marked = unless_absent(self.folder.files.set_mark(image, rest.0).await);
+        unless_unreadable(marked.map(drop).map_err(self.folder.cannot("mark", image)))
+    }
+
+    /// Whether the flat file, which has this `stamp`, came before `newest` and is no last copy.
+    pub(super) async fn is_behind(
+        &self,
+        stamp: Stamp,
+        newest: &KeptCheckpoint,
+    ) -> Result<bool, SheafError> {
+        let mark = self.mark_on(self.target()).await?;
+        let images = self.checkpoints.images().await?;
+        let own = self.image_of(newest.number, newest.attempt);
+        if images.last() != Some(&own) || mark.is_image_of(stamp, newest.attempt) {
+            return Ok(false);
+        }
         for image in images.iter().rev() {
-            if self.is_linked_to(image).await? {
+            if self.is_linked_to(image).await? && self.is_image(stamp, &mark, image).await? {
                 return Ok(true);
             }
         }
-        let Some(last) = images.last() else { return Ok(false) };
-        Ok(self.mark_on(last).await?.replaces(stamp))
+        if self.is_claimed_by(&own, stamp).await? {
+            return Ok(true);
+        }
+        // A later checkpoint may have had the same bytes as an older one.
+        if self.is_successor(stamp).await? {
+            return Ok(false);
+        }
+        // In a copy of a folder the file is usually the newest. Its first difference ends the reading.
+        let mut older = self.checkpoints.record().await?.checkpoints;
+        older.retain(|kept| kept.number < newest.number);
+        self.has_bytes_of_any(stamp, &older).await
     }
 
     /// Whether the flat file is the image of a checkpoint that came after all that are left.
     async fn is_successor(&self, stamp: Stamp) -> Result<bool, SheafError> {
-        let mark = self.target_mark(stamp).await?;
+        let mark = self.mark_on(self.target()).await?;
         let Some(home) = self.folder.stamp(&self.checkpoints.dir).await? else { return Ok(false) };
         // This comes last, or the image of a rival's commit could pass for one without a directory.
         let newest = self.checkpoints.latest(1).await?.pop();
@@ -305,16 +391,16 @@ impl Change {
         Ok(())
     }
 
-    async fn is_copy_of_image(&self, stamp: Stamp) -> Result<bool, SheafError> {
-        // A save asks again in its turn, for which others wait only seconds.
-        if self.compared.get() == Some(&stamp) {
-            return Ok(true);
-        }
-        let folder = &self.folder;
-        for image in self.checkpoints.images().await?.iter().rev() {
-            let is_same = folder.have_same_bytes(self.target(), image).await;
-            if unless_unreadable(is_same.map_err(folder.files.error("compare", image)))? {
-                self.compared.get_or_init(|| stamp);
+    /// Whether the flat file, which has this `stamp`, has every byte of one of the `kept`.
+    async fn has_bytes_of_any(
+        &self,
+        stamp: Stamp,
+        kept: &[KeptCheckpoint],
+    ) -> Result<bool, SheafError> {
+        for kept in kept.iter().rev().filter(|kept| kept.size == stamp.length) {
+            if self.may_speak_for(&kept.root.dir, stamp).await?
+                && unless_unreadable(self.folder.has_bytes_of(self.target(), kept).await)?
+            {
                 return Ok(true);
             }
         }

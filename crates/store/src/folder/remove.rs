@@ -6,13 +6,14 @@
 
 use std::future::ready;
 
-use sheaf_core::folder::{DESCRIPTION, Description, Format, Found, flat_image, object_path};
+use sheaf_core::folder::{DESCRIPTION, Description, Format, Found};
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status};
 use sheaf_net::Step;
 
 use super::Folder;
 use super::change::{Change, prepared_tickets};
+use super::flat::Commit;
 use super::objects::for_all;
 
 impl Folder {
@@ -29,20 +30,28 @@ impl Folder {
         self.change_alone(file, remove).await
     }
 
-    /// Makes the `newest` checkpoint of a flat `file` its ordinary file, if something has come between
-    /// the two: a power cut, a `sheaf rm` that died, or the deletion of `.sheaf`.
-    /// That is done in the background.
+    /// As [`Self::catch_up`], in the background.
     pub fn catch_up_soon(&self, file: &FileName, newest: &KeptCheckpoint) {
         let (folder, file, newest) = (self.clone(), file.clone(), newest.clone());
         self.in_background(async move {
-            if let Err(why) = folder.catch_up(&file, &newest).await {
-                tracing::info!("{file} is left as it is until its next save: {why}");
-            }
+            folder.catch_up(&file, &newest).await;
             Ok(())
         });
     }
 
-    async fn catch_up(&self, file: &FileName, newest: &KeptCheckpoint) -> Result<(), SheafError> {
+    /// Makes the `newest` checkpoint of a flat `file` its ordinary file, if something has come between
+    /// the two: a power cut, a `sheaf rm` that died, or the deletion of `.sheaf`.
+    pub async fn catch_up(&self, file: &FileName, newest: &KeptCheckpoint) {
+        if let Err(why) = self.try_catch_up(file, newest).await {
+            tracing::info!("{file} is left as it is until its next save: {why}");
+        }
+    }
+
+    async fn try_catch_up(
+        &self,
+        file: &FileName,
+        newest: &KeptCheckpoint,
+    ) -> Result<(), SheafError> {
         let found = self.checkpoints(file)?.newest().await?.and_then(|it| it.description.ok());
         let is_due = |it: &Description| {
             it.policy.format == Format::Flat && it.checkpoint.attempt == newest.attempt
@@ -117,7 +126,9 @@ impl Change {
         // It may have expired while this waited, and then nothing would be left.
         self.description_of(number, kept.attempt).await?;
         self.check_staged_lists().await?;
-        self.publish(format, None).await?;
+        if format == Format::Flat && !self.publish(number, kept.attempt, Commit::Own).await? {
+            return Err(self.foreign_target());
+        }
         let newer = self.checkpoints.numbers().await?.into_iter().filter(|it| *it > number);
         self.remove_in_order(newer.rev().collect()).await?;
         // If another has ended the turn, what was staged has been deleted and not renamed.
@@ -156,10 +167,10 @@ impl Change {
         let is_free = async || {
             let holder = self.folder.holder_in(self.work()).await?;
             let prepared = self.folder.list(self.work()).await?;
-            match prepared_tickets(&prepared).any(|ticket| Some(ticket) == holder) {
-                true => Err(busy()),
-                false => Ok(()),
-            }
+            let undecided = prepared_tickets(&prepared).find(|ticket| Some(*ticket) == holder);
+            let Some(holder) = undecided else { return Ok(()) };
+            // Only a save is announced. A `sheaf rm` that has had its time is dead, or will try again.
+            self.folder.announced_file(holder).await?.map_or(Ok(()), |_| Err(busy()))
         };
         is_free().await?;
         self.stage_checkpoint(newest).await?;
@@ -173,12 +184,14 @@ impl Change {
             return Ok(());
         }
         self.check_staged_lists().await?;
-        self.publish(Format::Flat, None).await
+        self.publish(newest.number, newest.attempt, Commit::Own).await.map(drop)
     }
 
     async fn stage_checkpoint(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {
         self.check_replace().await?;
-        self.stage(&object_path(&kept.root.dir, flat_image(kept.attempt)), &kept.arrays).await
+        self.check_unedited(kept).await?;
+        self.stage_lists(&kept.arrays).await?;
+        self.stage_image(&self.image_of(kept.number, kept.attempt)).await
     }
 
     async fn description_of(

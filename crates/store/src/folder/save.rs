@@ -22,6 +22,8 @@ use sheaf_net::{InjectedBug, Step};
 
 use super::Folder;
 use super::change::{Change, prepared_tickets};
+use super::flat::Commit;
+use super::image::Sealing;
 use super::objects::{dirs_of, for_all};
 use super::runs::{Proposal, Verdict};
 
@@ -36,13 +38,14 @@ pub struct Save {
     pub(super) base: Option<(Checkpoint, Option<AttemptId>)>,
     /// What its job has asked for.
     pub(super) options: FolderOptions,
-    progress: Mutex<Progress>,
+    pub(super) progress: Mutex<Progress>,
 }
 
 /// What one step leaves for a later one.
 #[derive(Default)]
-struct Progress {
+pub(super) struct Progress {
     is_announced: bool,
+    pub sealing: Sealing,
     /// The record of success, written ahead so that nothing is synced for it after the commit.
     success: Option<Proposal<Verdict>>,
     /// The other saves of the file that had begun before this one committed.
@@ -64,6 +67,7 @@ impl Folder {
         options: FolderOptions,
     ) -> Result<Save, SheafError> {
         let change = self.begin_change(file, attempt).await?;
+        *change.vetted.lock() = options.adopts;
         Ok(Save { change, base: base.map(Found::identity), options, progress: Mutex::default() })
     }
 
@@ -254,7 +258,8 @@ impl Save {
     pub async fn finish(&self, description: &Description) -> Outcome {
         let Change { folder, ticket, .. } = &self.change;
         folder.host.step(Step::Renamed).await;
-        let complete = folder.persist(|| self.change.complete(description.policy.format, None));
+        let (format, number) = (description.policy.format, description.checkpoint.number);
+        let complete = folder.persist(|| self.change.complete(format, number, Commit::Own));
         let ((), expiring) = join(complete, self.expiring(description)).await;
         // Only now is the new checkpoint durable, and a flat file no longer one of the old.
         if let Err(why) = self.expire(expiring).await {

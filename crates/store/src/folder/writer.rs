@@ -16,6 +16,7 @@ use tokio::sync::OnceCell;
 
 use super::Folder;
 use super::afresh::may_be_stale;
+use super::image::unsealed_path;
 use crate::SegmentWriter;
 
 /// Checksums in a stripe. A small read fetches one block, and a block takes four bytes of index.
@@ -37,19 +38,20 @@ struct FolderWriter {
 /// A file that is opened when it is first written to.
 struct LazyFile {
     object: ObjectId,
+    path: String,
     mode: OpenMode,
     file: OnceCell<Arc<dyn OpenFile>>,
     written: AtomicU64,
 }
 
 impl LazyFile {
-    fn new(object: ObjectId, mode: OpenMode) -> Self {
-        Self { object, mode, file: OnceCell::new(), written: AtomicU64::new(0) }
+    fn new(object: ObjectId, path: String, mode: OpenMode) -> Self {
+        Self { object, path, mode, file: OnceCell::new(), written: AtomicU64::new(0) }
     }
 }
 
 /// A file that has vanished during a write is no corruption, because the ranks still have its bytes.
-fn as_write_error(error: SheafError) -> SheafError {
+pub(super) fn as_write_error(error: SheafError) -> SheafError {
     match error.status {
         Status::Corrupt => Status::Unavailable.because(error.message),
         _ => error,
@@ -59,11 +61,12 @@ fn as_write_error(error: SheafError) -> SheafError {
 impl Folder {
     /// A writer of `object`, in the directory of a save that has [begun](Self::begin_save).
     pub fn writer(&self, dir: &str, object: ObjectId, format: Format) -> Arc<dyn SegmentWriter> {
-        let image = LazyFile::new(flat_image(object.attempt), OpenMode::Write);
+        let unsealed = unsealed_path(dir, object.attempt);
+        let image = LazyFile::new(flat_image(object.attempt), unsealed, OpenMode::Write);
         Arc::new(FolderWriter {
             folder: self.clone(),
             dir: dir.into(),
-            own: LazyFile::new(object, OpenMode::Create),
+            own: LazyFile::new(object, object_path(dir, object), OpenMode::Create),
             end: AtomicU64::new(0),
             image: (format == Format::Flat).then_some(image),
         })
@@ -95,12 +98,12 @@ impl FolderWriter {
         offset: Option<u64>,
         bytes: Bytes,
     ) -> Result<Blob, SheafError> {
-        let (files, path) = (&self.folder.files, object_path(&self.dir, target.object));
+        let (files, path) = (&self.folder.files, &target.path);
         let blob = self.folder.blob(target.object, offset, &bytes);
-        let file = target.file.get_or_try_init(|| self.open(target, &path)).await?;
+        let file = target.file.get_or_try_init(|| self.open(target, path)).await?;
         file.write(places, bytes)
             .await
-            .map_err(files.error("write", &path))
+            .map_err(files.error("write", path))
             .map_err(as_write_error)?;
         target.written.fetch_add(blob.length(), Relaxed);
         Ok(blob)
@@ -110,9 +113,9 @@ impl FolderWriter {
         let Some((target, file)) = target.and_then(|it| Some((it, it.file.get()?))) else {
             return Ok(None);
         };
-        let path = object_path(&self.dir, target.object);
+        let path = &target.path;
         if !self.folder.host.has_bug(InjectedBug::UnsyncedFiles) {
-            let synced = file.sync().await.map_err(self.folder.files.error("sync", &path));
+            let synced = file.sync().await.map_err(self.folder.files.error("sync", path));
             synced.map_err(as_write_error)?;
         }
         Ok(Some(Part::in_folder(target.object, target.written.load(Relaxed))))

@@ -139,6 +139,30 @@ impl Image {
         Ok((range.end, held))
     }
 
+    /// Takes up to `limit` bytes that the image holds from the start of `rest`. Also gives what is left.
+    pub async fn next_window(
+        &self,
+        mut rest: ByteRange,
+        limit: u64,
+    ) -> Result<Option<(Extents, ByteRange)>, SheafError> {
+        /// Extents that are read of each layer at a time.
+        const BATCH: usize = 4096;
+        let mut window = Extents::default();
+        while window.count() == 0 && !rest.is_empty() {
+            let (until, held) = self.list_all(rest, BATCH).await?;
+            rest.start = until;
+            for range in held {
+                let taken = ByteRange::at(range.start, range.len().min(limit - window.bytes()));
+                window.push(taken);
+                if window.bytes() == limit {
+                    rest.start = taken.end;
+                    break;
+                }
+            }
+        }
+        Ok((window.count() > 0).then_some((window, rest)))
+    }
+
     /// Adds about the first `limit` extents that `band` has in `range` to `listed`, and says where
     /// they end.
     async fn list_band(

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sheaf_core::folder::{ARRAYS_SUFFIX, parse_object};
+use sheaf_core::folder::{ARRAYS_SUFFIX, flat_image, parse_object};
 use sheaf_core::{AttemptId, ByteRange};
 
 use super::history::Image;
@@ -36,10 +36,17 @@ struct Watched {
 
 type Verdict<T = ()> = Result<T, (Promise, String)>;
 
+/// The attempt that has made `node`, if that is an image.
+pub fn attempt_of(node: &Node) -> Option<AttemptId> {
+    // An image is made under its object's name, with a part before or after that.
+    let made_as = node.origin.rsplit('/').next()?;
+    let object = made_as.split('.').find_map(parse_object)?;
+    (object == flat_image(object.attempt)).then_some(object.attempt)
+}
+
 /// The checkpoint that `node` is, which it must match in every byte.
 fn identify(world: &World, node: &Node) -> Verdict<(usize, Arc<Image>)> {
-    let object = node.origin.rsplit('/').next().and_then(parse_object);
-    let commit = object.and_then(|object| world.history.commit_of(object.attempt));
+    let commit = attempt_of(node).and_then(|attempt| world.history.commit_of(attempt));
     let uncommitted = || (Promise::SameOutcome, format!("is {}, and not committed", node.origin));
     let (state, image) = commit.ok_or_else(uncommitted)?;
     if !world.history.has_been_durable(image.attempt) {
@@ -195,13 +202,13 @@ impl FlatFiles {
         names.iter().for_each(|name| self.changed(world, name, actor));
     }
 
-    /// Judges a flat file that has just been written to, if `inode` is one.
+    /// Judges a write to `inode`. None may reach an image that has been sealed, which its mark shows.
     pub fn check_edit(&self, world: &World, inode: Inode) {
-        let is_it = |name: &&String| world.folder.tree.lock().find(name) == Some(inode);
-        let name = self.0.lock().keys().find(is_it).cloned();
-        if let Some(name) = name {
-            world.count("late writes to a published file");
-            self.run(world, &name, |file| file.check(world));
+        let node = &world.folder.tree.lock().nodes[inode];
+        if !node.mark.is_empty() {
+            world.violate(Promise::Fenced, format!("{} is written after its sealing", node.origin));
+        } else if attempt_of(node).is_some_and(|it| world.history.commit_of(it).is_some()) {
+            world.count("writes after their commit");
         }
     }
 

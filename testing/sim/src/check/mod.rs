@@ -7,6 +7,7 @@ mod folder;
 mod history;
 mod loan;
 mod repaired;
+mod users_files;
 
 pub use durable::check_durability;
 pub use fences::{Fences, WatchedDisk};
@@ -15,3 +16,4 @@ pub use folder::{check_copy, examine, read_back};
 pub use history::{Call, History, Image, check_promptness};
 pub use loan::Loan;
 pub use repaired::note_repairs;
+pub use users_files::UsersFiles;

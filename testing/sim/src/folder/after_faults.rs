@@ -75,7 +75,7 @@ fn paths(world: &World) -> Vec<String> {
 }
 
 /// Whatever has happened, a file can be saved, and then keeps as many checkpoints as it should.
-async fn check_next_save(world: &Arc<World>, file: &File) {
+pub async fn check_next_save(world: &Arc<World>, file: &File) {
     let history = &world.history;
     let last = history.readable(&file.name).last().map_or(0, |image| image.number.0);
     let verb = Verb::Save { number: Checkpoint(last + 1), inherit: false };

@@ -6,6 +6,7 @@
 mod after_faults;
 mod commands;
 mod faults;
+pub mod flat_user;
 pub mod late_restart;
 mod onlookers;
 mod people;

@@ -94,6 +94,7 @@ pub async fn remove(world: &Arc<World>, file: &File) -> Vec<Arc<Image>> {
                 states.iter().any(|kept| kept.iter().all(|it| it.attempt != target.attempt))
             }
             (Some(target), Status::Corrupt) => history.damage(target.attempt) != Damage::None,
+            (Some(_), Status::Conflict) => world.folder.users_files.is_shared(&file.name),
             _ => false,
         }
     };
@@ -113,7 +114,9 @@ fn check_gone(world: &World, file: &File, removed: &[Arc<Image>]) {
     for image in removed {
         let attempt = image.attempt.to_string();
         let dir = format!("{}{CHECKPOINTS_SUFFIX}/{}", file.name, image.number);
-        for path in [&dir, &file.name] {
+        // A person may have made the flat file their own, or have put it back.
+        let flat = Some(&file.name).filter(|name| !world.folder.users_files.is_shared(name));
+        for path in [&dir].into_iter().chain(flat) {
             let origin = tree.find(path).map(|inode| &tree.nodes[inode].origin);
             if origin.is_some_and(|origin| origin.contains(&format!("save-{attempt}."))) {
                 world.violate(Promise::Durable, format!("DIR/{path} has outlived its removal"));

@@ -269,13 +269,21 @@ impl Drafts for InFolder {
         owner: &mut Attempt<'_>,
         start: DraftStart<'_>,
     ) -> Result<Revision, SheafError> {
+        let own = start.held.filter(|held| within_from(&held.root.dir).is_none());
+        let flat = own.filter(|_| owner.format() == Format::Flat);
+        if let Some(newest) = flat {
+            self.folder.warn_if_changed(start.real, newest).await.ok();
+        }
         if start.job.is_none_or(|job| job.writes) {
             // Otherwise the application would learn of it only when it has written everything.
             self.check_flat_target(owner, start.real).await?;
+        } else if flat.is_some() && start.flags.by_path {
+            // Otherwise it would read other bytes than those at the path that it has given.
+            owner.retrying(|| self.folder.check_is_own(start.real)).await?;
         }
-        let own = start.held.filter(|held| within_from(&held.root.dir).is_none());
-        if let Some(newest) = own.filter(|_| owner.format() == Format::Flat) {
-            self.folder.warn_if_changed(start.real, newest).await.ok();
+        if let Some(newest) = flat {
+            // Not in the background, which nothing waits for when an MPI program ends.
+            self.folder.catch_up(start.real, newest).await;
         }
         let blank = KeptCheckpoint::blank(owner.id, Root::default());
         let start = DraftStart { blank: Some(&blank), ..start };

@@ -137,6 +137,9 @@ impl InFolder {
         if attempt.format() == Format::Flat {
             // An image that is all holes is needed, although no manifest names it.
             objects.insert(flat_image(attempt.id), open.size);
+            let may_be_written = attempt.report.revoked > 0;
+            let seal = || unless_overtaken(Some(&save), save.seal_image(manifest, may_be_written));
+            attempt.lease().during(attempt.retrying(seal)).await?;
         }
         attempt.context.host.step(Step::Sealed).await;
         attempt

@@ -63,6 +63,7 @@ impl TempFolder {
         let mut objects = BTreeSet::from([manifest]);
         if format == Format::Flat {
             save.create_image(number, &arrays).await.unwrap();
+            save.seal_image(&Manifest::default(), false).await.unwrap();
             objects.insert(flat_image(id));
         }
         let writer = folder.writer(&save.dir(), manifest, Format::Segments);

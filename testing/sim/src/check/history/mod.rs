@@ -422,7 +422,14 @@ impl Model {
             Some(_) => self.follows_in_folder(call, error.status),
             None => self.follows_from_request(call, error.status),
         };
-        if is_interrupted || follows { Ok(()) } else { excuse(world, error, call.span) }
+        let is_in_the_way = error.status == Status::Conflict
+            && error.message.contains("sheaf import")
+            && world.folder.users_files.is_shared(&call.plan.file.name);
+        if is_interrupted || follows || is_in_the_way {
+            Ok(())
+        } else {
+            excuse(world, error, call.span)
+        }
     }
 
     /// Whether what a call asked for could fail with `status` if nothing else were wrong.

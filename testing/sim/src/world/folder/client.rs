@@ -17,7 +17,7 @@ use sheaf_net::{Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, within_f
 
 use super::cache::{Cache, Listing};
 use super::tree::{Edit, Inode, Name, Node, Tree, has_whole_block};
-use super::{Actor, ClientFault, Mishap, Room, User};
+use super::{Actor, ClientFault, Mishap, Room, User, Writers};
 use crate::Promise;
 use crate::world::machine::Simulated;
 use crate::world::{Condition, Process, Site, Trigger, World};
@@ -309,6 +309,23 @@ impl Client {
         Ok(Arc::new(Handle(Arc::new(Descriptor { client: self, inode, dirty }))))
     }
 
+    async fn find_stamp(&self, path: &str) -> io::Result<Stamp> {
+        let path = path.to_owned();
+        let stamp = move |client: &Self| {
+            let inode = client.look_up(&path)?;
+            let node = &client.world.folder.tree.lock().nodes[inode];
+            Ok(Stamp {
+                inode: inode as u64,
+                length: node.contents.length,
+                modified: node.edits.into(),
+                owner: node.owner.0 + 1,
+                is_sticky: node.writers == Writers::Sticky,
+                ..Stamp::default()
+            })
+        };
+        self.call(false, stamp).await
+    }
+
     async fn listing(&self, dir: &str) -> io::Result<Listing> {
         let dir = dir.to_owned();
         let list = move |it: &Self| it.with_cache(|cache, tree| cache.list(&it.world, tree, &dir));
@@ -449,14 +466,9 @@ impl FileSystem for Client {
     }
 
     async fn stamp(&self, path: &str) -> io::Result<Stamp> {
-        let path = path.to_owned();
-        let stamp = move |client: &Self| {
-            let inode = client.look_up(&path)?;
-            let node = &client.world.folder.tree.lock().nodes[inode];
-            let length = node.contents.length;
-            Ok(Stamp { inode: inode as u64, born: 0, length, modified: node.edits.into() })
-        };
-        self.call(false, stamp).await
+        let found = self.find_stamp(path).await;
+        self.world.folder.users_files.note_look(&self.world, &self.process, path, &found);
+        found
     }
 
     async fn set_mark(&self, path: &str, mark: Vec<u8>) -> io::Result<()> {
@@ -509,15 +521,24 @@ impl FileSystem for Client {
     async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let from = self.target(from);
         let to = self.target(to);
+        let looked_at = self.world.folder.users_files.just_looked_at(&self.world, &self.process);
         let rename = move |client: &Self| {
             let old = client.source(&from)?;
             let new = client.name_of(&to)?;
+            let World { folder, .. } = &*client.world;
+            let at_stake = [(&old, &from.path), (&new, &to.path)].map(|(name, path)| {
+                folder.users_files.at_stake(&client.world, name, path, &looked_at)
+            });
             client.change("rename", &[(&old, &from.path), (&new, &to.path)], |tree| {
                 tree.at(&old).ok_or(ErrorKind::NotFound)?;
                 tree.check_name_change(client.user(), &old)?;
                 tree.check_name_change(client.user(), &new)?;
                 tree.rename(&old, &new)
-            })
+            })?;
+            for loss in at_stake.into_iter().flatten() {
+                client.world.violate(Promise::LookingOnly, loss);
+            }
+            Ok(())
         };
         self.call(true, rename).await
     }

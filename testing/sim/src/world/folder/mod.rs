@@ -29,7 +29,7 @@ pub use self::tree::{Inode, Node, ROOT, Tree, has_whole_block};
 use self::watch::Watch;
 pub use self::watch::{Actor, Damage, Directory, Removal};
 use super::{Process, Site, World};
-use crate::check::FlatFiles;
+use crate::check::{FlatFiles, UsersFiles};
 use crate::rng::SharedRng;
 
 /// What a client has yet to write of one file, for each descriptor.
@@ -84,6 +84,7 @@ pub struct Folder {
     /// What happens to the next call, or to the next change if only a change can suffer it.
     pub mishap: Mutex<Option<Mishap>>,
     pub flat_files: FlatFiles,
+    pub users_files: UsersFiles,
     /// How far each lane's dates are from the truth, in seconds.
     pub skews: Mutex<BTreeMap<usize, i64>>,
     /// Who runs the processes of each site, where that is not the folder's owner.

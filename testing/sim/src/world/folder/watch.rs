@@ -168,6 +168,10 @@ impl World {
         self.folder.watch.lock().files.push(file.to_owned());
     }
 
+    pub fn is_watched(&self, file: &str) -> bool {
+        self.folder.watch.lock().files.iter().any(|watched| watched == file)
+    }
+
     /// Gives the name for a new process that is to carry out `removal`.
     pub fn name_remover(&self, removal: &Arc<Removal>) -> String {
         let actors = &mut self.folder.watch.lock().actors;

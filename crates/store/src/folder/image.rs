@@ -1,0 +1,158 @@
+//! The image of a flat checkpoint, from its making until it is *sealed*.
+//!
+//! A sealed image becomes the user's `DIR/FILE`, so no write of Sheaf's may ever reach it. Any change
+//! to it is then somebody else's. But a file system cannot refuse a writer that has been replaced:
+//!
+//! | that writer | is kept out because |
+//! | --- | --- |
+//! | has yet to open the image | writers know it by a name that it loses when it is sealed |
+//! | has it open | a copy is sealed in its place |
+//!
+//! An archiver stores a file's second name as a link to what it has read under the first. So an image
+//! gets no second name before it is sealed, and a copy is also made if it has been read before then.
+
+use std::io::ErrorKind;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use sheaf_core::arrays::Contents;
+use sheaf_core::extents::Extents;
+use sheaf_core::folder::{Stamp, flat_image, object_path};
+use sheaf_core::image::Manifest;
+use sheaf_core::{AttemptId, ByteRange, SheafError};
+use sheaf_net::{Budget, Buffer, OpenMode};
+
+use super::Save;
+use super::writer::as_write_error;
+use crate::Image;
+
+/// Of a copy. A window takes a stripe of memory, and up to as much again while it is read.
+const WINDOWS_AT_ONCE: usize = 4;
+
+/// How far a save has got with its image. A step that has failed may yet land, so none is undone.
+#[derive(Clone, Default)]
+pub(super) enum Sealing {
+    #[default]
+    NoImage,
+    /// The image was `made` with this stamp, and then given this `size`.
+    Made {
+        made: Stamp,
+        size: u64,
+    },
+    /// A whole copy is at this path, or has taken the image's place.
+    Copied(String),
+    Sealed,
+}
+
+/// The name by which writers open the image of `attempt`, in its directory `dir`.
+pub(super) fn unsealed_path(dir: &str, attempt: AttemptId) -> String {
+    format!("{dir}/unsealed.{}", flat_image(attempt))
+}
+
+impl Save {
+    /// Creates the image, as one hole of `size` bytes, and stages the list of its `arrays`.
+    /// After an error the save must be begun anew, or a staged list could be made twice.
+    pub async fn create_image(&self, size: u64, arrays: &Contents) -> Result<(), SheafError> {
+        let folder = &self.change.folder;
+        let create = async {
+            self.check_target().await?;
+            let image = self.unsealed_image();
+            let write = async {
+                let file = folder.files.open(&image, OpenMode::CreateShared).await?;
+                // This comes first, since what is read from now on is not what will be committed.
+                let stamp = folder.files.stamp(&image).await?;
+                file.set_length(size).await?;
+                file.sync().await.map(|()| stamp)
+            };
+            let stamp = write.await.map_err(folder.cannot("create", &image))?;
+            self.progress.lock().sealing = Sealing::Made { made: stamp, size };
+            self.change.stage_lists(arrays).await
+        };
+        match create.await {
+            Ok(()) => Ok(()),
+            Err(error) => Err(self.change.discard(error).await),
+        }
+    }
+
+    fn unsealed_image(&self) -> String {
+        unsealed_path(&self.dir(), self.change.ticket.attempt)
+    }
+
+    /// The path of the sealed image.
+    pub(super) fn image(&self) -> String {
+        object_path(&self.dir(), flat_image(self.change.ticket.attempt))
+    }
+
+    /// The boundaries on which to divide the image among writers. They only affect speed.
+    pub async fn image_stripe(&self) -> u64 {
+        /// Some file systems report far more, which would leave a file to too few writers.
+        const MOST_STRIPES: u64 = 16;
+        let folder = &self.change.folder;
+        let stripe = folder.files.stripe(&self.unsealed_image()).await.unwrap_or(1);
+        stripe.clamp(folder.stripe, MOST_STRIPES * folder.stripe)
+    }
+
+    /// Seals and stages the image, which has all the bytes of `manifest`. `may_be_written` says whether
+    /// any write to it has failed or been given up, and so may still land.
+    pub async fn seal_image(
+        &self,
+        manifest: &Manifest,
+        may_be_written: bool,
+    ) -> Result<(), SheafError> {
+        let (folder, image) = (&self.change.folder, self.image());
+        let sealing = self.progress.lock().sealing.clone();
+        if let Sealing::Made { made, size } = sealing {
+            folder.rename_once(&self.unsealed_image(), &image).await?;
+            let missing = || folder.write_error("finish", &image, &ErrorKind::NotFound.into());
+            let now = folder.stamp(&image).await?.ok_or_else(missing)?;
+            // The copy checks every byte, so it also decides about a file that somebody has swapped in.
+            let is_private = now.is_same_file(made) && now.accessed <= made.accessed;
+            let next = match may_be_written || !is_private {
+                true => Sealing::Copied(self.copy_image(manifest, size).await?),
+                false => Sealing::Sealed,
+            };
+            self.progress.lock().sealing = next;
+        }
+        let sealing = self.progress.lock().sealing.clone();
+        if let Sealing::Copied(copy) = sealing {
+            self.change.folder.rename_once(&copy, &image).await?;
+            self.progress.lock().sealing = Sealing::Sealed;
+        }
+        self.change.stage_image(&image).await
+    }
+
+    /// Copies the image to a new file, and gives the path of that. Each try has a file of its own,
+    /// since a write that has failed may still land.
+    async fn copy_image(&self, manifest: &Manifest, size: u64) -> Result<String, SheafError> {
+        let (folder, dir) = (&self.change.folder, self.change.dir_before_turn());
+        let name = flat_image(self.change.ticket.attempt);
+        let path = format!("{dir}/{name}.{:016x}", folder.host.random());
+        tracing::info!(
+            "copying {}, which another process may have open",
+            folder.files.show(&self.image())
+        );
+        let source = Image::new(folder.reader(&self.dir()), manifest.clone());
+        if let Err(error) = self.copy_to(&path, &source, size).await {
+            // The next try needs the room.
+            folder.files.remove(&path).await.ok();
+            return Err(as_write_error(error));
+        }
+        Ok(path)
+    }
+
+    async fn copy_to(&self, path: &str, source: &Image, size: u64) -> Result<(), SheafError> {
+        let folder = &self.change.folder;
+        let created = folder.files.open(path, OpenMode::CreateShared).await;
+        let file = &created.map_err(folder.cannot("create", path))?;
+        file.set_length(size).await.map_err(folder.cannot("write", path))?;
+        let copy = |extents: Extents| async move {
+            let mut window = Buffer::new(extents.bytes() as usize)?;
+            source.read(&extents, &mut window, &Budget::new(folder.stripe as usize)).await?;
+            file.write(extents, window.freeze()).await.map_err(folder.cannot("write", path))
+        };
+        let all = ByteRange::new(0, size);
+        let windows = stream::try_unfold(all, |rest| source.next_window(rest, folder.stripe));
+        // The compiler cannot otherwise tell that the stream may move between threads.
+        windows.boxed().try_for_each_concurrent(WINDOWS_AT_ONCE, copy).await?;
+        file.sync().await.map_err(folder.cannot("sync", path))
+    }
+}

@@ -1,0 +1,22 @@
+# Sheaf destroyed a user's own `DIR/FILE`
+
+**Showed.** In five ways. The file was put there after a job had died in mid-commit. It was an expired image, kept by a hard link and moved back. It took the
+name during `sheaf import`. It had been edited in place. Or a stranger planted a dead job's turn in a sticky folder. A directory that took the name made a save hang.
+
+**Cause.** Ownership was asked at some time before a rename, or not at all, and a link or an old claim counted for ever.
+
+**Fix.** One rule: the file is Sheaf's while it has the very bytes that a checkpoint committed. One function, `rename_flat`, makes every rename onto the name or away from it,
+and asks straight before. A mark or a link is only a short cut, which holds while the file's time and length are unchanged. Otherwise the checkpoint's checksums decide, so `touch` is no edit.
+That is sound because [Sheaf never writes to a committed image](flat-late-write.md). An image's claim on the file that it replaces is withdrawn once it has replaced it.
+An import adopts one version of one file, which may be a symbolic link. In a sticky folder, a directory is believed only if its owner could replace the file himself.
+
+**Test.** `--scenario flat-user`, in which a person edits, moves, links and replaces the file at any step; `testing/e2e/flat_name.rs`; and the scripts `flat_dead_commit_destroys_users_file`,
+`flat_expired_image_moved_back_is_destroyed`, `import_destroys_a_file_that_it_did_not_read`, `flat_file_edited_in_place_is_destroyed`, `planted_turn_replaces_owners_file`,
+`linked_file_is_never_adopted` and `flat_save_hangs_on_a_nested_name`.
+
+**Cost.** About twenty more calls on names and attributes in a flat save (an estimate). After `touch`, one save reads the file. An image that is cut short looks edited, and must be deleted or adopted.
+The mark has one more fact, and older marks are still read, without their claim.
+
+**Still open.** A file that takes the name between the last look and the rename is replaced, as by `mv`: `flat_file_put_there_during_the_rename_is_destroyed`. No call renames only over a given file.
+Moving the old file away first would leave the name empty for a moment, against "at one stroke". `RENAME_EXCHANGE` would let us look afterwards, but NFS and CephFS lack it,
+and a second process that finishes the same commit would swap the older image back. It was not built.
