@@ -34,4 +34,4 @@ Several processes can share a machine. These options were only reasoned about:
 | on Lustre, one process of a machine at a time has the image open | chosen: the usual single writer never waits |
 
 The turn is an abstract socket, so it does not reach across network namespaces. Nor does it bind other programs that open the
-unfinished image, or a forked child. **None of this has been run on Lustre.**
+unfinished image, or a forked child. So a sync there also [reads back](bugs/lustre-untold-loss.md) what was written. **None of this has been run on Lustre.**

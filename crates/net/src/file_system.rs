@@ -30,7 +30,7 @@ use crate::Buffer;
 pub enum OpenMode {
     /// For reading.
     Read,
-    /// For writing. The file must exist.
+    /// For writing. The file must exist, and have no other name.
     Write,
     /// For writing by this process alone. The file must not exist.
     Create,

@@ -96,7 +96,8 @@ impl Dir {
 
     /// Creates a file for writing. Whatever has its name already, a link included, is left alone.
     pub fn create(&self, path: &str, flags: OFlags, mode: Mode) -> io::Result<File> {
-        let flags = flags | OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL;
+        let access = if flags.contains(OFlags::RDWR) { OFlags::RDWR } else { OFlags::WRONLY };
+        let flags = flags | access | OFlags::CREATE | OFlags::EXCL;
         self.resolve(path, flags, mode).map(File::from)
     }
 

@@ -4,6 +4,9 @@
 //! - Places that lie close together are moved in one request, gaps included.
 //! - What goes through the page cache starts for the disk at once, so that little is left to sync.
 //!
+//! Lustre drops the pages that it fails to write, and tells only the first process of the machine to
+//! ask. That may be a forked child, or one in another container. So there a sync reads all back.
+//!
 //! journal/folder-speed.md has the measurements.
 
 use std::fs::File;
@@ -13,8 +16,10 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use nix::errno::Errno;
 use nix::sys::statfs::{EXT4_SUPER_MAGIC, FsType, XFS_SUPER_MAGIC, fstatfs};
 use nix::sys::uio::pwritev;
-use rustix::fs::OFlags;
+use parking_lot::Mutex;
+use rustix::fs::{OFlags, StatxFlags};
 use sheaf_core::ByteRange;
+use sheaf_core::codec::checksum;
 use sheaf_core::extents::Extents;
 
 use super::beneath::{Dir, FILE_MODE};
@@ -45,6 +50,8 @@ pub struct FileIo {
     direct: Option<File>,
     /// The size of the smallest hole that must stay one.
     block: u64,
+    /// The places and the checksum of each write since the last sync, if a sync must read them back.
+    unconfirmed: Option<Mutex<Vec<(Extents, u32)>>>,
 }
 
 /// Creates a file that many nodes will write. Lustre's default may be to put it on one target.
@@ -61,6 +68,17 @@ fn create_striped(is_lustre: bool, create: impl FnOnce(i32) -> io::Result<File>)
     }
     sys::stripe_widely(&create(sys::LUSTRE_DELAY_LAYOUT)?, LUSTRE_STRIPE);
     Ok(())
+}
+
+/// Fails unless `path` is the only name of the file that has been opened there, which has this `inode`.
+/// Whoever may write the folder could otherwise have any file of this user's overwritten, by linking it.
+fn check_only_name(dir: &Dir, path: &str, inode: u64) -> io::Result<()> {
+    // By name and not by the descriptor, since a planted link can be taken away after the open.
+    let named = dir.stat(path, StatxFlags::INO | StatxFlags::NLINK)?;
+    if named.stx_ino == inode && named.stx_nlink <= 1 {
+        return Ok(());
+    }
+    Err(io::Error::new(ErrorKind::InvalidData, "another program has linked or replaced it"))
 }
 
 /// Calls `transfer` for each run of `places`. A run goes on while the next place `joins` it.
@@ -93,16 +111,28 @@ impl FileIo {
         if mode == OpenMode::CreateShared {
             create_shared_in(dir, path)?;
         }
-        let access = if mode == OpenMode::Read { OFlags::RDONLY } else { OFlags::WRONLY };
+        let file_system = fstatfs(dir).ok().map(|found| found.filesystem_type());
+        let reads_back = mode != OpenMode::Read && file_system == Some(LUSTRE);
+        let access = match mode {
+            OpenMode::Read => OFlags::RDONLY,
+            _ if reads_back => OFlags::RDWR,
+            _ => OFlags::WRONLY,
+        };
         let (cached, found) = if mode == OpenMode::Create {
-            let file = dir.create(path, OFlags::empty(), FILE_MODE)?;
+            let file = dir.create(path, access, FILE_MODE)?;
             let found = file.metadata()?;
             (file, found)
         } else {
             dir.open_file(path, access)?
         };
-        let prefers_direct =
-            fstatfs(&cached).is_ok_and(|found| PREFER_DIRECT.contains(&found.filesystem_type()));
+        if matches!(mode, OpenMode::Write | OpenMode::CreateShared) {
+            check_only_name(dir, path, found.ino())?;
+        }
+        if reads_back {
+            // An image that seems to have been read by another program is copied, which only takes time.
+            rustix::fs::fcntl_setfl(&cached, OFlags::NOATIME).ok();
+        }
+        let prefers_direct = file_system.is_some_and(|found| PREFER_DIRECT.contains(&found));
         let open_direct = || {
             let (direct, again) = dir.open_file(path, access | OFlags::DIRECT).ok()?;
             // The name may have been given to another file between the two calls.
@@ -110,7 +140,7 @@ impl FileIo {
         };
         let direct = prefers_direct.then(open_direct).flatten();
         let block = found.blksize().clamp(1, LARGEST_BLOCK);
-        Ok(Self { cached, direct, block })
+        Ok(Self { cached, direct, block, unconfirmed: reads_back.then(Mutex::default) })
     }
 
     /// The descriptor for the start of a transfer of `bytes` at `offset`, and how many it takes.
@@ -125,6 +155,7 @@ impl FileIo {
     }
 
     pub fn write(&self, places: &Extents, mut bytes: &[u8]) -> io::Result<()> {
+        let all = bytes;
         let joins = |run: &[ByteRange], next: ByteRange| {
             let first_block_end = hull(run).end.next_multiple_of(self.block) + self.block;
             run.len() < PLACES_A_WRITE && next.start < first_block_end
@@ -137,6 +168,10 @@ impl FileIo {
             }
         })?;
         sys::start_writeback(&self.cached, places.hull());
+        if let Some(unconfirmed) = &self.unconfirmed {
+            let write = (places.clone(), checksum(all));
+            unconfirmed.lock().push(write);
+        }
         Ok(())
     }
 
@@ -209,7 +244,16 @@ impl FileIo {
     }
 
     pub fn sync(&self) -> io::Result<()> {
-        self.cached.sync_all()
+        let unconfirmed = self.unconfirmed.as_ref().map(|it| std::mem::take(&mut *it.lock()));
+        self.cached.sync_all()?;
+        for (places, sum) in unconfirmed.unwrap_or_default() {
+            let mut found = Buffer::new(places.bytes() as usize)?;
+            self.read(&places, &mut found)?;
+            if checksum(&found) != sum {
+                return Err(io::Error::other("the file system has lost a write without an error"));
+            }
+        }
+        Ok(())
     }
 
     pub fn close(self) -> io::Result<()> {
@@ -242,6 +286,15 @@ mod tests {
         let hull = places.hull().indices();
         assert!(file[..hull.start].iter().chain(&file[hull.end..]).all(|byte| *byte == 0xff));
         file
+    }
+
+    #[test]
+    fn a_file_that_has_another_name_is_not_written() {
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::write(dir.path().join("precious"), "mine").unwrap();
+        std::fs::hard_link(dir.path().join("precious"), dir.path().join("image")).unwrap();
+        let opened = FileIo::open(&Dir::open(dir.path()).unwrap(), "image", OpenMode::Write);
+        assert_eq!(opened.err().map(|error| error.kind()), Some(ErrorKind::InvalidData));
     }
 
     #[test]
