@@ -397,7 +397,8 @@ impl StoredDraft {
         let name = format!("{:016x}", member.0).into_bytes();
         let claimed = self.folder.files.write_unsynced(&self.claim_path(base), name).await;
         let is_taken = claimed.is_err_and(|error| error.kind() == ErrorKind::AlreadyExists);
-        !is_taken || self.copier(base).await == Ok(Some(member))
+        // A claim that cannot be read may be its own, from an earlier try.
+        !is_taken || self.copier(base).await.unwrap_or(Some(member)) == Some(member)
     }
 
     fn claim_path(&self, base: Checkpoint) -> String {
@@ -410,8 +411,13 @@ impl StoredDraft {
     }
 
     /// Waits until the draft has a later base than `base`, or has ended, or the member that has
-    /// [claimed](Self::claim_copy) the copy has shown no life for a whole `lease`.
-    pub async fn wait_for_copy(&self, base: Checkpoint, lease: Duration) -> Result<(), SheafError> {
+    /// [claimed](Self::claim_copy) the copy has shown no life for a whole `lease`. It is `waiter` that waits.
+    pub async fn wait_for_copy(
+        &self,
+        waiter: RunId,
+        base: Checkpoint,
+        lease: Duration,
+    ) -> Result<(), SheafError> {
         let Folder { host, .. } = &self.folder;
         let mut backoff = Backoff::up_to(timeouts::FOLDER_SWAP_PAUSE);
         let mut signs = Vec::new();
@@ -421,7 +427,8 @@ impl StoredDraft {
             let record = self.read_again().await?.and_then(|now| now.record.draft);
             let Some(record) = record.filter(|record| record.base.number <= base) else { break };
             let Some(copier) = self.copier(base).await? else { continue };
-            if record.members.iter().all(|member| member.owner != copier) {
+            // The waiter shows life for as long as it waits, so it would wait for itself for ever.
+            if copier == waiter || record.members.iter().all(|member| member.owner != copier) {
                 break;
             }
             let latest = self.folder.last_signs(copier).await?;

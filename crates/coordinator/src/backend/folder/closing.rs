@@ -62,7 +62,7 @@ impl InFolder {
             {
                 let lease = timeouts::lease(owner.silence);
                 // This only saves work, so after an error the member copies too.
-                draft.wait_for_copy(base.number, lease).await.ok();
+                draft.wait_for_copy(run, base.number, lease).await.ok();
                 waited_for = Some(base);
                 continue;
             }

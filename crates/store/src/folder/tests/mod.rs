@@ -1,6 +1,7 @@
 //! The protocol, step by step in a real folder. A job that dies is a save that is not carried on.
 
 mod changes;
+mod claims;
 mod objects;
 mod reserve;
 mod sweeping;
