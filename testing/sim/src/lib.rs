@@ -113,6 +113,8 @@ pub enum Scenario {
     FlatCloses,
     /// A restart is paused as it puts a flat file back, and another job saves meanwhile.
     LateRestart,
+    /// A purge takes the links that a close has made to its draft's files.
+    PurgedClose,
 }
 
 /// What users may rely on. The numbers are those in `docs/guarantees.md`.
@@ -205,9 +207,10 @@ pub fn simulate(
         }
         Scenario::StalledJobs => scripted::stalled_jobs::shrink(&mut cluster),
         Scenario::PausedRank if rng.one_in(3) => cluster.aggregators.clear(),
-        Scenario::Segments | Scenario::Rivals | Scenario::SegmentsCloses => {
-            cluster = folder::draw_cluster(&rng, Format::Segments)
-        }
+        Scenario::Segments
+        | Scenario::Rivals
+        | Scenario::SegmentsCloses
+        | Scenario::PurgedClose => cluster = folder::draw_cluster(&rng, Format::Segments),
         Scenario::Flat | Scenario::FlatCloses | Scenario::LateRestart => {
             cluster = folder::draw_cluster(&rng, Format::Flat)
         }

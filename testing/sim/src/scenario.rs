@@ -36,6 +36,9 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
     if scenario == Scenario::LateRestart {
         return crate::folder::late_restart::play(&world).await;
     }
+    if scenario == Scenario::PurgedClose {
+        return crate::folder::troubled_closes::purge_links(&world).await;
+    }
     if world.cluster.folder.is_some() {
         return crate::folder::drive(world, host).await;
     }

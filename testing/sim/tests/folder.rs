@@ -75,6 +75,11 @@ fn a_restart_that_is_late_never_replaces_a_flat_file_by_an_older_one() {
 }
 
 #[test]
+fn a_close_links_again_from_its_draft_what_a_purge_has_taken() {
+    common::holds(Scenario::PurgedClose, 20, "purged links, close Ok(())");
+}
+
+#[test]
 fn a_seed_replays_exactly_on_another_thread() {
     let run = || Vec::from_iter((0..20).map(|seed| simulate(Flat, seed, None, None)));
     assert_eq!(std::thread::spawn(run).join().unwrap(), run());

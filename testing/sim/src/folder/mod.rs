@@ -11,6 +11,7 @@ mod onlookers;
 mod people;
 mod removals;
 pub mod rivals;
+pub mod troubled_closes;
 
 use std::num::NonZero;
 use std::sync::Arc;

@@ -180,6 +180,8 @@ impl InFolder {
         let KeptCheckpoint { size, arrays, root, .. } = revision;
         let intent = SaveIntent { file, size: *size, arrays, inherits: false };
         self.make_directory(owner, intent).await?;
+        // A link that a purge takes is made again from the draft. The base may never have had that file.
+        self.update(owner.id, |open| open.source.clone_from(&root.dir));
         let mut manifest = owner.manifest(root).await?;
         if owner.format() == Format::Flat {
             manifest = owner.flatten(root, manifest, *size, Format::Flat).await?;

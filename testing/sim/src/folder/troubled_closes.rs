@@ -1,0 +1,58 @@
+//! The close of a draft meets a fault at a moment that random faults seldom hit.
+
+use std::sync::Arc;
+
+use sheaf_coordinator::OpenFlags;
+use sheaf_core::Checkpoint;
+use sheaf_core::folder::parse_object;
+use sheaf_net::Step;
+
+use crate::Promise;
+use crate::job::{Job, Script};
+use crate::owner::{Ending, Owner};
+use crate::pattern::{File, Plan, Verb};
+use crate::world::{Caching, ROOT, Trigger, World};
+
+/// A purge takes what the close has linked from its draft. The draft still has it, so the close succeeds.
+pub async fn purge_links(world: &Arc<World>) {
+    let file = start(world);
+    let owner = written_draft(world, &file).await;
+    let draft = owner.draft.key().draft_owner();
+    let is_link = |path: &String| {
+        let object = path.rsplit('/').next().and_then(parse_object);
+        path.contains("/save-") && object.is_some_and(|it| Some(it.attempt.run) != draft)
+    };
+    let purge = async {
+        world.triggers.wait_for(Trigger::Step(Step::Sealed), 0).await;
+        let mut tree = world.folder.tree.lock();
+        for link in tree.walk(ROOT).into_iter().map(|(path, _)| path).filter(is_link) {
+            tree.purge("", |path| path == link);
+            world.count("purged links");
+        }
+    };
+    tokio::join!(biased; purge, owner.end(Ending::Commit));
+    if world.history.kept(&file.name).is_empty() {
+        world.violate(Promise::Progress, "the close has not committed");
+    }
+}
+
+fn start(world: &Arc<World>) -> File {
+    world.start_folder(Caching::default());
+    let file = File::dense("climate", 4 * world.cluster.stripe);
+    world.watch_file(&file.name);
+    file
+}
+
+async fn written_draft(world: &Arc<World>, file: &File) -> Owner {
+    let opening = OpenFlags { create: true, ..OpenFlags::default() };
+    let owner = Owner::begin(world, 0, file.clone(), opening).await.expect("nothing has failed");
+    save_all(world, &owner.draft).await;
+    owner
+}
+
+/// Saves the whole of a `file`, or of a draft, that has had one checkpoint or revision.
+async fn save_all(world: &Arc<World>, file: &File) {
+    let verb = Verb::Save { number: Checkpoint(2), inherit: false };
+    let plan = Plan::whole(&world.rng, file, verb, file.limit);
+    Job::start(world, 0, Script::Fixed(vec![plan])).ended().await;
+}
