@@ -52,6 +52,11 @@ impl Attempt<'_> {
         let copies = segments.map_ok(|windows| copy.copy_segment(windows));
         // The compiler cannot otherwise tell that the stream may move between threads.
         let bands: Vec<Band> = copies.try_buffered(SEGMENTS_AT_ONCE).boxed().try_collect().await?;
+        if format == Format::Flat {
+            // A write of a try that has failed may yet land in the image, like one of a revoked grant.
+            let failed_tries = copy.serials.load(Relaxed) - bands.len() as u32;
+            self.report.revoked += failed_tries;
+        }
         Ok(Manifest::of([bands]))
     }
 }

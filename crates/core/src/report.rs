@@ -29,7 +29,8 @@ pub struct Report {
     pub phases: Phases,
     /// Bytes on the wire.
     pub traffic: Traffic,
-    /// Grants that were revoked, because an aggregator failed or was overtaken.
+    /// Grants that were revoked, because an aggregator failed or was overtaken. In the close of a flat
+    /// file, the tries at copying that failed.
     pub revoked: u32,
     /// Segments that were rebuilt, because a server had lost a part of them.
     pub rebuilt: u32,

@@ -115,6 +115,8 @@ pub enum Scenario {
     LateRestart,
     /// A purge takes the links that a close has made to its draft's files.
     PurgedClose,
+    /// The close of a flat file writes twice, and the first write lands after the commit.
+    RetriedClose,
 }
 
 /// What users may rely on. The numbers are those in `docs/guarantees.md`.
@@ -211,7 +213,7 @@ pub fn simulate(
         | Scenario::Rivals
         | Scenario::SegmentsCloses
         | Scenario::PurgedClose => cluster = folder::draw_cluster(&rng, Format::Segments),
-        Scenario::Flat | Scenario::FlatCloses | Scenario::LateRestart => {
+        Scenario::Flat | Scenario::FlatCloses | Scenario::LateRestart | Scenario::RetriedClose => {
             cluster = folder::draw_cluster(&rng, Format::Flat)
         }
         Scenario::Wide => world::widen(&mut cluster, &rng),

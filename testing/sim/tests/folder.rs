@@ -80,6 +80,11 @@ fn a_close_links_again_from_its_draft_what_a_purge_has_taken() {
 }
 
 #[test]
+fn a_late_write_of_a_close_does_not_make_a_flat_file_a_strangers() {
+    common::holds(Scenario::RetriedClose, 50, "changes made after they failed, status Ok");
+}
+
+#[test]
 fn a_seed_replays_exactly_on_another_thread() {
     let run = || Vec::from_iter((0..20).map(|seed| simulate(Flat, seed, None, None)));
     assert_eq!(std::thread::spawn(run).join().unwrap(), run());

@@ -4,14 +4,18 @@ use std::sync::Arc;
 
 use sheaf_coordinator::OpenFlags;
 use sheaf_core::Checkpoint;
-use sheaf_core::folder::parse_object;
+use sheaf_core::folder::{CHECKPOINTS_SUFFIX, flat_image, object_path, parse_object};
 use sheaf_net::Step;
 
 use crate::Promise;
+use crate::fault_log::Effect;
 use crate::job::{Job, Script};
 use crate::owner::{Ending, Owner};
 use crate::pattern::{File, Plan, Verb};
-use crate::world::{Caching, ROOT, Trigger, World};
+use crate::times::SILENCE;
+use crate::world::{
+    Actor, Caching, ClientFault, Condition, LONGEST_DELAY, ROOT, Site, Trigger, World,
+};
 
 /// A purge takes what the close has linked from its draft. The draft still has it, so the close succeeds.
 pub async fn purge_links(world: &Arc<World>) {
@@ -34,6 +38,42 @@ pub async fn purge_links(world: &Arc<World>) {
     if world.history.kept(&file.name).is_empty() {
         world.violate(Promise::Progress, "the close has not committed");
     }
+}
+
+/// Some calls of a flat close fail, and writes of its failed tries land after it has committed. Then its
+/// checkpoint loses its name for the image. `DIR/FILE` is still Sheaf's own, so the next save succeeds.
+pub async fn write_late(world: &Arc<World>) {
+    let file = start(world);
+    world.folder.flat_files.watch(&file);
+    let owner = written_draft(world, &file).await;
+    let site = Site::Node { lane: 0, node: 0 };
+    let fail_until_copied = async {
+        let _failing = world.impose(&[Condition::FileSystem(Some(site), ClientFault::Failing(4))]);
+        let copied = world.triggers.wait_for(Trigger::Step(Step::Sealed), 0);
+        tokio::select! {
+            biased;
+            _ = copied => {}
+            () = world.sleep(SILENCE / 2) => {}
+        }
+    };
+    world.fault_log.add(site, Effect::Failing, world.now(), SILENCE / 2);
+    tokio::join!(biased; fail_until_copied, owner.end(Ending::Commit));
+    world.sleep(3 * LONGEST_DELAY).await;
+    world.fault_log.forget();
+
+    purge_image(world, &file);
+    save_all(world, &file).await;
+}
+
+fn purge_image(world: &World, file: &File) {
+    let image = world.history.kept(&file.name).pop().expect("the close has committed");
+    let dir = format!("{}{CHECKPOINTS_SUFFIX}/{}", file.name, image.number);
+    let mut tree = world.folder.tree.lock();
+    let inode = tree.find(&dir).expect("it is kept");
+    tree.take_from(inode, &object_path(&dir, flat_image(image.attempt)), world.now());
+    tree.sync_all();
+    drop(tree);
+    world.follow_checkpoints(&Actor::Person);
 }
 
 fn start(world: &Arc<World>) -> File {
