@@ -13,6 +13,8 @@ use crate::{Cluster, timeouts};
 pub struct LastResort {
     /// When the last wait began, unless a read has been answered since.
     began: Option<Duration>,
+    /// Whether a read has waited its whole time in vain, and none has been answered since.
+    is_unanswered: bool,
 }
 
 impl LastResort {
@@ -25,7 +27,17 @@ impl LastResort {
 
     /// Notes that the server has answered a read.
     pub fn answered(&mut self) {
-        self.began = None;
+        *self = Self::default();
+    }
+
+    /// Notes that a read has waited its whole time in vain.
+    pub fn missed(&mut self) {
+        self.is_unanswered = true;
+    }
+
+    /// Whether a read has [missed](Self::missed), and none has been answered since.
+    pub fn is_unanswered(&self) -> bool {
+        self.is_unanswered
     }
 }
 

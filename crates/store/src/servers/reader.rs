@@ -19,8 +19,8 @@ use sheaf_core::message::server::Read;
 use sheaf_core::{ByteRange, ObjectId, ServerId, SheafError, Status, timeouts};
 use sheaf_net::{Buffer, Bulk, LinkError, Permit, ensure_room};
 
-use super::Servers;
 use super::parity::Shape;
+use super::{Remote, Servers};
 use crate::SegmentReader;
 
 /// A range of the stripe with some index in its group.
@@ -171,6 +171,15 @@ impl Reader {
         self.suspects.contains(&server) || self.servers.is_down(server)
     }
 
+    /// Whether others pay for a wait for `server`, if that is down.
+    fn holds_up_others(&self, server: &Remote) -> bool {
+        // Hopeless groups take turns at the memory for rebuilding, so their waits would add up.
+        // A server that is slow, but does answer, is still waited for.
+        let is_queue_stuck =
+            self.servers.rebuilding.is_exhausted() && server.leaves_reads_unanswered();
+        is_queue_stuck || self.others_wait.as_ref().is_some_and(|others_wait| others_wait())
+    }
+
     /// Reads a range of one stripe from its server, which must have all of that range. Parity can
     /// make up for the inner error, and not for this process's lack of memory.
     async fn fetch(
@@ -185,9 +194,10 @@ impl Reader {
         let checksum = Some(stripe.checksum);
         let request = Read { object: stripe.object, offset, length: range.len() as u32, checksum };
         let bulk = Bulk { reply_into, ..Bulk::default() };
-        let others_wait = || self.others_wait.as_ref().is_some_and(|others_wait| others_wait());
-        let reply =
-            async { self.servers.peer(stripe.server)?.read(&request, bulk, others_wait).await };
+        let reply = async {
+            let server = self.servers.peer(stripe.server)?;
+            server.read(&request, bulk, || self.holds_up_others(server)).await
+        };
         Ok(match reply.await {
             Ok((Ok(()), bytes)) if bytes.len() as u64 == range.len() => {
                 self.traffic.fetch_add(range.len(), Relaxed);

@@ -110,9 +110,18 @@ impl Remote {
             biased;
             error = self.make_way(others_wait) => Err(error),
             answer = self.exchange(request, bulk) => {
-                answer.inspect(|_| self.last_resort.lock().answered())
+                match answer {
+                    Ok(_) => self.last_resort.lock().answered(),
+                    Err(_) => self.last_resort.lock().missed(),
+                }
+                answer
             }
         }
+    }
+
+    /// See [`LastResort::is_unanswered`].
+    pub(super) fn leaves_reads_unanswered(&self) -> bool {
+        self.last_resort.lock().is_unanswered()
     }
 
     /// Completes when a read must end for the sake of others.

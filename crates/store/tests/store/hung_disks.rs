@@ -58,6 +58,19 @@ async fn a_request_has_a_deadline_even_if_the_server_says_that_all_is_well() {
     assert!(failure.message.contains("no answer within 120s"), "{failure}");
 }
 
+/// Only two of these reads have the memory to rebuild at a time.
+#[tokio::test(start_paused = true)]
+async fn hopeless_reads_do_not_wait_for_a_hung_disk_one_after_another() {
+    let mut rig = Rig::new(10, 1);
+    let blob = rig.put(0).await;
+    rig.kill(server_of(&blob, 0));
+    rig.disk(server_of(&blob, 1)).hang();
+    let reader = rig.reader();
+    let stripe = sheaf_core::ByteRange::at(0, STRIPE as u64);
+    let reads = join_all((0..40).map(|_| reader.read(&blob, stripe)));
+    assert!(rig.within(4 * SUSPECT_AFTER, reads).await.iter().all(Result::is_err));
+}
+
 #[tokio::test(start_paused = true)]
 async fn long_syncs_on_many_servers_are_waited_for() {
     for count in [3, 10] {
