@@ -198,7 +198,10 @@ impl Model {
     /// In a folder, a draft's first record names its base, which must have been the newest checkpoint
     /// in some state from number `since` on.
     fn notice_draft_in_folder(&mut self, file: &str, owner: RunId, since: usize) -> Verdict {
-        let named = self.folder.drafts[&owner][0].draft.as_ref().expect("it has begun").base;
+        // A sweep may have ended the draft while its owner was paused, which then began it again.
+        let mut lives = self.folder.drafts[&owner].rsplit(|record| record.draft.is_none());
+        let first = lives.find_map(|records| records.first()?.draft.as_ref());
+        let named = first.expect("it has begun").base;
         let newest = |state| self.folder.parent(owner, file, state);
         let states = &self.files[file];
         let is_base = |number: &usize| match states[*number].kept.last() {
