@@ -223,6 +223,23 @@ impl Model {
         Ok(())
     }
 
+    /// Whether `call` has revised a draft in a folder, which was then discarded with the only record
+    /// of that. Its `error` is then true, since no checkpoint has its bytes or ever will.
+    pub(super) fn was_discarded(
+        &self,
+        world: &World,
+        call: &super::Call,
+        error: &SheafError,
+    ) -> bool {
+        let draft = call.plan.file.key().draft_owner().and_then(|owner| self.drafts.get(&owner));
+        let is_uncommitted =
+            |draft: &Draft| draft.due.is_none() && !self.committed.contains(&draft.attempt);
+        world.cluster.folder.is_some()
+            && error.status == Status::Conflict
+            && draft.is_some_and(is_uncommitted)
+            && self.states_during(call).iter().any(|state| state.is_gone)
+    }
+
     pub(super) fn commit_draft(
         &mut self,
         name: &str,

@@ -414,7 +414,7 @@ impl Model {
     }
 
     fn judge_error(&self, world: &World, call: &Call, error: &SheafError) -> Verdict {
-        if self.committed.contains(&call.attempt) {
+        if self.committed.contains(&call.attempt) && !self.was_discarded(world, call, error) {
             return Err((Promise::SameOutcome, format!("{error:?}, but it is committed")));
         }
         let is_interrupted = world.fault_log.excuse_by_rollback(error, call.span);
