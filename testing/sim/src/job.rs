@@ -267,12 +267,17 @@ impl Job {
         world.history.returned(world, &call, rank, &outcome, &loan.end());
         self.check_time(&call, entered, &outcome);
         if is_first_success && matches!(plan.verb, Verb::Save { .. }) {
-            let processes = self.processes.lock().clone();
-            let sealed = processes.iter().map(|process| *process.sealed_at.lock()).max();
-            check_durability(world, host, &plan.file, call.attempt, sealed.unwrap_or_default());
+            check_durability(world, host, &plan.file, call.attempt, self.sealed_at());
             self.check_expiry(&call);
-            world.triggers.fire(Trigger::Success, &processes[rank]);
+            let process = self.processes.lock()[rank].clone();
+            world.triggers.fire(Trigger::Success, &process);
         }
+    }
+
+    /// When its coordinator last had everything synced.
+    fn sealed_at(&self) -> Duration {
+        let processes = self.processes.lock();
+        processes.iter().map(|process| *process.sealed_at.lock()).max().unwrap_or_default()
     }
 
     /// In a folder, a save that has met no fault lets old checkpoints expire before it succeeds.
@@ -312,7 +317,7 @@ impl Job {
         let ending = match (in_doubt_until, outcome) {
             (Some(end), _) => Ended::CommitInDoubtUntil(end),
             (None, Ok(_)) => Ended::Otherwise,
-            (None, Err(error)) => Ended::with(error),
+            (None, Err(error)) => world.fault_log.ending_with(error, span, self.sealed_at(), now),
         };
         check_promptness(world, span, *call.last_entry.lock(), ending);
     }

@@ -142,7 +142,11 @@ impl Program {
         let ending = match result {
             Ok(_) if span.is_join => Ended::Otherwise,
             Ok(_) => Ended::CommitInDoubtUntil(world.now()),
-            Err(error) => Ended::with(error),
+            Err(error) => {
+                let process = world.executor.running().expect("this is running");
+                let sealed = *process.sealed_at.lock();
+                world.fault_log.ending_with(error, span, sealed, world.now())
+            }
         };
         check_promptness(world, span, span.call_began, ending);
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use sheaf_core::ServerId;
 use sheaf_core::quorum::Quorums;
 
-use super::{FaultLog, LoggedFault, SETTLING_TIME};
+use super::{FaultLog, LONGEST_CALL, LoggedFault, SETTLING_TIME};
 use crate::site::Site;
 
 /// When programs have started, and when the catalog was verified.
@@ -44,6 +44,21 @@ impl FaultLog {
         if verified.is_some_and(|incarnation| starts.verified.insert(incarnation)) {
             starts.verifications.push(now);
         }
+    }
+
+    /// Whether a commit that was sent just after it was `sealed` may have been lost with the catalog
+    /// that got it. No later start of the catalog can say that it never took effect.
+    pub fn may_have_lost_commit(&self, sealed: Duration) -> bool {
+        let began_by = sealed + LONGEST_CALL;
+        let stopped_it = |fault: &LoggedFault, start| {
+            fault.site == Site::Catalog
+                && fault.from <= began_by.min(start)
+                && start <= fault.until + SETTLING_TIME
+        };
+        let starts = self.starts.lock().starts.clone();
+        let mut later =
+            starts.into_iter().filter(|(site, at)| *site == Site::Catalog && *at > sealed);
+        later.any(|(_, start)| self.any(|fault| stopped_it(fault, start)))
     }
 
     /// Whether, at some moment `since` then, the catalog was not verified and could not safely be.

@@ -30,13 +30,13 @@ const CEILING: Duration = Duration::from_secs(240);
 pub enum Ended {
     /// It was refused for lack of servers, or of what they had stored.
     Refused,
-    /// It has committed, and until then the catalog did not say that this was durable.
+    /// It may have committed, and until then the catalog did not say that this was durable.
     CommitInDoubtUntil(Duration),
     Otherwise,
 }
 
 impl Ended {
-    pub fn with(error: &SheafError) -> Self {
+    fn with(error: &SheafError) -> Self {
         match error.status {
             Status::Unavailable | Status::NoSpace | Status::Corrupt => Self::Refused,
             _ => Self::Otherwise,
@@ -45,6 +45,22 @@ impl Ended {
 }
 
 impl FaultLog {
+    /// How a call in `span` has ended that fails `now` with `error`, if its process last `sealed` then.
+    /// A commit that has lost its race must wait for a quorum if an earlier try at it may have won.
+    pub fn ending_with(
+        &self,
+        error: &SheafError,
+        span: Span,
+        sealed: Duration,
+        now: Duration,
+    ) -> Ended {
+        let has_sent_commit = error.status == Status::Conflict && sealed >= span.call_began;
+        match has_sent_commit && self.may_have_lost_commit(sealed) {
+            true => Ended::CommitInDoubtUntil(now),
+            false => Ended::with(error),
+        }
+    }
+
     /// By when a call in `span` had to return, if its last caller `entered` then.
     pub fn deadline(
         &self,
