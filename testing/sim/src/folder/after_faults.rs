@@ -51,7 +51,7 @@ pub async fn check_after_faults(world: &Arc<World>, host: &Host, files: &[File])
         for _ in 0..2 {
             world.sleep(wait).await;
             for file in files {
-                run_job(world, vec![read(world, file, None)]).await;
+                visit(world, file).await;
             }
         }
     };
@@ -64,10 +64,29 @@ pub async fn check_after_faults(world: &Arc<World>, host: &Host, files: &[File])
     }
     visit_twice(WAITS[1]).await;
     files.iter().for_each(|file| world.folder.flat_files.check_settled(world, &file.name));
-    if let Some(run) = paths(world).iter().find(|path| parent_dir(path) == RUNS_DIR) {
+    if let Some(run) = runs(world).first() {
         world.violate(Promise::Healing, format!("DIR/{run} is left over"));
     }
     check_next_save(world, &world.rng.pick(files)).await;
+}
+
+/// Has a short job sweep the folder. A job waits only a few seconds for that as it leaves, and the next
+/// finishes the rest. One that has not got through leaves its own run behind.
+async fn visit(world: &Arc<World>, file: &File) {
+    /// This many are enough for all that the faults of one simulation can leave.
+    const MOST_JOBS: usize = 4;
+    for _ in 0..MOST_JOBS {
+        let before = runs(world);
+        run_job(world, vec![read(world, file, None)]).await;
+        if runs(world).is_subset(&before) {
+            return;
+        }
+        world.count("sweeps cut short");
+    }
+}
+
+fn runs(world: &World) -> BTreeSet<String> {
+    paths(world).into_iter().filter(|path| parent_dir(path) == RUNS_DIR).collect()
 }
 
 fn paths(world: &World) -> Vec<String> {
