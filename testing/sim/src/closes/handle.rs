@@ -121,12 +121,23 @@ impl Program {
         };
         match (written, self.role) {
             (Err(error), _) => {
+                self.note_closes_in_progress();
                 draft.discard().await;
+                self.note_closes_in_progress();
                 Err(error)
             }
             (Ok(_), Role::NeverCloses) => Ok(Some(draft)),
             (Ok(_), Role::Reader) => draft.commit(0).await.map(|()| None),
             (Ok(slots), Role::Writer) => self.close(draft, &slots).await.map(|()| None),
+        }
+    }
+
+    /// For an open that ends the draft. A close may commit that draft all the same, and so overtake
+    /// the next, which a late open begins meanwhile.
+    fn note_closes_in_progress(&self) {
+        let Round { record, job, has_lost_a_write, has_close_of_ended_draft, .. } = &*self.round;
+        if has_lost_a_write.load(Relaxed) && record.is_closing(*job) {
+            has_close_of_ended_draft.store(true, Relaxed);
         }
     }
 
@@ -249,7 +260,9 @@ impl Program {
         let Round { world, is_calm, .. } = &*self.round;
         tracing::info!("{:?} fails: {error:?}", self.role);
         let is_excused = match error.status {
-            Status::Conflict => self.may_conflict,
+            Status::Conflict => {
+                self.may_conflict || self.round.has_close_of_ended_draft.load(Relaxed)
+            }
             // An open that fails ends the draft for the others.
             Status::PeerLost => self.may_have_failed(),
             Status::Unavailable if self.lacks_servers() => true,

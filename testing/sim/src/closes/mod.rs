@@ -37,6 +37,8 @@ struct Round {
     /// Whether a mishap has hit the sync of a write. That may have dropped its bytes, which the rank
     /// no longer has, so the draft must fail.
     has_lost_a_write: AtomicBool,
+    /// Whether a close was in progress as that ended the draft.
+    has_close_of_ended_draft: AtomicBool,
 }
 
 pub async fn play(world: &Arc<World>, host: &Host) {
@@ -152,6 +154,7 @@ async fn run_round(
         is_calm,
         may_write: Watched::default(),
         has_lost_a_write: AtomicBool::new(false),
+        has_close_of_ended_draft: AtomicBool::new(false),
     });
     round.may_write.update(|may_write| *may_write = !all_overlap);
     let was_certain = record.is_certain_of(job, world.now());

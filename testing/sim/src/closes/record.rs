@@ -67,8 +67,8 @@ struct State {
 
 impl Record {
     pub fn begin_write(&self, job: RunId) -> Slot {
+        let may_be_committed = self.is_closing(job);
         let state = &mut *self.0.lock();
-        let may_be_committed = state.closing.get(&job).is_some_and(|count| *count > 0);
         state.writes.push(Write { job, may_be_committed });
         Slot(state.writes.len() - 1)
     }
@@ -82,6 +82,10 @@ impl Record {
         *state.closing.entry(job).or_default() += 1;
         let own = state.writes.iter_mut().filter(|write| write.job == job);
         own.for_each(|write| write.may_be_committed = true);
+    }
+
+    pub fn is_closing(&self, job: RunId) -> bool {
+        self.0.lock().closing.get(&job).is_some_and(|count| *count > 0)
     }
 
     /// Notes that a close has returned, and has `committed` these slots.
