@@ -4,16 +4,45 @@ use clap::ValueEnum;
 use sheaf_net::InjectedBug;
 use sheaf_sim::{Promise, Scenario, simulate, sweep};
 
+/// A seed that shows a bug which is still open, and is described in the README's known issues.
+struct ExpectedFailure {
+    scenario: Scenario,
+    seed: u64,
+    /// The seed may break no other.
+    promise: Promise,
+    reason: &'static str,
+}
+
+/// Almost any change to Sheaf turns a seed into another run. One that then passes must be taken out, or
+/// it could hide another bug.
+const EXPECTED_FAILURES: &[ExpectedFailure] = &[];
+
 /// Runs `seeds` of a scenario, which must keep every promise, and reach all that is `listed`.
 pub fn holds(scenario: Scenario, seeds: u64, listed: &str) {
-    let sweep = sweep(scenario, 0..seeds, None, 10);
+    // It does not stop at a failure, so that one run names all the seeds that fail.
+    let mut sweep = sweep(scenario, 0..seeds, None, usize::MAX);
     println!("{sweep}");
+    let mut problems = Vec::new();
+    for expected in EXPECTED_FAILURES.iter().filter(|it| it.scenario == scenario) {
+        let ExpectedFailure { seed, promise, reason, .. } = expected;
+        match sweep.violations.remove(seed) {
+            Some(violation) if violation.promise == *promise => {
+                println!("seed {seed} is expected to fail: {reason}");
+            }
+            other => {
+                problems.push(format!("seed {seed} should break {promise:?}, and gives {other:?}"))
+            }
+        }
+    }
+    for (seed, violation) in &sweep.violations {
+        problems.push(format!("seed {seed}: {violation}"));
+    }
+    for what in listed.split(", ").filter(|what| !sweep.coverage.contains_key(*what)) {
+        problems.push(format!("no seed reached: {what}"));
+    }
     let name = scenario.to_possible_value().expect("every scenario has a name");
     let replay = format!("cargo run -p sheaf-sim -- --scenario {} --replay SEED", name.get_name());
-    assert!(sweep.violations.is_empty(), "replay with: {replay}");
-    for what in listed.split(", ") {
-        assert!(sweep.coverage.contains_key(what), "no seed reached: {what}");
-    }
+    assert!(problems.is_empty(), "{}\nreplay with: {replay}", problems.join("\n"));
 }
 
 /// Some seed must break `promise` with the bug, do so again when replayed, and pass without the bug.
