@@ -159,7 +159,8 @@ impl MakeDurable {
                     object.attempt == self.attempt && object.epoch < FIRST_RANK_EPOCH
                 });
                 // Nobody waits for a repair, so hedging would only load the cluster.
-                Action::Seal { parts, may_hedge: !self.candidate.is_repair() }
+                let may_hedge = !self.candidate.is_repair() && self.servers.may_do_without_late();
+                Action::Seal { parts, may_hedge }
             }
             Stage::Confirming(roots, unsealed) => {
                 let mut parts = self.candidate.parts(roots);
@@ -234,7 +235,7 @@ impl MakeDurable {
             }
             (Stage::Waiting(_), Event::Waited) => Stage::Storing,
             (stage, Event::Failed(error)) if !matches!(stage, Stage::Durable(_)) => {
-                self.servers.forget_late();
+                self.servers.note_failed_round();
                 Stage::Waiting(error)
             }
             _ => {

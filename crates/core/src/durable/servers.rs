@@ -19,6 +19,8 @@ pub struct ServerStates {
     failing: BTreeSet<ServerId>,
     /// Servers whose seal was overtaken by a rebuild.
     late: BTreeSet<ServerId>,
+    /// Whether a round has failed while it did without those.
+    needs_late: bool,
 }
 
 impl ServerStates {
@@ -46,6 +48,18 @@ impl ServerStates {
     /// A late server may well be in order, so it is used again as soon as anything else goes wrong.
     pub fn forget_late(&mut self) {
         self.late.clear();
+    }
+
+    /// Notes that a round has failed as a whole, perhaps for want of the late servers.
+    pub fn note_failed_round(&mut self) {
+        self.needs_late |= !self.late.is_empty();
+        self.forget_late();
+    }
+
+    /// Whether a late seal is worth overtaking. If the rest cannot do without its server, every
+    /// round would give that server up and then fail, until the save was refused.
+    pub fn may_do_without_late(&self) -> bool {
+        !self.needs_late
     }
 
     /// Notes which servers lack parts that `attempt` wrote.

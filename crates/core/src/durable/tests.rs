@@ -271,6 +271,18 @@ fn what_overtakes_a_late_seal_is_sealed_in_a_new_round_without_that_server() {
 }
 
 #[test]
+fn a_late_server_is_waited_for_once_a_round_has_failed_without_it() {
+    let mut save = Story::save();
+    save.store();
+    assert!(matches!(save.0.action(), Action::Seal { may_hedge: true, .. }));
+    let late = missing(&[(8, 99)]).into_keys().collect();
+    save.tell(Event::RebuiltInstead { late, rebuilt: Vec::new() });
+    save.tell(Event::Failed(Status::NoSpace.because("")));
+    save.store();
+    assert!(matches!(save.0.action(), Action::Seal { may_hedge: false, .. }));
+}
+
+#[test]
 fn without_a_quorum_everything_is_confirmed_again_before_the_commit() {
     let mut save = Story::save();
     let confirmed = save.round(UnconfirmedParts::new());
