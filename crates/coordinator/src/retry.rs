@@ -93,7 +93,9 @@ impl<'a> RetryPolicy<'a> {
     }
 
     fn failure(&self) -> Failure {
-        Failure { at: self.context.host.now(), hung_for: self.context.servers.hung_for() }
+        let Context { host, servers, .. } = self.context;
+        let has_absent_server = !servers.down().is_empty();
+        Failure { at: host.now(), hung_for: servers.hung_for(), has_absent_server }
     }
 
     /// Watches the servers while the attempt is stuck, and ends only if it is hopeless. Without this,

@@ -11,6 +11,8 @@
 //!   a cut of that length.
 //! - Nothing is refused if the catalog or one of the job's nodes was also unreachable recently. Some
 //!   node is then probably cut off. It will come back, or its neighbours will report it as lost.
+//! - Lack of space is refused sooner, but only for the time that space was lacking, and only if no
+//!   server was out of reach. That one may have room.
 //! - A pause of the coordinator itself does not use the time up.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +36,7 @@ pub struct RetryLimit {
     /// When the last overdue answer came, or was no longer waited for.
     overdue_until: Duration,
     streak: Streak,
+    shortage: Option<Shortage>,
     progress_at: Duration,
     /// The tasks that are done since the attempt last started again, and the most that ever were.
     tasks_done: u64,
@@ -54,6 +57,15 @@ struct Streak {
     has_had_last_chance: bool,
 }
 
+/// The latest failures for lack of space, between which nothing else kept failing.
+#[derive(Debug, Clone)]
+struct Shortage {
+    /// From the first to the last.
+    span: Range<Duration>,
+    /// Whether a server was down at any of them.
+    has_absent_server: bool,
+}
+
 /// One try that has failed.
 #[derive(Debug, Clone, Copy)]
 pub struct Failure {
@@ -62,6 +74,8 @@ pub struct Failure {
     /// For how long many disks had been hung by then. Those are waited for in silence, and that
     /// wait must count as failing, or the two waits would add up to more than promise 7 allows.
     pub hung_for: Duration,
+    /// Whether any server was down.
+    pub has_absent_server: bool,
 }
 
 impl RetryLimit {
@@ -76,6 +90,7 @@ impl RetryLimit {
             overdue_since: Duration::ZERO,
             overdue_until: Duration::ZERO,
             streak: Streak::default(),
+            shortage: None,
             progress_at: now,
             tasks_done: 0,
             most_tasks_done: 0,
@@ -173,10 +188,35 @@ impl RetryLimit {
         self.streak.length = self.streak.length.max(failure.hung_for);
     }
 
+    /// Notes whether a `failure`, which has this `status`, was for lack of space.
+    fn note_space(&mut self, status: Status, failure: Failure) {
+        if status != Status::NoSpace {
+            // A dead aggregator may keep failing between the failures of those that find no room.
+            self.shortage.take_if(|it| failure.at - it.span.end > self.longest_failure_gap);
+            return;
+        }
+        let first = Shortage { span: failure.at..failure.at, has_absent_server: false };
+        let shortage = self.shortage.get_or_insert(first);
+        shortage.span.end = failure.at;
+        shortage.has_absent_server |= failure.has_absent_server;
+    }
+
+    /// How long everything may fail before a failure with `status` is the last.
+    fn time_allowed(&self, status: Status) -> Duration {
+        let Some(shortage) = self.shortage.as_ref().filter(|_| status == Status::NoSpace) else {
+            return self.timeout(status);
+        };
+        if shortage.span.end - shortage.span.start <= self.when_full {
+            // A cut may have used the time up, and the first try after it has yet to make room.
+            return self.when_unavailable + self.when_full;
+        }
+        if shortage.has_absent_server { self.when_unavailable } else { self.when_full }
+    }
+
     /// Whether to refuse with `status`, when everything has been `failing_for` so long.
     fn is_reached(&self, failing_for: Duration, status: Status, now: Duration) -> bool {
         let in_touch_for = now.saturating_sub(self.overdue_until);
-        let timeout = self.timeout(status);
+        let timeout = self.time_allowed(status);
         // Failures from before an outage of the catalog still count, once it has been back a while.
         let counted = match in_touch_for > timeout / 2 {
             true => failing_for.saturating_sub(self.streak.overdue_for),
@@ -214,6 +254,7 @@ impl Tries {
         if !may_pass(error) {
             return false;
         }
+        limit.note_space(error.status, failure);
         let began = std::mem::replace(&mut self.try_began, failure.at);
         let mut failing_for = limit.streak.length;
         if limit.progress_at <= began {
@@ -309,6 +350,7 @@ impl TaskTries {
         limit.note(failure);
         let succeeded_at = self.succeeded_at.remove(&grant.aggregator);
         let status = error.clone().into_sheaf_error().status;
+        limit.note_space(status, failure);
         // Any other error is the fault of an aggregator or a node, and not of the task.
         let lacks_servers = matches!(error, AggregatorError::Failed(_));
         if lacks_servers {
@@ -411,7 +453,7 @@ mod tests {
     }
 
     fn failure(seconds: u64) -> Failure {
-        Failure { at: at(seconds), hung_for: Duration::ZERO }
+        Failure { at: at(seconds), hung_for: Duration::ZERO, has_absent_server: false }
     }
 
     /// When a step is given up that fails with `status` at each of these `times`.
@@ -451,6 +493,28 @@ mod tests {
     fn a_step_is_retried_for_longer_than_a_rank_may_be_silent() {
         assert_eq!(given_up_at(1, Status::Unavailable, 100..200), Some(126));
         assert_eq!(given_up_at(1, Status::NoSpace, 100..200), Some(114));
+    }
+
+    #[test]
+    fn a_cut_does_not_count_as_lack_of_space() {
+        let mut limit = limit();
+        assert_eq!(tasks_given_up_at(&mut limit, &[], 100..120), None);
+        let full = Status::NoSpace.because("").into();
+        let mut tries = TaskTries::default();
+        let mut goes_on =
+            |time| tries.failed(grant(0, 0), &full, [].into_iter(), failure(time), &mut limit);
+        assert_eq!((120..).find(|time| !goes_on(*time)), Some(133));
+    }
+
+    #[test]
+    fn lack_of_space_outlasts_a_cut_from_a_server_that_may_have_room() {
+        let mut limit = limit();
+        let mut tries = Tries::at_least(1, at(0));
+        let mut goes_on = |time| {
+            let failure = Failure { has_absent_server: true, ..failure(time) };
+            tries.failed(&Status::NoSpace.because(""), failure, &mut limit)
+        };
+        assert_eq!((100..).find(|time| !goes_on(*time)), Some(126));
     }
 
     #[test]
@@ -619,7 +683,7 @@ mod tests {
 
     #[test]
     fn the_wait_for_many_hung_disks_counts_as_failing() {
-        let failure = Failure { at: at(41), hung_for: at(40) };
+        let failure = Failure { hung_for: at(40), ..failure(41) };
         let mut tries = TaskTries::default();
         assert!(!tries.failed(grant(0, 0), &no_servers(), [].into_iter(), failure, &mut limit()));
     }
