@@ -113,6 +113,10 @@ pub enum Scenario {
     FlatCloses,
     /// A restart is paused as it puts a flat file back, and another job saves meanwhile.
     LateRestart,
+    /// A purge takes the links that a close has made to its draft's files.
+    PurgedClose,
+    /// The close of a flat file writes twice, and the first write lands after the commit.
+    RetriedClose,
 }
 
 /// What users may rely on. The numbers are those in `docs/guarantees.md`.
@@ -205,10 +209,11 @@ pub fn simulate(
         }
         Scenario::StalledJobs => scripted::stalled_jobs::shrink(&mut cluster),
         Scenario::PausedRank if rng.one_in(3) => cluster.aggregators.clear(),
-        Scenario::Segments | Scenario::Rivals | Scenario::SegmentsCloses => {
-            cluster = folder::draw_cluster(&rng, Format::Segments)
-        }
-        Scenario::Flat | Scenario::FlatCloses | Scenario::LateRestart => {
+        Scenario::Segments
+        | Scenario::Rivals
+        | Scenario::SegmentsCloses
+        | Scenario::PurgedClose => cluster = folder::draw_cluster(&rng, Format::Segments),
+        Scenario::Flat | Scenario::FlatCloses | Scenario::LateRestart | Scenario::RetriedClose => {
             cluster = folder::draw_cluster(&rng, Format::Flat)
         }
         Scenario::Wide => world::widen(&mut cluster, &rng),
