@@ -76,7 +76,9 @@ pub fn error_for_absent(file: &FileName, number: Checkpoint, newest: Option<&Fou
 
 /// The record of a file that has these directories, the oldest first.
 pub fn record_of(directories: Vec<Found>) -> File {
-    let mut file = File::default();
+    // These include the numbers that are still kept, which is harmless: those are looked up first.
+    let expired = directories.last().map(Found::numbers_so_far).unwrap_or_default();
+    let mut file = File { expired, ..File::default() };
     for Found { number, description } in directories {
         match description {
             Ok(description) => {
@@ -153,6 +155,7 @@ mod tests {
     use super::Condition::*;
     use super::*;
     use crate::folder::Format;
+    use crate::records::Purpose;
 
     fn policy(keep: u32) -> FilePolicy {
         FilePolicy { format: Format::Segments, keep: NonZero::new(keep).unwrap() }
@@ -196,6 +199,16 @@ mod tests {
         assert_eq!(status(10, &newest), Status::Expired);
         assert_eq!(status(15, &newest), Status::NotCommitted);
         assert_eq!(status(31, &newest), Status::NotCommitted);
+    }
+
+    #[test]
+    fn the_record_of_a_folder_tells_them_apart_too() {
+        let file = record_of(vec![whole(20, Some(&whole(10, None)))]);
+        let name = FileName::new("f").unwrap();
+        let load = |number| file.begin(&name, Purpose::Load(Some(Checkpoint(number))));
+        assert_eq!(load(10).unwrap_err().status, Status::Expired);
+        assert_eq!(load(15).unwrap_err().status, Status::NotCommitted);
+        load(20).unwrap();
     }
 
     #[test]
