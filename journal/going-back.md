@@ -24,6 +24,8 @@ The options were only reasoned about.
 Everything above N descends from N's successor. If the command did not see that successor, then N has been the newest at some moment
 since the command began, which is all that it promises. N too is known by its attempt, so a file that was written anew is left alone.
 
+The rule has since become [stricter](bugs/rm-removes-a-later-save.md): a command that finds a later save on top of what it saw removes nothing.
+
 ## A second run
 
 A run that finds no quorum may have changed the catalog, and a rollback may yet undo that. A second run then has nothing to remove,

@@ -240,9 +240,11 @@ fn a_removal_that_no_quorum_has_is_shown_to_nobody() {
     let backup = copy_folder(&rig, Role::Catalog.number(0));
     let runtime = Runtime::new(rig.site(), 1).unwrap();
     let ledger = Ledger::new(&runtime.host(), sheaf_catalog::connect(&runtime.host(), rig.site()));
+    let name = FileName::new("f").unwrap();
+    let seen = runtime.block_on(ledger.file(&name)).unwrap();
     kill_all(&rig, &with_role(&rig, Role::Server));
     // This ledger has no servers to wait for, so it does what `sheaf rm` does before that wait.
-    runtime.block_on(ledger.remove(&FileName::new("f").unwrap())).unwrap();
+    runtime.block_on(ledger.remove(&name, None, &seen)).unwrap().unwrap();
 
     mentions(&fails(&mut rig.sheaf("ls")), &["quorum"]);
     refused(rig.load("f", None, &whole(MIB, 2), &image), Status::Unavailable);

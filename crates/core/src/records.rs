@@ -229,6 +229,22 @@ pub fn next_number(newest: Checkpoint, file: &FileName) -> Result<Checkpoint, Sh
     })
 }
 
+/// A checkpoint's number, and the attempt that saved it unless damage hides that.
+type Identity = (Checkpoint, Option<AttemptId>);
+
+/// Whether what is there `now` may be the checkpoint that was `seen`, and has been damaged since.
+fn may_be(now: Identity, seen: Identity) -> bool {
+    now == seen || now == (seen.0, None)
+}
+
+/// Why a removal from `file` has stopped. An earlier try may have done some of its work.
+pub fn changed_during_removal(file: &FileName) -> SheafError {
+    Status::Conflict.because(format!(
+        "another job changed {file} while this command ran, and what it saved is left alone. \
+         See `sheaf ls`, stop that job, and try again"
+    ))
+}
+
 /// A file's checkpoints. The default is a file that does not exist.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -381,37 +397,69 @@ impl File {
         Ok(())
     }
 
-    /// Removes the checkpoints above `number`, which then count as never committed. `seen` is this
-    /// record as it was when the command began.
+    /// Removes the whole file, or the checkpoints `after` one, which then count as never committed.
+    /// `seen` is this record as it was when the command began.
     ///
     /// # Errors
-    /// If checkpoint `number` was not kept then, or is not any more, or its successor was replaced.
-    pub fn go_back(
+    /// As for [`Self::is_removal_due`].
+    pub fn remove(
         &mut self,
         name: &FileName,
-        number: Checkpoint,
+        after: Option<Checkpoint>,
         seen: &Self,
     ) -> Result<(), SheafError> {
-        let target = seen.find(name, number)?.attempt;
-        let Some(index) = self.checkpoints.iter().position(|it| it.attempt == target) else {
-            return Err(Status::Expired
-                .because(format!("checkpoint {number} of {name} has just gone: see `sheaf ls`")));
-        };
-        // A successor that was not seen was saved when the target was the newest, perhaps because an
-        // earlier try had worked. Removing it would make one command go back twice.
-        let was_seen =
-            |next: &KeptCheckpoint| seen.checkpoints.iter().any(|it| it.attempt == next.attempt);
-        match self.checkpoints.get(index + 1) {
-            Some(next) if was_seen(next) => self.checkpoints.truncate(index + 1),
-            // It may as well have replaced the successor that was seen, and have that one's bytes.
-            Some(next) if next.replaces > 0 && seen.highest_number() > number => {
-                return Err(Status::Conflict.because(format!(
-                    "a job is still closing {name}: wait for it, and try again"
-                )));
+        if self.is_removal_due(name, after, seen)? {
+            match after {
+                Some(number) => self.checkpoints.retain(|kept| kept.number <= number),
+                None => *self = Self::default(),
             }
-            _ => {}
         }
         Ok(())
+    }
+
+    /// Whether a command may now remove all the checkpoints, or all `after` one. It removes only
+    /// what it had `seen` when it began, however late it acts and however often it tries.
+    ///
+    /// The answer is no if those have been removed already, and others saved since.
+    ///
+    /// # Errors
+    /// If checkpoint `after` was not kept then. [`Status::Conflict`] if it is not any more, or if a
+    /// later save may have been built on what is to be removed.
+    pub fn is_removal_due(
+        &self,
+        name: &FileName,
+        after: Option<Checkpoint>,
+        seen: &Self,
+    ) -> Result<bool, SheafError> {
+        if let Some(number) = after {
+            let target = seen.begin(name, Purpose::Load(Some(number)))?.remove(0);
+            if !self.identities().any(|it| may_be(it, (number, Some(target.attempt)))) {
+                return Err(changed_during_removal(name));
+            }
+        }
+        // All the others were committed before the newest.
+        let Some(newest) = self.identities().max() else { return Ok(true) };
+        if seen.identities().any(|it| may_be(newest, it)) {
+            return Ok(true);
+        }
+        let mut doomed = seen.identities().filter(|(number, _)| Some(*number) > after);
+        if doomed.any(|it| self.may_descend_from(name, it)) {
+            return Err(changed_during_removal(name));
+        }
+        Ok(false)
+    }
+
+    fn identities(&self) -> impl Iterator<Item = Identity> {
+        let whole = self.checkpoints.iter().map(|kept| (kept.number, Some(kept.attempt)));
+        whole.chain(self.damaged.iter().map(|(number, _)| (*number, None)))
+    }
+
+    /// Whether the checkpoint of this identity may be among those that are kept or have expired.
+    fn may_descend_from(&self, name: &FileName, (number, saved_by): Identity) -> bool {
+        match self.identities().find(|(kept, _)| *kept == number) {
+            Some((_, kept)) => kept.zip(saved_by).is_none_or(|(kept, saved_by)| kept == saved_by),
+            None => self.error_for_absent(name, number).status == Status::Expired,
+        }
     }
 
     /// The expired numbers must all be below the kept ones, so these had to wait for `old` to expire.
@@ -561,7 +609,7 @@ mod tests {
     #[test]
     fn what_going_back_removes_was_never_committed() {
         let mut file = four_saves();
-        file.go_back(&name(), Checkpoint(20), &four_saves()).unwrap();
+        file.remove(&name(), Some(Checkpoint(20)), &four_saves()).unwrap();
         assert_eq!(file.checkpoints, [checkpoint(20)]);
         // They must not come to count as reclaimed when later numbers do.
         [50, 60, 70, 80].into_iter().for_each(|number| save(&mut file, checkpoint(number)));
@@ -575,27 +623,46 @@ mod tests {
         let seen = four_saves();
         let refusal = |mut file: File, number| {
             let before = file.clone();
-            let error = file.go_back(&name(), Checkpoint(number), &seen).unwrap_err();
+            let error = file.remove(&name(), Some(Checkpoint(number)), &seen).unwrap_err();
             assert_eq!(file, before);
             error.status
         };
         assert_eq!(refusal(four_saves(), 10), Status::Expired);
         assert_eq!(refusal(four_saves(), 25), Status::NotCommitted);
         let rewritten = File { checkpoints: vec![again(20), again(30)], ..File::default() };
-        assert_eq!(refusal(rewritten, 20), Status::Expired);
+        assert_eq!(refusal(rewritten, 20), Status::Conflict);
     }
 
     #[test]
-    fn going_back_takes_what_was_built_on_the_removed_but_not_what_was_saved_afterwards() {
-        let seen = four_saves();
-        let mut file = four_saves();
-        save(&mut file, checkpoint(50));
-        file.go_back(&name(), Checkpoint(30), &seen).unwrap();
-        assert_eq!(file.checkpoints, [checkpoint(30)]);
+    fn a_removal_is_refused_once_a_save_has_been_built_on_what_it_saw() {
+        for after in [None, Some(Checkpoint(30))] {
+            let mut file = four_saves();
+            // In the end all that it saw has expired.
+            for number in [50, 60, 70] {
+                save(&mut file, checkpoint(number));
+                let before = file.clone();
+                let refusal = file.remove(&name(), after, &four_saves()).unwrap_err();
+                assert_eq!(refusal.status, Status::Conflict);
+                assert_eq!(file, before);
+            }
+        }
+    }
 
-        save(&mut file, again(40));
-        file.go_back(&name(), Checkpoint(30), &seen).unwrap();
-        assert_eq!(file.checkpoints, [checkpoint(30), again(40)]);
+    #[test]
+    fn a_removal_that_is_tried_again_leaves_what_was_saved_afterwards() {
+        let seen = four_saves();
+        for after in [None, Some(Checkpoint(30))] {
+            for new in [again(40), checkpoint(35), checkpoint(50)] {
+                let mut file = four_saves();
+                file.remove(&name(), after, &seen).unwrap();
+                assert_eq!(file.highest_number(), after.unwrap_or_default());
+
+                save(&mut file, new);
+                let before = file.clone();
+                file.remove(&name(), after, &seen).unwrap();
+                assert_eq!(file, before);
+            }
+        }
     }
 
     /// A later close of the draft whose first close was checkpoint `first`.
@@ -621,14 +688,14 @@ mod tests {
     fn going_back_does_not_pass_over_a_close_that_has_replaced_what_it_saw() {
         let mut file = four_saves();
         save(&mut file, later_close(40, 41));
-        let refusal = file.go_back(&name(), Checkpoint(30), &four_saves()).unwrap_err();
+        let refusal = file.remove(&name(), Some(Checkpoint(30)), &four_saves()).unwrap_err();
         assert_eq!(refusal.status, Status::Conflict);
     }
 
     #[test]
     fn a_number_that_is_used_again_is_neither_a_base_nor_repaired() {
         let mut file = four_saves();
-        file.go_back(&name(), Checkpoint(30), &four_saves()).unwrap();
+        file.remove(&name(), Some(Checkpoint(30)), &four_saves()).unwrap();
         save(&mut file, again(40));
         file.repair(&checkpoint(40), &Root::default());
         assert_eq!(file.checkpoints.last(), Some(&again(40)));

@@ -213,7 +213,7 @@ pub fn records(choices: &mut Choices) {
             ledger.rendezvous("job").await,
             ledger.runs().await,
             ledger.changes_since(<_>::default(), Vec::new()).await,
-            ledger.remove(&name).await,
+            ledger.remove(&name, None, &ledger.file(&name).await.unwrap_or_default()).await,
         );
         Ok(())
     });

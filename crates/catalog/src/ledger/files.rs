@@ -18,21 +18,11 @@ impl Ledger {
         .await
     }
 
-    /// Removes a file's record, if there is one.
-    pub async fn remove(&self, file: &FileName) -> Result<(), CatalogError> {
-        self.try_change(&[Key::file(file).into()], |transaction| {
-            transaction.remove(&Key::file(file));
-            transaction.needs = Some(Copies::Durable);
-            Ok(())
-        })
-        .await
-    }
-
-    /// Applies [`File::go_back`], and gives its result.
-    pub async fn go_back(
+    /// Applies [`File::remove`], and gives its result.
+    pub async fn remove(
         &self,
         name: &FileName,
-        number: Checkpoint,
+        after: Option<Checkpoint>,
         seen: &File,
     ) -> Result<Result<(), SheafError>, CatalogError> {
         self.try_change(&[Key::file(name).into()], |transaction| {
@@ -40,7 +30,7 @@ impl Ledger {
             // would then undo what this one reports.
             transaction.needs = Some(Copies::Durable);
             let mut file = transaction.get(&Key::file(name))?.unwrap_or_default();
-            let result = file.go_back(name, number, seen);
+            let result = file.remove(name, after, seen);
             transaction.put_file(name, &file);
             Ok(result)
         })

@@ -7,7 +7,7 @@
 use std::future::ready;
 
 use sheaf_core::folder::{DESCRIPTION, Description, Format, Found, flat_image, object_path};
-use sheaf_core::records::KeptCheckpoint;
+use sheaf_core::records::{File, KeptCheckpoint, changed_during_removal};
 use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status};
 use sheaf_net::Step;
 
@@ -16,15 +16,25 @@ use super::change::{Change, prepared_tickets};
 use super::objects::for_all;
 
 impl Folder {
-    /// Removes all of `file`, or only the checkpoints `after` one that is whole. This may be repeated.
+    /// Removes all of `file`, or only the checkpoints `after` one that is whole. This may be repeated,
+    /// since it removes nothing that was saved after the command had `seen` the file.
     pub async fn remove(
         &self,
         file: &FileName,
         after: Option<Checkpoint>,
+        seen: &File,
     ) -> Result<(), SheafError> {
-        let remove = async |change: Change| match after {
-            Some(number) => change.go_back_to(number).await,
-            None => change.remove_all().await,
+        let remove = async |change: Change| {
+            // This is asked again in the turn. A command with nothing to do must not wait for that.
+            if !change.is_removal_due(after, seen).await? {
+                return Ok(());
+            }
+            let Some(number) = after else { return change.remove_all(seen).await };
+            change.go_back_to(number, seen).await.map_err(|error| match error.status {
+                // It was there when the command began, and an earlier try may have gone back to it.
+                Status::Expired | Status::NotCommitted => changed_during_removal(file),
+                _ => error,
+            })
         };
         self.change_alone(file, remove).await
     }
@@ -85,9 +95,41 @@ impl Folder {
 }
 
 impl Change {
-    async fn remove_all(&self) -> Result<(), SheafError> {
+    /// See [`File::is_removal_due`].
+    async fn is_removal_due(
+        &self,
+        after: Option<Checkpoint>,
+        seen: &File,
+    ) -> Result<bool, SheafError> {
+        let now = self.checkpoints.record().await?;
+        let is_due = now.is_removal_due(&self.checkpoints.file, after, seen)?;
+        if !is_due {
+            // Whoever has removed what was seen may not have synced that yet.
+            self.folder.sync_unless_removed(&self.checkpoints.dir).await?;
+        }
+        Ok(is_due)
+    }
+
+    /// Fails if a job's save has the turn.
+    async fn check_no_save_has_turn(&self) -> Result<(), SheafError> {
+        let Some(holder) = self.folder.holder_in(self.work()).await? else { return Ok(()) };
+        match self.folder.announced_file(holder).await? {
+            Some(file) => Err(changed_during_removal(&file)),
+            None => Ok(()),
+        }
+    }
+
+    async fn remove_all(&self, seen: &File) -> Result<(), SheafError> {
         self.check_removable(None).await?;
-        self.take_turn(|| ready(Ok(()))).await?;
+        // A command that has found no file only clears up, and must not abort the file's first save.
+        let may_overtake = async || match *seen == File::default() {
+            true => self.check_no_save_has_turn().await,
+            false => Ok(()),
+        };
+        self.take_turn(&may_overtake).await?;
+        if !self.is_removal_due(None, seen).await? {
+            return Ok(());
+        }
         if self.checkpoints.is_flat().await? && self.owns_target().await? {
             self.check_may_remove(self.target()).await?;
             self.check_may_remove(&self.arrays_path()).await?;
@@ -101,7 +143,7 @@ impl Change {
         Ok(())
     }
 
-    async fn go_back_to(&self, number: Checkpoint) -> Result<(), SheafError> {
+    async fn go_back_to(&self, number: Checkpoint, seen: &File) -> Result<(), SheafError> {
         let kept = self.checkpoints.open(Some(number)).await?;
         self.checkpoints.check_files(&kept).await?;
         let description = self.description_of(number, kept.attempt).await?;
@@ -114,7 +156,10 @@ impl Change {
             self.stage_checkpoint(&kept).await?;
         }
         self.take_turn(|| ready(Ok(()))).await?;
-        // It may have expired while this waited, and then nothing would be left.
+        if !self.is_removal_due(Some(number), seen).await? {
+            return Ok(());
+        }
+        // It may have been damaged while this waited, and then nothing whole might be left.
         self.description_of(number, kept.attempt).await?;
         self.check_staged_lists().await?;
         self.publish(format, None).await?;

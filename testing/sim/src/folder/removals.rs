@@ -76,7 +76,7 @@ pub async fn remove(world: &Arc<World>, file: &File) -> Vec<Arc<Image>> {
     let after = target.as_ref().map(|image| image.number);
     doomed.retain(|image| Some(image.number) > after);
 
-    let removal = Arc::new(Removal { after, ended_in: OnceLock::new() });
+    let removal = Arc::new(Removal { after, file: file.name.clone(), began_in: OnceLock::new() });
     let name = world.name_remover(&removal);
     tracing::info!("{name} is to remove {} after {after:?}", file.name);
     let key = file.key();
@@ -94,11 +94,11 @@ pub async fn remove(world: &Arc<World>, file: &File) -> Vec<Arc<Image>> {
                 states.iter().any(|kept| kept.iter().all(|it| it.attempt != target.attempt))
             }
             (Some(target), Status::Corrupt) => history.damage(target.attempt) != Damage::None,
+            (_, Status::Conflict) => states.len() > 1,
             _ => false,
         }
     };
     let result = command(world, REMOVER, &name, work, follows).await;
-    removal.ended_in.get_or_init(|| history.present(file));
     if let Some(Ok(())) = result {
         world.count(if goes_back { "files gone back" } else { "files removed" });
         check_gone(world, file, &doomed);

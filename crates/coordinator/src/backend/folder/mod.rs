@@ -398,10 +398,10 @@ impl Backend for InFolder {
     ) -> Result<(), SheafError> {
         retrying(context, || self.folder.check()).await?;
         let checkpoints = self.folder.checkpoints(name)?;
-        let exists = retrying(context, || checkpoints.newest()).await?.is_some();
+        let seen = retrying(context, || checkpoints.record()).await?;
         // Even a file that does not exist may have the trash of a removal that died.
-        let removed = retrying(context, || self.folder.remove(name, after)).await;
-        if !exists {
+        let removed = retrying(context, || self.folder.remove(name, after, &seen)).await;
+        if seen == File::default() {
             return Err(Status::NotCommitted.because(format!("there is no file {name}")));
         }
         self.folder.sweep().await.ok();

@@ -202,12 +202,7 @@ impl Backend for OnServers {
             context.retry_catalog(|| context.ledger.require_durable()).await?;
             return Err(Status::NotCommitted.because(format!("there is no file {name}")));
         }
-        let change = || async {
-            match after {
-                Some(number) => context.ledger.go_back(name, number, &file).await,
-                None => context.ledger.remove(name).await.map(Ok),
-            }
-        };
+        let change = || context.ledger.remove(name, after, &file);
         let in_doubt = |SheafError { status, message }| {
             let what = if after.is_some() { "gone back" } else { "been removed" };
             status.because(format!(

@@ -154,14 +154,47 @@ fn going_back_publishes_the_older_image_and_ends_the_saves_that_had_begun() {
         temp.save(1, Flat).await;
         temp.save(2, Flat).await;
         let running = temp.prepare(3, Flat).await;
-        temp.folder.remove(&file(), Some(Checkpoint(1))).await.unwrap();
+        temp.folder.remove(&file(), Some(Checkpoint(1)), &temp.record().await).await.unwrap();
         assert_eq!(temp.published(), Some(1));
 
         temp.save(2, Flat).await;
         assert_eq!(running.rename().await.unwrap_err().status, Status::Conflict);
-        temp.folder.remove(&file(), None).await.unwrap();
+        temp.folder.remove(&file(), None, &temp.record().await).await.unwrap();
         assert_eq!(temp.published(), None);
         assert!(temp.is_tidy().await);
+    });
+}
+
+#[test]
+fn a_removal_leaves_what_was_saved_after_its_first_look() {
+    for after in [None, Some(Checkpoint(1))] {
+        let temp = TempFolder::new();
+        temp.run(async {
+            temp.save(1, Flat).await;
+            let early = temp.record().await;
+            temp.save(2, Flat).await;
+            let late = temp.folder.remove(&file(), after, &early).await;
+            assert_eq!(late.is_ok(), after.is_some());
+            assert_eq!(temp.numbers().await, [1, 2]);
+
+            let seen = temp.record().await;
+            temp.folder.remove(&file(), after, &seen).await.unwrap();
+            temp.save(2, Flat).await;
+            temp.folder.remove(&file(), after, &seen).await.unwrap();
+            assert_eq!(temp.numbers().await.last(), Some(&2));
+            assert_eq!(temp.published(), Some(2));
+        });
+    }
+}
+
+#[test]
+fn a_removal_that_has_found_no_file_does_not_abort_its_first_save() {
+    let temp = TempFolder::new();
+    temp.run(async {
+        let slow = temp.prepare(1, Segments).await;
+        slow.save.change.take_turn(|| ready(Ok(()))).await.unwrap();
+        temp.folder.remove(&file(), None, &temp.record().await).await.unwrap_err();
+        slow.commit().await.unwrap();
     });
 }
 

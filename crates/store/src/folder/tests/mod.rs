@@ -12,7 +12,7 @@ use std::num::NonZero;
 use sheaf_core::arrays::Contents;
 use sheaf_core::folder::{Description, FilePolicy, Format, Found, flat_image, work_dir};
 use sheaf_core::image::Manifest;
-use sheaf_core::records::KeptCheckpoint;
+use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{
     AttemptId, Call, Checkpoint, Epoch, FileName, ObjectId, Outcome, Report, RunId, SheafError,
 };
@@ -94,6 +94,10 @@ impl TempFolder {
         let prepared = self.prepare(number, format).await;
         prepared.commit().await.unwrap();
         prepared
+    }
+
+    async fn record(&self) -> File {
+        self.folder.checkpoints(&file()).unwrap().record().await.unwrap()
     }
 
     async fn numbers(&self) -> Vec<u64> {

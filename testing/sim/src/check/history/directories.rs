@@ -101,6 +101,11 @@ impl History {
         self.0.lock().folder.counts(attempt)
     }
 
+    /// The number of the state that the file `name` is in.
+    pub fn present_of(&self, name: &str) -> usize {
+        self.0.lock().present(name)
+    }
+
     /// The checkpoints that a file has had in each state from number `since` on.
     pub fn kept_since(&self, name: &str, since: usize) -> Vec<Vec<Arc<Image>>> {
         let model = self.0.lock();
@@ -195,7 +200,7 @@ impl Directories {
             None => gone.number < other.number,
         };
         if !removal.reaches(self.known[&gone.attempt].since) {
-            return Err((Promise::Durable, "is removed by a command that ended before it".into()));
+            return Err((Promise::Durable, "is removed by a command that began before it".into()));
         }
         if !left.iter().all(is_in_order) || (removal.after.is_some() && left.is_empty()) {
             return Err((Promise::NoMixing, "is removed out of order".into()));

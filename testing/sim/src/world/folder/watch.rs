@@ -31,15 +31,17 @@ pub enum Actor {
 pub struct Removal {
     /// The checkpoint that it goes back to, unless it removes the whole file.
     pub after: Option<Checkpoint>,
-    /// The number of the state that its file was in when it returned or died.
-    pub ended_in: OnceLock<usize>,
+    /// The file's name.
+    pub file: String,
+    /// The number of the state that its file was in when it first changed anything in the folder.
+    pub began_in: OnceLock<usize>,
 }
 
 impl Removal {
-    /// Whether it may remove the checkpoint whose commit began `state`. Its calls may land after it
-    /// has ended, but must not touch what has been committed since.
+    /// Whether it may remove the checkpoint whose commit began `state`. It may be slow, try again, or
+    /// have its calls land after it has ended, but must not touch what was committed after its look.
     pub fn reaches(&self, state: usize) -> bool {
-        self.ended_in.get().is_none_or(|ended_in| state <= *ended_in)
+        self.began_in.get().is_some_and(|began_in| state <= *began_in)
     }
 }
 
@@ -187,6 +189,9 @@ impl World {
         let paths = &Vec::from_iter(names.iter().map(|(_, path)| *path))[..];
         let actor = self.folder.watch.lock().actors.get(&process.name).cloned();
         let actor = actor.unwrap_or(Actor::Job);
+        if let Actor::Remover(removal) = &actor {
+            removal.began_in.get_or_init(|| self.history.present_of(&removal.file));
+        }
         paths.iter().take(1).for_each(|path| self.follow_changes(process, path));
         if let [from, to] = paths {
             self.follow_turns(process, from, to, &actor);
