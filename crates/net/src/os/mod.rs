@@ -21,6 +21,7 @@ mod listener;
 mod location;
 mod marks;
 mod mount_check;
+mod no_journal;
 mod private_file;
 mod reader;
 mod replace;

@@ -19,6 +19,7 @@
 use std::io::ErrorKind;
 use std::sync::{Arc, OnceLock};
 
+use futures::future::try_join;
 use sheaf_core::folder::{Format, Stamp, Ticket, work_dir};
 use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
 use sheaf_net::{Backoff, InjectedBug, Step};
@@ -409,7 +410,8 @@ impl Change {
         found: Option<Checkpoint>,
     ) -> Result<(), SheafError> {
         if !self.folder.host.has_bug(InjectedBug::UnsyncedCommit) {
-            self.folder.sync_unless_removed(&self.checkpoints.dir).await?;
+            let new_name = self.folder.sync_unless_removed(&self.checkpoints.dir);
+            try_join(new_name, self.checkpoints.sync_old_names()).await?;
         }
         self.publish(format, found).await
     }

@@ -1,16 +1,18 @@
 //! Finding a file's checkpoints. Nothing here writes to the folder.
 
+use futures::future::try_join;
 use sheaf_core::folder::{
     CHECKPOINTS_SUFFIX, Condition, DESCRIPTION, Description, FROM_DIR, FilePolicy, FolderOptions,
     Format, Found, error_for_absent, file_path, flat_image, object_path, parse_checkpoint,
-    parse_object, record_of,
+    parse_object, record_of, work_dir,
 };
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{AttemptId, Checkpoint, FileName, ObjectId, SheafError, Status};
 use sheaf_format::folder::from_file;
+use sheaf_net::{parent_dir, within_from};
 
 use super::Folder;
-use super::afresh::unless_absent;
+use super::afresh::{may_be_stale, unless_absent};
 use super::objects::{AT_ONCE, for_all};
 
 /// The directory `FILE.sheaf`, which need not exist.
@@ -304,9 +306,31 @@ impl Checkpoints {
     /// Whoever committed a checkpoint may not have synced its name yet, and nobody may read what a
     /// power cut could still take back.
     pub async fn make_durable(&self) -> Result<(), SheafError> {
-        match self.folder.sync_dir(&self.dir).await {
+        match try_join(self.folder.sync_dir(&self.dir), self.sync_old_names()).await {
             // A mount that is read-only may refuse the sync.
             Err(error) if error.status == Status::Denied => Ok(()),
+            synced => synced.map(drop),
+        }
+    }
+
+    /// Syncs the directory that commits rename out of. If a rename is not one transaction, a power cut
+    /// could otherwise leave a checkpoint with both names, and `fsck` may keep the old one.
+    pub(super) async fn sync_old_names(&self) -> Result<(), SheafError> {
+        if within_from(&self.dir).is_some() {
+            return Ok(());
+        }
+        let Self { folder, file, .. } = self;
+        let work = work_dir(file);
+        let synced = match folder.files.sync_dir(&work).await {
+            Err(error) if may_be_stale(&error) => {
+                folder.refresh(parent_dir(&work)).await?;
+                unless_absent(folder.files.sync_dir(&work).await).map(drop)
+            }
+            synced => synced,
+        };
+        match synced.map_err(folder.cannot("sync", &work)) {
+            // No checkpoint may depend on `.sheaf`, which can be closed or have anything in its place.
+            Err(error) if is_damage(&error) || error.status == Status::Denied => Ok(()),
             synced => synced,
         }
     }

@@ -19,9 +19,12 @@ use super::client_cache::ClientCache;
 use super::file_io::{FileIo, LUSTRE};
 use super::flush::flushing;
 use super::mount_check::MountCheck;
+use super::no_journal::sync_removal;
 use super::write_turn::{Turn, wait_for_turn};
 use super::{descriptor_limit, guest, marks, private_file, replace};
-use crate::{Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, SharedWrites, within_from};
+use crate::{
+    Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, SharedWrites, parent_dir, within_from,
+};
 
 /// A call that takes longer is logged.
 const LOG_AFTER: Duration = Duration::from_secs(10);
@@ -269,13 +272,22 @@ impl FileSystem for OsFolder {
         check_changeable(to)?;
         let to = to.to_owned();
         let cache = self.cache.clone();
-        let rename =
-            move |root: &Dir, from: &str| cache.replacing(root, &to, || rename(root, from, &to));
+        let rename = move |root: &Dir, from: &str| {
+            cache.replacing(root, &to, || rename(root, from, &to))?;
+            // Within one directory, the inode keeps a name there until that is removed.
+            if parent_dir(from) != parent_dir(&to) {
+                sync_removal(&cache, root, from);
+            }
+            Ok(())
+        };
         self.change(from, rename).await
     }
 
     async fn remove(&self, path: &str) -> io::Result<()> {
-        let remove = |root: &Dir, path: &str| unlink(root, path, AtFlags::empty());
+        let cache = self.cache.clone();
+        let remove = move |root: &Dir, path: &str| {
+            unlink(root, path, AtFlags::empty()).inspect(|()| sync_removal(&cache, root, path))
+        };
         self.change(path, remove).await
     }
 
@@ -292,7 +304,7 @@ impl FileSystem for OsFolder {
                 // What is left may be a name that this client has lost.
                 cache.find_lost_names(root, dir);
             }
-            removed
+            removed.inspect(|()| sync_removal(&cache, root, dir))
         };
         self.change(dir, remove).await
     }
