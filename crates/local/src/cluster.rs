@@ -181,7 +181,23 @@ fn publish(dir: &Path, cluster: &Cluster, prepare: impl FnOnce(&Site) -> Result<
     file.sync_all()?;
     prepare(&Site::load(&draft)?)?;
     fs::rename(draft, dir.join(CLUSTER_FILE))?;
-    Ok(File::open(dir)?.sync_all()?)
+    File::open(dir)?.sync_all()?;
+    sync_ancestors(dir).with_context(|| format!("cannot make {} durable", dir.display()))
+}
+
+/// Makes the names that lead to `dir` durable, or a power cut could take the whole cluster. Any of
+/// them may be new, whoever has made it.
+fn sync_ancestors(dir: &Path) -> std::io::Result<()> {
+    use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+    for ancestor in dir.canonicalize()?.ancestors().skip(1) {
+        match File::open(ancestor).and_then(|ancestor| ancestor.sync_all()) {
+            // It is another's, or on a file system that has nothing to write.
+            Err(why)
+                if matches!(why.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem) => {}
+            synced => synced?,
+        }
+    }
+    Ok(())
 }
 
 /// Keeps out others who would make, start or stop the cluster, until it is dropped.
