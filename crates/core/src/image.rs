@@ -180,7 +180,7 @@ impl Part {
     /// What stands for the server of a part that is a file in a folder.
     pub const IN_FOLDER: ServerId = ServerId(0);
 
-    /// The file of `object` in a folder, to which `bytes` were written.
+    /// The file of `object` in a folder, which has at least so many `bytes`.
     pub fn in_folder(object: ObjectId, bytes: u64) -> Self {
         Self { server: Self::IN_FOLDER, object, boot: Boot::default(), bytes }
     }

@@ -40,11 +40,19 @@ struct LazyFile {
     mode: OpenMode,
     file: OnceCell<Arc<dyn OpenFile>>,
     written: AtomicU64,
+    /// The end of the last blob that has an offset. With the padding, this is more than was written.
+    length: AtomicU64,
 }
 
 impl LazyFile {
     fn new(object: ObjectId, mode: OpenMode) -> Self {
-        Self { object, mode, file: OnceCell::new(), written: AtomicU64::new(0) }
+        Self {
+            object,
+            mode,
+            file: OnceCell::new(),
+            written: AtomicU64::new(0),
+            length: AtomicU64::new(0),
+        }
     }
 }
 
@@ -103,6 +111,9 @@ impl FolderWriter {
             .map_err(files.error("write", &path))
             .map_err(as_write_error)?;
         target.written.fetch_add(blob.length(), Relaxed);
+        if let Some(offset) = offset {
+            target.length.fetch_max(offset + blob.length(), Relaxed);
+        }
         Ok(blob)
     }
 
@@ -115,7 +126,9 @@ impl FolderWriter {
             let synced = file.sync().await.map_err(self.folder.files.error("sync", &path));
             synced.map_err(as_write_error)?;
         }
-        Ok(Some(Part::in_folder(target.object, target.written.load(Relaxed))))
+        // A shorter file is taken to be cut short, so no part of a blob may lie beyond this.
+        let least_length = target.length.load(Relaxed).max(target.written.load(Relaxed));
+        Ok(Some(Part::in_folder(target.object, least_length)))
     }
 }
 
