@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | checkpoints are found, without writing | [`checkpoints`] |
 //! | a checkpoint is built, and committed by one rename | [`save`] |
+//! | what it inherits is checked | [`inherited`] |
 //! | one process at a time changes a file, although any may die or pause | [`change`] |
 //! | all ranks get one outcome | [`runs`] |
 //! | a flat checkpoint becomes an ordinary file | [`flat`] |
@@ -30,6 +31,7 @@ mod change;
 mod checkpoints;
 mod draft;
 mod flat;
+mod inherited;
 mod job_files;
 mod objects;
 mod ownership;

@@ -2,6 +2,7 @@
 //!
 //! 1. [`Folder::begin_save`] makes the directory, and the writers fill it.
 //! 2. [`Save::gather`] links what is inherited into it, so that it stands alone.
+//!    [`Save::check_inherited`] reads and syncs that.
 //! 3. [`Save::describe`] adds the description, and makes all of it durable.
 //! 4. [`Save::rename`] takes the file's turn, checks the base, and gives the directory its number.
 //! 5. [`Save::finish`] makes that durable, lets old checkpoints expire, and records the outcome.
@@ -22,6 +23,7 @@ use sheaf_net::{InjectedBug, Step};
 
 use super::Folder;
 use super::change::{Change, prepared_tickets};
+use super::inherited::Inherited;
 use super::objects::{dirs_of, for_all};
 use super::runs::{Proposal, Verdict};
 
@@ -37,6 +39,7 @@ pub struct Save {
     /// What its job has asked for.
     pub(super) options: FolderOptions,
     progress: Mutex<Progress>,
+    pub(super) inherited: Mutex<Inherited>,
 }
 
 /// What one step leaves for a later one.
@@ -64,7 +67,13 @@ impl Folder {
         options: FolderOptions,
     ) -> Result<Save, SheafError> {
         let change = self.begin_change(file, attempt).await?;
-        Ok(Save { change, base: base.map(Found::identity), options, progress: Mutex::default() })
+        Ok(Save {
+            change,
+            base: base.map(Found::identity),
+            options,
+            progress: Mutex::default(),
+            inherited: Mutex::default(),
+        })
     }
 
     /// Fails if a save of the flat `file` could not replace what is at its path. Writes nothing.
@@ -77,7 +86,13 @@ impl Folder {
         let newest =
             async || change.checkpoints.newest().await.map(|it| it.as_ref().map(Found::identity));
         let base = newest().await?;
-        let save = Save { change: change.clone(), base, options, progress: Mutex::default() };
+        let save = Save {
+            change: change.clone(),
+            base,
+            options,
+            progress: Mutex::default(),
+            inherited: Mutex::default(),
+        };
         match save.check_target().await {
             // A commit in between explains the file, and the caller has no base to lose yet.
             Err(_) if newest().await? != base => Ok(()),

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use futures::future::{join, try_join};
 use sheaf_core::folder::{Description, Format, Found, flat_image};
-use sheaf_core::image::{Manifest, Root};
+use sheaf_core::image::{Manifest, Root, Segment};
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{AttemptId, ObjectId, Outcome, SheafError, Status};
 use sheaf_net::{Step, within_from};
@@ -43,6 +43,20 @@ pub(super) async fn unless_overtaken<T>(
         return Err(conflict);
     }
     result
+}
+
+impl OpenSave {
+    /// The segments of `manifest` that neither the attempt `id` nor the draft that it commits has written.
+    fn inherited_of(&self, id: AttemptId, manifest: &Manifest) -> Vec<Arc<Segment>> {
+        let is_inherited = |object: ObjectId| match &self.base {
+            Some(Found { description: Ok(base), .. }) => base.objects.contains_key(&object),
+            Some(_) => object.attempt != id,
+            None => false,
+        };
+        let mut segments = Vec::from_iter(manifest.segments().into_values());
+        segments.retain(|segment| segment.parts.iter().any(|part| is_inherited(part.object)));
+        segments
+    }
 }
 
 impl InFolder {
@@ -139,9 +153,12 @@ impl InFolder {
             objects.insert(flat_image(attempt.id), open.size);
         }
         attempt.context.host.step(Step::Sealed).await;
-        attempt
-            .retrying(|| unless_overtaken(Some(&save), save.gather(&objects, &open.source)))
-            .await?;
+        let inherited = open.inherited_of(attempt.id, manifest);
+        let gather = async || {
+            save.gather(&objects, &open.source).await?;
+            save.check_inherited(&inherited).await
+        };
+        attempt.retrying(|| unless_overtaken(Some(&save), gather())).await?;
         self.update(attempt.id, |open| open.objects = objects);
         Ok(root)
     }
