@@ -17,7 +17,6 @@ struct comm {
 
 struct mode {
     bool is_valid, reads, writes, create, exclusive, truncate, append, delete_on_close, sequential;
-    bool has_collective_barriers;
     uint64_t job;
 };
 

@@ -23,8 +23,6 @@ pub struct Mode {
     pub append: bool,
     pub delete_on_close: bool,
     pub sequential: bool,
-    /// Whether the ranks can publish together at a barrier, which other threads could prevent.
-    pub has_collective_barriers: bool,
     /// A random name that the processes of this job have agreed on through MPI.
     pub job: u64,
 }
@@ -52,9 +50,9 @@ impl File {
         comm.agree(Class::ARGUMENT.unless(is_same, "ranks disagree on the name or the mode"))?;
         comm.lead(|| check_no_local_namesake(&name, mode))?;
 
-        let Mode { writes, create, exclusive, truncate, has_collective_barriers, job, .. } = mode;
+        let Mode { writes, create, exclusive, truncate, job, .. } = mode;
         let flags = OpenFlags { create, exclusive, truncate };
-        let options = OpenOptions { writes, flags, has_collective_barriers, job };
+        let options = OpenOptions { writes, flags, job };
         match OpenFile::open(comm, name, options) {
             Ok(open) => Ok(Self { mode, comm, open }),
             Err(error) if exclusive && error.status == Status::Conflict => {

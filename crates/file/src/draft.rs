@@ -2,8 +2,7 @@
 //!
 //! [`sheaf_core::open_file`] has the layers that a rank sees. The top one is its [`WriteBuffer`],
 //! and the others are in [`StoredBytes`]. Publishing moves bytes to the overlay if they are few,
-//! and otherwise to the draft. Small collective writes are not published when they are made, and
-//! [`WriteOrder`] makes sure that the later of two writes still wins.
+//! and otherwise to the draft. A collective write is published before it returns.
 
 use std::sync::Arc;
 
@@ -12,7 +11,6 @@ use sheaf::drafts::{Draft, DraftTicket, FIRST_REVISION, FileName, MAX_DEPTH, Ope
 use sheaf::drafts::{Session, decode, encode};
 use sheaf::{Piece, RankMemory, Status};
 use sheaf_core::draft::Stage;
-use sheaf_core::open_file::WriteOrder;
 
 use crate::access::{Access, AccessRuns};
 use crate::buffer::WriteBuffer;
@@ -42,8 +40,6 @@ pub struct OpenOptions {
     pub writes: bool,
     /// What is to happen if the file exists, or does not.
     pub flags: OpenFlags,
-    /// Whether the ranks publish together at a barrier, which other threads could prevent.
-    pub has_collective_barriers: bool,
     /// A random name that the processes of this job have agreed on.
     pub job: u64,
 }
@@ -55,7 +51,6 @@ pub struct OpenDraft {
     owned: Option<Draft>,
     stored: StoredBytes,
     buffer: WriteBuffer,
-    order: WriteOrder,
     ahead: ReadAhead,
     /// Calls through handles that have outlasted the open fail.
     has_ended: bool,
@@ -96,7 +91,6 @@ impl OpenDraft {
             owned,
             buffer: WriteBuffer::new(stored.id()),
             stored,
-            order: WriteOrder::default(),
             ahead: ReadAhead::default(),
             has_ended: false,
         }
@@ -124,24 +118,12 @@ impl OpenDraft {
 
     /// Buffers or stores a write, which only this rank need see for now.
     fn write_alone(&mut self, runs: &dyn AccessRuns, memory: Arc<dyn RankMemory>) -> Result<()> {
-        if is_fine_grained(runs) && !self.stored.is_late() {
+        if is_fine_grained(runs) {
             self.buffer.flush(&mut self.stored)?;
             self.stored.add_alone(false)?;
             return self.stored.save(Comm::ALONE, runs, memory);
         }
         self.buffer.write(&mut self.stored, runs, &*memory)
-    }
-
-    fn write_independent(
-        &mut self,
-        runs: &dyn AccessRuns,
-        memory: Arc<dyn RankMemory>,
-    ) -> Result<()> {
-        if !self.stored.has_one_rank() && self.order.note_independent(runs.hull()) {
-            self.buffer.flush(&mut self.stored)?;
-            self.stored.become_late();
-        }
-        self.write_alone(runs, memory)
     }
 
     fn write_collective(
@@ -164,27 +146,14 @@ impl OpenDraft {
             self.publish_all(comm, PublishGoal::Stored)?;
             return self.stored.save(comm, runs, memory);
         }
-        let may_wait = !fits_overlay || self.order.has_deferred() || self.stored.has_overflowed();
-        // A write is deferred only if the ranks publish together at a barrier. Otherwise they would
-        // publish in any order, and a read after the barrier could see an older write on top.
-        if !(may_wait && Self::may_interleave(comm) && self.options.has_collective_barriers) {
-            self.publish_all(comm, PublishGoal::Visible)?;
-            comm.agree(self.write_alone(runs, memory))?;
-            return self.publish_all(comm, PublishGoal::Visible);
-        }
-        let hulls = comm.gather(WriteOrder::claim(runs.hull()));
-        let must_follow = self.stored.is_late() || self.order.is_overwritten(comm.rank, &hulls);
-        if comm.any(must_follow) {
-            self.publish_all(comm, PublishGoal::Visible)?;
-        }
-        self.order.note_deferred(comm.rank, &hulls);
-        self.stored.keep_history();
-        comm.agree(self.write_alone(runs, memory))
+        self.publish_all(comm, PublishGoal::Visible)?;
+        comm.agree(self.write_alone(runs, memory))?;
+        // Left with its rank, this write could be published after a later one, and undo that.
+        self.publish_all(comm, PublishGoal::Visible)
     }
 
     /// Publishes what all the ranks of the open have written.
     fn publish_all(&mut self, comm: Comm, goal: PublishGoal) -> Result<()> {
-        let order = std::mem::take(&mut self.order);
         // Buffered writes are newer than the rank's own segments, but the overlay lies below those
         // segments. So if the rank has any, its buffer must be appended to them instead.
         let flushed = match self.stored.has_segments() {
@@ -200,13 +169,13 @@ impl OpenDraft {
                 comm.agree(self.buffer.flush(&mut self.stored))?;
                 status.has_segments = true;
             } else {
-                self.stored.add_all(comm, status, &order, PublishGoal::Stored)?;
+                self.stored.add_all(comm, status, PublishGoal::Stored)?;
                 let taken = Arc::new(TakenWrites(self.buffer.take()));
                 self.stored.save(comm, &taken.0, taken.clone())?;
                 return self.publish_all(comm, goal);
             }
         }
-        self.stored.add_all(comm, status, &order, goal)
+        self.stored.add_all(comm, status, goal)
     }
 
     /// Publishes for all the ranks of the open, or for this one alone.
@@ -226,10 +195,6 @@ impl OpenDraft {
         self.buffer.flush(&mut self.stored)?;
         if goal != PublishGoal::Visible || self.stored.has_segments() {
             self.stored.add_alone(goal == PublishGoal::Synced)?;
-        }
-        self.order.note_published(self.stored.revision().checkpoint.number.0);
-        if self.order.has_deferred() {
-            self.stored.become_late();
         }
         Ok(())
     }
@@ -303,7 +268,7 @@ impl OpenDraft {
     }
 
     pub fn size(&mut self) -> Result<u64> {
-        Ok(self.stored.size()?.max(self.buffer.pending().end()).max(self.order.least_size()))
+        Ok(self.stored.size()?.max(self.buffer.pending().end()))
     }
 
     pub fn resize(&mut self, comm: Comm, size: u64, only_grows: bool) -> Result<()> {
@@ -320,7 +285,7 @@ impl OpenDraft {
     ) -> Result<()> {
         self.unless_ended()?;
         match comm.size {
-            1 => self.write_independent(runs, memory),
+            1 => self.write_alone(runs, memory),
             _ => self.write_collective(comm, runs, memory),
         }
     }
@@ -337,7 +302,7 @@ impl OpenDraft {
         }
         let stored = self.read_stored(comm, runs, memory.clone())?;
         let above = [self.stored.overlay(), self.buffer.pending()];
-        let size = self.stored.known_size().max(above[1].end()).max(self.order.least_size());
+        let size = self.stored.known_size().max(above[1].end());
         Ok(pending::read_over(above, size, runs, stored, &*memory))
     }
 

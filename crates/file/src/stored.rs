@@ -9,7 +9,6 @@ use sheaf::drafts::{
 use sheaf::drafts::{RunId, Segment, Session, decode, encode};
 use sheaf::{Rank, RankMemory, Status};
 use sheaf_core::draft::{DraftRecord, Stage};
-use sheaf_core::open_file::{RankHistory, WriteOrder, segments_in_order};
 
 use crate::Result;
 use crate::access::AccessRuns;
@@ -54,14 +53,7 @@ pub struct StoredBytes {
     /// revision's manifest or indexes are too large for a rank to read it by itself.
     reader: Option<Option<DirectReader>>,
     overlay: CountedOverlay,
-    has_overflowed: bool,
     appender: Appender,
-    /// Set if the rank is [late](WriteOrder): how many of the appender's segments were written
-    /// before it became late.
-    early_count: Option<usize>,
-    /// This rank's history, from the first deferred write until all ranks next publish
-    /// together.
-    history: Option<RankHistory>,
     /// One for each communicator that has saved or loaded.
     teams: Vec<Team>,
 }
@@ -79,9 +71,6 @@ impl StoredBytes {
             is_stale: false,
             reader: None,
             overlay: CountedOverlay::default(),
-            has_overflowed: false,
-            early_count: None,
-            history: None,
             teams: Vec::new(),
         }
     }
@@ -95,21 +84,12 @@ impl StoredBytes {
         comm.size == self.ranks
     }
 
-    pub fn has_one_rank(&self) -> bool {
-        self.ranks == 1
-    }
-
     pub fn revision(&self) -> &Revision {
         &self.revision
     }
 
     pub fn overlay(&self) -> &Pending {
         self.overlay.writes()
-    }
-
-    /// Whether the overlay has ever grown so large that it had to be added to the draft.
-    pub fn has_overflowed(&self) -> bool {
-        self.has_overflowed
     }
 
     pub fn mark_stale(&mut self) {
@@ -174,9 +154,6 @@ impl StoredBytes {
             self.overlay.update(|overlay| overlay.grow(size));
             return Ok(());
         }
-        if let Some(history) = &mut self.history {
-            history.has_resized = true;
-        }
         self.adopt_from(comm, |it| {
             let mut change = it.change(false)?;
             change.least_size = size;
@@ -188,31 +165,9 @@ impl StoredBytes {
 
 /// Writing.
 impl StoredBytes {
-    pub fn is_late(&self) -> bool {
-        self.early_count.is_some()
-    }
-
-    pub fn become_late(&mut self) {
-        if !self.is_late() {
-            self.appender.end_segment();
-            self.early_count = Some(self.appender.count());
-        }
-    }
-
-    /// Starts to keep a [`RankHistory`], because a collective write is being deferred.
-    pub fn keep_history(&mut self) {
-        self.history.get_or_insert_default();
-    }
-
-    fn note_revisions(&mut self, numbers: impl IntoIterator<Item = u64>) {
-        if let Some(history) = &mut self.history {
-            history.revisions.extend(numbers);
-        }
-    }
-
     /// Whether this rank has segments to publish.
     pub fn has_segments(&self) -> bool {
-        self.appender.count() > 0 || self.is_late()
+        self.appender.count() > 0
     }
 
     pub fn append(&mut self, runs: &dyn AccessRuns, memory: &dyn RankMemory) -> Result<()> {
@@ -220,26 +175,13 @@ impl StoredBytes {
         if self.appender.count() > MAX_SEGMENTS { self.add_alone(false) } else { Ok(()) }
     }
 
-    /// Waits for this rank's segments, and gives the early ones and the late ones.
-    fn finish_segments(&mut self) -> Result<[Vec<Arc<Segment>>; 2]> {
-        let mut early = self.appender.finish()?;
-        let count = self.early_count.as_mut().map_or(early.len(), std::mem::take);
-        let late = early.split_off(count);
-        Ok([early, late])
-    }
-
     /// Adds the overlay and this rank's segments to the draft.
     pub fn add_alone(&mut self, syncs: bool) -> Result<()> {
         self.appender.end_segment();
         let mut change = self.change(syncs)?;
-        let [early, late] = self.finish_segments()?;
-        change.segments = [early, late.clone()].concat();
+        change.segments = self.appender.finish()?;
         if syncs || !change.is_done_on(&self.revision) {
             self.adopt_from(Comm::ALONE, |it| it.apply(change))?;
-        }
-        let number = self.revision.checkpoint.number.0;
-        if let Some(RankHistory { added, .. }) = &mut self.history {
-            added.extend(late.into_iter().map(|segment| (number, segment)));
         }
         Ok(())
     }
@@ -278,18 +220,10 @@ impl StoredBytes {
     /// Adds every rank's `own` small writes to the overlay.
     pub fn exchange(&mut self, comm: Comm, own: &Pending, status: &mut PublishStatus) {
         status.has_full_overlay = comm.any(self.overlay.exchange(comm, own));
-        self.has_overflowed |= status.has_full_overlay;
     }
 
     /// Adds the overlay and the segments of all ranks to the draft, if `status` or `goal` needs it.
-    pub fn add_all(
-        &mut self,
-        comm: Comm,
-        status: PublishStatus,
-        order: &WriteOrder,
-        goal: PublishGoal,
-    ) -> Result<()> {
-        let history = order.complete(self.history.take().unwrap_or_default());
+    pub fn add_all(&mut self, comm: Comm, status: PublishStatus, goal: PublishGoal) -> Result<()> {
         let stores_overlay =
             self.overlay.unstored_generation().is_some() && goal != PublishGoal::Visible;
         if !(status.has_segments
@@ -301,15 +235,14 @@ impl StoredBytes {
         }
         self.appender.end_segment();
         let change = (comm.rank == 0).then(|| self.change(goal == PublishGoal::Synced));
-        let own =
-            self.finish_segments().map(|[early, late]| RankHistory { early, late, ..history });
-        self.early_count = None;
+        let own = self.appender.finish();
         let (change, own) = comm.agree(change.transpose().and_then(|change| Ok((change, own?))))?;
         let messages = comm.gather_bytes(&encode(&own), false);
         self.adopt_from(comm, |it| {
-            let decoded = |message: &Vec<u8>| decode(message).expect("a rank encoded it");
-            let ranks = messages.iter().map(decoded).collect();
-            let segments = segments_in_order(ranks, it.revision.checkpoint.number.0);
+            let decoded = |message: &Vec<u8>| -> Vec<Arc<Segment>> {
+                decode(message).expect("a rank encoded it")
+            };
+            let segments = messages.iter().flat_map(decoded).collect();
             it.apply(DraftChange { segments, ..change.unwrap_or_default() })
         })
     }
@@ -334,9 +267,6 @@ impl StoredBytes {
         loop {
             let mut excess;
             (revision, excess) = self.session.wait(self.access.revise(revision, &mut change))?;
-            if revision.checkpoint.attempt.run == self.id {
-                self.note_revisions([revision.checkpoint.number.0]);
-            }
             while excess > 0 {
                 self.with_team(Comm::ALONE, Team::compact)?;
                 revision = self.newest()?;
@@ -373,8 +303,6 @@ impl StoredBytes {
             });
         self.session.release_memory();
         let result = work(&mut self.teams[index]);
-        let made = std::mem::take(&mut self.teams[index].revisions);
-        self.note_revisions(made);
         self.teams[index].rest();
         result
     }

@@ -52,21 +52,11 @@ pub struct Team {
     /// Whether this is the team's lowest rank on its node, which takes the node's permit. It is
     /// found when a permit is first needed.
     is_first_on_node: Option<bool>,
-    /// The numbers of the revisions that its saves have made, until the caller takes them.
-    pub revisions: Vec<u64>,
 }
 
 impl Team {
     pub fn new(session: &'static Session, comm: Comm, access: DraftAccess, draft: RunId) -> Self {
-        Self {
-            session,
-            comm,
-            access,
-            draft,
-            member: None,
-            is_first_on_node: None,
-            revisions: Vec::new(),
-        }
+        Self { session, comm, access, draft, member: None, is_first_on_node: None }
     }
 
     /// Call this after each save or load. It bounds the jobs that the process stays in.
@@ -265,7 +255,7 @@ impl Team {
                 session.write(self.member()?, (draft, number, size), batch, memory.clone());
             match self.report_once(outcome) {
                 Err(conflict) if conflict.status == Status::Conflict => {}
-                result => return result.map(|_| self.revisions.push(number)),
+                result => return result.map(drop),
             }
         }
     }

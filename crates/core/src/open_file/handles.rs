@@ -112,7 +112,7 @@ impl Handles {
     /// Notes that the close of `id` has committed.
     pub fn note_commit(&mut self, id: HandleId) {
         // A rank that commits alone leaves the other handles' writes to their own closes. Only all
-        // ranks together can put those in their final order.
+        // ranks together can publish all of those.
         let is_whole = self.is_whole(id);
         for handle in self.open.iter_mut().filter(|handle| is_whole || handle.id == id) {
             handle.has_uncommitted = false;

@@ -12,20 +12,17 @@
 //! *Publishing* moves bytes down until others see them. Invariants:
 //!
 //! - A rank reads what it has written itself, however much of that is published.
-//! - Once all ranks have published together, they see the same bytes. A collective write then lies
-//!   over every write before it and under every write after it: see [`WriteOrder`].
+//! - Once all ranks have published together, they see the same bytes.
+//! - All ranks publish before a collective write, and again before it returns. So it lies over every
+//!   write before it, and under every write after it.
 //! - A close that succeeds has committed all that was written through its handle: see [`Handles`].
 
 mod handles;
-mod history;
-mod order;
 mod overlay;
 mod pending;
 #[cfg(test)]
 mod tests;
 
 pub use self::handles::{CloseVote, HandleId, Handles};
-pub use self::history::{RankHistory, segments_in_order};
-pub use self::order::WriteOrder;
 pub use self::overlay::Overlay;
 pub use self::pending::{ByteBuffer, PendingWrites, RUN_BYTES};

@@ -26,28 +26,24 @@ fn paint(image: &mut [u8], writes: &Writes) {
 struct Rank {
     buffer: PendingWrites<Vec<u8>>,
     overlay: Overlay<Vec<u8>>,
-    order: WriteOrder,
-    /// Its unpublished segments are in here too.
-    history: RankHistory<Writes>,
-    is_late: bool,
+    /// Those that it has yet to publish.
+    segments: Vec<Writes>,
 }
 
 impl Rank {
     fn flush(&mut self) {
         let segment = listed(&std::mem::take(&mut self.buffer));
-        let segments = if self.is_late { &mut self.history.late } else { &mut self.history.early };
-        segments.extend((!segment.is_empty()).then_some(segment));
+        self.segments.extend((!segment.is_empty()).then_some(segment));
     }
 
     fn has_segments(&self) -> bool {
-        self.is_late || !self.history.early.is_empty()
+        !self.segments.is_empty()
     }
 }
 
 struct Open {
     ranks: [Rank; RANKS],
     draft: Vec<u8>,
-    revision: u64,
     stored_generation: u64,
     expected: Vec<u8>,
     stamp: u8,
@@ -60,7 +56,6 @@ impl Open {
         Self {
             ranks: Default::default(),
             draft: vec![0; SIZE as usize],
-            revision: 1,
             stored_generation: 0,
             expected: vec![0; SIZE as usize],
             stamp: 0,
@@ -86,19 +81,12 @@ impl Open {
         }
         overlay.note_stored(self.stored_generation);
         segments.iter().for_each(|segment| paint(&mut self.draft, segment));
-        self.revision += 1;
     }
 
     fn publish_alone(&mut self, index: usize) {
         self.ranks[index].flush();
-        let early = std::mem::take(&mut self.ranks[index].history.early);
-        let late = std::mem::take(&mut self.ranks[index].history.late);
-        self.revise(index, &[early, late.clone()].concat());
-        let rank = &mut self.ranks[index];
-        rank.history.revisions.push(self.revision);
-        rank.history.added.extend(late.into_iter().map(|segment| (self.revision, segment)));
-        rank.order.note_published(self.revision);
-        rank.is_late |= rank.order.has_deferred();
+        let segments = std::mem::take(&mut self.ranks[index].segments);
+        self.revise(index, &segments);
     }
 
     fn publish_all(&mut self, fits_overlay: bool) {
@@ -111,15 +99,13 @@ impl Open {
         let take = |rank: &mut Rank| listed(&std::mem::take(&mut rank.buffer));
         let small: Writes = self.ranks.iter_mut().flat_map(take).collect();
         let has_segments = self.ranks.iter().any(Rank::has_segments);
-        let mut histories = Vec::new();
+        let mut segments = Vec::new();
         for rank in &mut self.ranks {
             rank.overlay.add(small.clone());
-            let order = std::mem::take(&mut rank.order);
-            histories.push(order.complete(std::mem::take(&mut rank.history)));
-            rank.is_late = false;
+            segments.append(&mut rank.segments);
         }
         if has_segments {
-            self.revise(0, &segments_in_order(histories, self.revision));
+            self.revise(0, &segments);
         }
         self.turn = None;
         for rank in &mut self.ranks {
@@ -132,16 +118,11 @@ impl Open {
     }
 
     fn write_together(&mut self, parts: [ByteRange; RANKS]) {
-        let claims = parts.map(WriteOrder::claim);
-        let must_follow =
-            |(index, rank): (u32, &Rank)| rank.is_late || rank.order.is_overwritten(index, &claims);
-        if (0..).zip(&self.ranks).any(must_follow) {
-            self.publish_all(self.stamp.is_multiple_of(2));
-        }
+        self.publish_all(self.stamp.is_multiple_of(2));
         for (rank, part) in parts.into_iter().enumerate() {
-            self.ranks[rank].order.note_deferred(rank as u32, &claims);
             self.buffer(rank, part);
         }
+        self.publish_all(self.stamp.is_multiple_of(2));
     }
 
     fn write_alone(&mut self, index: usize, range: ByteRange) {
@@ -149,11 +130,6 @@ impl Open {
         if let Some(previous) = self.turn.replace(index).filter(|previous| *previous != index) {
             self.publish_alone(previous);
             self.publish_alone(index);
-        }
-        let rank = &mut self.ranks[index];
-        if rank.order.note_independent(range) {
-            rank.flush();
-            rank.is_late = true;
         }
         self.buffer(index, range);
     }
