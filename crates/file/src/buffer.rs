@@ -62,6 +62,7 @@ impl WriteBuffer {
             self.flush(stored)?;
             return stored.append(runs, memory);
         }
+        self.pending.make_room_for(length)?;
         for (piece, address) in runs.spans() {
             if !self.pending.has_room(piece.length, self.capacity) {
                 self.make_room(stored)?;

@@ -163,7 +163,7 @@ impl OpenDraft {
         let mut status = self.stored.status(comm, flushed, !self.buffer.is_empty())?;
         if status.has_buffered {
             let total = comm.sum(self.buffer.pending().cost());
-            if total <= overlay::MOST_AT_ONCE {
+            if total <= overlay::MOST_AT_ONCE && self.stored.has_room_in_overlay(comm, total) {
                 self.stored.exchange(comm, &self.buffer.take(), &mut status);
             } else if Self::may_interleave(comm) {
                 comm.agree(self.buffer.flush(&mut self.stored))?;
@@ -216,7 +216,7 @@ impl OpenDraft {
         runs: &dyn Access,
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
-        let ready = self.stored.prepare_read(runs).and_then(|()| self.needs_load(comm, runs));
+        let ready = self.stored.refresh().and_then(|()| self.needs_load(comm, runs));
         if !comm.any(comm.agree(ready)?) {
             return comm.agree(self.stored.read_directly(runs, &*memory));
         }
@@ -290,6 +290,18 @@ impl OpenDraft {
         }
     }
 
+    /// Publishes the writes that a read of `runs` must see, and would not find where they are.
+    pub fn publish_for_read(&mut self, comm: Comm, runs: &dyn Access) -> Result<()> {
+        if self.has_ended {
+            return Ok(());
+        }
+        if comm.size > 1 {
+            return self.publish(comm);
+        }
+        if self.stored.has_segments_in(runs) { self.stored.add_alone(false) } else { Ok(()) }
+    }
+
+    /// It moves no write, so its errors lose none. [`Self::publish_for_read`] must come first.
     pub fn read(
         &mut self,
         comm: Comm,
@@ -297,9 +309,6 @@ impl OpenDraft {
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
         self.unless_ended()?;
-        if comm.size > 1 && self.options.writes {
-            self.publish_to(comm, PublishGoal::Visible)?;
-        }
         let stored = self.read_stored(comm, runs, memory.clone())?;
         let above = [self.stored.overlay(), self.buffer.pending()];
         let size = self.stored.known_size().max(above[1].end());

@@ -11,7 +11,7 @@ mod window;
 
 use std::ops::Range;
 
-use sheaf::RankMemory;
+use sheaf::{RankMemory, SheafError};
 use sheaf_core::open_file::ByteBuffer;
 
 pub use self::window::ExchangeFile;
@@ -82,6 +82,8 @@ impl<'a, T: ExchangeFile> Exchange<'a, T> {
         memory: &'a dyn RankMemory,
         writes: bool,
     ) -> Result<()> {
+        // No rank can leave once the rounds have begun, so each gets its memory now.
+        let message = || comm.agree(MappedBuffer::with_room_for(WINDOW).map_err(SheafError::from));
         let mut exchange = Self {
             comm,
             file,
@@ -89,11 +91,11 @@ impl<'a, T: ExchangeFile> Exchange<'a, T> {
             memory,
             writes,
             rest: domains(comm, access),
-            window: ExchangeWindow::new(),
+            window: comm.agree(ExchangeWindow::new())?,
             own_list: Vec::new(),
-            own_bytes: MappedBuffer::default(),
+            own_bytes: message()?,
             other_list: Vec::new(),
-            other_bytes: MappedBuffer::default(),
+            other_bytes: message()?,
             outcome: Ok(()),
         };
         while exchange.round() {}

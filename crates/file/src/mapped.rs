@@ -2,6 +2,7 @@
 //! the process would then hold more than its [`budget`](crate::budget).
 
 use memmap2::{Advice, MmapMut};
+use sheaf_core::memory::NoMemory;
 use sheaf_core::open_file::ByteBuffer;
 
 /// Like a `Vec<u8>`. Only the pages that have been written to take memory.
@@ -11,15 +12,28 @@ pub struct MappedBuffer {
     length: usize,
 }
 
+impl MappedBuffer {
+    /// An empty buffer that can be resized to `length` bytes.
+    pub fn with_room_for(length: u64) -> Result<Self, NoMemory> {
+        let mut buffer = Self::default();
+        buffer.make_room_for(length as usize)?;
+        Ok(buffer)
+    }
+}
+
 impl ByteBuffer for MappedBuffer {
-    fn resize(&mut self, length: usize) {
+    fn make_room_for(&mut self, length: usize) -> Result<(), NoMemory> {
         if length > self.pages.as_ref().map_or(0, |pages| pages.len()) {
             let room = length.next_power_of_two().max(crate::budget::BUDGET as usize);
-            let mut pages = MmapMut::map_anon(room).expect("there is memory for a buffer");
+            let mut pages = MmapMut::map_anon(room).map_err(|_| NoMemory { bytes: room })?;
             pages.advise(Advice::NoHugePage).ok();
             pages[..self.length].copy_from_slice(self);
             self.pages = Some(pages);
         }
+        Ok(())
+    }
+
+    fn resize(&mut self, length: usize) {
         self.length = length;
     }
 }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use sheaf::drafts::{decode, encode};
 use sheaf_core::open_file::{Overlay, RUN_BYTES};
 
+use crate::Result;
 use crate::access::AccessRuns;
 use crate::mapped::MappedBuffer;
 use crate::pending::Pending;
@@ -32,6 +33,11 @@ pub fn cost_of(runs: &dyn AccessRuns) -> u64 {
 pub struct CountedOverlay(Overlay<MappedBuffer>);
 
 impl CountedOverlay {
+    /// Gets the memory for writes of `length` more bytes.
+    pub fn make_room_for(&mut self, length: u64) -> Result<()> {
+        Ok(self.0.make_room_for(length)?)
+    }
+
     /// Adds every rank's `own` writes. Says whether this process now has too much in overlays.
     pub fn exchange(&mut self, comm: Comm, own: &Pending) -> bool {
         let copy = |(offset, bytes)| (offset, Bytes::copy_from_slice(bytes));

@@ -82,8 +82,9 @@ impl ReadAhead {
 }
 
 fn fetch(stored: &mut StoredBytes, piece: Piece) -> Result<MappedBuffer> {
-    let block = Arc::new(DestinationBytes(Mutex::new(MappedBuffer::default())));
-    block.0.lock().resize(piece.length as usize);
+    let mut room = MappedBuffer::with_room_for(piece.length)?;
+    room.resize(piece.length as usize);
+    let block = Arc::new(DestinationBytes(Mutex::new(room)));
     let length = stored.load(Comm::ALONE, &(piece, 0), block.clone())?;
     let mut bytes = std::mem::take(&mut *block.0.lock());
     bytes.resize(length as usize);

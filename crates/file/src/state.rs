@@ -1,6 +1,7 @@
 //! What a process knows of one open of a file. All its handles on that open share it.
 //!
-//! Once a write has been lost, nothing more is committed through the open.
+//! Once a write has been lost, nothing more is committed through the open. Whatever stores or
+//! publishes writes takes their only copy, so it goes through [`FileState::move_writes`].
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -58,6 +59,8 @@ pub struct FileState {
     /// Whether the draft's other members have been told that the program is ending.
     has_announced_end: bool,
     loss: Option<SheafError>,
+    /// Set while writes are being moved. It stays set if a panic ends that.
+    is_half_way: bool,
 }
 
 impl FileState {
@@ -87,6 +90,7 @@ impl FileState {
                 earlier,
                 has_announced_end: false,
                 loss: None,
+                is_half_way: false,
             })
         });
         state.lock().open_account();
@@ -99,7 +103,16 @@ impl FileState {
 
     /// Fails if any write has been lost.
     fn check(&self) -> Result<()> {
-        self.loss.clone().map_or(Ok(()), Err)
+        let interrupted = || Status::Unavailable.because("a call has stopped half way");
+        self.loss.clone().or_else(|| self.is_half_way.then(interrupted)).map_or(Ok(()), Err)
+    }
+
+    /// Does `work`, which may drop writes if it fails or panics. Nothing more is committed then.
+    fn move_writes(&mut self, work: impl FnOnce(&mut OpenDraft) -> Result<()>) -> Result<()> {
+        let was_half_way = std::mem::replace(&mut self.is_half_way, true);
+        let moved = work(&mut self.draft);
+        self.is_half_way = was_half_way;
+        self.note_loss(moved)
     }
 
     /// If `result` is an error, nothing more can be committed.
@@ -144,15 +157,13 @@ impl FileState {
     /// Lets other processes see what the ranks of `comm` have written, and lets those ranks see
     /// what others have published. Without this call a read may be stale.
     pub fn publish(&mut self, comm: Comm) -> Result<()> {
-        let published = self.draft.publish(comm);
-        self.note_loss(published)
+        self.move_writes(|draft| draft.publish(comm))
     }
 
     /// Puts this process's writes in the draft. An error is kept for the next call on the file.
     pub(crate) fn store_alone(&mut self) -> AwaitsSync {
         if !self.draft.has_ended() {
-            let stored = self.draft.store_all(Comm::ALONE);
-            self.note_loss(stored).ok();
+            self.move_writes(|draft| draft.store_all(Comm::ALONE)).ok();
         }
         if std::mem::take(&mut self.is_unsynced) {
             // A new flag, since the opens that have the old one may not have seen these changes.
@@ -181,7 +192,9 @@ impl FileState {
             return;
         }
         self.has_announced_end = true;
-        let is_unfinished = self.handles.has_uncommitted() && self.has_unsynced();
+        // An open that has lost a write cannot commit, so the others must not commit its rest.
+        let is_incomplete = self.has_unsynced() || self.check().is_err();
+        let is_unfinished = self.handles.has_uncommitted() && is_incomplete;
         let stage = if comm.any(is_unfinished) { Stage::Unfinished } else { Stage::Finished };
         if let Err(why) = self.draft.note_stage(comm, stage) {
             // Otherwise the other opens would wait for this one for ever.
@@ -205,8 +218,7 @@ impl FileState {
     /// As [`Self::publish`], for all the job's opens. Fails if any rank has ever lost a write.
     pub fn sync(&mut self, comm: Comm) -> Result<()> {
         comm.agree(self.check())?;
-        let synced = self.draft.sync(comm);
-        self.note_loss(synced).inspect(|()| self.note_synced())
+        self.move_writes(|draft| draft.sync(comm)).inspect(|()| self.note_synced())
     }
 
     /// The size of the file, as far as this process can see.
@@ -234,8 +246,7 @@ impl FileState {
         only_grows: bool,
     ) -> Result<()> {
         self.note_change(handle);
-        let resized = self.draft.resize(comm, size, only_grows);
-        self.note_loss(resized)
+        self.move_writes(|draft| draft.resize(comm, size, only_grows))
     }
 
     /// Reads up to the end of the file, or writes, and says how many bytes that was. Fails on all
@@ -250,14 +261,14 @@ impl FileState {
     ) -> Result<u64, E> {
         let access = comm.agree(self.check().map_err(E::from).and(access))?;
         if !writes {
+            self.move_writes(|draft| draft.publish_for_read(comm, &access))?;
             return Ok(self.draft.read(comm, &access, memory)?);
         }
         if access.length() > 0 {
             self.note_change(handle);
             self.declared += access.length();
         }
-        let written = self.draft.write(comm, &access, memory);
-        self.note_loss(written)?;
+        self.move_writes(|draft| draft.write(comm, &access, memory))?;
         Ok(access.length())
     }
 
@@ -302,7 +313,7 @@ impl FileState {
                 false => Ok(()),
             })?;
         }
-        self.draft.store_all(comm)
+        self.move_writes(|draft| draft.store_all(comm))
     }
 
     /// Ends the open at the close of its last whole `handle`. All ranks have the same `commits`,
@@ -358,9 +369,8 @@ impl Drop for FileState {
 impl BudgetUser for Mutex<FileState> {
     fn give_back(&self) {
         if let Some(mut state) = self.try_lock() {
-            let shrunk = state.draft.shrink();
             // The next call on the file reports the error.
-            state.note_loss(shrunk).ok();
+            state.move_writes(OpenDraft::shrink).ok();
         }
     }
 }

@@ -128,7 +128,8 @@ impl StoredBytes {
         self.session.wait(self.access.note_stage(stage))
     }
 
-    fn refresh(&mut self) -> Result<()> {
+    /// Moves on to the newest revision, if this rank must.
+    pub fn refresh(&mut self) -> Result<()> {
         if self.is_stale { self.adopt_from(Comm::ALONE, Self::newest) } else { Ok(()) }
     }
 
@@ -168,6 +169,11 @@ impl StoredBytes {
     /// Whether this rank has segments to publish.
     pub fn has_segments(&self) -> bool {
         self.appender.count() > 0
+    }
+
+    /// Whether those segments may have any byte of `runs`.
+    pub fn has_segments_in(&self, runs: &dyn AccessRuns) -> bool {
+        self.appender.hull().is_some_and(|own| own.intersect(runs.hull()).is_some())
     }
 
     pub fn append(&mut self, runs: &dyn AccessRuns, memory: &dyn RankMemory) -> Result<()> {
@@ -215,6 +221,11 @@ impl StoredBytes {
             has_segments: has_segments > 0,
             has_full_overlay: false,
         })
+    }
+
+    /// Whether every rank has the memory to add `length` bytes to its overlay.
+    pub fn has_room_in_overlay(&mut self, comm: Comm, length: u64) -> bool {
+        !comm.any(self.overlay.make_room_for(length).is_err())
     }
 
     /// Adds every rank's `own` small writes to the overlay.
@@ -314,14 +325,6 @@ impl StoredBytes {
 
 /// Reading from the revision. The caller puts the overlay on top.
 impl StoredBytes {
-    /// Makes sure that the revision has all of `runs` that this rank has stored.
-    pub fn prepare_read(&mut self, runs: &dyn AccessRuns) -> Result<()> {
-        if self.appender.hull().is_some_and(|own| own.intersect(runs.hull()).is_some()) {
-            self.add_alone(false)?;
-        }
-        self.refresh()
-    }
-
     pub fn can_read_directly(&mut self) -> Result<bool> {
         self.with_reader(|reader| Ok(reader.is_some()))
     }

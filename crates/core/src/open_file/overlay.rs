@@ -10,6 +10,7 @@
 
 use super::pending::{ByteBuffer, PendingWrites};
 use crate::Piece;
+use crate::memory::NoMemory;
 
 /// One rank's copy of the overlay.
 #[derive(Default)]
@@ -36,7 +37,13 @@ impl<B: ByteBuffer> Overlay<B> {
         self.is_unstored.then_some(self.generation)
     }
 
-    /// Adds `writes`, each an offset and its bytes. All ranks must add the same, in the same order.
+    /// Gets the memory for writes of `length` more bytes.
+    pub fn make_room_for(&mut self, length: u64) -> Result<(), NoMemory> {
+        self.writes.make_room_for(length)
+    }
+
+    /// Adds `writes`, each an offset and its bytes. All ranks must add the same, in the same order,
+    /// so all must first have [made room](Self::make_room_for).
     pub fn add(&mut self, writes: impl IntoIterator<Item = (u64, impl AsRef<[u8]>)>) {
         for (offset, bytes) in writes {
             let piece = Piece { offset, length: bytes.as_ref().len() as u64 };

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::ops::DerefMut;
 
+use crate::memory::NoMemory;
 use crate::{ByteRange, Piece};
 
 /// The most runs that are kept, which bounds the map as the capacity bounds the bytes.
@@ -15,11 +16,19 @@ pub const RUN_BYTES: u64 = 16;
 
 /// Memory that can grow. The caller chooses where it comes from.
 pub trait ByteBuffer: Default + DerefMut<Target = [u8]> {
-    /// Makes it `length` bytes long. The caller fills in those that are new.
+    /// Gets the memory for `length` bytes in all, and changes none.
+    fn make_room_for(&mut self, length: usize) -> Result<(), NoMemory>;
+
+    /// Makes it `length` bytes long. The caller has made room, and fills in those that are new.
     fn resize(&mut self, length: usize);
 }
 
 impl ByteBuffer for Vec<u8> {
+    fn make_room_for(&mut self, length: usize) -> Result<(), NoMemory> {
+        let bytes = length.saturating_sub(self.len());
+        self.try_reserve(bytes).map_err(|_| NoMemory { bytes })
+    }
+
     fn resize(&mut self, length: usize) {
         Vec::resize(self, length, 0);
     }
@@ -68,7 +77,13 @@ impl<B: ByteBuffer> PendingWrites<B> {
         self.runs.clear();
     }
 
+    /// Gets the memory for writes of `length` more bytes.
+    pub fn make_room_for(&mut self, length: u64) -> Result<(), NoMemory> {
+        self.bytes.make_room_for(self.bytes.len() + length as usize)
+    }
+
     /// Records a write of a piece that is not empty, and returns the slice to fill with its bytes.
+    /// The caller has [made room](Self::make_room_for).
     pub fn add(&mut self, Piece { offset, length }: Piece) -> &mut [u8] {
         let end = offset + length;
         let position = self.bytes.len() as u64;

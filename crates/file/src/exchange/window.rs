@@ -75,10 +75,10 @@ pub struct ExchangeWindow {
 }
 
 impl ExchangeWindow {
-    pub fn new() -> Self {
-        let mut bytes = MappedBuffer::default();
+    pub fn new() -> Result<Self> {
+        let mut bytes = MappedBuffer::with_room_for(WINDOW)?;
         bytes.resize(WINDOW as usize);
-        Self { bytes, given: vec![0; WINDOW as usize / 64] }
+        Ok(Self { bytes, given: vec![0; WINDOW as usize / 64] })
     }
 
     pub fn put(&mut self, list: &[Strided], packed: &[u8]) {
