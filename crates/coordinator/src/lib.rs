@@ -39,8 +39,8 @@ mod testing;
 mod tree;
 
 pub use client::{
-    Draft, DraftAccess, DraftChange, DraftTicket, OpenCheckpoint, RecoveryReport, StoreClient,
-    VerifyReport,
+    Departure, Draft, DraftAccess, DraftChange, DraftTicket, OpenCheckpoint, RecoveryReport,
+    StoreClient, VerifyReport,
 };
 pub use context::Context;
 pub use coordinator::Coordinator;

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use sheaf::drafts::{Departure, Session, decode, encode};
 use sheaf::drafts::{Draft, DraftTicket, FIRST_REVISION, FileName, MAX_DEPTH, OpenFlags, RunId};
-use sheaf::drafts::{Session, decode, encode};
 use sheaf::{Piece, RankMemory, Status};
 use sheaf_core::draft::Stage;
 
@@ -66,6 +66,8 @@ impl OpenDraft {
     /// A draft that is joined keeps its bytes: the caller must truncate it.
     pub fn open(comm: Comm, name: &FileName, options: OpenOptions) -> Result<Self> {
         let session = comm.agree(session())?;
+        // Otherwise this open could join the draft of one that has failed, and commit its half.
+        comm.agree(session.finish_departures(name))?;
         let mut owned = None;
         let ticket = comm.lead_with_bytes(|| {
             let job = Session::job_draft(options.job, name, options.writes);
@@ -324,6 +326,7 @@ impl OpenDraft {
             return self.publish_to(comm, PublishGoal::Synced);
         }
         self.ahead = ReadAhead::default();
+        self.finish_departures(comm)?;
         self.stored.follow(comm, &self.name, self.options.job)
     }
 
@@ -351,6 +354,11 @@ impl OpenDraft {
         self.publish_to(comm, PublishGoal::Stored)
     }
 
+    /// Collective. Ends the drafts of this file that failed opens of these ranks could not end.
+    pub fn finish_departures(&self, comm: Comm) -> Result<()> {
+        comm.agree(self.stored.session.finish_departures(&self.name))
+    }
+
     /// Collective. Fails if the draft has ended, or its file has been changed by anything else.
     pub fn check_current(&self, comm: Comm) -> Result<()> {
         comm.lead(|| self.stored.current(&self.name).map(drop))
@@ -374,14 +382,18 @@ impl OpenDraft {
     /// Commits the draft, and ends the open. All its ranks have just [stored](Self::store_all) their
     /// writes, which had `declared` bytes.
     pub fn commit_and_end(&mut self, comm: Comm, declared: u64) -> Result<()> {
-        let session = self.stored.session;
-        comm.agree(self.take_owned().map_or(Ok(()), |draft| commit(session, draft, declared)))
+        let committed = self.take_owned().map_or(Ok(()), |draft| self.commit(draft, declared));
+        comm.agree(committed).inspect_err(|_| self.share_failure(comm))
     }
 
     /// As [`Self::commit_and_end`], for the ranks of `comm`, but the open goes on. A member leaves
     /// the draft when it commits, so a second member is made for that.
     pub fn commit_and_stay(&mut self, comm: Comm, declared: u64) -> Result<()> {
-        comm.lead(|| commit(self.stored.session, self.join_again()?.0, declared))
+        let committed = comm.lead(|| {
+            let (second, _) = self.join_again()?;
+            self.commit(second, declared)
+        });
+        committed.inspect_err(|_| self.share_failure(comm))
     }
 
     /// Another open of the same draft, by this process alone.
@@ -414,7 +426,7 @@ impl OpenDraft {
         match is_same {
             Ok(()) => Ok((draft, ticket)),
             Err(error) => {
-                leave(session, draft, false);
+                self.leave(draft, false);
                 Err(error)
             }
         }
@@ -424,13 +436,27 @@ impl OpenDraft {
     pub fn end(&mut self, comm: Comm, spoils: bool) {
         let session = self.stored.session;
         match self.take_owned() {
-            Some(draft) if self.options.writes => leave(session, draft, spoils),
+            Some(draft) if self.options.writes => self.leave(draft, spoils),
             // No other open shares a snapshot's draft, so nothing need wait for its end.
             Some(draft) => session.after_close(draft.discard()),
             None => {}
         }
         // Otherwise another rank's next open might find the draft still in use, and outdated.
         comm.barrier();
+        if spoils && self.options.writes {
+            self.share_failure(comm);
+        }
+    }
+
+    /// Collective, for an open that has failed. If the store may not know of that, every rank
+    /// remembers it, since any of them may be the next to open the file.
+    fn share_failure(&self, comm: Comm) {
+        let session = self.stored.session;
+        if comm.any(session.has_departures(&self.name)) {
+            let draft = self.stored.revision().draft;
+            let departure = Departure { owner: self.id(), draft, discards: true };
+            session.remember_departure(&self.name, departure);
+        }
     }
 
     fn take_owned(&mut self) -> Option<Draft> {
@@ -438,17 +464,26 @@ impl OpenDraft {
         self.stored.session.release_memory();
         self.owned.take()
     }
-}
 
-fn commit(session: &Session, mut draft: Draft, declared: u64) -> Result<()> {
-    let outcome = session.wait(draft.commit_and_leave(declared));
-    session.after_close(draft.clear_up());
-    outcome
-}
+    fn commit(&self, mut draft: Draft, declared: u64) -> Result<()> {
+        let outcome = self.stored.session.wait(draft.commit_and_leave(declared));
+        self.after_leaving(draft);
+        outcome
+    }
 
-fn leave(session: &Session, draft: Draft, spoils: bool) {
-    session.wait(draft.leave(spoils));
-    session.after_close(draft.clear_up());
+    fn leave(&self, mut draft: Draft, spoils: bool) {
+        self.stored.session.wait(draft.leave(spoils));
+        self.after_leaving(draft);
+    }
+
+    fn after_leaving(&self, draft: Draft) {
+        let session = self.stored.session;
+        if let Some(departure) = draft.unconfirmed_departure() {
+            session.remember_departure(&self.name, departure);
+            session.keep_departing(departure);
+        }
+        session.after_close(draft.clear_up());
+    }
 }
 
 impl ExchangeFile for OpenDraft {

@@ -305,6 +305,8 @@ impl FileState {
     /// Puts all that the ranks of `comm` have written in the draft, if it may be committed.
     fn store_for_commit(&mut self, comm: Comm, how: Closing) -> Result<()> {
         comm.agree(self.check())?;
+        // This open may share its draft with one that has failed.
+        self.draft.finish_departures(comm)?;
         if how == Closing::IfSynced {
             let unsynced = || Status::Unavailable.because("some writes were not synced");
             comm.agree(if self.has_unsynced() { Err(unsynced()) } else { Ok(()) })?;

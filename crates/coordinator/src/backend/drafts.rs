@@ -77,9 +77,15 @@ pub trait Drafts: Send + Sync {
         draft: RunId,
     ) -> Result<(), SheafError>;
 
-    /// Takes `owner` out of a draft, as far as that is possible now. If it `discards` the draft, the
-    /// other members lose it too.
-    async fn leave_draft(&self, context: &Context, owner: RunId, draft: RunId, discards: bool);
+    /// Takes `owner` out of a draft. If it `discards` the draft, the other members lose it too. Any
+    /// process may do this, and may repeat it.
+    async fn leave_draft(
+        &self,
+        context: &Context,
+        owner: RunId,
+        draft: RunId,
+        discards: bool,
+    ) -> Result<(), SheafError>;
 
     /// Whether an error of `owner` is due to the end of its draft, so that no retry can help.
     async fn has_lost_draft(&self, owner: RunId, draft: RunId) -> bool;

@@ -27,10 +27,29 @@ pub struct Draft {
     policy: Policy,
     file: FileName,
     last_epoch: Epoch,
+    unconfirmed: Option<Departure>,
     _lease: JoinHandle<Result<(), SheafError>>,
 }
 
+/// That a member leaves its draft. Until the store knows, the job's other opens take the member for
+/// one that is in use: they join its draft, commit what it has left there, and wait for it to end.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Departure {
+    /// The run that stands for the member.
+    pub owner: RunId,
+    /// Its draft.
+    pub draft: RunId,
+    /// Whether the other members lose the draft too.
+    pub discards: bool,
+}
+
 impl StoreClient {
+    /// Tells the store of a `departure`. Any process may do this, and may repeat it.
+    pub async fn depart(&self, departure: Departure) -> Result<(), SheafError> {
+        let Departure { owner, draft, discards } = departure;
+        self.context.backend.leave_draft(&self.context, owner, draft, discards).await
+    }
+
     /// Begins a draft of the next checkpoint of `file`, which no other open shares.
     pub async fn draft(&self, file: &FileName, flags: OpenFlags) -> Result<Draft, SheafError> {
         Ok(self.draft_in(None, file, flags).await?.0)
@@ -63,6 +82,7 @@ impl StoreClient {
             policy: attempt.policy,
             file: file.clone(),
             last_epoch: attempt.last_epoch,
+            unconfirmed: None,
             _lease: lease,
         };
         let ticket = DraftTicket { owner: id, parity: draft.policy.parity, revision };
@@ -99,16 +119,22 @@ impl Draft {
     }
 
     /// Ends the draft, also for its other members.
-    pub async fn discard(self) {
+    pub async fn discard(mut self) {
         self.leave(true).await;
         self.clear_up().await
     }
 
     /// Stops being a member of the draft. A member that may have left only some of its writes there
     /// `discards` the draft for the other members too.
-    pub async fn leave(&self, discards: bool) {
-        let context = &self.client.context;
-        context.backend.leave_draft(context, self.id.run, self.draft, discards).await;
+    pub async fn leave(&mut self, discards: bool) {
+        let departure = Departure { owner: self.id.run, draft: self.draft, discards };
+        self.unconfirmed = self.client.depart(departure).await.err().map(|_| departure);
+    }
+
+    /// The open's departure, if it has left and the store may not know. The caller must then
+    /// [repeat](StoreClient::depart) that before its job uses the file again.
+    pub fn unconfirmed_departure(&self) -> Option<Departure> {
+        self.unconfirmed
     }
 
     /// Ends the attempt of an open that has left, and frees what it no longer needs. If the store

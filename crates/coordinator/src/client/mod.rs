@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::Arc;
 
-pub use draft::Draft;
+pub use draft::{Departure, Draft};
 pub use draft_access::{DraftAccess, DraftChange, DraftTicket};
 use futures::FutureExt;
 pub use open_checkpoint::OpenCheckpoint;

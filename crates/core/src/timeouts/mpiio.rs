@@ -14,6 +14,10 @@ pub const HUB_GRACE: Duration = Duration::from_millis(50);
 /// usual skew between ranks, and running out of it costs only speed.
 pub const NONBLOCKING_START: Duration = Duration::from_secs(10);
 
+/// The longest pause between tries to leave a draft while the store does not answer. It is short,
+/// because the job's other processes may commit that draft as soon as the store is back.
+pub const DEPARTURE_RETRY: Duration = Duration::from_millis(100);
+
 /// How long a process waits for another of its job to release the lock on an ordinary file of `size`
 /// bytes. The holder may be copying the file, at worst at a megabyte a second.
 pub fn path_lock(size: u64) -> Duration {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sheaf_coordinator::{Context, StoreClient};
+use sheaf_coordinator::{Context, Departure, StoreClient};
 use sheaf_core::codec::encode;
 use sheaf_core::digest::Digest;
 use sheaf_core::draft::JobDraft;
@@ -38,6 +38,8 @@ pub struct Session {
     pub(super) stream: Mutex<Option<ReadStream>>,
     /// What is still being done for files that have been closed, the oldest first.
     closing: Mutex<VecDeque<JoinHandle<()>>>,
+    /// The departures from drafts that the store may not know of, each with its file.
+    departures: Mutex<Vec<(FileName, Departure)>>,
     site: Site,
     settings: Settings,
     // Declared last, so that it is dropped last.
@@ -69,6 +71,7 @@ impl Session {
             cache,
             stream: Mutex::default(),
             closing: Mutex::default(),
+            departures: Mutex::default(),
             site,
             settings,
             runtime,
@@ -100,6 +103,47 @@ impl Session {
         let mut closing = self.closing.lock();
         let excess = closing.len().saturating_sub(most);
         closing.drain(..excess).for_each(|work| self.wait(work));
+    }
+
+    /// Notes a departure from a draft of `file` that the store may not know of.
+    pub fn remember_departure(&self, file: &FileName, departure: Departure) {
+        self.departures.lock().push((file.clone(), departure));
+    }
+
+    /// Whether any departure from `file` is still remembered.
+    pub fn has_departures(&self, file: &FileName) -> bool {
+        self.departures.lock().iter().any(|(other, _)| other == file)
+    }
+
+    /// Repeats `departure` in the background until the store has it, for the sake of the job's
+    /// processes that know nothing of it.
+    pub fn keep_departing(&'static self, departure: Departure) {
+        let host = &self.context.host;
+        let repeat = async move {
+            let mut backoff = Backoff::up_to(timeouts::DEPARTURE_RETRY);
+            while self.store.up_to_date().await.depart(departure).await.is_err() {
+                backoff.wait(host).await;
+            }
+            self.forget_departure(departure);
+        };
+        on_a_live_thread(|| host.spawn(Box::pin(repeat)));
+    }
+
+    /// Makes sure that the store knows of the departures from `file` that were remembered.
+    ///
+    /// # Errors
+    /// If it cannot be told. The job's draft may then hold a part of what a failed open wrote.
+    pub fn finish_departures(&self, file: &FileName) -> Result<(), SheafError> {
+        let remembered = self.departures.lock().clone();
+        for (_, departure) in remembered.into_iter().filter(|(other, _)| other == file) {
+            self.wait(self.store().depart(departure))?;
+            self.forget_departure(departure);
+        }
+        Ok(())
+    }
+
+    fn forget_departure(&self, departure: Departure) {
+        self.departures.lock().retain(|(_, other)| *other != departure);
     }
 
     /// The name by which the opens of `file` within one `job` find each other. The job's name must

@@ -381,7 +381,13 @@ impl Drafts for InFolder {
         self.close(owner, file, draft).await
     }
 
-    async fn leave_draft(&self, context: &Context, owner: RunId, id: RunId, discards: bool) {
+    async fn leave_draft(
+        &self,
+        context: &Context,
+        owner: RunId,
+        id: RunId,
+        discards: bool,
+    ) -> Result<(), SheafError> {
         let rule = |record: &mut File| {
             record.leave(owner, discards);
             Ok(())
@@ -390,7 +396,7 @@ impl Drafts for InFolder {
             Some(draft) => draft.update(rule).await.map(drop),
             None => Ok(()),
         };
-        retrying(context, &leave).await.ok();
+        retrying(context, &leave).await
     }
 
     /// The directory in which its ranks write has gone with it.

@@ -127,8 +127,14 @@ impl Drafts for OnServers {
         Ok(())
     }
 
-    async fn leave_draft(&self, context: &Context, owner: RunId, draft: RunId, discards: bool) {
-        context.retry_catalog(|| context.ledger.leave_draft(owner, draft, discards)).await.ok();
+    async fn leave_draft(
+        &self,
+        context: &Context,
+        owner: RunId,
+        draft: RunId,
+        discards: bool,
+    ) -> Result<(), SheafError> {
+        context.retry_catalog(|| context.ledger.leave_draft(owner, draft, discards)).await
     }
 
     /// Servers take an open's writes whatever has become of its draft.
