@@ -100,6 +100,30 @@ WATCH(pwritev, (int file, const struct iovec *parts, int count, off_t at), (file
 WATCH(pwritev64, (int file, const struct iovec *parts, int count, off64_t at),
       (file, parts, count, at), at, length_of(parts, count))
 
+/* Says whether a call that has no other result than success or failure must be made again. */
+static bool must_repeat(int descriptor, int result) {
+    if (result == 0 || !watches) return false;
+    if (errno == EINTR) return count_failures(descriptor, 0);
+    /* These are the caller's mistakes, and lose nothing. */
+    if (errno != EINVAL && errno != EBADF) count_failures(descriptor, 1);
+    return false;
+}
+
+/* After a failed sync the kernel calls the lost pages clean, so no later sync would tell of them. */
+#define WATCH_CHANGE(function, parameters, arguments)                                              \
+    int watched_##function parameters __asm__(#function);                                          \
+    int watched_##function parameters {                                                            \
+        int result;                                                                                \
+        do result = NEXT(function) arguments;                                                      \
+        while (must_repeat(file, result));                                                         \
+        return result;                                                                             \
+    }
+
+WATCH_CHANGE(fsync, (int file), (file))
+WATCH_CHANGE(fdatasync, (int file), (file))
+WATCH_CHANGE(ftruncate, (int file, off_t size), (file, size))
+WATCH_CHANGE(ftruncate64, (int file, off64_t size), (file, size))
+
 /* A caller that gets an error from aio_error need never call aio_return. So the first is watched.
  * glibc marks the operations of its 64-bit functions with a high bit. */
 #define WATCH_AIO(function, Block)                                                                 \

@@ -4,6 +4,11 @@
 
 #include <errno.h>
 
+/* Only this many open files keep a descriptor for their syncs, and the others open one each time.
+ * Otherwise a program could have only half as many files open as without this library. */
+enum { MOST_KEPT_DESCRIPTORS = 32 };
+static _Atomic int kept_descriptors;
+
 struct native_open {
     MPI_Comm comm;
     const char *path;
@@ -51,6 +56,9 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         file->comm = shared_copy(comm);
         file->ranks = ranks_of(file->comm);
         path_identify(file->path, &file->watch.device, &file->watch.inode);
+        file->keeps_descriptor = request.writes && kept_descriptors < MOST_KEPT_DESCRIPTORS;
+        kept_descriptors += file->keeps_descriptor;
+        if (file->keeps_descriptor) path_keep_descriptor(file->path);
     }
     return native.code;
 }
@@ -76,9 +84,12 @@ int after_change(struct file *file, int code) {
 int sync_path(struct file *file) {
     errno = 0;
     int code = after_change(file, NATIVE(File_sync)(file->handle));
+    /* If MPI has refused, this rank's writes may still be under way. */
+    bool must_sync = code == MPI_SUCCESS && !(file->mode & MPI_MODE_RDONLY);
+    int synced = must_sync ? path_sync(file->path) : 0;
     /* A rank whose own sync has failed takes part too, since the others wait for it. */
-    int class = mpi_class(path_after_sync(file->path, file->ranks));
-    return code == MPI_SUCCESS ? conclude(file->handle, class) : code;
+    int kept = path_after_sync(file->path, file->ranks);
+    return code == MPI_SUCCESS ? conclude(file->handle, mpi_class(synced ?: kept)) : code;
 }
 
 static enum ending ending_of(const struct file *file, bool is_one_of_several) {
@@ -92,6 +103,7 @@ static int end_path(struct file *file, enum ending ending) {
     path_after(file->path, false, file->watch.failures > 0);
     int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed));
     file->path = NULL;
+    kept_descriptors -= file->keeps_descriptor;
     if (has_committed && file->ranks.rank == 0) count_file(file->tally, COMMITTED);
     drop_shared_copy(file);
     return class;
@@ -104,16 +116,15 @@ int close_path(struct file *file, bool is_one_of_several) {
     PMPI_File_set_errhandler(file->handle, MPI_ERRORS_RETURN);
 
     enum ending ending = ending_of(file, is_one_of_several);
-    bool has_failed = false;
-    if (path_needs_sync(file->path, file->ranks, ending)) {
-        errno = 0;
-        has_failed = after_change(file, NATIVE(File_sync)(file->handle)) != MPI_SUCCESS;
-        path_note_synced(file->path);
-    }
+    bool needs_sync = path_needs_sync(file->path, file->ranks, ending);
+    /* On Lustre a close takes the error of a failed write-back, and OMPIO drops that. */
+    if (needs_sync) path_sync(file->path);
     /* Some file systems report a failed write only now, so the commit comes after this. */
     errno = 0;
-    has_failed |= after_change(file, NATIVE(File_close)(&file->handle)) != MPI_SUCCESS;
+    bool has_failed = after_change(file, NATIVE(File_close)(&file->handle)) != MPI_SUCCESS;
     path_after(file->path, false, has_failed);
+    /* An MPI may hold writes back until its close, as OMPIO can with the shared pointer. */
+    if (needs_sync) path_sync(file->path);
 
     int class = end_path(file, ending);
     if (class != MPI_SUCCESS) class = fail_with_handler(handler, class);

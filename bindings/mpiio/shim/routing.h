@@ -45,7 +45,9 @@ int path_before(struct path_handle *handle, const struct comm *ranks, bool write
                 const int64_t *size);
 void path_after(struct path_handle *handle, bool was_refused, bool has_failed);
 bool path_needs_sync(struct path_handle *handle, struct comm ranks, enum ending ending);
-void path_note_synced(struct path_handle *handle);
+void path_keep_descriptor(struct path_handle *handle);
+/* Syncs this rank's changes. If that fails, so does the close. */
+int path_sync(struct path_handle *handle);
 int path_after_sync(struct path_handle *handle, struct comm ranks);
 /* Frees the handle. */
 int path_end(struct path_handle *handle, struct comm ranks, enum ending ending,

@@ -41,6 +41,7 @@ struct file {
     /* The job's name, or zero. */
     uint64_t job;
     struct watch watch;
+    bool keeps_descriptor;
     /* Whether it was opened by ncmpi_create or ncmpi_open, and is no second handle of PnetCDF's. */
     bool is_main_handle;
     /* Whether PnetCDF has been kept from emptying the ordinary file before this open. */

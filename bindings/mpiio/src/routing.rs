@@ -198,8 +198,13 @@ extern "C" fn path_needs_sync(handle: &Handle, comm: MpiComm, ending: Ending) ->
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn path_note_synced(handle: &Handle) {
-    handle.lock().note_synced();
+extern "C" fn path_keep_descriptor(handle: &Handle) {
+    handle.lock().keep_descriptor();
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn path_sync(handle: &Handle) -> c_int {
+    guarded(|| handle.lock().sync().map_err(translate))
 }
 
 #[unsafe(no_mangle)]

@@ -128,7 +128,7 @@ fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
     if opened.metadata()?.ino() != draft.inode {
         return Err(gone());
     }
-    // MPI syncs only on the ranks that have written, so perhaps not the size and the rights.
+    // A handle that has changed nothing has not synced, and may be committing for others.
     opened.sync_all()?;
     let is_expected = |found: Option<Version>| found.is_none() || found == draft.base;
     rivals::replace(place, draft.id, &path, is_expected)?.clear(place, own);

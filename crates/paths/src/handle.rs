@@ -3,12 +3,15 @@
 //! Invariant: MPI changes a draft only once that is apart from the file, or has been committed.
 
 use std::fs::{self, File, Metadata};
+use std::io;
+use std::os::unix::fs::OpenOptionsExt;
 
+use rustix::fs::OFlags;
 use sheaf_core::comm::Comm;
 
 use crate::closing::{self, Changes, Ending};
 use crate::copy::{Copy, copy_share};
-use crate::error::{Error, ErrorKind, Result, insist};
+use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::place::{Note, Place, Version, remove};
 use crate::record::{Access, Locked, Record, Stage, Wait};
 use crate::rivals::{self, conflict};
@@ -26,6 +29,8 @@ pub struct Handle {
     agreed_stage: Stage,
     has_changed: bool,
     is_unsynced: bool,
+    /// This rank's own descriptor of the draft, if it keeps one.
+    descriptor: Option<File>,
     /// Why a change has failed, if one has.
     loss: Option<ErrorKind>,
     /// Whether the draft has been left without the file's tail, for a resize that is yet to be made.
@@ -46,6 +51,7 @@ impl Handle {
             agreed_stage: stage,
             has_changed: false,
             is_unsynced: false,
+            descriptor: None,
             loss: None,
             has_cut_early: false,
             is_kept_for_user: false,
@@ -210,15 +216,50 @@ impl Handle {
         }
     }
 
-    /// Whether MPI must sync before a close with this `ending`.
+    /// Whether the ranks must sync before a close with this `ending`.
     pub fn needs_sync(&self, comm: Comm, ending: Ending) -> bool {
         let is_doomed = ending == Ending::Delete && self.place.link.is_none();
         comm.any(self.is_unsynced && !is_doomed)
     }
 
-    /// Notes that MPI has synced this rank's changes, as a part of the close.
-    pub fn note_synced(&mut self) {
-        self.is_unsynced = false;
+    /// Opens the descriptor for [`Self::sync`] before any change. One that is opened later is not told
+    /// of a failed write-back that another descriptor has been told of.
+    pub fn keep_descriptor(&mut self) {
+        if self.writes {
+            self.descriptor = self.open_descriptor().ok();
+        }
+    }
+
+    fn open_descriptor(&self) -> io::Result<File> {
+        let path = self.place.draft(self.draft);
+        // Whoever may write the folder can put a link or a pipe in the draft's place.
+        let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
+        let open =
+            |reads: bool| File::options().read(reads).write(!reads).custom_flags(flags).open(&path);
+        insist(|| open(true).or_else(|_| open(false)))
+    }
+
+    /// Syncs what this rank has changed. MPI's sync cannot be trusted with that: MPICH's skips a rank
+    /// whose writes were all nonblocking, and OMPIO's is refused while any file has a request.
+    ///
+    /// # Errors
+    /// If the file system fails the sync. The draft is then never committed.
+    pub fn sync(&mut self) -> Result<()> {
+        let synced = match &self.descriptor {
+            Some(descriptor) => descriptor.sync_all().map(Some),
+            None => if_present(self.open_descriptor().and_then(|opened| opened.sync_all())),
+        };
+        match synced {
+            Ok(Some(())) => self.is_unsynced = false,
+            // That is no error if the job has deleted the file, and the close finds out.
+            Ok(None) => self.note_loss(ErrorKind::Conflict),
+            Err(error) => {
+                let error = Error::from(error);
+                self.note_loss(error.kind);
+                return Err(error.explained(|why| format!("cannot sync {}: {why}", self.place)));
+            }
+        }
+        Ok(())
     }
 
     /// Follows the program's own sync. From then on only the user removes the draft, if the job dies.
@@ -226,7 +267,6 @@ impl Handle {
     /// # Errors
     /// If that cannot be promised.
     pub fn after_sync(&mut self, comm: Comm) -> Result<()> {
-        self.note_synced();
         if self.is_kept_for_user || !comm.any(self.has_changed) {
             return Ok(());
         }
@@ -244,7 +284,7 @@ impl Handle {
         Ok(())
     }
 
-    /// Ends the open, once MPI has synced it for the last time. Says whether that has replaced the file.
+    /// Ends the open, once it has been synced for the last time. Says whether that has replaced the file.
     ///
     /// # Errors
     /// If a change through this handle is not at the file's name, or may not outlast a loss of power.

@@ -59,7 +59,7 @@ impl Open {
     }
 
     fn end(mut self, ending: Ending) -> Result<bool> {
-        self.handle.note_synced();
+        self.handle.sync()?;
         self.handle.end(Comm::ALONE, ending)
     }
 }
