@@ -1,19 +1,26 @@
-/* Noticing that a write to a draft has failed.
+/* Noticing that a change to a draft has failed.
  *
  * MPI cannot be asked. OMPIO reports success after a short write, and MPICH does after a nonblocking
  * one that has failed. A draft with a hole would then replace a good file. So the system calls are
- * watched. Each is passed on, and only one that falls short costs anything more. */
+ * watched. Each is passed on, and only one that falls short costs anything more.
+ *
+ * Invariant: a write to a draft is either carried on here until it is whole, or counts as failed.
+ * Nothing rests on MPI's repeating it. */
 #include "shim.h"
 
 #include <aio.h>
 #include <errno.h>
 #include <pthread.h>
+#include <stdatomic.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
-/* The most that Linux writes in one call. */
-enum { LARGEST_WRITE = 0x7ffff000 };
+/* How long a write is tried again while the file system says EAGAIN or EINTR: ten seconds. */
+enum { PAUSE_MICROSECONDS = 1000, MOST_PAUSES = 10000 };
+
+_Thread_local struct watch *being_changed;
+_Thread_local uint64_t bytes_written;
 
 static struct watch *_Atomic watches;
 static pthread_rwlock_t watches_lock = PTHREAD_RWLOCK_INITIALIZER;
@@ -33,79 +40,113 @@ void end_watch(struct watch *watch) {
     pthread_rwlock_unlock(&watches_lock);
 }
 
-/* Says whether the descriptor is that of a draft. */
-static bool count_failures(int descriptor, int change) {
+/* Has `visit`, unless it is null, see each watch of the descriptor's file. Says whether it has any. */
+static bool visit_watches(int descriptor, void visit(struct watch *watch, int descriptor)) {
+    if (!watches) return false;
     int number = errno;
     bool is_watched = false;
     struct stat found;
     if (fstat(descriptor, &found) == 0 && S_ISREG(found.st_mode) &&
         pthread_rwlock_rdlock(&watches_lock) == 0) {
-        for (struct watch *it = watches; it; it = it->next)
-            if (it->inode == found.st_ino && it->device == found.st_dev) {
-                it->failures += change;
-                is_watched = true;
-            }
+        for (struct watch *it = watches; it; it = it->next) {
+            if (it->inode != found.st_ino || it->device != found.st_dev) continue;
+            is_watched = true;
+            if (visit) visit(it, descriptor);
+        }
         pthread_rwlock_unlock(&watches_lock);
     }
     errno = number;
     return is_watched;
 }
 
-/* A write. `at` is IMPLIED if the call has no offset. */
-struct part {
+static bool is_draft(int descriptor) {
+    return visit_watches(descriptor, NULL);
+}
+
+/* The job's other handles are told at once. No call on this one may follow a nonblocking write, and
+ * one of them may be closed first. */
+static void spoil(struct watch *watch, int descriptor __attribute__((unused))) {
+    if (!atomic_exchange(&watch->has_failed, true)) path_raise_alarm(watch->alarm);
+}
+
+/* After a call that has failed with errno, pauses and says whether to make it again. */
+static bool is_worth_repeating(int *pauses) {
+    if ((errno != EINTR && errno != EAGAIN) || ++*pauses > MOST_PAUSES) return false;
+    usleep(PAUSE_MICROSECONDS);
+    return true;
+}
+
+/* `at` is IMPLIED if the call has no offset. */
+struct write {
     int descriptor;
+    const struct iovec *parts;
+    int count;
     off64_t at;
-    size_t length;
 };
 enum { IMPLIED = -1 };
 
-static ssize_t check(struct part asked, ssize_t written) {
-    /* What this thread's last short write has left. ROMIO writes that next, and OMPIO never does. */
-    static _Thread_local struct part rest;
-    if (!watches || (written < 0 && (errno == EINTR || errno == EAGAIN))) return written;
-    if (rest.length > 0 && rest.descriptor == asked.descriptor) {
-        if (rest.at == asked.at && rest.length == asked.length) count_failures(rest.descriptor, -1);
-        rest.length = 0;
-    }
-    bool is_short = written < (ssize_t)asked.length && written < LARGEST_WRITE;
-    if (is_short && count_failures(asked.descriptor, 1) && written > 0) {
-        off64_t at = asked.at == IMPLIED ? IMPLIED : asked.at + written;
-        rest = (struct part){asked.descriptor, at, asked.length - written};
-    }
-    return written;
+/* Writes what lies between byte `done` of the write and the end of that part. */
+static ssize_t write_more(struct write asked, size_t done) {
+    const struct iovec *part = asked.parts;
+    size_t skipped = done;
+    for (; skipped >= part->iov_len; part++) skipped -= part->iov_len;
+    const char *bytes = (const char *)part->iov_base + skipped;
+    size_t length = part->iov_len - skipped;
+    if (asked.at == IMPLIED) return NEXT(write)(asked.descriptor, bytes, length);
+    return NEXT(pwrite64)(asked.descriptor, bytes, length, asked.at + done);
 }
 
-static size_t length_of(const struct iovec *parts, int count) {
+static size_t length_of(struct write asked) {
     size_t length = 0;
-    while (watches && count-- > 0) length += parts[count].iov_len;
+    for (int index = 0; index < asked.count; index++) length += asked.parts[index].iov_len;
     return length;
 }
 
-#define WATCH(function, parameters, arguments, at, length)                                         \
+/* Carries on a write to a draft that has given `written`, and gives the result of the whole. A signal
+ * can cut a write short, and Linux cuts each at 2 GiB. */
+static ssize_t finish(struct write asked, ssize_t written) {
+    /* The parts of a write that has failed may not be readable. */
+    if (!watches || (written >= 0 && (size_t)written >= length_of(asked))) return written;
+    if (!is_draft(asked.descriptor)) return written;
+    size_t done = 0;
+    for (int pauses = 0; written > 0 || (written < 0 && is_worth_repeating(&pauses));) {
+        if (written > 0) done += written;
+        if (done == length_of(asked)) return done;
+        written = write_more(asked, done);
+    }
+    visit_watches(asked.descriptor, spoil);
+    return done > 0 ? (ssize_t)done : written;
+}
+
+#define WATCH(function, parameters, arguments, parts, count, at)                                   \
     ssize_t watched_##function parameters __asm__(#function);                                      \
     ssize_t watched_##function parameters {                                                        \
         ssize_t written = NEXT(function) arguments;                                                \
-        return check((struct part){file, at, length}, written);                                    \
+        written = finish((struct write){file, parts, count, at}, written);                         \
+        if (watches && written > 0) bytes_written += written;                                      \
+        return written;                                                                            \
     }
 
-WATCH(write, (int file, const void *bytes, size_t size), (file, bytes, size), IMPLIED, size)
-WATCH(pwrite, (int file, const void *bytes, size_t size, off_t at), (file, bytes, size, at), at,
-      size)
-WATCH(pwrite64, (int file, const void *bytes, size_t size, off64_t at), (file, bytes, size, at), at,
-      size)
-WATCH(writev, (int file, const struct iovec *parts, int count), (file, parts, count), IMPLIED,
-      length_of(parts, count))
-WATCH(pwritev, (int file, const struct iovec *parts, int count, off_t at), (file, parts, count, at),
-      at, length_of(parts, count))
-WATCH(pwritev64, (int file, const struct iovec *parts, int count, off64_t at),
-      (file, parts, count, at), at, length_of(parts, count))
+#define ONE_PART (&(struct iovec){(void *)bytes, size})
 
-/* Says whether a call that has no other result than success or failure must be made again. */
-static bool must_repeat(int descriptor, int result) {
-    if (result == 0 || !watches) return false;
-    if (errno == EINTR) return count_failures(descriptor, 0);
+WATCH(write, (int file, const void *bytes, size_t size), (file, bytes, size), ONE_PART, 1, IMPLIED)
+WATCH(pwrite, (int file, const void *bytes, size_t size, off_t at), (file, bytes, size, at),
+      ONE_PART, 1, at)
+WATCH(pwrite64, (int file, const void *bytes, size_t size, off64_t at), (file, bytes, size, at),
+      ONE_PART, 1, at)
+WATCH(writev, (int file, const struct iovec *parts, int count), (file, parts, count), parts, count,
+      IMPLIED)
+WATCH(pwritev, (int file, const struct iovec *parts, int count, off_t at), (file, parts, count, at),
+      parts, count, at)
+WATCH(pwritev64, (int file, const struct iovec *parts, int count, off64_t at),
+      (file, parts, count, at), parts, count, at)
+
+/* For a call that gives zero or fails: says whether it must be made again. */
+static bool must_repeat(int descriptor, int result, int *pauses) {
+    if (result == 0 || !is_draft(descriptor)) return false;
+    if (is_worth_repeating(pauses)) return true;
     /* These are the caller's mistakes, and lose nothing. */
-    if (errno != EINVAL && errno != EBADF) count_failures(descriptor, 1);
+    if (errno != EINVAL && errno != EBADF) visit_watches(descriptor, spoil);
     return false;
 }
 
@@ -113,9 +154,9 @@ static bool must_repeat(int descriptor, int result) {
 #define WATCH_CHANGE(function, parameters, arguments)                                              \
     int watched_##function parameters __asm__(#function);                                          \
     int watched_##function parameters {                                                            \
-        int result;                                                                                \
+        int result, pauses = 0;                                                                    \
         do result = NEXT(function) arguments;                                                      \
-        while (must_repeat(file, result));                                                         \
+        while (must_repeat(file, result, &pauses));                                                \
         return result;                                                                             \
     }
 
@@ -124,17 +165,47 @@ WATCH_CHANGE(fdatasync, (int file), (file))
 WATCH_CHANGE(ftruncate, (int file, off_t size), (file, size))
 WATCH_CHANGE(ftruncate64, (int file, off64_t size), (file, size))
 
-/* A caller that gets an error from aio_error need never call aio_return. So the first is watched.
- * glibc marks the operations of its 64-bit functions with a high bit. */
-#define WATCH_AIO(function, Block)                                                                 \
-    int watched_##function(const Block *block) __asm__(#function);                                 \
-    int watched_##function(const Block *block) {                                                   \
-        int number = NEXT(function)(block);                                                        \
-        if (number == EINPROGRESS || (block->aio_lio_opcode & 127) != LIO_WRITE) return number;    \
-        struct part asked = {block->aio_fildes, block->aio_offset, block->aio_nbytes};             \
-        check(asked, number ? 0 : block->__return_value);                                          \
+/* Nonblocking writes. */
+
+/* Another handle on the same draft may have writes under way when this one is closed. */
+static void count_start(struct watch *watch, int descriptor) {
+    if (watch == being_changed) watch->descriptor = descriptor;
+    if (watch->descriptor == descriptor) watch->running++;
+}
+
+static void count_end(struct watch *watch, int descriptor) {
+    if (watch->descriptor == descriptor) watch->running--;
+}
+
+/* glibc marks the operations of its 64-bit functions with a high bit. */
+#define IS_WRITE(block) (((block)->aio_lio_opcode & 127) == LIO_WRITE)
+
+/* A caller that gets an error from aio_error need never call aio_return. So the first checks the
+ * write, and puts the result of the whole where glibc keeps it for the second. */
+#define WATCH_AIO(suffix)                                                                          \
+    int watched_aio_write##suffix(struct aiocb##suffix *block) __asm__("aio_write" #suffix);       \
+    int watched_aio_write##suffix(struct aiocb##suffix *block) {                                   \
+        int result, pauses = 0, file = block->aio_fildes;                                          \
+        do result = NEXT(aio_write##suffix)(block);                                                \
+        while (must_repeat(file, result, &pauses));                                                \
+        if (result == 0) visit_watches(file, count_start);                                         \
+        return result;                                                                             \
+    }                                                                                              \
+    int watched_aio_error##suffix(struct aiocb##suffix *block) __asm__("aio_error" #suffix);       \
+    int watched_aio_error##suffix(struct aiocb##suffix *block) {                                   \
+        int number = NEXT(aio_error##suffix)(block);                                               \
+        if (number == EINPROGRESS || !IS_WRITE(block)) return number;                              \
+        struct iovec part = {(void *)block->aio_buf, block->aio_nbytes};                           \
+        struct write asked = {block->aio_fildes, &part, 1, block->aio_offset};                     \
+        if (number) visit_watches(asked.descriptor, spoil);                                        \
+        else block->__return_value = finish(asked, block->__return_value);                         \
         return number;                                                                             \
+    }                                                                                              \
+    ssize_t watched_aio_return##suffix(struct aiocb##suffix *block) __asm__("aio_return" #suffix); \
+    ssize_t watched_aio_return##suffix(struct aiocb##suffix *block) {                              \
+        if (IS_WRITE(block)) visit_watches(block->aio_fildes, count_end);                          \
+        return NEXT(aio_return##suffix)(block);                                                    \
     }
 
-WATCH_AIO(aio_error, struct aiocb)
-WATCH_AIO(aio_error64, struct aiocb64)
+WATCH_AIO()
+WATCH_AIO(64)

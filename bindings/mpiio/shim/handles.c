@@ -139,7 +139,7 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
     if (is_open(&opened)) {
         struct file *file = allocate(1, sizeof *file);
         *file = opened;
-        if (file->path) start_watch(&file->watch);
+        if (file->watch.alarm) start_watch(&file->watch);
         set_link(file->handle, &file);
     } else if (rank == 0 && !(mode & MPI_MODE_RDONLY)) {
         count_file(opened.tally, WRITTEN_BY_MPI);

@@ -3,6 +3,7 @@
 #include "shim.h"
 
 #include <errno.h>
+#include <limits.h>
 
 /* Only this many open files keep a descriptor for their syncs, and the others open one each time.
  * Otherwise a program could have only half as many files open as without this library. */
@@ -56,6 +57,8 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         file->comm = shared_copy(comm);
         file->ranks = ranks_of(file->comm);
         path_identify(file->path, &file->watch.device, &file->watch.inode);
+        file->watch.descriptor = -1;
+        if (request.writes) file->watch.alarm = path_make_alarm(file->path);
         file->keeps_descriptor = request.writes && kept_descriptors < MOST_KEPT_DESCRIPTORS;
         kept_descriptors += file->keeps_descriptor;
         if (file->keeps_descriptor) path_keep_descriptor(file->path);
@@ -66,6 +69,8 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
 int before_access(struct file *file, struct transfer transfer, const int64_t *size) {
     const struct comm *ranks = transfer.together ? &file->ranks : NULL;
     int class = mpi_class(path_before(file->path, ranks, transfer.writes, size));
+    being_changed = transfer.writes && class == MPI_SUCCESS ? &file->watch : NULL;
+    bytes_written = 0;
     errno = 0;
     return conclude(file->handle, class);
 }
@@ -74,10 +79,26 @@ int before_access(struct file *file, struct transfer transfer, const int64_t *si
  * arguments too. Those make no system call. */
 int after_change(struct file *file, int code) {
     int number = errno, class = MPI_SUCCESS;
+    being_changed = NULL;
     if (code != MPI_SUCCESS) PMPI_Error_class(code, &class);
-    bool has_failed = file->watch.failures > 0 || class == MPI_ERR_NO_SPACE ||
+    bool has_failed = file->watch.has_failed || class == MPI_ERR_NO_SPACE ||
                       class == MPI_ERR_QUOTA || (class == MPI_ERR_IO && number != 0);
     path_after(file->path, code != MPI_SUCCESS, has_failed);
+    return code;
+}
+
+/* Open MPI's ROMIO makes a nonblocking write at once, cuts its length to an int, and puts the whole
+ * length in the status. So only the bytes that have reached the file system show the loss. */
+int after_start(struct file *file, int code, MPI_Count count, MPI_Datatype type,
+                const MPI_Request *request) {
+    bool is_in_background = file->watch.descriptor >= 0;
+    if (code != MPI_SUCCESS || count == 0 || is_in_background) return code;
+    MPI_Count size, written = bytes_written;
+    PMPI_Type_size_x(type, &size);
+    if (count * size <= INT_MAX || written >= count * size) return code;
+    int has_ended = false;
+    NATIVE(Request_get_status)(*request, &has_ended, MPI_STATUS_IGNORE);
+    path_after(file->path, false, has_ended);
     return code;
 }
 
@@ -100,7 +121,9 @@ static enum ending ending_of(const struct file *file, bool is_one_of_several) {
 static int end_path(struct file *file, enum ending ending) {
     bool has_committed = false;
     end_watch(&file->watch);
-    path_after(file->path, false, file->watch.failures > 0);
+    path_free_alarm(file->watch.alarm);
+    /* A program that has not waited for a nonblocking write may have closed the file under it. */
+    path_after(file->path, false, file->watch.has_failed || file->watch.running > 0);
     int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed));
     file->path = NULL;
     kept_descriptors -= file->keeps_descriptor;

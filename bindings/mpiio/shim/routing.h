@@ -19,6 +19,7 @@ void read_routes(void);
 void find_route(const char *path, struct route *route);
 
 struct path_handle;
+struct path_alarm;
 struct native_open;
 
 enum clobber { NO_CLOBBER, TRUNCATE, REMOVE };
@@ -45,6 +46,11 @@ int path_before(struct path_handle *handle, const struct comm *ranks, bool write
                 const int64_t *size);
 void path_after(struct path_handle *handle, bool was_refused, bool has_failed);
 bool path_needs_sync(struct path_handle *handle, struct comm ranks, enum ending ending);
+/* An alarm tells the job's other handles that the draft lacks a write. Unlike the handle, it may be
+ * used in the middle of any call. */
+struct path_alarm *path_make_alarm(struct path_handle *handle);
+void path_raise_alarm(const struct path_alarm *alarm);
+void path_free_alarm(struct path_alarm *alarm);
 void path_keep_descriptor(struct path_handle *handle);
 /* Syncs this rank's changes. If that fails, so does the close. */
 int path_sync(struct path_handle *handle);

@@ -18,8 +18,10 @@
 /* A draft whose writes are watched: see failed_writes.c. */
 struct watch {
     uint64_t device, inode;
-    /* How many writes have fallen short, and have not been carried on. */
-    _Atomic int failures;
+    _Atomic bool has_failed;
+    struct path_alarm *alarm;
+    /* MPI's descriptor, once that has had a nonblocking write, and how many of those have not ended. */
+    _Atomic int descriptor, running;
     struct watch *next;
 };
 
@@ -93,7 +95,16 @@ int delete_path(const char *path, MPI_Info info);
 /* Around a call of MPI's on an ordinary path. If the first fails, that call must not be made. */
 int before_access(struct file *file, struct transfer transfer, const int64_t *size);
 int after_change(struct file *file, int code);
+/* Follows after_change, for an independent nonblocking write of `count` of `type`. */
+int after_start(struct file *file, int code, MPI_Count count, MPI_Datatype type,
+                const MPI_Request *request);
 
+/* failed_writes.c */
+
+/* The draft that this thread is having MPI change, or null. */
+extern _Thread_local struct watch *being_changed;
+/* How much this thread has written during that change. */
+extern _Thread_local uint64_t bytes_written;
 void start_watch(struct watch *watch);
 void end_watch(struct watch *watch);
 
@@ -203,12 +214,16 @@ enum clobber take_deferred_clobber(const char *path);
 #define TAKE_OVER(name, parameters, arguments, action)                                            \
     TAKE_OVER_BOTH(name, parameters, arguments, action, NATIVE(File_##name) arguments)
 
-/* For a function that reads the file or `writes` it. `size` is null unless it sets the size. */
+/* Has MPI read an ordinary path, or else it `writes`. `size` is null unless it sets the size. */
+#define ACCESS_PATH(name, arguments, writes, together, size)                                      \
+    (before_access(file, (struct transfer){writes, together}, size)                               \
+         ?: (writes ? after_change(file, NATIVE(File_##name) arguments)                           \
+                    : NATIVE(File_##name) arguments))
+
+/* For a function that reads or changes the file. */
 #define TAKE_OVER_ACCESS(name, parameters, arguments, action, writes, together, size)             \
     TAKE_OVER_BOTH(name, parameters, arguments, action,                                           \
-                   before_access(file, (struct transfer){writes, together}, size)                 \
-                       ?: (writes ? after_change(file, NATIVE(File_##name) arguments)             \
-                                  : NATIVE(File_##name) arguments))
+                   ACCESS_PATH(name, arguments, writes, together, size))
 
 /* MPI 4 has a second function wherever there is a count, for counts past an int. */
 #if MPI_VERSION >= 4

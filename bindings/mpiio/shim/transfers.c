@@ -76,19 +76,28 @@ static int end_split(struct file *file, MPI_Status *status) {
 #define MAY_WAIT_blocking true
 #define MAY_WAIT_nonblocking false
 
+/* What follows an independent write to an ordinary path that has given `code`. */
+#define AFTER_blocking(code) code
+#define AFTER_nonblocking(code) after_start(file, code, count, type, result)
+
+#define TAKE_OVER_TRANSFER(name, parameters, arguments, action, writes, together, form)            \
+    TAKE_OVER_BOTH(name, parameters, arguments, action, ({                                         \
+        int code = ACCESS_PATH(name, arguments, writes, together && MAY_WAIT_##form, NULL);        \
+        writes && !together ? AFTER_##form(code) : code;                                           \
+    }))
+
 #define AT_POINTER(name, Count, Buffer, writes, together, is_shared, form, Result)                 \
-    TAKE_OVER_ACCESS(                                                                              \
+    TAKE_OVER_TRANSFER(                                                                            \
         name, (MPI_File handle, Buffer buffer, Count count, MPI_Datatype type, Result *result),    \
         (handle, buffer, count, type, result),                                                     \
-        form(file, CALL(writes, together, NULL, is_shared), result), writes,                       \
-        together && MAY_WAIT_##form, NULL)
+        form(file, CALL(writes, together, NULL, is_shared), result), writes, together, form)
 #define AT_OFFSET(name, Count, Buffer, writes, together, is_shared, form, Result)                  \
-    TAKE_OVER_ACCESS(name,                                                                         \
-                     (MPI_File handle, MPI_Offset at, Buffer buffer, Count count,                  \
-                      MPI_Datatype type, Result *result),                                          \
-                     (handle, at, buffer, count, type, result),                                    \
-                     form(file, CALL(writes, together, &(int64_t){at}, is_shared), result),        \
-                     writes, together && MAY_WAIT_##form, NULL)
+    TAKE_OVER_TRANSFER(name,                                                                       \
+                       (MPI_File handle, MPI_Offset at, Buffer buffer, Count count,                \
+                        MPI_Datatype type, Result *result),                                        \
+                       (handle, at, buffer, count, type, result),                                  \
+                       form(file, CALL(writes, together, &(int64_t){at}, is_shared), result),      \
+                       writes, together, form)
 #define BEGIN_AT_POINTER(name, Count, Buffer, writes, is_shared)                                   \
     TAKE_OVER_ACCESS(name, (MPI_File handle, Buffer buffer, Count count, MPI_Datatype type),       \
                      (handle, buffer, count, type),                                                \

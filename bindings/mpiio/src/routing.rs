@@ -11,7 +11,7 @@ use std::sync::LazyLock;
 
 use parking_lot::Mutex;
 use sheaf_file::Comm;
-use sheaf_paths::{Access, Ending, ErrorKind, MpiFile, Place, Request, Route, Routes};
+use sheaf_paths::{Access, Alarm, Ending, ErrorKind, MpiFile, Place, Request, Route, Routes};
 
 use crate::error::{Class, Error, Result};
 use crate::ffi::guarded;
@@ -196,6 +196,19 @@ extern "C" fn path_after(handle: &Handle, was_refused: bool, has_failed: bool) {
 extern "C" fn path_needs_sync(handle: &Handle, comm: MpiComm, ending: Ending) -> bool {
     handle.lock().needs_sync(comm.into(), ending)
 }
+
+#[unsafe(no_mangle)]
+extern "C" fn path_make_alarm(handle: &Handle) -> Box<Alarm> {
+    Box::new(handle.lock().alarm())
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn path_raise_alarm(alarm: &Alarm) {
+    alarm.raise();
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn path_free_alarm(_alarm: Option<Box<Alarm>>) {}
 
 #[unsafe(no_mangle)]
 extern "C" fn path_keep_descriptor(handle: &Handle) {

@@ -40,6 +40,19 @@ pub struct Handle {
     pub obstacle: Option<String>,
 }
 
+/// Keeps the job's other handles from committing a draft that lacks a write.
+pub struct Alarm {
+    place: Place,
+    draft: u64,
+}
+
+impl Alarm {
+    /// The record is not used for this, because the disk may be too full to write it.
+    pub fn raise(&self) {
+        insist(|| File::create(self.place.note(self.draft, Note::Flawed))).ok();
+    }
+}
+
 impl Handle {
     pub(crate) fn new(place: &Place, job: u64, draft: u64, writes: bool, stage: Stage) -> Self {
         Self {
@@ -131,11 +144,15 @@ impl Handle {
         }
     }
 
-    /// Tells the job's other handles at once, since one of them may be closed first. The record is not
-    /// used for that, because the disk may be too full to write it.
+    /// For a caller that learns of a failed write while this handle is busy.
+    pub fn alarm(&self) -> Alarm {
+        Alarm { place: self.place.clone(), draft: self.draft }
+    }
+
+    /// Tells the job's other handles at once, since one of them may be closed first.
     fn note_loss(&mut self, kind: ErrorKind) {
         if self.loss.is_none() {
-            insist(|| File::create(self.place.note(self.draft, Note::Flawed))).ok();
+            self.alarm().raise();
         }
         self.loss = Some(kind);
     }

@@ -33,7 +33,7 @@ mod tests;
 pub use self::beginning::{Clobber, Request};
 pub use self::closing::{Ending, delete};
 pub use self::error::{Error, ErrorKind, Result};
-pub use self::handle::Handle;
+pub use self::handle::{Alarm, Handle};
 pub use self::opening::{MpiFile, Opened, draft_path, open};
 pub use self::place::Place;
 pub use self::record::Access;
