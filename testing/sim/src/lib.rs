@@ -115,6 +115,10 @@ pub enum Scenario {
     LateRestart,
     /// A person edits, moves, links and replaces a flat file, at any step of the jobs.
     FlatUser,
+    /// A purge takes the links that a close has made to its draft's files.
+    PurgedClose,
+    /// The close of a flat file writes twice, and the first write lands after the commit.
+    RetriedClose,
 }
 
 /// What users may rely on. The numbers are those in `docs/guarantees.md`.
@@ -207,12 +211,15 @@ pub fn simulate(
         }
         Scenario::StalledJobs => scripted::stalled_jobs::shrink(&mut cluster),
         Scenario::PausedRank if rng.one_in(3) => cluster.aggregators.clear(),
-        Scenario::Segments | Scenario::Rivals | Scenario::SegmentsCloses => {
-            cluster = folder::draw_cluster(&rng, Format::Segments)
-        }
-        Scenario::Flat | Scenario::FlatCloses | Scenario::LateRestart | Scenario::FlatUser => {
-            cluster = folder::draw_cluster(&rng, Format::Flat)
-        }
+        Scenario::Segments
+        | Scenario::Rivals
+        | Scenario::SegmentsCloses
+        | Scenario::PurgedClose => cluster = folder::draw_cluster(&rng, Format::Segments),
+        Scenario::Flat
+        | Scenario::FlatCloses
+        | Scenario::FlatUser
+        | Scenario::LateRestart
+        | Scenario::RetriedClose => cluster = folder::draw_cluster(&rng, Format::Flat),
         Scenario::Wide => world::widen(&mut cluster, &rng),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&rng),
         Scenario::OldDisk => cluster = scripted::recovery::small_cluster(&rng, &cluster),

@@ -19,6 +19,7 @@
 use std::io::ErrorKind;
 use std::sync::{Arc, OnceLock};
 
+use futures::future::try_join;
 use parking_lot::Mutex;
 use sheaf_core::folder::{Format, Stamp, Ticket, work_dir};
 use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
@@ -411,7 +412,8 @@ impl Change {
         commit: Commit,
     ) -> Result<(), SheafError> {
         if !self.folder.host.has_bug(InjectedBug::UnsyncedCommit) {
-            self.folder.sync_unless_removed(&self.checkpoints.dir).await?;
+            let new_name = self.folder.sync_unless_removed(&self.checkpoints.dir);
+            try_join(new_name, self.checkpoints.sync_old_names()).await?;
         }
         if format == Format::Flat && !self.publish(number, self.ticket.attempt, commit).await? {
             // The commit cannot be taken back, and the next save is refused in the same words.
