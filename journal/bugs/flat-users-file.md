@@ -11,10 +11,11 @@ That is sound because [Sheaf never writes to a committed image](flat-late-write.
 An import adopts one version of one file, which may be a symbolic link. In a sticky folder, a directory is believed only if its owner could replace the file himself.
 
 **Test.** `--scenario flat-user`, in which a person edits, moves, links and replaces the file at any step; `testing/e2e/flat_name.rs`; and the scripts `flat_dead_commit_destroys_users_file`,
-`flat_expired_image_moved_back_is_destroyed`, `import_destroys_a_file_that_it_did_not_read`, `flat_file_edited_in_place_is_destroyed`, `planted_turn_replaces_owners_file`,
+`flat_expired_image_moved_back_is_destroyed`, `import_destroys_a_file_that_it_did_not_read`, `flat_file_edited_in_place_is_destroyed`, `flat_edit_in_the_second_of_its_save_is_destroyed`, `planted_turn_replaces_owners_file`,
 `linked_file_is_never_adopted` and `flat_save_hangs_on_a_nested_name`.
 
 **Cost.** About twenty more calls on names and attributes in a flat save (an estimate). After `touch`, one save reads the file. An image that is cut short looks edited, and must be deleted or adopted.
+Where times are whole seconds, as on Lustre, a flat save waits a second, so that any later edit has another time.
 The mark has one more fact, and older marks are still read, without their claim.
 
 **Still open.** A file that takes the name between the last look and the rename is replaced, as by `mv`: `flat_file_put_there_during_the_rename_is_destroyed`. No call renames only over a given file.

@@ -5,7 +5,7 @@
 **Cause.** A write of a close's failed try landed after the image had been marked, and looked like an edit. A purge then took the
 image's other name. A save allows for late writes if it has revoked a grant, but the retries of a close did not count as that.
 
-**Fix.** They count, and so show as `revoked` in the close's report.
+**Fix.** They count, and so show as `revoked` in the close's report. Such an image is now [copied before its commit](flat-late-write.md).
 
 **Test.** The scenario `retried-close`, in `testing/sim/tests/folder.rs`.
 

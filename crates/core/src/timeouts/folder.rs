@@ -6,6 +6,9 @@ use std::time::Duration;
 /// has the turn for a few round trips, so a holder that takes this long has most likely died.
 pub const FOLDER_TURN: Duration = Duration::from_secs(2);
 
+/// The coarsest grain of a file's times. Lustre keeps only whole seconds.
+pub const FOLDER_TIME_GRAIN: Duration = Duration::from_secs(1);
+
 /// The longest pause between two tries at something that must be done, however long it takes.
 pub const FOLDER_RETRY_PAUSE: Duration = Duration::from_millis(500);
 

@@ -18,7 +18,7 @@ use sheaf_core::arrays::Contents;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::{Stamp, flat_image, object_path};
 use sheaf_core::image::Manifest;
-use sheaf_core::{AttemptId, ByteRange, SheafError};
+use sheaf_core::{AttemptId, ByteRange, SheafError, timeouts};
 use sheaf_net::{Budget, Buffer, OpenMode};
 
 use super::Save;
@@ -110,6 +110,10 @@ impl Save {
                 true => Sealing::Copied(self.copy_image(manifest, size).await?),
                 false => Sealing::Sealed,
             };
+            // Otherwise an edit straight after the save would leave the file's time as it is.
+            if now.modified % timeouts::FOLDER_TIME_GRAIN.as_nanos().cast_signed() == 0 {
+                folder.host.sleep(timeouts::FOLDER_TIME_GRAIN).await;
+            }
             self.progress.lock().sealing = next;
         }
         let sealing = self.progress.lock().sealing.clone();
