@@ -112,7 +112,7 @@ int core_byte_offset(struct core_file *file, int64_t offset, int64_t *byte);
 int core_size(struct core_file *file, int64_t *size);
 int core_resize(struct core_file *file, int64_t size, bool only_grows);
 int core_sync(struct core_file *file);
-int core_before_barrier(struct core_file *file, bool together);
+int core_publish(struct core_file *file, bool together);
 uint64_t core_capacity(struct core_file *file, const uint64_t *wanted);
 
 #endif

@@ -206,16 +206,24 @@ EXPORT(File_delete, (const char *path, MPI_Info info)) {
     return class == MPI_SUCCESS ? class : fail_without_file(class);
 }
 
-/* MPI promises that one rank sees another's writes only after a sync. HDF5 makes do with a
- * barrier, as a POSIX file system lets it, so no write may still be pending after one. */
-EXPORT(Barrier, (MPI_Comm comm)) {
+static void publish_at_barrier(MPI_Comm comm, bool is_over) {
     pthread_rwlock_rdlock(&files_lock);
     for (struct file *file = files; file && comm != MPI_COMM_NULL; file = file->next) {
         if (!file->core || file->mode & MPI_MODE_RDONLY) continue;
         int likeness;
         PMPI_Comm_compare(comm, file->comm, &likeness);
-        core_before_barrier(file->core, file->has_collective_barriers && likeness != MPI_UNEQUAL);
+        bool together = file->has_collective_barriers && likeness != MPI_UNEQUAL;
+        if (!(together && is_over)) core_publish(file->core, together);
     }
     pthread_rwlock_unlock(&files_lock);
-    return NATIVE(Barrier)(comm);
+}
+
+/* MPI promises that one rank sees another's writes only after a sync. HDF5 makes do with a
+ * barrier, as a POSIX file system lets it, so no write may still be pending after one. */
+EXPORT(Barrier, (MPI_Comm comm)) {
+    publish_at_barrier(comm, false);
+    int code = NATIVE(Barrier)(comm);
+    /* Another thread may have looked at the draft meanwhile, before the last rank had published. */
+    publish_at_barrier(comm, true);
+    return code;
 }

@@ -2,27 +2,21 @@
 //!
 //! That thread may not call MPI, so it agrees with the other ranks' threads through the
 //! [hub](crate::hub). A collective read or write is also correct if each rank makes it alone, and
-//! the ranks do so whenever waiting for each other could hang: see [`Caller::lock_together`].
+//! the ranks do so whenever waiting for each other could hang.
 
 use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
-use std::time::Duration;
 
-use parking_lot::MutexGuard;
 use sheaf::Status;
-use sheaf_file::{Collectives, Comm, FileState, HandleId, SharedState};
+use sheaf_file::{Collectives, Comm, FileState, HandleId, SharedState, lock_together};
 
 use crate::error::{Class, Error, Result};
 use crate::file::{File, note_unheard_failure};
 use crate::hub::{HubConnection, HubRequest, number};
 use crate::user_buffer::UserBuffer;
 use crate::view::ViewAccess;
-
-/// How often, and for how long each time, the ranks try to lock the file's state all at once.
-const LOCK_TRIES: u32 = 100;
-const EACH_LOCK_TRY: Duration = Duration::from_millis(10);
 
 thread_local! {
     static CONNECTION: RefCell<Option<HubConnection>> = const { RefCell::new(None) };
@@ -129,7 +123,10 @@ impl Caller {
         let is_together = ask(start, &[]).inspect_err(warn).is_ok_and(|reply| reply == [1]);
         let check_arguments = || self.comm.agree(access.as_ref().map(drop).map_err(Error::clone));
         let checked = is_together.then(|| caught(check_arguments).inspect_err(warn).ok()).flatten();
-        if let Some(mut locked) = checked.transpose()?.and_then(|()| self.lock_together()) {
+        if let Some(mut locked) = checked
+            .transpose()?
+            .and_then(|()| caught(|| lock_together(&self.state, self.comm)).inspect_err(warn).ok())
+        {
             return self.transfer(&mut locked, self.comm, writes, access?);
         }
         let mut locked = self.state.lock();
@@ -139,21 +136,6 @@ impl Caller {
             note_unheard_failure(&mut locked, self.handle, error);
         }
         self.transfer(&mut locked, Comm::ALONE, writes, access?)
-    }
-
-    /// Locks the file's state on all ranks, or returns `None` if they could not all lock it at once.
-    ///
-    /// The application's thread may hold the lock in a barrier, and wait there for a rank that is
-    /// itself waiting for this call. So no rank keeps the lock unless all have it.
-    fn lock_together(&self) -> Option<MutexGuard<'_, FileState>> {
-        for _ in 0..LOCK_TRIES {
-            let locked = self.state.try_lock_for(EACH_LOCK_TRY);
-            if !caught(|| self.comm.any(locked.is_none())).inspect_err(warn).ok()? {
-                return locked;
-            }
-            locked.into_iter().for_each(MutexGuard::unlock_fair);
-        }
-        None
     }
 
     fn transfer(

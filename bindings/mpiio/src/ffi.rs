@@ -8,9 +8,9 @@
 use std::ffi::{CStr, c_char, c_int};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use sheaf::drafts::FileName;
-use sheaf_file::Closing;
+use sheaf_file::{Closing, Comm, SharedState};
 
 use crate::background::Completion;
 use crate::datatype::TypeLayout;
@@ -21,7 +21,18 @@ use crate::mpi::{Datatype, MpiComm, note_reason};
 use crate::user_buffer::BufferArguments;
 use crate::view::ViewArguments;
 
-type Handle = Mutex<handle::Handle>;
+struct Handle {
+    handle: Mutex<handle::Handle>,
+    /// For a barrier, which cannot wait for the handle. Another thread may be using that in a
+    /// collective call, which some rank enters only after the barrier.
+    state: SharedState,
+}
+
+impl Handle {
+    fn lock(&self) -> MutexGuard<'_, handle::Handle> {
+        self.handle.lock()
+    }
+}
 
 /// A read or a write, as the application asked for it.
 #[repr(C)]
@@ -71,7 +82,8 @@ unsafe extern "C" fn core_open(
     guarded(|| {
         // SAFETY: MPI requires a terminated string.
         let file = File::open(comm.into(), unsafe { file_name(name) }, mode)?;
-        *place = Some(Box::new(handle::Handle::new(file)?.into()));
+        let state = file.open.state().clone();
+        *place = Some(Box::new(Handle { handle: handle::Handle::new(file)?.into(), state }));
         Ok(())
     })
 }
@@ -84,7 +96,7 @@ extern "C" fn core_close(
 ) -> c_int {
     let how = if leaves_commit_to_another { Closing::HandOver } else { Closing::Commit };
     *has_committed = false;
-    guarded(|| file.into_inner().close(how).map(|found| *has_committed = found))
+    guarded(|| file.handle.into_inner().close(how).map(|found| *has_committed = found))
 }
 
 #[unsafe(no_mangle)]
@@ -92,7 +104,7 @@ extern "C" fn core_announce_end(file: &Handle) {
     guarded(|| {
         let mut handle = file.lock();
         let file = handle.together();
-        file.open.lock().announce_end(file.comm);
+        file.open.lock_for(file.comm).announce_end(file.comm);
         Ok(())
     });
 }
@@ -111,7 +123,9 @@ extern "C" fn core_must_wait_to_end(file: &Handle) -> bool {
 #[unsafe(no_mangle)]
 extern "C" fn core_finalize(file: Box<Handle>, has_committed: &mut bool) -> c_int {
     *has_committed = false;
-    guarded(|| file.into_inner().close(Closing::IfSynced).map(|found| *has_committed = found))
+    guarded(|| {
+        file.handle.into_inner().close(Closing::IfSynced).map(|found| *has_committed = found)
+    })
 }
 
 #[unsafe(no_mangle)]
@@ -227,13 +241,13 @@ extern "C" fn core_sync(file: &Handle) -> c_int {
     guarded(|| file.lock().together().sync())
 }
 
-/// Publishes pending writes before an `MPI_Barrier`. It skips a handle that another thread is
-/// using, since that thread may be in a collective call that cannot end until the barrier has.
+/// Publishes pending writes at an `MPI_Barrier`. An error is kept for the next call on the file.
 #[unsafe(no_mangle)]
-extern "C" fn core_before_barrier(file: &Handle, together: bool) -> c_int {
+extern "C" fn core_publish(file: &Handle, together: bool) -> c_int {
     guarded(|| {
-        if let Some(handle) = file.try_lock() {
-            handle.file.publish_before_barrier(together);
+        match together {
+            true => _ = file.lock().file.publish(true),
+            false => _ = file.state.lock().publish(Comm::ALONE),
         }
         Ok(())
     })

@@ -84,20 +84,12 @@ impl File {
 
     /// Lets other processes see this one's writes, and this one see those that they have published.
     pub fn publish(&self, together: bool) -> Result<()> {
-        Ok(self.open.lock().publish(self.comm_for(together))?)
+        let comm = self.comm_for(together);
+        Ok(self.open.lock_for(comm).publish(comm)?)
     }
 
     pub fn sync(&self) -> Result<()> {
-        Ok(self.open.lock().sync(self.comm)?)
-    }
-
-    /// Publishes pending writes. An error is kept for the next call on the file. Unless the ranks
-    /// publish `together`, this skips a file that another thread is using, since waiting for that
-    /// thread could deadlock.
-    pub fn publish_before_barrier(&self, together: bool) {
-        if together || !self.open.state().is_locked() {
-            self.publish(together).ok();
-        }
+        Ok(self.open.lock_for(self.comm).sync(self.comm)?)
     }
 
     pub fn size(&self) -> Result<u64> {
@@ -110,7 +102,7 @@ impl File {
         let is_valid = self.comm.all_have(size) && size <= MAX_FILE_SIZE;
         let valid = Class::ARGUMENT.unless(is_valid, "ranks must give one size, from 0 to 2^60");
         self.comm.agree(self.permit(true).and(valid))?;
-        Ok(self.open.lock().resize(self.open.handle(), self.comm, size, only_grows)?)
+        Ok(self.open.lock_for(self.comm).resize(self.open.handle(), self.comm, size, only_grows)?)
     }
 
     /// Reads or writes the bytes of an access, and returns how many were moved.
@@ -121,7 +113,7 @@ impl File {
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
         let comm = self.comm_for(together);
-        self.open.lock().transfer(self.open.handle(), comm, writes, access, memory)
+        self.open.lock_for(comm).transfer(self.open.handle(), comm, writes, access, memory)
     }
 
     pub fn permit(&self, writes: bool) -> Result<()> {

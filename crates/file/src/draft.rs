@@ -260,6 +260,11 @@ impl OpenDraft {
         self.stored.is_whole(comm)
     }
 
+    /// Whether this is rank zero of the open. A later handle may number its ranks differently.
+    pub fn is_first_rank(&self) -> bool {
+        self.stored.is_first_rank
+    }
+
     pub fn has_ended(&self) -> bool {
         self.has_ended
     }

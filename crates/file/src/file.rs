@@ -15,7 +15,7 @@ use sheaf_core::open_file::HandleId;
 use crate::Result;
 use crate::draft::OpenOptions;
 use crate::session::delete;
-use crate::state::{Closing, FileState, SharedState};
+use crate::state::{Closing, FileState, SharedState, lock_together};
 use sheaf_core::comm::Comm;
 
 /// The opens for writing that this process has, the oldest first.
@@ -70,7 +70,7 @@ impl OpenFile {
     }
 
     fn prepare(&self, options: OpenOptions, is_shared: bool) -> Result<()> {
-        let mut state = self.lock();
+        let mut state = self.lock_for(self.comm);
         if is_shared {
             // An open counts as a sync. With an older revision, an append would overwrite what the
             // job's other opens have added since, and a shrink would pass for a growth.
@@ -87,7 +87,7 @@ impl OpenFile {
     /// Collective. Says whether the close has committed a change. With [`Closing::Discard`] it also
     /// deletes the file.
     pub fn close(self, how: Closing) -> Result<bool> {
-        let has_committed = self.lock().close(self.handle, self.comm, how)?;
+        let has_committed = self.lock_for(self.comm).close(self.handle, self.comm, how)?;
         if how == Closing::Discard {
             self.comm.lead(|| match delete(&self.name) {
                 Err(never_committed) if never_committed.status == Status::NotCommitted => Ok(()),
@@ -112,7 +112,12 @@ impl OpenFile {
         &self.state
     }
 
-    /// The state, for one call.
+    /// Collective. The state, for one call of the ranks of `comm`.
+    pub fn lock_for(&self, comm: Comm) -> MutexGuard<'_, FileState> {
+        lock_together(&self.state, comm)
+    }
+
+    /// The state, for one call that waits for no other rank.
     pub fn lock(&self) -> MutexGuard<'_, FileState> {
         self.state.lock()
     }
@@ -143,6 +148,6 @@ fn open_to_share(comm: Comm, earlier: &[SharedState]) -> Result<Option<SharedSta
     let mine = earlier.iter().rfind(admits);
     let is_common = comm.all_have(mine.map_or(0, |open| open.lock().draft.id().0));
     let Some(open) = mine.filter(|_| is_common) else { return Ok(None) };
-    let has_ended = open.lock().end_if_doomed(comm)?;
+    let has_ended = lock_together(open, comm).end_if_doomed(comm)?;
     Ok((!has_ended).then(|| open.clone()))
 }

@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use sheaf::drafts::{FileName, RunId};
 use sheaf::{RankMemory, SheafError, Status};
 use sheaf_core::draft::Stage;
@@ -21,6 +21,23 @@ use sheaf_core::comm::{Comm, Failure};
 
 /// The state as handles and threads share it. The lock is held for the whole of a call.
 pub type SharedState = Arc<Mutex<FileState>>;
+
+/// Collective. Locks `state` for a call of all the ranks of `comm`. Every such call must lock it so.
+///
+/// Then no thread holds the lock while it waits for a rank to enter a call, and all ranks give it to
+/// their threads in one order. So whoever waits for the lock will get it.
+pub fn lock_together(state: &SharedState, comm: Comm) -> MutexGuard<'_, FileState> {
+    if comm.size == 1 {
+        return state.lock();
+    }
+    let is_first_rank = state.lock().draft.is_first_rank();
+    // A rank that has yet to come may be waiting for another call, which needs the lock here.
+    comm.barrier();
+    // One rank decides which call is next. Otherwise each of two could win on a different rank.
+    let early = is_first_rank.then(|| state.lock());
+    comm.barrier();
+    early.unwrap_or_else(|| state.lock())
+}
 
 /// What a close is to do with the changes that were made through its handle.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -43,6 +43,8 @@ pub struct PublishStatus {
 pub struct StoredBytes {
     pub session: &'static Session,
     id: RunId,
+    /// Whether this is the open's rank zero.
+    pub is_first_rank: bool,
     /// How many ranks the open has.
     ranks: u32,
     access: DraftAccess,
@@ -64,6 +66,7 @@ impl StoredBytes {
         Self {
             session,
             id: ticket.owner.run,
+            is_first_rank: comm.rank == 0,
             ranks: comm.size,
             appender: Appender::new(session, access.clone()),
             access,
