@@ -97,6 +97,8 @@ uint64_t core_draft(struct core_file *file);
 int core_delete(const char *path);
 int core_transfer(struct core_file *file, const struct call *call, uint64_t *moved);
 int core_start(struct core_file *file, const struct call *call, struct core_completion **completion);
+/* Ends the calls that wait only for MPI. It calls MPI. */
+void core_make_progress(void);
 bool core_has_ended(struct core_completion *completion);
 /* Frees the completion. */
 int core_result(struct core_completion *completion, uint64_t *moved);

@@ -101,6 +101,7 @@ static MPI_Request take_ended(void) {
 }
 
 void complete_requests(void) {
+    core_make_progress();
     for (MPI_Request handle; (handle = take_ended()) != MPI_REQUEST_NULL;)
         PMPI_Grequest_complete(handle);
 }

@@ -1,19 +1,18 @@
 //! Nonblocking collective calls. A thread for each file makes them, one after another.
 //!
 //! That thread may not call MPI, so it agrees with the other ranks' threads through the
-//! [hub](crate::hub). A collective read or write is also correct if each rank makes it alone, and
-//! the ranks do so whenever waiting for each other could hang.
+//! [hub](crate::hub). Every call is made by all ranks together, and so has one outcome.
 
 use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
 
-use sheaf::Status;
-use sheaf_file::{Collectives, Comm, FileState, HandleId, SharedState, lock_together};
+use parking_lot::Mutex;
+use sheaf_file::{Collectives, Comm, HandleId, SharedState, lock_together};
 
 use crate::error::{Class, Error, Result};
-use crate::file::{File, note_unheard_failure};
+use crate::file::{File, note_partial_write};
 use crate::hub::{HubConnection, HubRequest, number};
 use crate::user_buffer::UserBuffer;
 use crate::view::ViewAccess;
@@ -26,16 +25,17 @@ thread_local! {
 pub type Completion = Arc<OnceLock<Result<u64>>>;
 
 pub struct NonblockingCall {
-    /// How many such calls the handle has had before. It is the same on all ranks.
-    pub number: u64,
     pub writes: bool,
-    pub access: Result<(ViewAccess, UserBuffer)>,
-    /// Whether this rank does best to move its bytes alone, once it knows that no rank has an
-    /// error.
-    pub prefers_alone: bool,
-    /// How many bytes this rank has moved already, in atomic mode. Its access is then empty.
-    pub moved: u64,
+    pub work: Work,
     pub completion: Completion,
+}
+
+/// What is left to do of a call. All ranks have the same kind.
+pub enum Work {
+    /// To move the bytes, unless some rank has a bad argument.
+    Move(Result<(ViewAccess, UserBuffer)>),
+    /// To agree on the outcome, since each rank has moved so many bytes already, or has failed to.
+    Agree(Result<u64>),
 }
 
 enum Message {
@@ -45,12 +45,15 @@ enum Message {
 }
 
 pub struct Worker {
+    caller: Caller,
+    /// Both are missing if no thread could be made. Each call is then made when it starts.
     queue: Option<mpsc::Sender<Message>>,
     thread: Option<JoinHandle<()>>,
+    connection: Arc<Mutex<Option<HubConnection>>>,
 }
 
 impl Worker {
-    pub fn spawn(file: &File, connection: HubConnection) -> Result<Self> {
+    pub fn spawn(file: &File, connection: HubConnection) -> Self {
         let Comm { id, rank, size, .. } = file.comm;
         let caller = Caller {
             // MPI's handles have 32 bits, so no communicator of MPI's has this id.
@@ -58,14 +61,16 @@ impl Worker {
             state: file.open.state().clone(),
             handle: file.open.handle(),
         };
+        let connection = Arc::new(Mutex::new(Some(connection)));
         let (queue, messages) = mpsc::channel();
-        let thread = std::thread::Builder::new().name("sheaf-calls".into()).spawn(move || {
+        let own_caller = caller.clone();
+        let own_connection = connection.clone();
+        let spawned = std::thread::Builder::new().name("sheaf-calls".into()).spawn(move || {
             sheaf_net::os::block_signals();
-            CONNECTION.set(Some(connection));
-            caller.run(messages);
+            messages.iter().for_each(|message| own_caller.take(message, &own_connection));
         });
-        let thread = thread.map_err(|error| Class::IO.because(format!("no thread: {error}")))?;
-        Ok(Self { queue: Some(queue), thread: Some(thread) })
+        let thread = spawned.ok();
+        Self { caller, queue: thread.is_some().then_some(queue), thread, connection }
     }
 
     pub fn start(&self, call: NonblockingCall) {
@@ -80,8 +85,11 @@ impl Worker {
     }
 
     fn send(&self, message: Message) {
-        let sent = self.queue.as_ref().map(|queue| queue.send(message).is_ok());
-        assert!(sent == Some(true), "the thread outlasts its queue");
+        match &self.queue {
+            Some(queue) => assert!(queue.send(message).is_ok(), "the thread outlasts its queue"),
+            // To fail the call here would leave the other ranks waiting for this one.
+            None => self.caller.take(message, &self.connection),
+        }
     }
 }
 
@@ -89,10 +97,12 @@ impl Drop for Worker {
     fn drop(&mut self) {
         self.queue = None;
         self.thread.take().map(JoinHandle::join);
+        self.caller.state.lock().release(self.caller.comm);
     }
 }
 
 /// The thread's side of a handle.
+#[derive(Clone)]
 struct Caller {
     comm: Comm,
     state: SharedState,
@@ -100,82 +110,62 @@ struct Caller {
 }
 
 impl Caller {
-    fn run(self, messages: mpsc::Receiver<Message>) {
-        for message in messages {
-            match message {
-                Message::Mark(mark) => _ = mark.set(()),
-                Message::Call(call) => {
-                    let moved_before = call.moved;
-                    let completion = call.completion.clone();
-                    let made = caught(|| self.make_call(call));
-                    completion.set(made.and_then(|moved| Ok(moved_before + moved?))).ok();
-                }
-            }
-        }
-        self.state.lock().release(self.comm);
+    fn take(&self, message: Message, connection: &Mutex<Option<HubConnection>>) {
+        let NonblockingCall { writes, work, completion } = match message {
+            Message::Mark(mark) => return mark.set(()).unwrap_or_default(),
+            Message::Call(call) => call,
+        };
+        CONNECTION.set(connection.lock().take());
+        let made = match work {
+            Work::Move(access) => self.transfer(writes, access),
+            Work::Agree(moved) => self.agree(writes, moved),
+        };
+        *connection.lock() = CONNECTION.take();
+        completion.set(made).ok();
     }
 
-    /// Makes a call together with the other ranks if that is possible, and otherwise alone.
-    fn make_call(&self, call: NonblockingCall) -> Result<u64> {
-        let NonblockingCall { number, writes, access, prefers_alone, .. } = call;
-        let needs_others = access.is_err() || !prefers_alone;
-        let start = HubRequest::Start { call: number, needs_others };
-        let is_together = ask(start, &[]).inspect_err(warn).is_ok_and(|reply| reply == [1]);
-        let check_arguments = || self.comm.agree(access.as_ref().map(drop).map_err(Error::clone));
-        let checked = is_together.then(|| caught(check_arguments).inspect_err(warn).ok()).flatten();
-        if let Some(mut locked) = checked
-            .transpose()?
-            .and_then(|()| caught(|| lock_together(&self.state, self.comm)).inspect_err(warn).ok())
-        {
-            return self.transfer(&mut locked, self.comm, writes, access?);
-        }
-        let mut locked = self.state.lock();
-        if let Err(error) = &access
+    /// Waits until all ranks have started the call, and fails if `own` is an error on any.
+    fn meet<T>(&self, own: Result<T>) -> Result<T> {
+        caught(|| {
+            round(HubRequest::Start, &[]);
+            self.comm.agree(own)
+        })?
+    }
+
+    fn agree(&self, writes: bool, moved: Result<u64>) -> Result<u64> {
+        let agreed = self.meet(moved);
+        if let Err(error) = &agreed
             && writes
         {
-            note_unheard_failure(&mut locked, self.handle, error);
+            note_partial_write(&mut self.state.lock(), self.handle, error);
         }
-        self.transfer(&mut locked, Comm::ALONE, writes, access?)
+        agreed
     }
 
-    fn transfer(
-        &self,
-        locked: &mut FileState,
-        comm: Comm,
-        writes: bool,
-        (access, buffer): (ViewAccess, UserBuffer),
-    ) -> Result<u64> {
+    fn transfer(&self, writes: bool, access: Result<(ViewAccess, UserBuffer)>) -> Result<u64> {
+        let (access, buffer) = self.meet(access)?;
+        let mut locked = caught(|| lock_together(&self.state, self.comm))?;
         let access: Result<_> = Ok(access);
-        match caught(|| locked.transfer(self.handle, comm, writes, access, buffer.memory())) {
-            Ok(moved) => Ok(buffer.bytes_in_memory(moved?)),
-            Err(error) => {
-                warn(&error);
-                // Writes may be missing, also earlier ones that the call was publishing.
-                let loss = Status::Unavailable.because("a nonblocking call has stopped half way");
-                locked.note_loss(Err(loss)).ok();
-                Err(error)
-            }
-        }
+        // If this stops half way through moving writes, the state notes the loss itself.
+        let moved =
+            caught(|| locked.transfer(self.handle, self.comm, writes, access, buffer.memory()))?;
+        Ok(buffer.bytes_in_memory(moved?))
     }
 }
 
-/// Turns a lost connection, or a panic, into an error.
+/// Turns a lost connection, or a panic, into an error. This rank is then out of step, so it drops
+/// its connection, which fails the other ranks' calls too, and all later ones.
 fn caught<T>(work: impl FnOnce() -> T) -> Result<T> {
-    let error = |cause: Box<dyn std::any::Any + Send>| cause.downcast::<Error>().map(|it| *it);
-    catch_unwind(AssertUnwindSafe(work))
-        .map_err(|cause| error(cause).unwrap_or(Class::INTERNAL.quietly()))
-}
-
-/// Prints a warning once, and drops the connection, so that this thread makes all further calls
-/// alone.
-fn warn(Error { message, .. }: &Error) {
-    if let (Some(_), Some(why)) = (CONNECTION.take(), message) {
-        Class::IO.because(format!("{why}. Nonblocking collective calls will be slower")).print();
-    }
+    catch_unwind(AssertUnwindSafe(work)).map_err(|cause| {
+        CONNECTION.take();
+        cause.downcast::<Error>().map_or(Class::INTERNAL.quietly(), |error| *error)
+    })
 }
 
 fn ask(request: HubRequest, value: &[u8]) -> Result<Vec<u8>> {
-    CONNECTION.with_borrow_mut(|hub| hub.as_mut().ok_or(Class::IO.quietly())?.ask(request, value))
+    let broken =
+        || Class::IO.because("an earlier nonblocking call has lost a rank: open the file again");
+    CONNECTION.with_borrow_mut(|hub| hub.as_mut().ok_or_else(broken)?.ask(request, value))
 }
 
 /// Sends `value` to the hub, and returns the combination of all ranks' values. [`Collectives`]

@@ -12,6 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use sheaf::drafts::FileName;
 use sheaf_file::{Closing, Comm, SharedState};
 
+use crate::agreement;
 use crate::background::Completion;
 use crate::datatype::TypeLayout;
 use crate::error::{Class, Result};
@@ -163,6 +164,11 @@ unsafe extern "C" fn core_start(
         *place = Some(file.lock().start(call.transfer.writes, call.start(), call.buffer)?.into());
         Ok(())
     })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn core_make_progress() {
+    catch_unwind(agreement::make_progress).ok();
 }
 
 #[unsafe(no_mangle)]

@@ -124,12 +124,12 @@ impl File {
     }
 }
 
-/// Notes that a collective write has failed with an `error` of which the other ranks have not
-/// heard. They have made their parts, so the file must not be committed: the close fails on all.
-pub fn note_unheard_failure(state: &mut FileState, handle: HandleId, error: &Error) {
+/// Notes that a write has failed with an `error` although some of its bytes may have been written.
+/// The file must not be committed then, so the close fails on all ranks.
+pub fn note_partial_write(state: &mut FileState, handle: HandleId, error: &Error) {
     // A file that is open for reading is so on all ranks, and none has written.
     if error.class != Class::READ_ONLY {
-        let why = "a nonblocking collective write has failed on only some of its ranks";
+        let why = "a write has failed after a part of it was made";
         state.note_change(handle);
         state.note_loss(Err(Status::Unavailable.because(why))).ok();
     }

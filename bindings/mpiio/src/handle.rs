@@ -2,11 +2,11 @@
 
 use sheaf_file::{Access, Closing};
 
-use crate::background::{Completion, NonblockingCall, Worker};
+use crate::agreement::Agreements;
+use crate::background::{Completion, NonblockingCall, Work, Worker};
 use crate::error::{Class, Result};
-use crate::file::{File, Transfer, note_unheard_failure};
-use crate::hub::Hub;
-use crate::layout::Layout;
+use crate::file::{File, Transfer, note_partial_write};
+use crate::hub::{Hub, HubConnection};
 use crate::user_buffer::{BufferArguments, UserBuffer};
 use crate::view::{FileView, ViewAccess, ViewArguments};
 
@@ -34,14 +34,12 @@ pub struct Handle {
     worker: Option<Worker>,
     /// Whether a nonblocking collective call has started since the last blocking one.
     has_started: bool,
-    /// How many nonblocking collective calls this handle has started.
-    started: u64,
+    /// Set if those calls cannot use the hub.
+    agreements: Option<Agreements>,
     pub file: File,
     pub view: FileView,
     /// Whether this rank has written through that view in an independent call.
     has_written_alone: bool,
-    /// Whether there has been a collective write, which other ranks may not have published.
-    has_written_together: bool,
     /// The individual file pointer, as an offset of the view.
     pub position: i64,
     /// Where the shared pointer was last set. The hub counts its movement from there.
@@ -52,29 +50,24 @@ pub struct Handle {
     hub: Hub,
 }
 
-/// Whether `access` is one short run, which costs a rank less to move alone than in a collective
-/// call.
-fn is_small_run(access: &ViewAccess) -> bool {
-    access.length <= 1 << 16 && access.is_one_run()
-}
-
 impl Handle {
     pub fn new(file: File) -> Result<Self> {
         let comm = file.comm;
         let position = if file.mode.append { comm.max(comm.agree(file.size())?) as i64 } else { 0 };
+        let hub = Hub::new(comm);
+        let needs_agreements = comm.size > 1 && hub.connection_for_calls().is_none();
         Ok(Self {
             worker: None,
             has_started: false,
-            started: 0,
+            agreements: needs_agreements.then(|| Agreements::new(comm)),
             file,
             view: FileView::whole(),
             has_written_alone: false,
-            has_written_together: false,
             position,
             shared_origin: position,
             shared_epoch: 0,
             is_atomic: false,
-            hub: Hub::new(comm),
+            hub,
         })
     }
 
@@ -86,6 +79,7 @@ impl Handle {
             // can start its own nonblocking calls.
             self.file.comm.barrier();
             self.worker.iter().for_each(Worker::finish);
+            self.agreements.iter_mut().for_each(Agreements::finish);
         }
         &self.file
     }
@@ -182,7 +176,6 @@ impl Handle {
             self.together();
         }
         self.has_written_alone |= transfer.writes && !transfer.together;
-        self.has_written_together |= transfer.writes && transfer.together;
         let (access, buffer) = match self.prepare(transfer, start, given) {
             Ok((access, buffer)) => (Ok(access), buffer),
             Err(error) => (Err(error), UserBuffer::empty()),
@@ -204,58 +197,78 @@ impl Handle {
         start: StartAt,
         given: BufferArguments,
     ) -> Result<Completion> {
-        let Some(connection) = self.hub.connection_for_calls() else {
-            let moved = self.transfer(Transfer { writes, together: false }, start, given);
-            if let Err(error) = &moved
-                && writes
-                && self.file.comm.size > 1
-            {
-                note_unheard_failure(&mut self.file.open.lock(), self.file.open.handle(), error);
-            }
-            return Ok(Completion::new(Ok(moved?).into()));
-        };
-        let number = self.started;
-        self.started += 1;
         self.has_started = true;
+        let completion = Completion::default();
+        match self.hub.connection_for_calls() {
+            Some(connection) => self.start_worker(connection, writes, start, given, &completion)?,
+            None => self.make_alone(writes, start, given, &completion)?,
+        }
+        Ok(completion)
+    }
+
+    /// Leaves a call to the worker. If this fails, the worker still tells the other ranks.
+    fn start_worker(
+        &mut self,
+        connection: HubConnection,
+        writes: bool,
+        start: StartAt,
+        given: BufferArguments,
+        completion: &Completion,
+    ) -> Result<()> {
+        if self.worker.is_none() {
+            self.worker = Some(Worker::spawn(&self.file, connection));
+        }
         let access = self.prepare(Transfer { writes, together: true }, start, given);
         if let (StartAt::Individual, Ok((access, _))) = (start, &access) {
             self.position += self.view.units(access.length);
         }
-        // Programs read what others have written collectively with no sync, as ROMIO lets them.
-        let may_be_stale = !writes && self.has_written_together;
-        self.has_written_together |= writes;
-        let (moved, access) = match access {
-            // In atomic mode the bytes are moved here, since only this thread can take the locks.
-            // The worker still makes the call, with no bytes, so that all ranks learn of an error.
-            Ok((access, buffer)) if self.needs_locks() => {
+        let work = match self.needs_locks() {
+            // The bytes are moved here, since only this thread can take the locks.
+            true => Work::Agree(access.and_then(|(access, buffer)| {
                 let alone = Transfer { writes, together: false };
-                let moved = self.transfer_atomically(alone, Ok(access), &buffer);
-                let nothing = moved.clone().and(self.view.access(0, Layout::default()));
-                (
-                    buffer.bytes_in_memory(moved.unwrap_or(0)),
-                    nothing.map(|it| (it, UserBuffer::empty())),
-                )
-            }
-            access => (0, access),
+                let moved = self.transfer_atomically(alone, Ok(access), &buffer)?;
+                Ok(buffer.bytes_in_memory(moved))
+            })),
+            false => Work::Move(access),
         };
-        let prefers_alone = access
-            .as_ref()
-            .is_ok_and(|(access, _)| access.length == 0 || (is_small_run(access) && !may_be_stale));
-        let worker = match &mut self.worker {
-            Some(worker) => worker,
-            none => none.insert(Worker::spawn(&self.file, connection)?),
+        let started = match &work {
+            Work::Move(Err(error)) | Work::Agree(Err(error)) => Err(error.clone()),
+            _ => Ok(()),
         };
-        let error = access.as_ref().err().cloned();
-        let completion = Completion::default();
-        worker.start(NonblockingCall {
-            number,
-            writes,
-            access,
-            prefers_alone,
-            moved,
-            completion: completion.clone(),
+        if let Some(worker) = &self.worker {
+            worker.start(NonblockingCall { writes, work, completion: completion.clone() });
+        }
+        started
+    }
+
+    /// Makes this rank's part of a call at once. The call ends when MPI has all ranks' outcomes.
+    fn make_alone(
+        &mut self,
+        writes: bool,
+        start: StartAt,
+        given: BufferArguments,
+        completion: &Completion,
+    ) -> Result<()> {
+        if self.file.comm.size == 1 {
+            let moved = self.transfer(Transfer { writes, together: false }, start, given)?;
+            completion.set(Ok(moved)).ok();
+            return Ok(());
+        }
+        // As in any collective call, a read sees what others have published, and a write lies under
+        // all that is written after the call has ended.
+        let moved = self.file.publish(false).and_then(|()| {
+            let moved = self.transfer(Transfer { writes, together: false }, start, given)?;
+            self.file.publish(false).map(|()| moved)
         });
-        error.map_or(Ok(completion), Err)
+        if let Err(error) = &moved
+            && writes
+        {
+            note_partial_write(&mut self.file.open.lock(), self.file.open.handle(), error);
+        }
+        if let Some(agreements) = &mut self.agreements {
+            agreements.start(moved.clone(), completion.clone());
+        }
+        moved.map(drop)
     }
 
     /// Checks a call's arguments, and moves the shared pointer if it starts there.
@@ -298,12 +311,19 @@ impl Handle {
         let file = &self.file;
         let comm = file.comm_for(together);
         let access = comm.agree(access)?;
-        comm.agree(self.hub.locked(access.range(), writes, || {
+        let moved = comm.agree(self.hub.locked(access.range(), writes, || {
             file.publish(false)?;
             let moved =
                 file.transfer(Transfer { writes, together: false }, Ok(access), buffer.memory())?;
             if writes { file.publish(false).map(|()| moved) } else { Ok(moved) }
-        }))
+        }));
+        if let Err(error) = &moved
+            && writes
+        {
+            // Another rank may have written its part, or this one may have lost its lock too soon.
+            note_partial_write(&mut file.open.lock(), file.open.handle(), error);
+        }
+        moved
     }
 
     fn unless_sequential(&self) -> Result<()> {

@@ -9,11 +9,12 @@
 //!
 //! Above the file, a [`handle`] has the view, the file pointers and atomic mode. It leaves
 //! nonblocking collective calls to the [`background`], and agrees with other ranks through the
-//! [`hub`].
+//! [`hub`]. Without a hub, such a call ends in an [`agreement`].
 //!
 //! No module may import one that imports it, however indirectly. `tests/imports.rs` checks that.
 
 mod addresses;
+mod agreement;
 mod background;
 mod datatype;
 mod error;

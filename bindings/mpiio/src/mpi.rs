@@ -9,7 +9,7 @@ mod collectives;
 
 use std::ffi::c_int;
 
-pub use self::collectives::MpiComm;
+pub use self::collectives::{CommCopy, MpiComm, StartedMax};
 use crate::error::Error;
 
 unsafe extern "C" {

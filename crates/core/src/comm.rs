@@ -171,12 +171,19 @@ impl Comm {
     /// Makes all ranks fail if `result` is an error on any. All get the kind of error of the lowest
     /// rank that failed, and only that rank keeps the message, so that it is printed once.
     pub fn agree<T, E: Failure>(self, result: Result<T, E>) -> Result<T, E> {
+        let first = self.max(self.claim(&result));
+        self.settle(result, first)
+    }
+
+    /// This rank's part in [agreeing](Self::agree) on `result`. It is not collective.
+    pub fn claim<T, E: Failure>(self, result: &Result<T, E>) -> u64 {
         let claim = |error: &E| u64::from(self.size - self.rank) << 8 | u64::from(error.code());
-        let mine = result.as_ref().err().map_or(0, claim);
-        match self.max(mine) {
-            first if first == mine => result,
-            first => Err(E::from_code(first as u8)),
-        }
+        result.as_ref().err().map_or(0, claim)
+    }
+
+    /// What becomes of `result`, given the `largest` of all ranks' claims. It is not collective.
+    pub fn settle<T, E: Failure>(self, result: Result<T, E>, largest: u64) -> Result<T, E> {
+        if largest == self.claim(&result) { result } else { Err(E::from_code(largest as u8)) }
     }
 
     /// Gives all ranks the result of `work`, which only rank zero does.

@@ -18,7 +18,7 @@ pub type HubSecret = [u8; 16];
 
 /// An address that can be sent as it is. The port is zero if its process could not listen.
 #[repr(C)]
-#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Pod, Zeroable)]
 pub struct Endpoint {
     ip: [u8; 16],
     port: u16,
@@ -72,7 +72,7 @@ pub enum HubRequest {
     LockToRead { start: u64, end: u64 },
     LockToWrite { start: u64, end: u64 },
     Unlock,
-    Start { call: u64, needs_others: bool },
+    Start,
     Max,
     Sum,
     Join,
@@ -85,7 +85,7 @@ impl HubRequest {
             Self::LockToRead { start, end } => [1, start, end],
             Self::LockToWrite { start, end } => [2, start, end],
             Self::Unlock => [3, 0, 0],
-            Self::Start { call, needs_others } => [4, call, needs_others.into()],
+            Self::Start => [4, 0, 0],
             Self::Max => [5, 0, 0],
             Self::Sum => [6, 0, 0],
             Self::Join => [7, 0, 0],
@@ -98,7 +98,7 @@ impl HubRequest {
             [1, start, end] => Self::LockToRead { start, end },
             [2, start, end] => Self::LockToWrite { start, end },
             [3, ..] => Self::Unlock,
-            [4, call, needs_others] => Self::Start { call, needs_others: needs_others != 0 },
+            [4, ..] => Self::Start,
             [5, ..] => Self::Max,
             [6, ..] => Self::Sum,
             [7, ..] => Self::Join,
@@ -135,6 +135,11 @@ impl HubConnection {
                  SHEAF_INTERFACE chooses the network"
             ))
         })
+    }
+
+    /// Whether the hub can be reached. It keeps no connection.
+    pub fn probe(&self) -> bool {
+        self.connect().is_ok()
     }
 
     fn hello(&self) -> Hello {

@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 use sheaf_file::Comm;
 use sheaf_net::os::{descriptor_limit, ip_for_job, parse_variable};
 
+use self::connection::{Endpoint, HubSecret, Invitation};
 pub use self::connection::{HubConnection, HubRequest};
-use self::connection::{HubSecret, Invitation};
 use self::state::HubState;
 pub use self::state::number;
 use crate::error::Result;
@@ -27,6 +27,8 @@ use crate::error::Result;
 pub struct Hub {
     invitation: Invitation,
     rank: u32,
+    /// Whether every rank can have a connection for nonblocking calls.
+    serves_calls: bool,
     connection: HubConnection,
     /// The hub's state, which only rank zero has.
     own: Option<Arc<Mutex<HubState>>>,
@@ -40,8 +42,12 @@ impl Hub {
         let offered = own.as_ref().filter(|_| comm.size > 1);
         let invite = || offered.and_then(|group| invite(group, comm.size, is_one_machine).ok());
         let invitation = comm.broadcast(invite().unwrap_or_default());
+        // Once nonblocking calls have begun, the ranks could not agree to do without the hub.
+        let serves_calls = invitation.has_room_for_all != 0
+            && (is_one_machine || !comm.any(!can_reach(invitation, comm.rank)));
         Self {
             invitation,
+            serves_calls,
             rank: comm.rank,
             connection: HubConnection::new(invitation, comm.rank),
             own,
@@ -76,9 +82,19 @@ impl Hub {
 
     /// A second connection, for nonblocking calls. Either all ranks get one, or none.
     pub fn connection_for_calls(&self) -> Option<HubConnection> {
-        (self.invitation.has_room_for_all != 0)
-            .then(|| HubConnection::new(self.invitation, self.rank))
+        self.serves_calls.then(|| HubConnection::new(self.invitation, self.rank))
     }
+}
+
+/// Whether this process can reach a hub. It tries each address once, however many files it opens.
+fn can_reach(invitation: Invitation, rank: u32) -> bool {
+    static TRIED: Mutex<Vec<(Endpoint, bool)>> = Mutex::new(Vec::new());
+    let known = TRIED.lock().iter().find(|(tried, _)| *tried == invitation.endpoint).copied();
+    known.map(|(_, is_reached)| is_reached).unwrap_or_else(|| {
+        let is_reached = HubConnection::new(invitation, rank).probe();
+        TRIED.lock().push((invitation.endpoint, is_reached));
+        is_reached
+    })
 }
 
 /// A number that is the same in all the processes that share a loopback interface.

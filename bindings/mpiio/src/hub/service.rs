@@ -164,14 +164,14 @@ impl ConnectedRank {
                 group.lock().unlock(rank);
                 return Some(HubReply::default());
             }
-            HubRequest::Start { call, needs_others } => {
+            HubRequest::Start => {
                 self.has_started = true;
-                let mut decision = group.lock().start(call, needs_others);
-                if let Ok(decided) = timeout(timeouts::NONBLOCKING_START, &mut decision).await {
-                    return decided.ok();
-                }
-                group.lock().stop_waiting(call);
-                decision
+                // A rank that cannot connect never comes. When this gives up, the connection ends,
+                // which fails the call on all ranks.
+                return timeout(timeouts::NONBLOCKING_START, contribute(Combination::Max))
+                    .await
+                    .ok()?
+                    .ok();
             }
             HubRequest::Max => contribute(Combination::Max),
             HubRequest::Sum => contribute(Combination::Sum),

@@ -35,16 +35,6 @@ pub struct HubState {
     epoch: u64,
     /// The locks that are held or awaited, the oldest first.
     locks: Vec<Lock>,
-    /// The first nonblocking call for which the hub has yet to decide whether the ranks make it
-    /// together or alone. `started` has a reply channel for each rank that has started it.
-    next_call: u64,
-    started: Vec<Sender<HubReply>>,
-    /// Whether any rank that has started that call wants it made together, or has an error to
-    /// report.
-    needs_others: bool,
-    /// The last call for which the hub stopped waiting, and how many ranks have yet to start it.
-    late_call: u64,
-    late_ranks: usize,
     round: Vec<(u32, Vec<u8>, Sender<HubReply>)>,
     /// Whether a rank has left that took part in rounds. No further round can end.
     is_broken: bool,
@@ -88,41 +78,6 @@ impl HubState {
         }
     }
 
-    /// A rank has started a nonblocking call. The answer is 1 if all ranks make it together, and 0
-    /// if each makes it alone. All ranks get the same answer.
-    pub fn start(&mut self, call: u64, needs_others: bool) -> Receiver<HubReply> {
-        let (waiter, answer) = channel();
-        if call < self.next_call {
-            self.late_ranks = self.late_ranks.saturating_sub(usize::from(call == self.late_call));
-            waiter.send([0].into()).ok();
-            return answer;
-        }
-        self.started.push(waiter);
-        self.needs_others |= needs_others;
-        // A rank that is still late for an earlier call is not waited for again.
-        if self.late_ranks > 0 || self.is_broken || call > self.next_call {
-            self.decide(call, false);
-        } else if self.started.len() == self.size {
-            self.decide(call, self.needs_others);
-        }
-        answer
-    }
-
-    /// The ranks that have started `call` have waited long enough for the others.
-    pub fn stop_waiting(&mut self, call: u64) {
-        if call == self.next_call {
-            self.late_call = call;
-            self.late_ranks = self.size - self.started.len();
-            self.decide(call, false);
-        }
-    }
-
-    fn decide(&mut self, call: u64, together: bool) {
-        self.next_call = call + 1;
-        self.needs_others = false;
-        self.started.drain(..).for_each(|waiter| drop(waiter.send([u8::from(together)].into())));
-    }
-
     /// Answers once every rank has given a value, and fails if that can no longer happen.
     pub fn contribute(
         &mut self,
@@ -141,11 +96,10 @@ impl HubState {
     }
 
     /// Fails the current round and all later ones, because a rank that has started nonblocking
-    /// calls has disconnected. Each rank makes its later calls alone.
+    /// calls has disconnected.
     pub fn break_rounds(&mut self) {
         self.is_broken = true;
         self.round.clear();
-        self.decide(self.next_call, false);
     }
 }
 
@@ -188,36 +142,7 @@ mod tests {
     }
 
     #[test]
-    fn ranks_go_alone_until_a_late_one_has_caught_up() {
-        let mut group = HubState::new(2);
-        let mut early = group.start(0, true);
-        assert_eq!(early.try_recv(), Err(Empty));
-        group.stop_waiting(0);
-        assert_eq!(early.try_recv(), Ok([0].into()));
-        for call in [1, 0, 1] {
-            assert_eq!(group.start(call, true).try_recv(), Ok([0].into()));
-        }
-        let mut early = group.start(2, true);
-        group.stop_waiting(1);
-        assert_eq!(
-            (group.start(2, true).try_recv(), early.try_recv()),
-            (Ok([1].into()), Ok([1].into()))
-        );
-    }
-
-    #[test]
-    fn a_call_is_made_together_if_any_rank_needs_others_left() {
-        let mut group = HubState::new(2);
-        for (call, first, second) in [(0, true, false), (1, false, false), (2, false, true)] {
-            let (mut early, expected) =
-                (group.start(call, first), Ok([(first || second).into()].into()));
-            assert_eq!(group.start(call, second).try_recv(), expected);
-            assert_eq!(early.try_recv(), expected);
-        }
-    }
-
-    #[test]
-    fn a_rank_that_leaves_fails_the_round_and_later_calls_go_alone() {
+    fn a_rank_that_leaves_fails_the_round_and_all_later_ones() {
         let mut group = HubState::new(2);
         let mut second = group.contribute(1, vec![2], Combination::Joined);
         assert_eq!(group.contribute(0, vec![1], Combination::Joined).try_recv(), Ok([1, 2].into()));
@@ -226,6 +151,5 @@ mod tests {
         group.break_rounds();
         assert_eq!(stranded.try_recv(), Err(Closed));
         assert_eq!(group.contribute(0, vec![], Combination::Joined).try_recv(), Err(Closed));
-        assert_eq!(group.start(7, true).try_recv(), Ok([0].into()));
     }
 }

@@ -18,6 +18,10 @@ unsafe extern "C" {
     );
     fn shim_transpose(comm: c_int, mine: *const u64, theirs: *mut u64);
     fn shim_swap(comm: c_int, to: u32, sent: RawBytes, from: u32, received: RawBytes);
+    fn shim_copy_comm(comm: c_int) -> c_int;
+    fn shim_free_comm(comm: c_int);
+    fn shim_start_max(comm: c_int, value: u64) -> *mut c_void;
+    fn shim_test_max(started: *mut c_void, largest: &mut u64) -> bool;
 }
 
 #[repr(C)]
@@ -35,6 +39,55 @@ pub struct MpiComm {
 impl From<MpiComm> for Comm {
     fn from(MpiComm { handle, rank, size }: MpiComm) -> Self {
         Self::new(&ThroughMpi, handle.cast_unsigned().into(), rank, size)
+    }
+}
+
+/// Another communicator of the same ranks.
+pub struct CommCopy(c_int);
+
+impl CommCopy {
+    /// Collective. `comm` must have come from the shim, and have several ranks.
+    pub fn of(comm: Comm) -> Self {
+        // SAFETY: its id is then MPI's handle.
+        Self(unsafe { shim_copy_comm(comm.id as c_int) })
+    }
+
+    /// Begins to find the largest of all ranks' values, which are below 2^63.
+    pub fn start_max(&self, value: u64) -> StartedMax {
+        // SAFETY: the handle came from the shim.
+        StartedMax::Running(unsafe { shim_start_max(self.0, value) })
+    }
+}
+
+impl Drop for CommCopy {
+    fn drop(&mut self) {
+        // SAFETY: the handle came from the shim, and is freed once.
+        unsafe { shim_free_comm(self.0) }
+    }
+}
+
+/// A nonblocking reduction.
+pub enum StartedMax {
+    Running(*mut c_void),
+    Ended(u64),
+}
+
+// SAFETY: the pointer is to memory that only this value uses.
+unsafe impl Send for StartedMax {}
+
+impl StartedMax {
+    /// The largest value, once it is known.
+    pub fn result(&mut self) -> Option<u64> {
+        let mut largest = 0;
+        match *self {
+            Self::Ended(largest) => Some(largest),
+            // SAFETY: the shim frees the memory when it gives true, and this then forgets it.
+            Self::Running(started) if unsafe { shim_test_max(started, &mut largest) } => {
+                *self = Self::Ended(largest);
+                Some(largest)
+            }
+            Self::Running(_) => None,
+        }
     }
 }
 

@@ -19,11 +19,6 @@ pub struct ViewAccess {
 }
 
 impl ViewAccess {
-    /// Whether its bytes lie in a row in the file.
-    pub fn is_one_run(&self) -> bool {
-        self.length == 0 || self.file.run_at(self.start).1 >= self.length
-    }
-
     fn walk_memory(&self, position: u64, length: usize, mut copy: impl FnMut(u64, Range<usize>)) {
         let mut done = 0;
         self.memory.walk(position, position + length as u64, &mut |runs| {

@@ -81,7 +81,7 @@ static void the_second_is_too_late(MPI_Comm comm) {
     CHECK(MPI_File_close(&second) != MPI_SUCCESS && MPI_File_close(&first) != MPI_SUCCESS);
 }
 
-/* Rank 0 starts a nonblocking write, with a bad offset, only when the others have finished theirs. */
+/* Rank 0 starts a nonblocking write, with a bad offset, long after the others have started theirs. */
 static void a_mistake_comes_late(MPI_Comm comm) {
     MPI_Request request;
     MPI_File file = open_file(comm);
@@ -89,10 +89,11 @@ static void a_mistake_comes_late(MPI_Comm comm) {
     OK(MPI_File_close(&file));
     file = open_file(comm);
     if (rank != 0) OK(MPI_File_iwrite_at_all(file, rank, "x", 1, MPI_CHAR, &request));
-    if (rank != 0) OK(MPI_Wait(&request, MPI_STATUS_IGNORE));
     MPI_Barrier(comm);
+    if (rank == 0) sleep(12);
     if (rank == 0) CHECK(MPI_File_iwrite_at_all(file, -1, "x", 1, MPI_CHAR, &request) == MPI_ERR_ARG);
-    CHECK(MPI_File_close(&file) == MPI_ERR_IO);
+    if (rank != 0) CHECK(MPI_Wait(&request, MPI_STATUS_IGNORE) == MPI_ERR_ARG);
+    OK(MPI_File_close(&file));
 }
 
 /* Rank 0 keeps a handle from before the file had any bytes, and then opens another. */

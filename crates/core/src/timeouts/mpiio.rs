@@ -10,9 +10,9 @@ pub const HUB_CONNECT: Duration = Duration::from_secs(20);
 /// its place. A rank shows the secret as soon as it has connected, and tries again if it was slow.
 pub const HUB_GRACE: Duration = Duration::from_millis(50);
 
-/// How long the ranks that have started a nonblocking call wait for the rest. It is well above the
-/// usual skew between ranks, and running out of it costs only speed.
-pub const NONBLOCKING_START: Duration = Duration::from_secs(10);
+/// How long the ranks that have started a nonblocking call wait for the rest. The call then fails on
+/// all of them, so a late rank gets as long as in any other call.
+pub const NONBLOCKING_START: Duration = super::DEFAULT_LATENESS;
 
 /// The longest pause between tries to leave a draft while the store does not answer. It is short,
 /// because the job's other processes may commit that draft as soon as the store is back.
