@@ -127,7 +127,15 @@ impl FileView {
             Class::IO
                 .unless(fits, "an access spans copies of a file type whose extent is too small")?;
         }
-        Ok(ViewAccess { file: self.tiles.clone(), start, memory, length, ascends: self.ascends })
+        let is_converted = self.representation != Representation::Native;
+        Ok(ViewAccess {
+            file: self.tiles.clone(),
+            start,
+            memory,
+            length,
+            ascends: self.ascends,
+            is_converted,
+        })
     }
 
     fn position(&self, offset: i64) -> Result<u64> {

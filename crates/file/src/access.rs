@@ -56,6 +56,10 @@ pub trait Access: AccessRuns {
     /// Whether each byte lies later in the file than the one before it. Those of a write must.
     fn ascends(&self) -> bool;
 
+    /// Whether numbers are converted on their way to memory. A read must then take each from one
+    /// layer, since a part of a number cannot be put over one that has been converted.
+    fn is_converted(&self) -> bool;
+
     /// The file offset of the byte at `position`.
     fn offset_at(&self, position: u64) -> u64;
 

@@ -201,6 +201,12 @@ impl OpenDraft {
         Ok(())
     }
 
+    /// Whether a read by `comm` might put the buffer or the overlay over what the draft has.
+    fn may_read_layers(&self, comm: Comm) -> bool {
+        // A collective read first copies the other ranks' buffers to the overlay.
+        comm.size > 1 || !self.buffer.is_empty() || self.stored.overlay().end() > 0
+    }
+
     /// Whether a read is better made by the aggregators.
     fn needs_load(&mut self, comm: Comm, runs: &dyn AccessRuns) -> Result<bool> {
         let is_scattered = || runs.hull().len() >= runs.length() + WASTED_BYTES;
@@ -301,6 +307,9 @@ impl OpenDraft {
     pub fn publish_for_read(&mut self, comm: Comm, runs: &dyn Access) -> Result<()> {
         if self.has_ended {
             return Ok(());
+        }
+        if self.options.writes && comm.any(runs.is_converted() && self.may_read_layers(comm)) {
+            return self.publish_to(comm, PublishGoal::Stored);
         }
         if comm.size > 1 {
             return self.publish(comm);

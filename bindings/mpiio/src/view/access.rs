@@ -15,6 +15,7 @@ pub struct ViewAccess {
     /// Where the bytes are in memory. The displacements of this layout are addresses.
     pub(super) memory: Layout,
     pub(super) ascends: bool,
+    pub(super) is_converted: bool,
     pub length: u64,
 }
 
@@ -52,6 +53,10 @@ impl AccessRuns for ViewAccess {
 impl Access for ViewAccess {
     fn ascends(&self) -> bool {
         self.ascends
+    }
+
+    fn is_converted(&self) -> bool {
+        self.is_converted
     }
 
     fn offset_at(&self, position: u64) -> u64 {
