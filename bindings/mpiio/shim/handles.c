@@ -202,7 +202,10 @@ EXPORT(File_delete, (const char *path, MPI_Info info)) {
     if (route.kind == REFUSED) return fail_without_file(MPI_ERR_BAD_FILE);
     if (defer_clobber_in_create(path, REMOVE)) return MPI_SUCCESS;
     if (route.kind == ORDINARY) return delete_path(path, info);
-    int class = mpi_class(core_delete(route.name));
+    uint64_t job = 0;
+    find_twin(tally_of(path), NULL, &job);
+    if (!job) job = job_name(MPI_COMM_SELF);
+    int class = mpi_class(core_delete(route.name, job ?: process_name()));
     return class == MPI_SUCCESS ? class : fail_without_file(class);
 }
 

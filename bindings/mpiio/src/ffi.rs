@@ -140,9 +140,9 @@ extern "C" fn core_draft(file: &Handle) -> u64 {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn core_delete(name: *const c_char) -> c_int {
+unsafe extern "C" fn core_delete(name: *const c_char, job: u64) -> c_int {
     // SAFETY: MPI requires a terminated string.
-    guarded(|| Ok(sheaf_file::delete(&unsafe { file_name(name) }?)?))
+    guarded(|| Ok(sheaf_file::delete(&unsafe { file_name(name) }?, job)?))
 }
 
 #[unsafe(no_mangle)]

@@ -359,6 +359,12 @@ impl File {
         }
     }
 
+    /// Whether this is a draft of a file that has no checkpoint. Removing a file outdates any other
+    /// draft, but such a one must be ended, or the job's next open would join it.
+    pub fn is_draft_of_new_file(&self) -> bool {
+        self.draft.as_ref().is_some_and(|record| record.base == DraftBase::default())
+    }
+
     /// Takes `owner` out of a draft's members. The draft ends if it has none left, or if a member
     /// `discards` it.
     pub fn leave(&mut self, owner: RunId, discards: bool) {

@@ -14,7 +14,7 @@ use sheaf_core::open_file::HandleId;
 
 use crate::Result;
 use crate::draft::OpenOptions;
-use crate::session::delete;
+use crate::session::remove_checkpoints;
 use crate::state::{Closing, FileState, SharedState, lock_together};
 use sheaf_core::comm::Comm;
 
@@ -89,7 +89,7 @@ impl OpenFile {
     pub fn close(self, how: Closing) -> Result<bool> {
         let has_committed = self.lock_for(self.comm).close(self.handle, self.comm, how)?;
         if how == Closing::Discard {
-            self.comm.lead(|| match delete(&self.name) {
+            self.comm.lead(|| match remove_checkpoints(&self.name) {
                 Err(never_committed) if never_committed.status == Status::NotCommitted => Ok(()),
                 result => result,
             })?;

@@ -13,8 +13,14 @@ pub fn session() -> Result<&'static Session> {
     SESSION.get_or_init(Session::from_env).as_ref().map_err(Clone::clone)
 }
 
-/// Removes a file, with all its checkpoints.
-pub fn delete(name: &FileName) -> Result<()> {
+/// Removes a file, with all its checkpoints, and with what the `job` has written if it is new.
+pub fn delete(name: &FileName, job: u64) -> Result<()> {
+    let session = session()?;
+    session.wait(session.store().remove_in(Session::job_draft(job, name, true), name))
+}
+
+/// Removes a file's checkpoints.
+pub fn remove_checkpoints(name: &FileName) -> Result<()> {
     let session = session()?;
     session.wait(session.store().remove(name))
 }

@@ -301,6 +301,18 @@ impl Ledger {
         .await
     }
 
+    /// Ends a draft whose file has no checkpoint, and says whether there was one.
+    pub async fn end_new_draft(&self, draft: RunId) -> Result<bool, CatalogError> {
+        self.try_change(&[key_of(draft).into()], |transaction| {
+            let is_new = record_of(transaction, draft)?.is_draft_of_new_file();
+            if is_new {
+                transaction.put_file(&FileName::of_draft(draft), &File::default());
+            }
+            Ok(is_new)
+        })
+        .await
+    }
+
     /// Removes a draft that was `found` to be abandoned, unless it has other members by now.
     pub async fn remove_draft(&self, name: &FileName, found: &File) -> Result<(), CatalogError> {
         self.try_change(&[Key::file(name).into()], |transaction| {

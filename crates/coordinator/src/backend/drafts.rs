@@ -87,6 +87,9 @@ pub trait Drafts: Send + Sync {
         discards: bool,
     ) -> Result<(), SheafError>;
 
+    /// Ends a draft whose file has no checkpoint, and says whether there was one.
+    async fn end_new_draft(&self, context: &Context, draft: RunId) -> Result<bool, SheafError>;
+
     /// Whether an error of `owner` is due to the end of its draft, so that no retry can help.
     async fn has_lost_draft(&self, owner: RunId, draft: RunId) -> bool;
 

@@ -11,7 +11,7 @@
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::draft::{DraftStart, JobDraft, OpenFlags};
 use sheaf_core::records::Purpose;
-use sheaf_core::{AttemptId, Epoch, FileName, RunId, SheafError};
+use sheaf_core::{AttemptId, Epoch, FileName, RunId, SheafError, Status};
 use sheaf_net::{InjectedBug, JoinHandle};
 
 #[cfg(doc)]
@@ -48,6 +48,16 @@ impl StoreClient {
     pub async fn depart(&self, departure: Departure) -> Result<(), SheafError> {
         let Departure { owner, draft, discards } = departure;
         self.context.backend.leave_draft(&self.context, owner, draft, discards).await
+    }
+
+    /// As [`Self::remove`], for a `job` to which the file may exist only as its draft.
+    pub async fn remove_in(&self, job: JobDraft, file: &FileName) -> Result<(), SheafError> {
+        // The draft comes first. Otherwise it could be committed between the two, and stay.
+        let had_draft = self.context.backend.end_new_draft(&self.context, job.id).await?;
+        match self.remove(file).await {
+            Err(missing) if missing.status == Status::NotCommitted && had_draft => Ok(()),
+            removed => removed,
+        }
     }
 
     /// Begins a draft of the next checkpoint of `file`, which no other open shares.

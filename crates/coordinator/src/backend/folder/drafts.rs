@@ -399,6 +399,21 @@ impl Drafts for InFolder {
         retrying(context, &leave).await
     }
 
+    async fn end_new_draft(&self, context: &Context, draft: RunId) -> Result<bool, SheafError> {
+        let rule = |record: &mut File| {
+            if record.is_draft_of_new_file() {
+                *record = File::default();
+            }
+            Ok(())
+        };
+        let found = retrying(context, || self.folder.draft(draft)).await?;
+        let Some(found) = found.filter(|found| found.record.is_draft_of_new_file()) else {
+            return Ok(false);
+        };
+        retrying(context, || found.update(rule)).await?;
+        Ok(true)
+    }
+
     /// The directory in which its ranks write has gone with it.
     async fn has_lost_draft(&self, owner: RunId, id: RunId) -> bool {
         let has_owner = |draft: StoredDraft| draft.record.members().any(|member| member == owner);

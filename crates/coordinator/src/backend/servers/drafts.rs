@@ -137,6 +137,10 @@ impl Drafts for OnServers {
         context.retry_catalog(|| context.ledger.leave_draft(owner, draft, discards)).await
     }
 
+    async fn end_new_draft(&self, context: &Context, draft: RunId) -> Result<bool, SheafError> {
+        context.retry_catalog(|| context.ledger.end_new_draft(draft)).await
+    }
+
     /// Servers take an open's writes whatever has become of its draft.
     async fn has_lost_draft(&self, _: RunId, _: RunId) -> bool {
         false
