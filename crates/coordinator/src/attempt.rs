@@ -7,7 +7,9 @@ use std::time::Duration;
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::folder::{FilePolicy, Format};
 use sheaf_core::image::{Manifest, Root};
-use sheaf_core::{AttemptId, Epoch, ObjectId, Report, ServerId, SheafError, Status, timeouts};
+use sheaf_core::{
+    AttemptId, Checkpoint, Epoch, ObjectId, Report, ServerId, SheafError, Status, timeouts,
+};
 
 use crate::context::Context;
 use crate::lease::Lease;
@@ -32,6 +34,10 @@ pub struct Attempt<'a> {
     pub file_policy: Option<FilePolicy>,
     /// In a folder, the directory of the checkpoint that its tasks read.
     pub source: String,
+    /// The checkpoint in `SHEAF_FROM` that its draft has been begun from, if it has.
+    pub begun_from: Option<(Checkpoint, AttemptId)>,
+    /// The checkpoint in `SHEAF_FROM` that its job has last read through a draft.
+    pub last_read: Option<(Checkpoint, AttemptId)>,
     /// In a folder, the directory in which its tasks write.
     pub target: String,
     /// Set if its checkpoint must have a copy of all that it inherits. Writers share no stripe of
@@ -65,6 +71,8 @@ impl<'a> Attempt<'a> {
             policy,
             file_policy: None,
             source: String::new(),
+            begun_from: None,
+            last_read: None,
             target: String::new(),
             copies_inherited: None,
             yielding,

@@ -15,6 +15,7 @@ use sheaf_core::draft::Stage;
 use crate::access::{Access, AccessRuns};
 use crate::buffer::WriteBuffer;
 use crate::exchange::{self, Exchange, ExchangeFile};
+use crate::last_read::{self, Source};
 use crate::memory::{DestinationBytes, SourceBytes};
 use crate::pending::{self, TakenWrites};
 use crate::read_ahead::{self, ReadAhead};
@@ -52,6 +53,8 @@ pub struct OpenDraft {
     stored: StoredBytes,
     buffer: WriteBuffer,
     ahead: ReadAhead,
+    /// The checkpoint in `SHEAF_FROM` that the open has begun from, if it has.
+    source: Option<Source>,
     /// Calls through handles that have outlasted the open fail.
     has_ended: bool,
 }
@@ -68,17 +71,20 @@ impl OpenDraft {
         let session = comm.agree(session())?;
         // Otherwise this open could join the draft of one that has failed, and commit its half.
         comm.agree(session.finish_departures(name))?;
+        let read = options.writes.then(|| last_read::of_any(comm, name)).flatten();
         let mut owned = None;
         let ticket = comm.lead_with_bytes(|| {
             let job = Session::job_draft(options.job, name, options.writes);
             let store = session.store();
-            let (draft, ticket) = session.wait(store.draft_in(Some(job), name, options.flags))?;
+            let (draft, ticket) =
+                session.wait(store.draft_after_reading(read, Some(job), name, options.flags))?;
             owned = Some(draft);
             Ok(encode(&ticket))
         })?;
-        let stored =
-            StoredBytes::new(session, comm, decode(&ticket).expect("rank zero encoded it"));
-        Ok(Self::new(name.clone(), options, owned, stored))
+        let ticket: DraftTicket = decode(&ticket).expect("rank zero encoded it");
+        let source = ticket.begun_from;
+        let stored = StoredBytes::new(session, comm, ticket);
+        Ok(Self { source, ..Self::new(name.clone(), options, owned, stored) })
     }
 
     fn new(
@@ -94,6 +100,7 @@ impl OpenDraft {
             buffer: WriteBuffer::new(stored.id()),
             stored,
             ahead: ReadAhead::default(),
+            source: None,
             has_ended: false,
         }
     }
@@ -326,6 +333,9 @@ impl OpenDraft {
     ) -> Result<u64> {
         self.unless_ended()?;
         let stored = self.read_stored(comm, runs, memory.clone())?;
+        if let Some(source) = self.source {
+            last_read::note(&self.name, source);
+        }
         let above = [self.stored.overlay(), self.buffer.pending()];
         let size = self.stored.known_size().max(above[1].end());
         Ok(pending::read_over(above, size, runs, stored, &*memory))

@@ -20,6 +20,7 @@ mod buffer;
 mod draft;
 mod exchange;
 mod file;
+mod last_read;
 mod mapped;
 mod memory;
 mod overlay;

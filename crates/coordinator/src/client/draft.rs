@@ -11,7 +11,7 @@
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::draft::{DraftStart, JobDraft, OpenFlags};
 use sheaf_core::records::Purpose;
-use sheaf_core::{AttemptId, Epoch, FileName, RunId, SheafError, Status};
+use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, RunId, SheafError, Status};
 use sheaf_net::{InjectedBug, JoinHandle};
 
 #[cfg(doc)]
@@ -73,7 +73,20 @@ impl StoreClient {
         file: &FileName,
         flags: OpenFlags,
     ) -> Result<(Draft, DraftTicket), SheafError> {
+        self.draft_after_reading(None, job, file, flags).await
+    }
+
+    /// As [`Self::draft_in`], for a job that may have `last_read` a checkpoint in `SHEAF_FROM`. If
+    /// the file has none in the store, a new draft begins from that.
+    pub async fn draft_after_reading(
+        &self,
+        last_read: Option<(Checkpoint, AttemptId)>,
+        job: Option<JobDraft>,
+        file: &FileName,
+        flags: OpenFlags,
+    ) -> Result<(Draft, DraftTicket), SheafError> {
         let (mut attempt, holds) = self.begin_attempt(file, Purpose::Draft).await?;
+        attempt.last_read = last_read;
         let id = attempt.id;
         let client = self.clone();
         let lease = self.context.host.task(async move { client.keep_lease(id).await });
@@ -95,7 +108,9 @@ impl StoreClient {
             unconfirmed: None,
             _lease: lease,
         };
-        let ticket = DraftTicket { owner: id, parity: draft.policy.parity, revision };
+        let begun_from =
+            attempt.begun_from.filter(|(_, saver)| *saver == revision.checkpoint.attempt);
+        let ticket = DraftTicket { owner: id, parity: draft.policy.parity, revision, begun_from };
         Ok((draft, ticket))
     }
 }

@@ -37,6 +37,8 @@ pub struct DraftTicket {
     pub parity: u8,
     /// The draft when it was opened.
     pub revision: Revision,
+    /// The checkpoint in `SHEAF_FROM` of which that revision is a copy, if it is.
+    pub begun_from: Option<(Checkpoint, AttemptId)>,
 }
 
 /// One rank's access to a draft. Clones share their numbering of objects.

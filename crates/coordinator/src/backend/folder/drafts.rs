@@ -142,10 +142,17 @@ impl InFolder {
             return Ok((run, Try::Overtaken));
         }
         let newest = self.newest(owner, start.real).await?;
+        // An open that joins a draft, or empties the file, inherits nothing from `SHEAF_FROM`.
+        let joins = shared.as_ref().is_some_and(|shared| shared.record.draft.is_some());
+        let read = owner.last_read.filter(|_| !joins && !start.flags.truncate);
         let parent = match newest.exists() {
             true => newest.record.clone(),
-            false => Newest::of(self.parent_elsewhere(owner, start.real).await?).record,
+            false => {
+                Newest::of(self.read_or_newest_elsewhere(owner, start.real, read).await?).record
+            }
         };
+        let elsewhere = parent.checkpoints.last().filter(|_| !newest.exists());
+        owner.begun_from = elsewhere.map(|kept| (kept.number, kept.attempt));
         let damage = parent.newest().err();
         let start =
             DraftStart { held: parent.checkpoints.last(), damage: damage.as_ref(), ..*start };

@@ -128,8 +128,18 @@ impl InFolder {
         attempt: &Attempt<'_>,
         file: &FileName,
     ) -> Result<Option<Found>, SheafError> {
-        let elsewhere = self.folder.checkpoints_to_start_from(file).await?;
         let read = self.state.lock().read_elsewhere.get(file).copied();
+        self.read_or_newest_elsewhere(attempt, file, read).await
+    }
+
+    /// The checkpoint in `SHEAF_FROM` that the job has `read`, or else the newest.
+    pub(super) async fn read_or_newest_elsewhere(
+        &self,
+        attempt: &Attempt<'_>,
+        file: &FileName,
+        read: Option<(Checkpoint, AttemptId)>,
+    ) -> Result<Option<Found>, SheafError> {
+        let elsewhere = self.folder.checkpoints_to_start_from(file).await?;
         let Some((number, saved_by)) = read else {
             return attempt.retrying(|| elsewhere.newest()).await;
         };
