@@ -101,6 +101,8 @@ struct FoundRoute {
 #[unsafe(no_mangle)]
 extern "C" fn read_routes() {
     LazyLock::force(&ROUTES);
+    // The routes name a file by its path from the store, so both must mean the same folder.
+    sheaf_file::start();
 }
 
 #[unsafe(no_mangle)]

@@ -83,6 +83,16 @@ impl Location {
         Ok(Self::Folder(path, FolderOptions { format, keep, ..Default::default() }, from))
     }
 
+    /// The same location, if its relative paths start at `dir`.
+    pub fn starting_at(self, dir: &Path) -> Self {
+        match self {
+            Self::Cluster(file) => Self::Cluster(dir.join(file)),
+            Self::Folder(store, options, from) => {
+                Self::Folder(dir.join(store), options, from.map(|from| dir.join(from)))
+            }
+        }
+    }
+
     /// The same location, with a `change` to its options if it has any.
     pub fn with_options(mut self, change: impl FnOnce(&mut FolderOptions)) -> Self {
         if let Self::Folder(_, options, _) = &mut self {

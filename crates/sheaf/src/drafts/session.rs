@@ -50,8 +50,14 @@ impl Session {
     /// Connects to the cluster that the environment names, and logs to standard error unless the
     /// program has a subscriber. The environment's rank and size are not used.
     pub fn from_env() -> Result<Self, SheafError> {
+        Self::from_env_in(Path::new(""))
+    }
+
+    /// As [`Self::from_env`], if the relative paths of the settings start at `dir`.
+    pub fn from_env_in(dir: &Path) -> Result<Self, SheafError> {
         crate::log_to_stderr();
-        let settings = Settings::alone()?;
+        let mut settings = Settings::alone()?;
+        settings.location = settings.location.starting_at(dir);
         let (site, runtime, context) = crate::connect::connect(&settings.location)?;
         let store = StoreClient::new(&context.host, site.cluster.clone(), context.ledger.clone());
         // If the launcher names its run, other runs on this node have permits of their own.
