@@ -58,7 +58,7 @@ impl Folder {
     /// The draft of this name, unless there is none or it has ended.
     pub async fn draft(&self, draft: RunId) -> Result<Option<StoredDraft>, SheafError> {
         let home = home_of(draft);
-        let names = self.list(&home).await?;
+        let names = self.list_unless_gone(&home).await?.unwrap_or_default();
         let Some(ticket) = names.iter().find_map(|name| Ticket::parse(name)) else {
             return Ok(None);
         };
@@ -71,6 +71,28 @@ impl Folder {
             unread.move_to_trash().await?;
         }
         Ok(found)
+    }
+
+    /// The names in a draft's directory, or nothing if that has gone.
+    async fn list_unless_gone(&self, dir: &str) -> Result<Option<Vec<String>>, SheafError> {
+        match self.list_if_present(dir).await? {
+            // The first look may have been wrong, or another open may have made it just now.
+            None if self.exists(dir).await? => match self.list_if_present(dir).await? {
+                None => self.check_gone(dir).await.map(|()| None),
+                names => Ok(names),
+            },
+            names => Ok(names),
+        }
+    }
+
+    /// Fails, with an error that may pass, if a second look finds what has seemed absent. A draft that
+    /// seems to have ended is thrown away, and its job's readers get the previous checkpoint.
+    async fn check_gone(&self, path: &str) -> Result<(), SheafError> {
+        if self.exists(path).await? {
+            let shown = self.files.show(path);
+            return Err(Status::Unavailable.because(format!("{shown} is there, but was not found")));
+        }
+        Ok(())
     }
 
     /// As [`Self::draft`]. If there is none, `owner` makes a directory for one to begin in.
@@ -227,14 +249,16 @@ impl StoredDraft {
 
     /// The same draft as it is now, unless it has ended.
     pub async fn read_again(&self) -> Result<Option<Self>, SheafError> {
-        let Some(names) = self.folder.list_if_present(&self.records()).await? else {
+        let Some(names) = self.folder.list_unless_gone(&self.records()).await? else {
             return Ok(None);
         };
         let Some(number) = names.iter().filter_map(|name| name.parse::<u64>().ok()).max() else {
             return Ok(Some(self.clone()).filter(|draft| draft.number == 0));
         };
         let path = format!("{}/{number}", self.records());
-        let Some(bytes) = self.folder.read(&path).await? else { return Ok(None) };
+        let Some(bytes) = self.folder.read(&path).await? else {
+            return self.folder.check_gone(&path).await.map(|()| None);
+        };
         let now = self.with_record(number, &bytes)?;
         Ok(Some(now).filter(|draft| draft.record.draft.is_some()))
     }
