@@ -125,7 +125,7 @@ impl Ledger {
     }
 
     /// As [`Self::change`], for a rule that decides no outcome. It waits for the catalog for as long
-    /// as that takes, but gives up on a quorum of servers, unless the rule needs a commit to be durable.
+    /// as that takes, but gives up on a quorum of servers, unless the rule may have committed.
     pub(super) async fn change_or_refuse<T>(
         &self,
         keys: &[Selector],
@@ -138,7 +138,7 @@ impl Ledger {
             let mut may_have_committed = false;
             let noting = |transaction: &mut Transaction| {
                 let result = rule(transaction);
-                may_have_committed = transaction.needs == Some(Copies::Durable);
+                may_have_committed = transaction.may_have_committed;
                 result
             };
             let answer = self.try_change(keys, noting).await;

@@ -141,7 +141,7 @@ impl Ledger {
     }
 
     /// Replaces the revision `old` with `new`, unless another has replaced it. Gives what the draft
-    /// then has.
+    /// then has. After an error it may have either, so the open must not commit.
     pub async fn revise_draft(
         &self,
         owner: AttemptId,
@@ -191,7 +191,8 @@ impl Ledger {
                 Some((newest, _))
                     if newest.is_committed && newest.checkpoint.number > FIRST_REVISION =>
                 {
-                    transaction.needs = Some(Copies::Durable)
+                    transaction.needs = Some(Copies::Durable);
+                    transaction.may_have_committed = true;
                 }
                 Some((newest, mut open)) if !open.holds.contains(&newest.checkpoint) => {
                     open.holds.push(newest.checkpoint);
@@ -270,6 +271,7 @@ impl Ledger {
             first_fitted_in.get_or_init(|| era);
             let outcome = Self::settle(transaction, owner, || outcome)?;
             transaction.needs = Some(Copies::Durable);
+            transaction.may_have_committed = true;
             if outcome.is_ok() && is_open && is_member {
                 if let Some(own) = file.checkpoints.last().filter(|it| it.attempt == owner) {
                     draft.note_commit(DraftBase::after(own), revision.checkpoint.number);

@@ -22,6 +22,8 @@ pub(super) struct Transaction {
     pub entry: Option<LogEntry>,
     /// What the servers must have of the resulting state before the rule's result may be used.
     pub needs: Option<Copies>,
+    /// Whether a checkpoint may have been committed, so that the rule must not be refused.
+    pub may_have_committed: bool,
     /// Whether the result rests on the absence of a run's record, which needs a quorum.
     pub misses_run: bool,
 }
@@ -44,6 +46,7 @@ impl Transaction {
             changed: BTreeMap::new(),
             entry: None,
             needs: None,
+            may_have_committed: false,
             misses_run: false,
         }
     }
