@@ -38,14 +38,8 @@ impl OpenFile {
     /// [`Status::NotCommitted`] if it is missing and may not be created.
     pub fn open(comm: Comm, name: FileName, options: OpenOptions) -> Result<Self> {
         let earlier = if options.writes { opens_for_writing(&name) } else { Vec::new() };
-        let (state, handle) = match open_to_share(comm, &earlier)? {
-            Some(_) if options.flags.exclusive => {
-                return Err(Status::Conflict.because(format!("there is already a file {name}")));
-            }
-            Some(shared) => {
-                let handle = shared.lock().handles.add(comm.size);
-                (shared, handle)
-            }
+        let (state, handle) = match share_an_open(comm, &name, &earlier, options)? {
+            Some(shared) => shared,
             None => {
                 // The new open must see what this process has written so far, such as a header.
                 let stored = earlier.iter().map(|open| open.lock().store_alone()).collect();
@@ -138,16 +132,25 @@ fn opens_for_writing(name: &FileName) -> Vec<SharedState> {
     of_file.filter_map(|(_, state)| state.upgrade()).collect()
 }
 
-/// Collective. The newest of the `earlier` opens that admits `comm`, if all its ranks have that one
-/// and it can still commit.
-fn open_to_share(comm: Comm, earlier: &[SharedState]) -> Result<Option<SharedState>> {
-    let admits = |open: &&SharedState| {
-        let state = open.lock();
-        !state.draft.has_ended() && state.handles.admits(comm.size)
-    };
-    let mine = earlier.iter().rfind(admits);
+/// Collective. Adds a handle to the newest of the `earlier` opens that admits `comm`, if all its
+/// ranks have that one and it can still commit.
+fn share_an_open(
+    comm: Comm,
+    name: &FileName,
+    earlier: &[SharedState],
+    options: OpenOptions,
+) -> Result<Option<(SharedState, HandleId)>> {
+    let admits = |state: &FileState| !state.draft.has_ended() && state.handles.admits(comm.size);
+    let mine = earlier.iter().rfind(|open| admits(&open.lock()));
     let is_common = comm.all_have(mine.map_or(0, |open| open.lock().draft.id().0));
     let Some(open) = mine.filter(|_| is_common) else { return Ok(None) };
-    let has_ended = lock_together(open, comm).end_if_doomed(comm)?;
-    Ok((!has_ended).then(|| open.clone()))
+    // The lock is kept until the handle is added, or another thread's close could end the open first.
+    let mut state = lock_together(open, comm);
+    if comm.any(!admits(&state)) || state.end_if_doomed(comm)? {
+        return Ok(None);
+    }
+    if options.flags.exclusive {
+        return Err(Status::Conflict.because(format!("there is already a file {name}")));
+    }
+    Ok(Some((open.clone(), state.handles.add(comm.size))))
 }
