@@ -146,7 +146,7 @@ fn share_an_open(
     let Some(open) = mine.filter(|_| is_common) else { return Ok(None) };
     // The lock is kept until the handle is added, or another thread's close could end the open first.
     let mut state = lock_together(open, comm);
-    if comm.any(!admits(&state)) || state.end_if_doomed(comm)? {
+    if comm.any(!admits(&state)) || state.end_if_doomed(comm, options)? {
         return Ok(None);
     }
     if options.flags.exclusive {

@@ -137,13 +137,13 @@ impl FileState {
         result.inspect_err(|error| _ = self.loss.get_or_insert_with(|| error.clone()))
     }
 
-    /// Ends the open if it can never commit, and says whether it has. Otherwise one handle that is
-    /// never closed would make all the job's later opens of the file stale, or fail them.
+    /// Says whether the open can never commit, and then ends it if `comm` has all its ranks. Otherwise
+    /// one handle that is never closed would make all the job's later opens of the file stale, or fail them.
     ///
     /// # Errors
-    /// The open's own, if it can never commit and `comm` is only one of its ranks. That may be
-    /// PnetCDF's second handle, which as an open of its own would commit a part of the file.
-    pub(crate) fn end_if_doomed(&mut self, comm: Comm) -> Result<bool> {
+    /// The open's own, if it can never commit and `comm` is one rank whose new handle, with
+    /// these `options`, may be PnetCDF's second. As an open of its own, that would commit a part of the file.
+    pub(crate) fn end_if_doomed(&mut self, comm: Comm, options: OpenOptions) -> Result<bool> {
         let why = match comm.agree(self.check()) {
             Err(loss) => loss,
             Ok(()) => match self.draft.check_current(comm) {
@@ -154,7 +154,9 @@ impl FileState {
             },
         };
         if !self.draft.is_whole(comm) {
-            return Err(why);
+            // PnetCDF's handles may create a file only if the first has made or emptied it.
+            let is_unrelated = options.flags.create && !self.handles.has_uncommitted();
+            return if is_unrelated { Ok(true) } else { Err(why) };
         }
         self.give_up(comm, why);
         Ok(true)
