@@ -4,12 +4,13 @@
 //! and the others are in [`StoredBytes`]. Publishing moves bytes to the overlay if they are few,
 //! and otherwise to the draft. A collective write is published before it returns.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf::drafts::{Departure, Session, decode, encode};
 use sheaf::drafts::{Draft, DraftTicket, FIRST_REVISION, FileName, MAX_DEPTH, OpenFlags, RunId};
-use sheaf::{Piece, RankMemory, Status};
+use sheaf::{Piece, RankMemory, SheafError, Status};
 use sheaf_core::draft::Stage;
 
 use crate::access::{Access, AccessRuns};
@@ -84,7 +85,34 @@ impl OpenDraft {
         let ticket: DraftTicket = decode(&ticket).expect("rank zero encoded it");
         let source = ticket.begun_from;
         let stored = StoredBytes::new(session, comm, ticket);
-        Ok(Self { source, ..Self::new(name.clone(), options, owned, stored) })
+        let mut open = Self { source, ..Self::new(name.clone(), options, owned, stored) };
+        open.check_same_store(comm).inspect_err(|_| open.end(comm, false))?;
+        Ok(open)
+    }
+
+    /// Collective. Fails unless every rank's store has the draft that rank zero has begun.
+    fn check_same_store(&mut self, comm: Comm) -> Result<()> {
+        /// The nodes of the rank zeros whose store this process is known to share.
+        static CHECKED: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
+        // A node's number also depends on its store, so one look by each is enough.
+        let nodes = comm.gather(self.stored.session.node());
+        let is_first_on_node = !nodes[..comm.rank as usize].contains(&nodes[comm.rank as usize]);
+        let must_look = comm.rank > 0 && is_first_on_node && !CHECKED.lock().contains(&nodes[0]);
+        let explain = |error: SheafError| match error.status {
+            Status::PeerLost => Status::Invalid.because(format!(
+                "rank {} does not find {}, which rank 0 has just opened. All ranks need the same \
+                 SHEAF_CLUSTER, or a SHEAF_STORE that all their nodes share",
+                comm.rank, self.name
+            )),
+            _ => error,
+        };
+        comm.agree(if must_look {
+            self.stored.newest().map(drop).map_err(explain)
+        } else {
+            Ok(())
+        })?;
+        CHECKED.lock().insert(nodes[0]);
+        Ok(())
     }
 
     fn new(
