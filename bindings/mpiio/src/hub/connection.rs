@@ -2,10 +2,11 @@
 
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr, TcpStream};
+use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
-
 use sheaf_core::timeouts;
+use socket2::SockRef;
 
 use crate::error::{Class, Result};
 
@@ -132,9 +133,18 @@ impl HubConnection {
             let address = SocketAddr::from(self.invitation.endpoint);
             Class::IO.because(format!(
                 "rank {rank} cannot reach rank 0 of its file at {address}: {error}. \
-                 SHEAF_INTERFACE chooses the network"
+                 SHEAF_INTERFACE chooses the network, and rank 0 may need a higher `ulimit -n`"
             ))
         })
+    }
+
+    /// Hangs up if the hub cannot keep a connection from every rank, so that the next gets its turn.
+    /// The caller must hold no lock.
+    pub fn rest(&mut self) {
+        if let Some(stream) = self.stream.take_if(|_| self.invitation.has_room_for_all == 0) {
+            // Otherwise each would keep its port for a minute, and a busy node would run out.
+            SockRef::from(&stream).set_linger(Some(Duration::ZERO)).ok();
+        }
     }
 
     /// Whether the hub can be reached. It keeps no connection.
@@ -155,11 +165,15 @@ impl HubConnection {
         loop {
             let mut stream = TcpStream::connect_timeout(&address, timeouts::HUB_CONNECT)?;
             stream.set_nodelay(true)?;
+            // A rank zero that has no descriptor left never accepts the connection.
+            stream.set_read_timeout(Some(timeouts::HUB_CONNECT))?;
             greetings_left -= 1;
             // Unlike a request, a greeting changes nothing, so it may be sent again.
             match exchange(&mut stream, bytemuck::bytes_of(&self.hello())) {
                 Err(_) if greetings_left > 0 => {}
-                greeted => return greeted.map(|_| stream),
+                greeted => {
+                    return greeted.and_then(|_| stream.set_read_timeout(None)).map(|()| stream);
+                }
             }
         }
     }

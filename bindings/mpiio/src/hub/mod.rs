@@ -58,7 +58,11 @@ impl Hub {
     pub fn advance(&mut self, epoch: u64, by: u64) -> Result<u64> {
         match &self.own {
             Some(group) => Ok(group.lock().advance(epoch, by)),
-            None => Ok(number(&self.connection.ask(HubRequest::Advance { epoch, by }, &[])?)),
+            None => {
+                let before = self.connection.ask(HubRequest::Advance { epoch, by }, &[])?;
+                self.connection.rest();
+                Ok(number(&before))
+            }
         }
     }
 
@@ -77,6 +81,7 @@ impl Hub {
         let result = work();
         // If this fails, the lock may have been lost before the work was done.
         self.connection.ask(HubRequest::Unlock, &[])?;
+        self.connection.rest();
         result
     }
 
