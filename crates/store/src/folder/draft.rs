@@ -373,12 +373,14 @@ impl StoredDraft {
     }
 
     /// Removes the objects that the revision at `old` needed, and this one does not. No later one can
-    /// need them, unless they are a member's: its ranks may add a segment a second time.
+    /// need them, unless they hold a member's segments, which its ranks may add again after an error.
     pub async fn free_replaced(&self, old: &Root) -> Result<(), SheafError> {
         let Some(newest) = self.record.checkpoints.last() else { return Ok(()) };
         let members = BTreeSet::from_iter(self.record.members());
         let mut replaced = self.folder.objects_of(old).await?;
-        replaced.retain(|object| !members.contains(&object.attempt.run));
+        // Each manifest lists all the segments, so to keep them would take quadratic space.
+        let is_manifest = |object: &ObjectId| old.parts.iter().any(|part| part.object == *object);
+        replaced.retain(|object| is_manifest(object) || !members.contains(&object.attempt.run));
         if replaced.is_empty() {
             return Ok(());
         }
