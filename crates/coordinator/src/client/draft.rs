@@ -11,7 +11,7 @@
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::draft::{DraftStart, JobDraft, OpenFlags};
 use sheaf_core::records::Purpose;
-use sheaf_core::{AttemptId, Epoch, FileName, RunId, SheafError};
+use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, RunId, SheafError, Status};
 use sheaf_net::{InjectedBug, JoinHandle};
 
 #[cfg(doc)]
@@ -50,6 +50,16 @@ impl StoreClient {
         self.context.backend.leave_draft(&self.context, owner, draft, discards).await
     }
 
+    /// As [`Self::remove`], for a `job` to which the file may exist only as its draft.
+    pub async fn remove_in(&self, job: JobDraft, file: &FileName) -> Result<(), SheafError> {
+        // The draft comes first. Otherwise it could be committed between the two, and stay.
+        let had_draft = self.context.backend.end_new_draft(&self.context, job.id).await?;
+        match self.remove(file).await {
+            Err(missing) if missing.status == Status::NotCommitted && had_draft => Ok(()),
+            removed => removed,
+        }
+    }
+
     /// Begins a draft of the next checkpoint of `file`, which no other open shares.
     pub async fn draft(&self, file: &FileName, flags: OpenFlags) -> Result<Draft, SheafError> {
         Ok(self.draft_in(None, file, flags).await?.0)
@@ -63,7 +73,20 @@ impl StoreClient {
         file: &FileName,
         flags: OpenFlags,
     ) -> Result<(Draft, DraftTicket), SheafError> {
+        self.draft_after_reading(None, job, file, flags).await
+    }
+
+    /// As [`Self::draft_in`], for a job that may have `last_read` a checkpoint in `SHEAF_FROM`. If
+    /// the file has none in the store, a new draft begins from that.
+    pub async fn draft_after_reading(
+        &self,
+        last_read: Option<(Checkpoint, AttemptId)>,
+        job: Option<JobDraft>,
+        file: &FileName,
+        flags: OpenFlags,
+    ) -> Result<(Draft, DraftTicket), SheafError> {
         let (mut attempt, holds) = self.begin_attempt(file, Purpose::Draft).await?;
+        attempt.last_read = last_read;
         let id = attempt.id;
         let client = self.clone();
         let lease = self.context.host.task(async move { client.keep_lease(id).await });
@@ -85,7 +108,9 @@ impl StoreClient {
             unconfirmed: None,
             _lease: lease,
         };
-        let ticket = DraftTicket { owner: id, parity: draft.policy.parity, revision };
+        let begun_from =
+            attempt.begun_from.filter(|(_, saver)| *saver == revision.checkpoint.attempt);
+        let ticket = DraftTicket { owner: id, parity: draft.policy.parity, revision, begun_from };
         Ok((draft, ticket))
     }
 }
