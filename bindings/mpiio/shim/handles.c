@@ -1,9 +1,10 @@
-/* Routing each open, and the list of the files that are open and Sheaf's. */
+/* Routing each open, and the list of the files that are open and Sheaf's, or that a later open must heed. */
 #include "shim.h"
 
 #include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 
 /* The oldest first, so that ranks list the files that they share in the same order. */
 static struct file *files;
@@ -88,6 +89,17 @@ static bool find_twin(uint64_t tally, struct route *route, uint64_t *job) {
     return twin;
 }
 
+bool is_written_by_mpi(const char *path) {
+    struct stat found;
+    bool is_written = false;
+    pthread_rwlock_rdlock(&files_lock);
+    for (struct file *it = files; it && !is_written; it = it->next)
+        is_written = it->is_left_to_mpi && it->watch.inode && stat(path, &found) == 0 &&
+                     found.st_dev == it->watch.device && found.st_ino == it->watch.inode;
+    pthread_rwlock_unlock(&files_lock);
+    return is_written;
+}
+
 struct route route_together(MPI_Comm comm, const char *path) {
     struct route route = {LEFT_TO_MPI, ""};
     if (!path || !is_intracommunicator(comm)) return route;
@@ -111,7 +123,12 @@ static int open_by_route(struct file *file, MPI_Comm comm, const char *path, MPI
     /* After MPI_Comm_spawn, the ranks of a file need not be those of one job. */
     find_twin(file->tally, NULL, &file->job);
     PMPI_Allreduce(MPI_IN_PLACE, &file->job, 1, MPI_INT64_T, MPI_MAX, comm);
+    count_nameless_open(+1);
     if (!file->job) file->job = job_name(comm);
+    /* A reader of an ordinary path holds the file's inode, which a later draft keeps. */
+    bool needs_name = file->route.kind == STORED || !(file->mode & MPI_MODE_RDONLY);
+    file->is_nameless = !file->job && needs_name;
+    if (!file->is_nameless) count_nameless_open(-1);
     PMPI_Allreduce(MPI_IN_PLACE, &clobber, 1, MPI_INT, MPI_MAX, comm);
     /* With the prefix each rank gives its own name, so that a difference is noticed. */
     if (file->route.kind == STORED)
@@ -134,16 +151,20 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
     opened.is_main_handle = pnetcdf_call == OPENING;
     int code = open_by_route(&opened, comm, path, info);
     *handle = opened.handle;
-    if (code != MPI_SUCCESS) return code;
+    if (code != MPI_SUCCESS) {
+        if (opened.is_nameless) count_nameless_open(-1);
+        return code;
+    }
 
-    if (is_open(&opened)) {
+    opened.is_left_to_mpi = !is_open(&opened);
+    if (!opened.is_left_to_mpi || opened.is_nameless || opened.watch.inode) {
         struct file *file = allocate(1, sizeof *file);
         *file = opened;
         if (file->watch.alarm) start_watch(&file->watch);
         set_link(file->handle, &file);
-    } else if (rank == 0 && !(mode & MPI_MODE_RDONLY)) {
-        count_file(opened.tally, WRITTEN_BY_MPI);
     }
+    if (opened.is_left_to_mpi && rank == 0 && !(mode & MPI_MODE_RDONLY))
+        count_file(opened.tally, WRITTEN_BY_MPI);
     if (opened.is_to_be_emptied && (code = PMPI_File_set_size(*handle, 0)) != MPI_SUCCESS)
         PMPI_File_close(handle);
     return code;
@@ -163,9 +184,11 @@ EXPORT(File_close, (MPI_File *handle)) {
     bool is_second_handle = !file->is_main_handle && file->ranks.size == 1;
     bool is_one_of_several = pnetcdf_call == CLOSING && is_second_handle && find_twin(file->tally, NULL, NULL);
     /* An exit handler may come after MPI_Finalize, when any call to MPI would abort. */
-    int class = file->core   ? close_stored(file, is_one_of_several)
-                : file->path ? close_path(file, is_one_of_several)
-                             : file->final_class;
+    int class = file->core             ? close_stored(file, is_one_of_several)
+                : file->path           ? close_path(file, is_one_of_several)
+                : file->is_left_to_mpi ? NATIVE(File_close)(handle)
+                                       : file->final_class;
+    if (file->is_nameless) count_nameless_open(-1);
     free(file);
     *handle = MPI_FILE_NULL;
     return class;

@@ -3,7 +3,10 @@
  * It comes through MPI alone, so no dead job can have had it. A collective call on MPI_COMM_WORLD
  * would hang in a coupled run where only one program has loaded this library. So one is made only
  * when all ranks open a file together. Before that, the ranks that need the name elect one of
- * themselves to choose it, through MPI's name service. */
+ * themselves to choose it, through MPI's name service.
+ *
+ * Without that service such an open has no name, and no later open could find it. So the job gets
+ * no name while one of those is open. */
 #include "shim.h"
 
 #include <inttypes.h>
@@ -28,6 +31,13 @@ enum { HAS_PRIVATE_BOARD = false };
 static _Atomic uint64_t known_name;
 static _Atomic bool has_met, has_won;
 static bool is_board_usable = true;
+
+/* How many of this process's opens have no name, or have yet to learn whether they get one. */
+static int nameless_opens;
+/* How many of its threads have reported that count to a meeting, and wait for the result. */
+static int undecided_meetings;
+static pthread_mutex_t counts_lock = PTHREAD_MUTEX_INITIALIZER;
+static pthread_cond_t meeting_has_decided = PTHREAD_COND_INITIALIZER;
 
 uint64_t process_name(void) {
     static _Atomic uint64_t name;
@@ -163,19 +173,50 @@ static uint64_t known_to_any(MPI_Comm comm) {
     return name;
 }
 
+void count_nameless_open(int change) {
+    pthread_mutex_lock(&counts_lock);
+    /* A meeting that has missed this open may be about to give the job a name. */
+    while (change > 0 && undecided_meetings > 0) pthread_cond_wait(&meeting_has_decided, &counts_lock);
+    nameless_opens += change;
+    pthread_mutex_unlock(&counts_lock);
+}
+
+/* Gives the job a name, unless any rank has an open without one. Other threads' opens wait for this,
+ * so all ranks must be here already: one that was still to come might be waiting for such a thread. */
+static void name_whole_job(MPI_Comm comm) {
+    enum { KNOWN, PROPOSED, NAMELESS, COUNT };
+    pthread_mutex_lock(&counts_lock);
+    uint64_t most[] = {[KNOWN] = known_name, [PROPOSED] = process_name(), [NAMELESS] = nameless_opens};
+    undecided_meetings++;
+    pthread_mutex_unlock(&counts_lock);
+
+    PMPI_Allreduce(MPI_IN_PLACE, most, COUNT, MPI_INT64_T, MPI_MAX, comm);
+
+    pthread_mutex_lock(&counts_lock);
+    if (most[KNOWN] || !most[NAMELESS]) known_name = most[KNOWN] ?: most[PROPOSED];
+    undecided_meetings--;
+    pthread_cond_broadcast(&meeting_has_decided);
+    pthread_mutex_unlock(&counts_lock);
+}
+
 /* No rank may skip this because it has met the others already: threads can open files at once, and
  * end in different orders on different ranks. */
 void meet_whole_job(MPI_Comm comm) {
-    uint64_t names[] = {known_name, process_name()};
-    PMPI_Allreduce(MPI_IN_PLACE, names, 2, MPI_INT64_T, MPI_MAX, comm);
-    known_name = names[0] ?: names[1];
+    if (!known_to_any(comm)) name_whole_job(comm);
     has_met = true;
 }
 
-/* A name server can be shared by several jobs, and then still has a dead one's name. MPICH refuses
- * a key that is there already, so each rank finds that out by posting one of its own. It does so
- * whether or not it will open a file, since in the next job it may. */
+/* A name server that several jobs share has other jobs' names, and none can be told from our own.
+ * MPICH's gives itself away, to every rank alike: it answers for a key that nobody has posted. */
+static bool is_shared(struct board *board) {
+    char text[MPI_MAX_PORT_NAME];
+    return PMPI_Lookup_name("sheaf-never-posted", board->scope, text) == MPI_SUCCESS;
+}
+
+/* As a second guard, each rank posts a key of its own, which MPICH refuses if it is there already.
+ * It does so whether or not it will open a file, since in the next job it may. */
 static uint64_t claim_place(struct board *board, int rank) {
+    if (is_shared(board)) return false;
     post(board, (long)board->ranks + rank, LEFT_HAS_COME, true);
     return !board->has_failed;
 }

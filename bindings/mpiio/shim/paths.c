@@ -4,6 +4,7 @@
 
 #include <errno.h>
 #include <limits.h>
+#include <sys/stat.h>
 
 /* Only this many open files keep a descriptor for their syncs, and the others open one each time.
  * Otherwise a program could have only half as many files open as without this library. */
@@ -41,12 +42,15 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
     struct comm ranks = ranks_of(comm);
     /* For NC_NOCLOBBER, PnetCDF only looks at the path, where a file that is open may not be yet. */
     int mode = file->mode | (next_creation == NEW ? MPI_MODE_EXCL : 0);
+    int is_written = is_written_by_mpi(path);
+    PMPI_Allreduce(MPI_IN_PLACE, &is_written, 1, MPI_INT, MPI_LOR, comm);
     struct path_request request = {
         .job = file->job,
         .is_whole_job = is_whole_job(comm),
         .writes = !(file->mode & MPI_MODE_RDONLY),
         .creates = file->mode & MPI_MODE_CREATE,
         .is_exclusive = mode & MPI_MODE_CREATE && mode & MPI_MODE_EXCL,
+        .is_written_by_mpi = is_written,
         .clobber = clobber,
     };
     struct native_open native = {comm, path, mode, info, MPI_FILE_NULL, MPI_SUCCESS};
@@ -63,6 +67,9 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         kept_descriptors += file->keeps_descriptor;
         if (file->keeps_descriptor) path_keep_descriptor(file->path);
     }
+    struct stat found;
+    if (!file->path && request.writes && stat(path, &found) == 0)
+        file->watch = (struct watch){.device = found.st_dev, .inode = found.st_ino};
     return native.code;
 }
 

@@ -26,7 +26,7 @@ enum clobber { NO_CLOBBER, TRUNCATE, REMOVE };
 
 struct path_request {
     uint64_t job;
-    bool is_whole_job, writes, creates, is_exclusive;
+    bool is_whole_job, writes, creates, is_exclusive, is_written_by_mpi;
     enum clobber clobber;
 };
 

@@ -27,10 +27,11 @@ struct watch {
 
 struct file {
     MPI_File handle;
-    /* A stored file has the first, and an ordinary path the second. Both are null once
-     * MPI_Finalize has closed the file, with `final_class` as the result. */
+    /* A stored file has the first, and an ordinary path the second. Both are null if it is left to
+     * MPI, or once MPI_Finalize has closed the file, with `final_class` as the result. */
     struct core_file *core;
     struct path_handle *path;
+    bool is_left_to_mpi;
     int final_class;
     /* Whether MPI_Finalize has told the job's other opens of the file that it has begun. */
     bool has_announced_end;
@@ -42,6 +43,9 @@ struct file {
     struct route route;
     /* The job's name, or zero. */
     uint64_t job;
+    /* Whether it counts as an open without that name. An ordinary path is then left to MPI. */
+    bool is_nameless;
+    /* An ordinary path that is left to MPI has only the device and the inode, and only if it writes. */
     struct watch watch;
     bool keeps_descriptor;
     /* Whether it was opened by ncmpi_create or ncmpi_open, and is no second handle of PnetCDF's. */
@@ -74,6 +78,8 @@ const char *sheaf_name(const char *path);
 struct route route_together(MPI_Comm comm, const char *path);
 /* Null unless the handle is that of an open file which is stored or protected. */
 struct file *find_file(MPI_File handle);
+/* Whether this process writes the file at `path` through a handle that has been left to MPI. */
+bool is_written_by_mpi(const char *path);
 /* Closes the files that are still open, and commits those whose writes were all synced. */
 void finalize_files(void);
 /* A duplicate, on which an error ends the job. */
@@ -116,10 +122,12 @@ void enter_job(void);
 uint64_t job_name(MPI_Comm comm);
 /* A random name that this process keeps. */
 uint64_t process_name(void);
+/* An open adds one before it asks for that name, and takes it off when it has one, fails or is closed. */
+void count_nameless_open(int change);
 /* Whether `comm` has every rank of MPI_COMM_WORLD. */
 bool is_whole_job(MPI_Comm comm);
-/* Collective over such a `comm`. From then on the job has a name, and is known to have this library
- * on every rank. */
+/* Collective over such a `comm`. From then on the job is known to have this library on every rank.
+ * It also has a name, unless an open is counted that has none. */
 void meet_whole_job(MPI_Comm comm);
 bool has_met_whole_job(void);
 /* In a job that has not met, true for the rank that chose its name, or else for rank zero. */

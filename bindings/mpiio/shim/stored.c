@@ -38,9 +38,7 @@ static int open_core(struct file *file, const char *name, enum clobber clobber) 
     struct comm comm = {MPI_Comm_c2f(file->comm), rank, size};
     struct mode mode = read_mode(file->mode, clobber);
     mode.has_collective_barriers = file->has_collective_barriers;
-    /* In a job with no name, only the opens that one process leads find each other. */
-    mode.job = file->job ?: process_name();
-    if (!file->job) PMPI_Bcast(&mode.job, 1, MPI_UINT64_T, 0, file->comm);
+    mode.job = file->job;
     return mpi_class(core_open(comm, name, mode, &file->core));
 }
 

@@ -25,7 +25,7 @@ pub struct Mode {
     pub sequential: bool,
     /// Whether the ranks can publish together at a barrier, which other threads could prevent.
     pub has_collective_barriers: bool,
-    /// A random name that the processes of this job have agreed on through MPI.
+    /// A random name that the processes of this job have agreed on through MPI, or zero.
     pub job: u64,
 }
 
@@ -50,7 +50,10 @@ impl File {
         let is_same =
             comm.all_have(xxhash_rust::xxh3::xxh3_64(format!("{name}{mode:?}").as_bytes()));
         comm.agree(Class::ARGUMENT.unless(is_same, "ranks disagree on the name or the mode"))?;
-        comm.lead(|| check_no_local_namesake(&name, mode))?;
+        comm.lead(|| {
+            check_job_has_name(&name, mode)?;
+            check_no_local_namesake(&name, mode)
+        })?;
 
         let Mode { writes, create, exclusive, truncate, has_collective_barriers, job, .. } = mode;
         let flags = OpenFlags { create, exclusive, truncate };
@@ -143,6 +146,19 @@ pub fn note_unheard_failure(state: &mut FileState, handle: HandleId, error: &Err
         state.note_change(handle);
         state.note_loss(Err(Status::Unavailable.because(why))).ok();
     }
+}
+
+/// Without a name the job's other opens could not find a writer. They would read old bytes after its
+/// sync, and would each commit a part of the file.
+fn check_job_has_name(name: &FileName, mode: Mode) -> Result<()> {
+    if mode.job != 0 || !mode.writes {
+        return Ok(());
+    }
+    Err(Class::UNSUPPORTED.because(format!(
+        "cannot open {name} for writing: only some ranks open it, or have another handle open, and \
+         the job has no name service of its own through which they could find the others. \
+         If all ranks load Sheaf, set SHEAF_EVERY_RANK=1"
+    )))
 }
 
 /// A program that does not use MPI-IO takes `sheaf:NAME` for the name of a local file. If one has

@@ -100,6 +100,14 @@ class Rig(unittest.TestCase):
     def job(self, mpi, ranks, *command, preload=True):
         return self.finish(self.launch(mpi, ranks, *command, preload=preload))
 
+    def shared_name_server(self):
+        """Starts one, and gives the command that launches a job on it."""
+        port = 15200 + os.getpid() % 800
+        self.start("hydra_nameserver", "-port", port)
+        is_up = lambda: subprocess.run(["ss", "-Hltn", f"sport = :{port}"], capture_output=True).stdout
+        self.eventually("the name server listened", is_up)
+        return ["mpiexec.mpich", "-nameserver", f"localhost:{port}"]
+
     def checkpoints(self):
         """The numbers that are kept of each file."""
         files = json.loads(self.sheaf("ls", "--json"))["files"]

@@ -3,7 +3,6 @@
 import os
 import signal
 import struct
-import subprocess
 import sys
 import tempfile
 from array import array
@@ -394,6 +393,24 @@ class Settings(Writers):
         for length in [228, 240]:
             self.assertIn("is left to MPI", self.lines(path="n" * length)[0])
 
+    def test_a_file_that_one_handle_has_left_to_mpi_is_not_made_a_draft_by_the_next(self):
+        script = """if True:
+            import os
+            from mpi4py import MPI
+            world = MPI.COMM_WORLD
+            if world.rank == 1:
+                open("sheaf-incomplete", "w").close()
+                own = MPI.File.Open(MPI.COMM_SELF, "state", MPI.MODE_RDWR)
+                os.unlink("sheaf-incomplete")
+            common = MPI.File.Open(world, "./state", MPI.MODE_RDWR)
+            common.Write_at_all(1 + world.rank, b"a")
+            if world.rank == 1:
+                own.Write_at(0, b"H"), own.Close(), os._exit(1)
+            world.Barrier()"""
+        self.file.write_text("oooo")
+        self.launch("openmpi", 2, sys.executable, "-c", script).communicate(timeout=TIMEOUT)
+        self.assertEqual(self.file.read_text()[0], "H")
+
     def test_in_a_coupled_run_one_program_may_load_the_layer(self):
         """Its ranks each open the file alone. The other program takes any message for its own."""
         for mpi in MPIS:
@@ -404,17 +421,27 @@ class Settings(Writers):
                 self.assertEqual((len(said), self.leftovers()), (1, []), said)
                 (self.dir / mpi).unlink()
 
-    def test_a_name_server_that_jobs_share_gives_no_second_job_a_name(self):
-        server = self.start("hydra_nameserver", "-port", 15200 + os.getpid() % 800)
-        address = f"localhost:{server.args[-1]}"
-        is_up = lambda: subprocess.run(["ss", "-Hltn", f"sport = :{server.args[-1]}"], capture_output=True).stdout
-        self.eventually("the name server listened", is_up)
-        writer = ["env", "APART=1", f"LD_PRELOAD={library('mpich')}", self.client, "state"]
-        launch = ["mpiexec.mpich", "-nameserver", address, "-n", 2]
-        # In each job, a rank opens the file that does not in the other.
-        dead = self.start(*launch, "env", "WAIT=1", "SYNC=1", "ONLY=0", *writer, "x", 0, 8)
+    def test_a_name_server_that_jobs_share_gives_no_job_a_name(self):
+        """Rank 1 of the dead job leaves no trace on the server, and rank 1 of the next opens the file."""
+        launch = self.shared_name_server()
+        layer = f"LD_PRELOAD={library('mpich')}"
+        writer = ["APART=1", "WAIT=1", "SYNC=1", "ONLY=0", self.client, "state", "x", 0, 8]
+        dead = self.start(*launch, "-n", 1, "env", layer, *writer, ":", "-n", 1, "env", *writer)
+        os.kill(int(dead.stdout.readline()), signal.SIGKILL)
+        self.assertIn("SHEAF_EVERY_RANK", dead.communicate(timeout=TIMEOUT)[1], "the first job")
+        for rank in [1, 0]:
+            # No bytes of the dead job can appear in a file that has been removed since.
+            self.file.unlink(missing_ok=True)
+            writer = [layer, "APART=1", f"ONLY={rank}", self.client, "state", "b", 0, 2]
+            outcomes, said = self.said(self.start(*launch, "-n", 2, "env", *writer))
+            self.assertEqual((outcomes, self.file.read_text()), ({"success"}, "\0" * rank + "b"))
+            self.assertIn("SHEAF_EVERY_RANK", "".join(said))
+
+    def test_on_a_shared_name_server_the_setting_for_every_rank_protects_the_file(self):
+        layer = [f"LD_PRELOAD={library('mpich')}", "SHEAF_EVERY_RANK=1", "APART=1"]
+        launch = [*self.shared_name_server(), "-n", 2, "env", *layer]
+        dead = self.start(*launch, "WAIT=1", "SYNC=1", "ONLY=0", self.client, "state", "x", 0, 8)
         os.kill(int(dead.stdout.readline()), signal.SIGKILL)
         dead.wait()
-        outcomes, said = self.said(self.start(*launch, "env", "ONLY=1", *writer, "b", 0, 2))
+        outcomes, _ = self.said(self.start(*launch, "ONLY=1", self.client, "state", "b", 0, 2))
         self.assertEqual((outcomes, self.file.read_text()), ({"success"}, "\0b"))
-        self.assertIn("SHEAF_EVERY_RANK", "".join(said))

@@ -42,6 +42,8 @@ pub struct Request {
     pub creates: bool,
     /// Whether the file must not exist.
     pub is_exclusive: bool,
+    /// Whether any rank has a handle for writing on the file that was left to MPI.
+    pub is_written_by_mpi: bool,
     /// Only the leader's counts.
     pub clobber: Clobber,
 }
@@ -102,9 +104,14 @@ pub fn find_obstacle(place: &Place, request: Request, survey: Survey) -> Option<
         return Some(format!("its directory cannot be opened in order to sync it: {error}"));
     }
     if request.job == 0 {
-        let why = "only some ranks open it, and this MPI has no name service through which they \
-                   could find the others. If all ranks load Sheaf, set SHEAF_EVERY_RANK=1";
+        let why = "only some ranks open it, or have another handle open, and the job has no name \
+                   service of its own through which they could find the others. \
+                   If all ranks load Sheaf, set SHEAF_EVERY_RANK=1";
         return Some(why.into());
+    }
+    // That handle's writes would go into the draft, and its close would not commit them.
+    if request.is_written_by_mpi {
+        return Some("another handle on it, which is still open, has been left to MPI".into());
     }
     let why = "its file system may go on showing other nodes the old file after a rename";
     (!survey.has_one_client && !is_coherent(place.dir())).then(|| why.into())

@@ -45,6 +45,7 @@ impl Open {
             writes: true,
             creates: true,
             is_exclusive: false,
+            is_written_by_mpi: false,
             clobber: Clobber::Nothing,
         };
         let mut mpi = Descriptor { path: path.into(), file: None };
