@@ -65,16 +65,27 @@ int conclude(MPI_File handle, int class) {
     return class;
 }
 
+/* Makes an empty file, and gives its descriptor. TMPDIR often names a folder that this node lacks. */
+static int make_temporary(char path[4096]) {
+    const char *folders[] = {getenv("TMPDIR"), "/tmp", "/dev/shm"};
+    int descriptor = -1;
+    for (size_t i = 0; i < sizeof folders / sizeof *folders && descriptor < 0; i++) {
+        if (!folders[i] || !*folders[i]) continue;
+        snprintf(path, 4096, "%s/sheaf-XXXXXX", folders[i]);
+        descriptor = mkstemp(path);
+    }
+    return descriptor;
+}
+
 MPI_File open_stand_in(void) {
-    const char *folder = getenv("TMPDIR");
     char path[4096];
-    snprintf(path, sizeof path, "%s/sheaf-XXXXXX", folder && *folder ? folder : "/tmp");
     MPI_File handle = MPI_FILE_NULL;
-    int descriptor = mkstemp(path);
+    int descriptor = make_temporary(path);
     if (descriptor < 0) {
         fprintf(stderr, "sheaf: cannot make %s: %m; see TMPDIR\n", path);
         return handle;
     }
+    close(descriptor);
     NATIVE(File_open)(MPI_COMM_SELF, path, MPI_MODE_RDONLY, MPI_INFO_NULL, &handle);
 #ifdef MPICH
     /* MPICH 4.0 takes no reference to the error handler that a file inherits, yet drops one at the
@@ -82,14 +93,29 @@ MPI_File open_stand_in(void) {
     MPI_Errhandler referenced;
     if (handle != MPI_FILE_NULL) PMPI_File_get_errhandler(handle, &referenced);
 #endif
-    close(descriptor);
     unlink(path);
     return handle;
 }
 
+/* MPI can call a handler only for an open file. A program that has one may check no result, and must
+ * not go on as if its file were saved. */
+static int fail_without_stand_in(MPI_Errhandler handler, int class) {
+    if (handler == MPI_ERRORS_RETURN) return class;
+    fprintf(stderr, "sheaf: ending the job, since its error handler for files cannot be called\n");
+    PMPI_Abort(MPI_COMM_WORLD, class);
+    return class;
+}
+
 int conclude_and_close(MPI_File stand_in, int class) {
-    class = conclude(stand_in, class);
-    if (stand_in != MPI_FILE_NULL) NATIVE(File_close)(&stand_in);
+    if (stand_in != MPI_FILE_NULL) {
+        class = conclude(stand_in, class);
+        NATIVE(File_close)(&stand_in);
+        return class;
+    }
+    MPI_Errhandler handler;
+    PMPI_File_get_errhandler(MPI_FILE_NULL, &handler);
+    class = fail_without_stand_in(handler, class);
+    PMPI_Errhandler_free(&handler);
     return class;
 }
 
@@ -98,8 +124,10 @@ int fail_without_file(int class) {
 }
 
 int fail_with_handler(MPI_Errhandler handler, int class) {
+    if (handler == MPI_ERRORS_RETURN) return class;
     MPI_File stand_in = open_stand_in();
-    if (stand_in != MPI_FILE_NULL) PMPI_File_set_errhandler(stand_in, handler);
+    if (stand_in == MPI_FILE_NULL) return fail_without_stand_in(handler, class);
+    PMPI_File_set_errhandler(stand_in, handler);
     return conclude_and_close(stand_in, class);
 }
 

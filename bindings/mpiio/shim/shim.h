@@ -145,6 +145,7 @@ void print_summary(void);
 /* Opens a stand-in, which has the default error handler for files. Gives MPI_FILE_NULL if it cannot
  * be made. */
 MPI_File open_stand_in(void);
+/* The stand-in may be null only if `class` is an error. */
 int conclude_and_close(MPI_File stand_in, int class);
 /* For an error that has no open file: calls the default handler for files, or the given one. */
 int fail_without_file(int class);

@@ -264,6 +264,22 @@ class Promises(Writers):
         printed = self.job("openmpi", 1, sys.executable, "-c", script)
         self.assertEqual((printed, self.file.read_text()), ("failed\n", "before"))
 
+    def test_a_fatal_error_handler_ends_the_job_even_without_descriptors(self):
+        script = """if True:
+            import os, resource
+            from mpi4py import MPI
+            file = MPI.File.Open(MPI.COMM_SELF, "state", MPI.MODE_RDWR | MPI.MODE_CREATE)
+            file.Write_at(0, b"newest")
+            file.Set_errhandler(MPI.ERRORS_ARE_FATAL)
+            resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0))
+            try:
+                file.Close()
+            finally:
+                os.write(1, b"it went on")"""
+        output, errors = self.launch("openmpi", 1, sys.executable, "-c", script).communicate(timeout=TIMEOUT)
+        self.assertIn("cannot commit", errors)
+        self.assertNotIn("it went on", output)
+
     def test_other_hard_links_see_the_new_bytes_as_they_would_without_sheaf(self):
         self.file.write_text("before")
         os.link(self.file, self.dir / "twin")
