@@ -52,17 +52,21 @@ static int add_reason(int result, int code, char *text, int *length) {
 
 BOTH_NAMES(WITH_REASON, Error_string, )
 
-/* While this thread is calling an error handler: where to store the error code if the handler
- * changes it. */
-static _Thread_local int *handled_code;
+/* In MPICH, a call returns the code as its error handler has changed it. */
+#ifdef MPICH
+enum { HANDLER_CHANGES_CODE = true };
+#else
+enum { HANDLER_CHANGES_CODE = false };
+#endif
+
+/* The code that this thread's last error handler was given, as that has left it. */
+static _Thread_local int handled_code;
 
 int conclude(MPI_File handle, int class) {
     if (class == MPI_SUCCESS || handle == MPI_FILE_NULL) return class;
-    int *outer = handled_code;
-    handled_code = &class;
+    handled_code = class;
     PMPI_File_call_errhandler(handle, class);
-    handled_code = outer;
-    return class;
+    return HANDLER_CHANGES_CODE ? handled_code : class;
 }
 
 /* Makes an empty file, and gives its descriptor. TMPDIR often names a folder that this node lacks. */
@@ -131,28 +135,49 @@ int fail_with_handler(MPI_Errhandler handler, int class) {
     return conclude_and_close(stand_in, class);
 }
 
-/* In MPICH, a call returns the code as its error handler has changed it. MPI_File_call_errhandler
- * does not give that back, so the program's first few handlers are called through these. */
-#ifdef MPICH
+/* The program's first few handlers are called through relays. MPI_File_call_errhandler does not give
+ * back the code that a handler has changed. And a handler may throw or jump, which must not happen
+ * in the middle of the opening of a draft. */
 
-static MPI_File_errhandler_function *_Atomic handlers[4];
+enum { RELAYS = 8 };
+static MPI_File_errhandler_function *_Atomic handlers[RELAYS];
+
+static _Thread_local bool is_deferring;
+static _Thread_local MPI_File_errhandler_function *deferred_handler;
+
+void defer_handler(bool is_wanted) {
+    is_deferring = is_wanted;
+    if (is_wanted) deferred_handler = NULL;
+}
+
+int call_deferred_handler(int code) {
+    MPI_File_errhandler_function *handler = deferred_handler;
+    deferred_handler = NULL;
+    int changed = code;
+    if (handler && code != MPI_SUCCESS) handler(&(MPI_File){MPI_FILE_NULL}, &changed);
+    return HANDLER_CHANGES_CODE ? changed : code;
+}
+
+static void relay(int index, MPI_File *handle, int *code) {
+    if (is_deferring) deferred_handler = handlers[index];
+    else handlers[index](handle, code);
+    handled_code = *code;
+}
 
 #define RELAY(index)                                                                               \
     static void relay_##index(MPI_File *handle, int *code, ...) {                                  \
-        handlers[index](handle, code);                                                             \
-        if (handled_code) *handled_code = *code;                                                   \
+        relay(index, handle, code);                                                                \
     }
 
-RELAY(0) RELAY(1) RELAY(2) RELAY(3)
+RELAY(0) RELAY(1) RELAY(2) RELAY(3) RELAY(4) RELAY(5) RELAY(6) RELAY(7)
 
 EXPORT(File_create_errhandler, (MPI_File_errhandler_function *function, MPI_Errhandler *handler)) {
-    static MPI_File_errhandler_function *const relays[] = {relay_0, relay_1, relay_2, relay_3};
-    for (int i = 0; function && i < 4; i++) {
+    static MPI_File_errhandler_function *const relays[RELAYS] = {
+        relay_0, relay_1, relay_2, relay_3, relay_4, relay_5, relay_6, relay_7};
+    for (int i = 0; function && i < RELAYS; i++) {
         MPI_File_errhandler_function *found = NULL;
         if (atomic_compare_exchange_strong(&handlers[i], &found, function) || found == function)
             return NATIVE(File_create_errhandler)(relays[i], handler);
     }
     return NATIVE(File_create_errhandler)(function, handler);
 }
-
-#endif

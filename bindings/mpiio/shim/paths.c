@@ -22,7 +22,9 @@ struct native_open {
 
 bool shim_open_native(struct native_open *it, const char *draft, bool is_protected) {
     int mode = is_protected ? it->mode & ~MPI_MODE_DELETE_ON_CLOSE : it->mode;
+    defer_handler(true);
     it->code = NATIVE(File_open)(it->comm, draft ? draft : it->path, mode, it->info, &it->handle);
+    defer_handler(false);
     return it->code == MPI_SUCCESS;
 }
 
@@ -70,7 +72,7 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
     struct stat found;
     if (!file->path && request.writes && stat(path, &found) == 0)
         file->watch = (struct watch){.device = found.st_dev, .inode = found.st_ino};
-    return native.code;
+    return call_deferred_handler(native.code);
 }
 
 int before_access(struct file *file, struct transfer transfer, const int64_t *size) {

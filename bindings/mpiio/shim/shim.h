@@ -150,6 +150,10 @@ int conclude_and_close(MPI_File stand_in, int class);
 /* For an error that has no open file: calls the default handler for files, or the given one. */
 int fail_without_file(int class);
 int fail_with_handler(MPI_Errhandler handler, int class);
+/* While this is wanted, a handler of the program's that MPI calls on this thread is only noted. The
+ * second function calls it, if `code` is an error, and gives the code that the program is to get. */
+void defer_handler(bool is_wanted);
+int call_deferred_handler(int code);
 /* MPI's class for what a function of core.h returned. */
 int mpi_class(int outcome);
 /* Has the error handler called, if `class` is an error, and gives it back. */
