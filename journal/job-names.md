@@ -15,7 +15,7 @@ We had fixed the last by rounding up. That was the wrong lesson: the rule was a 
 
 | option | verdict |
 | --- | --- |
-| A broadcast in `MPI_Init` | Exact. But in a coupled run only one program may load the layer, and then it hangs. Kept as `SHEAF_EVERY_RANK=1` |
+| A broadcast in `MPI_Init` | Exact. But in a coupled run only one program may load the layer, and then it hangs. Kept as `SHEAF_EVERY_RANK=1`, [with a guard](bugs/every-rank-setting-on-some-ranks.md) |
 | A message to rank 0 | A program without the layer may take it for its own, with `MPI_ANY_TAG` |
 | Join a draft only if its owner answers | A job that is dying still has ranks that answer, and two live jobs would merge |
 | Share nothing, and merge at the close | MPI promises that a sync, a barrier and a sync show one open another's writes |
@@ -34,7 +34,7 @@ for writing. We have not tried `srun` or Cray's launcher.
 
 A name server that several jobs share (`hydra_nameserver`) keeps a dead job's name. Open MPI can be told to keep a job's names apart, and MPICH cannot. At first each
 player marked its own place, and trusted nothing if its mark was there already. A review then committed a dead job's bytes, by having rank 0 open the file in one job and
-rank 1 in the next. So under MPICH every rank now posts its mark in `MPI_Init`, which costs one call. `SHEAF_EVERY_RANK=1` never asks the server.
+rank 1 in the next. So under MPICH every rank now posts its mark in `MPI_Init`, which costs one call.
 
 That was still not exact. A rank that never posted its mark in the dead job, because it was still starting or had no layer, took the old name in the next.
 

@@ -11,6 +11,7 @@
 
 #include <inttypes.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -20,6 +21,9 @@
 
 /* The wait for a rank that is in the middle of an election. After it the job has no name. */
 enum { POLL_MICROSECONDS = 2000, MOST_POLLS = 300000 };
+/* In MPI_Init, the wait for a rank that may lack SHEAF_EVERY_RANK. After the first the job does
+ * without the setting. The second is for a job with no name service, which then ends. */
+enum { ROLL_CALL_POLL_MICROSECONDS = 20000, ROLL_CALL_POLLS = 250, MEETING_SECONDS = 20 };
 
 /* Open MPI keeps a job's names apart if it is asked to. */
 #ifdef OPEN_MPI
@@ -57,7 +61,7 @@ struct board {
     bool has_failed;
 };
 
-enum subject { LEFT_HAS_COME, RIGHT_HAS_COME, WINNING_SIDE, NAME };
+enum subject { LEFT_HAS_COME, RIGHT_HAS_COME, WINNING_SIDE, NAME, ROLL_IS_CALLED, IS_HERE, ROLL_RESULT };
 
 static void write_key(char key[64], const struct board *board, long match, enum subject subject) {
     snprintf(key, 64, "sheaf-%d-%ld-%d", board->ranks, match, subject);
@@ -221,10 +225,68 @@ static uint64_t claim_place(struct board *board, int rank) {
     return !board->has_failed;
 }
 
+static bool comes_soon(struct board *board, long match, enum subject subject) {
+    for (int polls = 0; polls < ROLL_CALL_POLLS && !board->has_failed; polls++) {
+        if (look(board, match, subject)) return true;
+        usleep(ROLL_CALL_POLL_MICROSECONDS);
+    }
+    return false;
+}
+
+/* Says whether every rank has come here. A rank answers for itself and for those below it in a heap,
+ * and only once rank zero is known to be listening. So all that have answered learn one result. */
+static uint64_t call_roll(struct board *board, int rank) {
+    enum { SOME = 1, ALL };
+    if (rank == 0) post(board, 0, ROLL_IS_CALLED, true);
+    bool are_all_here = comes_soon(board, 0, ROLL_IS_CALLED);
+    for (long below = 2L * rank + 1; below <= 2L * rank + 2 && below < board->ranks; below++)
+        are_all_here = are_all_here && comes_soon(board, below, IS_HERE);
+    if (rank == 0) post(board, 0, ROLL_RESULT, are_all_here ? ALL : SOME);
+    else if (are_all_here) post(board, rank, IS_HERE, true);
+    return are_all_here && await(board, 0, ROLL_RESULT) == ALL;
+}
+
+/* It counts its own pauses, so a job that was suspended does not give up. */
+static void *end_job_unless_met(void *unused) {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, NULL);
+    for (int tenths = 0; tenths < 10 * MEETING_SECONDS; tenths++) {
+        if (has_met) return unused;
+        usleep(100000);
+    }
+    fprintf(stderr, "sheaf: ending the job, since only some of its ranks have Sheaf with "
+                    "SHEAF_EVERY_RANK=1. Have the launcher set it for all, or for none\n");
+    _exit(1);
+}
+
+/* Unlike a collective call on MPI_COMM_WORLD, this cannot be taken for one of the program's by a rank
+ * that lacks the setting. But it waits for that rank, and only the end of the process stops it. */
+static void meet_without_board(void) {
+    enum { TAG = 27182 };
+    pthread_t timer;
+    if (pthread_create(&timer, NULL, end_job_unless_met, NULL) == 0) pthread_detach(timer);
+    MPI_Group ranks;
+    MPI_Comm comm;
+    PMPI_Comm_group(MPI_COMM_WORLD, &ranks);
+    PMPI_Comm_create_group(MPI_COMM_WORLD, ranks, TAG, &comm);
+    meet_whole_job(comm);
+    PMPI_Comm_free(&comm);
+    PMPI_Group_free(&ranks);
+}
+
+/* A launcher may give a variable to the ranks of the first node only. So the setting alone is no
+ * reason for a collective call. */
 void enter_job(void) {
+    if (is_whole_job(MPI_COMM_SELF)) return meet_whole_job(MPI_COMM_WORLD);
     bool is_everywhere = strcmp(getenv("SHEAF_EVERY_RANK") ?: "", "1") == 0;
-    if (is_everywhere || is_whole_job(MPI_COMM_SELF)) meet_whole_job(MPI_COMM_WORLD);
-    else if (!HAS_PRIVATE_BOARD) is_board_usable = at_board(claim_place);
+    if (is_everywhere || !HAS_PRIVATE_BOARD) is_board_usable = at_board(claim_place);
+    if (!is_everywhere) return;
+    if (!is_board_usable) return meet_without_board();
+    if (at_board(call_roll)) return meet_whole_job(MPI_COMM_WORLD);
+    int rank;
+    PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    if (rank == 0) fprintf(stderr, "sheaf: ignoring SHEAF_EVERY_RANK, since not every rank has it\n");
 }
 
 bool has_met_whole_job(void) {

@@ -453,6 +453,18 @@ class Settings(Writers):
             self.assertEqual((outcomes, self.file.read_text()), ({"success"}, "\0" * rank + "b"))
             self.assertIn("SHEAF_EVERY_RANK", "".join(said))
 
+    def test_the_setting_for_every_rank_is_ignored_if_any_lacks_it(self):
+        for lacking in [0, 1]:
+            unset = f'[ $PMI_RANK = {lacking} ] && unset SHEAF_EVERY_RANK; exec "$@"'
+            said = self.lines("APART=1", "SHEAF_EVERY_RANK=1", "sh", "-c", unset, "sh")
+            self.assertEqual(len([line for line in said if "saw it" in line]), 1, said)
+
+    def test_without_a_name_service_it_ends_the_job_before_the_program_begins(self):
+        writer = ["env", f"LD_PRELOAD={library('mpich')}", self.client, "state", "a", 0, 2]
+        job = self.start(*self.shared_name_server(), "-n", 1, "env", "SHEAF_EVERY_RANK=1", *writer, ":", "-n", 1, *writer)
+        self.assertIn("only some of its ranks have Sheaf with SHEAF_EVERY_RANK=1", job.communicate(timeout=TIMEOUT)[1])
+        self.assertEqual((job.returncode != 0, self.file.exists()), (True, False))
+
     def test_on_a_shared_name_server_the_setting_for_every_rank_protects_the_file(self):
         layer = [f"LD_PRELOAD={library('mpich')}", "SHEAF_EVERY_RANK=1", "APART=1"]
         launch = [*self.shared_name_server(), "-n", 2, "env", *layer]
