@@ -111,14 +111,20 @@ static int read_format(MPI_File handle, int *format) {
     return NC_NOERR;
 }
 
+/* PnetCDF allows a question about the format before MPI_Init, and after MPI_Finalize. */
+static struct route route_of_query(const char *path) {
+    int has_begun, has_ended;
+    PMPI_Initialized(&has_begun);
+    PMPI_Finalized(&has_ended);
+    struct route route = {LEFT_TO_MPI, ""};
+    if (path && has_begun && !has_ended) find_route(path, &route);
+    return route;
+}
+
 /* ncmpi_open calls this first. PnetCDF's own version reads the local file. So a stored file is read
  * through MPI-IO instead, and one that this job is writing is read from its draft. */
 int ncmpi_inq_file_format(const char *path, int *format) {
-    /* PnetCDF allows this call without MPI. */
-    int is_running;
-    PMPI_Initialized(&is_running);
-    struct route route = {LEFT_TO_MPI, ""};
-    if (path && is_running) find_route(path, &route);
+    struct route route = route_of_query(path);
     if (route.kind != STORED) {
         char draft[4096];
         if (route.kind == ORDINARY && path_of_draft(path, job_name(MPI_COMM_SELF), draft))
