@@ -7,7 +7,9 @@
 #include "shim.h"
 
 #include <errno.h>
+#include <fcntl.h>
 #include <link.h>
+#include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -20,6 +22,7 @@ _Thread_local const char *being_created;
  * three steps in a row: it reads PNETCDF_HINTS, asks whether the path exists, and clobbers that very
  * string. These are what is known after the first step, and after the second. */
 static _Thread_local bool has_read_hints;
+static _Thread_local MPI_Info marked_hints;
 static _Thread_local const char *asked_about;
 static _Thread_local bool was_asked_by_access;
 
@@ -102,10 +105,41 @@ static const char *with_prefix(const char *path) {
 int MPI_Info_set(MPI_Info info, const char *key, const char *value) {
     if (key && strcmp(key, MARKING_HINT) == 0) {
         has_read_hints = pnetcdf_call == NO_CALL;
+        if (has_read_hints) marked_hints = info;
         return MPI_SUCCESS;
     }
     return NEXT(MPI_Info_set)(info, key, value);
 }
+
+/* PnetCDF frees its hints as its call ends. If that has failed, the steps that follow are the
+ * program's own. */
+int MPI_Info_free(MPI_Info *info) {
+    if (marked_hints && info && *info == marked_hints) {
+        marked_hints = 0;
+        take_deferred_clobber("");
+    }
+    return NEXT(MPI_Info_free)(info);
+}
+
+/* A static ncmpi_open first reads the format from the local file. Its open can be told from the
+ * program's own by a mode that means nothing without O_CREAT. */
+enum { MODE_OF_FORMAT_QUERY = 0400 };
+
+#define OPEN(function)                                                                             \
+    int asked_##function(const char *path, int flags, ...) __asm__(#function);                     \
+    int asked_##function(const char *path, int flags, ...) {                                       \
+        va_list rest;                                                                              \
+        va_start(rest, flags);                                                                     \
+        int mode = va_arg(rest, int), descriptor;                                                  \
+        va_end(rest);                                                                              \
+        bool is_query = flags == O_RDONLY && mode == MODE_OF_FORMAT_QUERY && path &&               \
+                        dl_iterate_phdr(is_pnetcdf, __builtin_return_address(0));                  \
+        if (is_query && open_for_format(with_prefix(path), &descriptor)) return descriptor;        \
+        return NEXT(function)(path, flags, mode);                                                  \
+    }
+
+OPEN(open)
+OPEN(open64)
 
 /* Whether this is a static PnetCDF's question about a file that is stored, or is still a draft. If
  * so, `result` is the answer. */

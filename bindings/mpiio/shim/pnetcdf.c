@@ -1,13 +1,18 @@
 /* The places in which PnetCDF goes round MPI-IO, and uses the local file system instead. */
 #include "shim.h"
 
+#include <errno.h>
+#include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 /* From pnetcdf.h, which need not be installed. */
 enum { NC_NOERR = 0, NC_EFILE = -204, NC_ENOENT = -220, NC_NOCLOBBER = 4 };
 enum { NC_FORMAT_UNKNOWN = -1, NC_FORMAT_NETCDF4 = 3 };
+static const char HDF5_SIGNATURE[] = "\211HDF\r\n\032\n";
 
 /* Finds PnetCDF's own function. If PnetCDF was loaded by a plug-in, RTLD_NEXT does not find it, so
  * it is then looked up among the caller's libraries. */
@@ -106,9 +111,18 @@ static int read_format(MPI_File handle, int *format) {
         if (length < (int)sizeof found) break;
         if (at == 0 && memcmp(found, "CDF", 3) == 0 && memchr("\1\2\5", found[3], 3))
             *format = found[3];
-        if (memcmp(found, "\211HDF\r\n\032\n", sizeof found) == 0) *format = NC_FORMAT_NETCDF4;
+        if (memcmp(found, HDF5_SIGNATURE, sizeof found) == 0) *format = NC_FORMAT_NETCDF4;
     }
     return NC_NOERR;
+}
+
+static int read_stored_format(const char *path, int *format) {
+    MPI_File handle;
+    int class = PMPI_File_open(MPI_COMM_SELF, path, MPI_MODE_RDONLY, MPI_INFO_NULL, &handle);
+    if (class != MPI_SUCCESS) return class == MPI_ERR_NO_SUCH_FILE ? NC_ENOENT : NC_EFILE;
+    int status = read_format(handle, format);
+    PMPI_File_close(&handle);
+    return status;
 }
 
 /* PnetCDF allows a question about the format before MPI_Init, and after MPI_Finalize. */
@@ -133,10 +147,34 @@ int ncmpi_inq_file_format(const char *path, int *format) {
             in_pnetcdf(__func__, __builtin_return_address(0));
         return inquire ? inquire(path, format) : NC_EFILE;
     }
-    MPI_File handle;
-    int class = PMPI_File_open(MPI_COMM_SELF, path, MPI_MODE_RDONLY, MPI_INFO_NULL, &handle);
-    if (class != MPI_SUCCESS) return class == MPI_ERR_NO_SUCH_FILE ? NC_ENOENT : NC_EFILE;
-    int status = read_format(handle, format ? format : &(int){0});
-    PMPI_File_close(&handle);
-    return status;
+    return read_stored_format(path, format ? format : &(int){0});
+}
+
+/* A file in memory that begins as the stored file does. */
+static int open_signature(const char *path) {
+    int format, status = read_stored_format(path, &format);
+    if (status != NC_NOERR) {
+        errno = status == NC_ENOENT ? ENOENT : EIO;
+        return -1;
+    }
+    char signature[8] = {0};
+    if (format == NC_FORMAT_NETCDF4) memcpy(signature, HDF5_SIGNATURE, sizeof signature);
+    else if (format != NC_FORMAT_UNKNOWN) memcpy(signature, (char[]){'C', 'D', 'F', format}, 4);
+    int descriptor = memfd_create("sheaf", MFD_CLOEXEC);
+    if (descriptor < 0 || pwrite(descriptor, signature, sizeof signature, 0) == sizeof signature)
+        return descriptor;
+    close(descriptor);
+    return -1;
+}
+
+bool open_for_format(const char *path, int *descriptor) {
+    struct route route = route_of_query(path);
+    char draft[4096];
+    /* A flat file tells its own format. Should the open be the program's after all, it gets that too. */
+    if (route.kind == STORED && !sheaf_name(path) && NEXT(access)(path, F_OK) == 0) return false;
+    if (route.kind == STORED) *descriptor = open_signature(path);
+    else if (route.kind == ORDINARY && path_of_draft(path, job_name(MPI_COMM_SELF), draft))
+        *descriptor = open(draft, O_RDONLY, 0);
+    else return false;
+    return true;
 }

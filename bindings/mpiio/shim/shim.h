@@ -190,6 +190,9 @@ extern _Thread_local enum pnetcdf_call { NO_CALL, OPENING, CLOSING } pnetcdf_cal
 extern _Thread_local const char *being_created;
 /* If PnetCDF is about to create this path, leaves `clobber` to its open, and returns true. */
 bool defer_clobber_in_create(const char *path, enum clobber clobber);
+/* For a PnetCDF that reads a file's format by itself. False if the local file will do. Otherwise
+ * `descriptor` is the result of its open. */
+bool open_for_format(const char *path, int *descriptor);
 /* What PnetCDF has just been kept from doing to this path. Asking clears that record. */
 enum clobber take_deferred_clobber(const char *path);
 
