@@ -37,7 +37,6 @@ static int open_core(struct file *file, const char *name, enum clobber clobber) 
     file->has_collective_barriers = on_all_ranks(file->comm, threads != MPI_THREAD_MULTIPLE);
     struct comm comm = {MPI_Comm_c2f(file->comm), rank, size};
     struct mode mode = read_mode(file->mode, clobber);
-    mode.has_collective_barriers = file->has_collective_barriers;
     mode.job = file->job;
     return mpi_class(core_open(comm, name, mode, &file->core));
 }
