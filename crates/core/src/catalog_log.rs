@@ -13,6 +13,9 @@
 //!   caught up with a verified catalog, and until then its copy counts for less in a verification.
 //! - Recovery copies one server's records back into the catalog, in a new generation. A server
 //!   gives up its own history only for a later generation that is verified.
+//! - A server that has objects and no copy is never new. No empty catalog is verified against it.
+//!   If more servers are like it than parity covers, nothing shows that a catalog is the newest, so
+//!   they set their objects aside before they follow one.
 
 use std::collections::{BTreeMap, VecDeque};
 

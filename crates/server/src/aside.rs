@@ -12,11 +12,15 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use sheaf_catalog::checkpoints_in;
-use sheaf_core::catalog_log::{Changes, LogPosition};
-use sheaf_core::{AttemptId, ObjectId};
+use sheaf_core::catalog_log::{Changes, LogPosition, Policy};
+use sheaf_core::message::server::ServerError;
+use sheaf_core::{AttemptId, ObjectId, timeouts};
 use sheaf_format::server::CopyRecord;
+use sheaf_net::DiskAccess;
+use sheaf_store::Servers;
 
 use crate::disk::{Disk, if_present};
 use crate::folder;
@@ -49,6 +53,40 @@ impl Server {
         if lost == 0 {
             return Ok(());
         }
+        let what = format!("up to {lost} checkpoints that this server knew of");
+        self.set_all_aside(ours, &what)
+    }
+
+    /// Sets the objects aside, if this server has lost its copy and so have too many others. Nothing
+    /// then shows that the catalog knows of the objects, and reclaiming would take them for garbage.
+    /// It must succeed before the server follows the catalog, whose `policy` this is.
+    pub(crate) async fn guard_unlisted_objects(
+        self: &Arc<Self>,
+        policy: &Policy,
+    ) -> Result<(), ServerError> {
+        if !self.copy.has_lost_copy() || self.copy.position().index > 0 {
+            return Ok(());
+        }
+        let cluster = self.latest_cluster().await;
+        let peers = Servers::new(&self.host, &cluster, 0, 1);
+        let answers = peers.copy_positions(timeouts::copy_position_answer(&cluster)).await;
+        let others = answers.iter().filter(|(_, answer)| answer.has_lost_copy);
+        let without_copy = others.map(|(id, _)| *id).chain([self.id]).collect();
+        if policy.quorums().all(|quorums| quorums.can_lose(&without_copy)) {
+            // The catalog was verified by rules that allow for so many lost copies.
+            self.copy.has_lost_copy.store(false, SeqCst);
+            return Ok(());
+        }
+        self.on_disk_to(DiskAccess::Sync, |server| {
+            let what = "the copies of the catalog that said which objects are needed";
+            let kept = server.set_all_aside(Changes::default(), what);
+            kept.map_err(|error| server.handle_other_error(&error))
+        })
+        .await
+    }
+
+    /// Keeps the copy `ours` and every object, since the cluster has gone on without `what`. Blocks.
+    fn set_all_aside(&self, ours: Changes, what: &str) -> io::Result<()> {
         let disk = &*self.disk;
         let LogPosition { generation, index, .. } = ours.history.position();
         let name = format!("{PREFIX}{generation}-{index}{CATALOG}");
@@ -67,8 +105,8 @@ impl Server {
         tracing::error!(
             event = "set_aside",
             server = self.id.0,
-            "the cluster has gone on without up to {lost} checkpoints that this server knew of. \
-             They are kept in its folder, as {name} and other {PREFIX}* files, until you remove those"
+            "the cluster has gone on without {what}. \
+             What the server had is kept in its folder, as {name} and other {PREFIX}* files, until you remove those"
         );
         self.copy.set_aside.lock().insert(name);
         Ok(())

@@ -150,6 +150,9 @@ impl Server {
         if !is_verified {
             return self.verify_catalog().await.map(|()| None);
         }
+        if let Some(policy) = &changes.policy {
+            self.guard_unlisted_objects(policy).await?;
+        }
         ended.into_iter().for_each(|attempt| self.fences.close(attempt));
         Ok(Some(changes))
     }
@@ -158,7 +161,11 @@ impl Server {
         let cluster = self.latest_cluster().await;
         let limit = timeouts::copy_position_answer(&cluster);
         let (verified, silent) = self.verify_within(&cluster, limit).await;
-        match verified {
+        match &verified {
+            Err(error @ CatalogError::Outdated(_)) if self.is_explanation_due() => {
+                tracing::error!(event = "catalog_outdated", server = self.id.0, "{error}");
+            }
+            Err(CatalogError::Outdated(_)) => {}
             Err(CatalogError::NoQuorum) if !silent.is_empty() => {
                 self.explain_the_wait(&silent);
                 self.verify_patiently(cluster);
@@ -200,15 +207,23 @@ impl Server {
         (verified, silent)
     }
 
-    /// Logs now and then that all calls are refused for want of the `silent` servers.
-    fn explain_the_wait(&self, silent: &BTreeSet<ServerId>) {
+    /// Whether it is time to log again why the catalog cannot be verified.
+    fn is_explanation_due(&self) -> bool {
         let now = self.host.now();
         let mut next = self.copy.next_explanation.lock();
         // Not at once, since the servers of a cluster never start at quite the same moment.
         if now < *next.get_or_insert(now + EXPLAIN_EVERY) {
-            return;
+            return false;
         }
         *next = Some(now + EXPLAIN_EVERY);
+        true
+    }
+
+    /// Logs now and then that all calls are refused for want of the `silent` servers.
+    fn explain_the_wait(&self, silent: &BTreeSet<ServerId>) {
+        if !self.is_explanation_due() {
+            return;
+        }
         let silent = Vec::from_iter(silent.iter().map(ServerId::to_string)).join(",");
         tracing::warn!(
             server = self.id.0,
@@ -223,7 +238,8 @@ impl Server {
         self.copy.files.lock().await.reads += 1;
         let has_caught_up = self.copy.has_caught_up();
         self.require_working_disk()?;
-        Ok(CopyPosition { position: self.copy.position(), has_caught_up, listed })
+        let has_lost_copy = self.copy.has_lost_copy();
+        Ok(CopyPosition { position: self.copy.position(), has_caught_up, has_lost_copy, listed })
     }
 
     pub(crate) async fn latest_cluster(&self) -> Arc<Cluster> {
@@ -311,7 +327,10 @@ impl Server {
         let Changes { history, policy, .. } = self.read_copy().await?;
         // Damage can leave the disk with less than the server has confirmed.
         let has_caught_up = has_caught_up && history.position() == self.copy.position();
-        Ok(CopyDescription { history, has_caught_up, outdated, policy, listed })
+        // The files may also have been removed under the running server.
+        let has_lost_copy =
+            self.copy.has_lost_copy() || history.index == 0 && self.copy.position().index > 0;
+        Ok(CopyDescription { history, has_caught_up, has_lost_copy, outdated, policy, listed })
     }
 
     pub(crate) async fn fetch_copy(

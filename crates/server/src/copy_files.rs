@@ -209,13 +209,18 @@ fn read_until(disk: &dyn Disk, name: &str, last: Option<LogPosition>) -> io::Res
             file => file?,
         },
     };
+    let unusable = |error| {
+        io::Error::other(format!(
+            "another version of Sheaf wrote its file {name}, which is left as it is: {error}"
+        ))
+    };
     let mut records = CopyRecord::unframe(&file, disk.alignment());
-    let first = records.next().transpose().map_err(io::Error::other)?;
+    let first = records.next().transpose().map_err(unusable)?;
     let Some(CopyRecord { serial, changes: mut catalog }) = first else {
         return Ok(CopyFile::default());
     };
     for record in records {
-        let (record, position) = (record.map_err(io::Error::other)?, catalog.history.position());
+        let (record, position) = (record.map_err(unusable)?, catalog.history.position());
         if record.serial != serial
             || record.changes.since != Some(position)
             || last == Some(position)

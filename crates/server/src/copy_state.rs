@@ -11,9 +11,9 @@ use sheaf_catalog::Ledger;
 use sheaf_core::catalog_log::{History, LogPosition};
 use sheaf_core::message::server::ServerError;
 
-use crate::aside;
 use crate::copy_files::CopyFiles;
 use crate::disk::Disk;
+use crate::{aside, folder};
 
 pub struct CatalogCopy {
     pub ledger: Ledger,
@@ -28,6 +28,9 @@ pub struct CatalogCopy {
     pub deleted: AtomicU64,
     /// Whether an update has succeeded since the server started. Read it before the position.
     pub has_caught_up: AtomicBool,
+    /// Whether the server started with sealed objects and no copy, and has no evidence since that
+    /// the catalog knows of them.
+    pub has_lost_copy: AtomicBool,
     /// While too few servers answer to verify the catalog, when the log is next to say so.
     pub next_explanation: Mutex<Option<Duration>>,
     /// Held by the one verification that waits for slow servers.
@@ -49,6 +52,7 @@ impl CatalogCopy {
     pub fn open(disk: &dyn Disk, ledger: Ledger) -> io::Result<Self> {
         let (files, catalog) = CopyFiles::open(disk)?;
         let files = Files { files, is_damaged: false, reads: 0 };
+        let has_lost_copy = catalog.history.index == 0 && folder::has_sealed_objects(disk)?;
         Ok(Self {
             ledger,
             history: Mutex::new(catalog.history),
@@ -57,6 +61,7 @@ impl CatalogCopy {
             updates_begun: AtomicU64::new(0),
             deleted: AtomicU64::new(0),
             has_caught_up: AtomicBool::new(false),
+            has_lost_copy: AtomicBool::new(has_lost_copy),
             next_explanation: Mutex::default(),
             patient_verification: Arc::default(),
             set_aside: Mutex::new(aside::find_copies(disk)?),
@@ -78,6 +83,10 @@ impl CatalogCopy {
 
     pub fn has_caught_up(&self) -> bool {
         self.has_caught_up.load(SeqCst)
+    }
+
+    pub fn has_lost_copy(&self) -> bool {
+        self.has_lost_copy.load(SeqCst)
     }
 
     pub fn position(&self) -> LogPosition {

@@ -104,6 +104,13 @@ fn has_objects(disk: &dyn Disk) -> io::Result<bool> {
     Ok(found)
 }
 
+/// Whether the folder has any sealed object.
+pub fn has_sealed_objects(disk: &dyn Disk) -> io::Result<bool> {
+    let mut found = false;
+    scan(disk, |_, kind| found |= kind == Kind::Sealed)?;
+    Ok(found)
+}
+
 /// Whether the object is damaged, if the folder has it sealed.
 pub fn find_sealed(disk: &dyn Disk, object: ObjectId) -> io::Result<Option<bool>> {
     let has = |kind: Kind| Ok(if_present(disk.stat(&kind.name(object)))?.is_some());

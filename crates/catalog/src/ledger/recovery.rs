@@ -37,6 +37,11 @@ impl Ledger {
         positions.iter().try_fold(head.outdated.is_none(), |so_far, at| Ok(so_far && agrees(*at)?))
     }
 
+    /// Whether the catalog has never been verified, and so has never been used.
+    pub async fn is_new(&self) -> Result<bool, CatalogError> {
+        Ok(self.read(&[]).await?.head()?.verified.is_none())
+    }
+
     /// Why the catalog must not be used, if that is so.
     pub async fn why_outdated(&self) -> Result<Option<String>, CatalogError> {
         Ok(self.read(&[]).await?.head()?.outdated)

@@ -91,6 +91,12 @@ fn verify_by(
     if transaction.incarnation != incarnation {
         return Err(CatalogError::Unreachable("it restarted while it was being verified".into()));
     }
+    // No object is written before a catalog has been verified, so this is not the one that it knew.
+    if transaction.head()?.verified.is_none()
+        && let Some((server, _)) = answers.iter().find(|(_, answer)| answer.has_lost_copy)
+    {
+        return Err(CatalogError::Outdated(format!("it is new, and server {server} has objects")));
+    }
     let (mut agreeing, mut caught_up) = (BTreeMap::new(), BTreeSet::new());
     let mut has_objection = false;
     for (&server, &CopyPosition { position, has_caught_up, .. }) in answers {

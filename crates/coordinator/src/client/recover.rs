@@ -33,6 +33,8 @@ struct CopySurvey {
     histories: BTreeMap<ServerId, History>,
     /// The servers whose copies cannot come from an old disk.
     caught_up: BTreeSet<ServerId>,
+    /// The servers that have objects, but no copy that says what those are.
+    without_copy: BTreeSet<ServerId>,
     /// The servers in service that do not answer, and have not been given up.
     absent: BTreeSet<ServerId>,
     /// The latest generation that any server is in.
@@ -46,6 +48,20 @@ impl CopySurvey {
         let reliable = &self.caught_up | given_up;
         !self.histories.is_empty()
             && self.quorums.all(|quorums| quorums.have_heard_enough(&answered, &reliable))
+    }
+
+    /// Refuses to take servers that have lost their copies for a new cluster.
+    fn require_a_copy(&self) -> Result<(), SheafError> {
+        let has_copy = self.histories.values().any(|history| history.index > 0);
+        if has_copy || self.without_copy.is_empty() {
+            return Ok(());
+        }
+        let servers = Vec::from_iter(self.without_copy.iter().map(ServerId::to_string)).join(", ");
+        Err(Status::Corrupt.because(format!(
+            "server {servers} has objects, but no server has a copy of the catalog to rebuild it \
+             from. Put back the catalog's folder, or the servers' files catalog.0 and catalog.1. \
+             To give up all checkpoints instead, start those servers with empty folders"
+        )))
     }
 
     fn best_copy(&self) -> Result<ServerId, SheafError> {
@@ -76,11 +92,12 @@ impl StoreClient {
         let incarnation = self.context.retry_catalog(|| ledger.incarnation()).await?;
         let survey = self.survey(given_up, None).await?;
         let positions = Vec::from_iter(survey.histories.values().map(History::position));
-        if self
-            .context
-            .retry_catalog(|| ledger.is_current(&cluster.id, incarnation, &positions))
-            .await?
-        {
+        let is_current = || ledger.is_current(&cluster.id, incarnation, &positions);
+        let is_current = self.context.retry_catalog(is_current).await?;
+        if !is_current || self.context.retry_catalog(|| ledger.is_new()).await? {
+            survey.require_a_copy()?;
+        }
+        if is_current {
             if !survey.absent.is_empty() || !given_up.is_empty() {
                 self.context.retry_catalog(|| ledger.mark_verified(incarnation)).await?;
             }
@@ -90,6 +107,7 @@ impl StoreClient {
         let recovery = self.context.retry_catalog(|| ledger.begin_recovery()).await?;
         // No server follows a catalog that is being recovered, so these copies are final.
         let survey = self.survey(given_up, Some(recovery.mark())).await?;
+        survey.require_a_copy()?;
         let source = survey.best_copy()?;
         let history = &survey.histories[&source];
         self.context.retry_catalog(|| recovery.clear()).await?;
@@ -160,8 +178,10 @@ impl StoreClient {
         let unlisted = absent.iter().copied().find(|id| cluster.server(*id).is_none());
         let caught_up = answers.iter().filter(|(_, one)| one.has_caught_up).map(|(id, _)| *id);
         let caught_up = caught_up.collect();
+        let without_copy = answers.iter().filter(|(_, one)| one.has_lost_copy).map(|(id, _)| *id);
+        let without_copy = without_copy.collect();
         let histories = answers.into_iter().map(|(id, answer)| (id, answer.history)).collect();
-        let survey = CopySurvey { quorums, histories, caught_up, absent, generation };
+        let survey = CopySurvey { quorums, histories, caught_up, without_copy, absent, generation };
         if !survey.is_complete(given_up) {
             return Err(servers.explain(too_few(&survey, unlisted)));
         }

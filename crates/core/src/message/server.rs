@@ -114,6 +114,9 @@ pub struct CopyPosition {
     pub position: LogPosition,
     /// Whether it has copied a verified catalog since it started, so that its copy cannot be old.
     pub has_caught_up: bool,
+    /// Whether it started with sealed objects and no copy, and nothing has vouched for the catalog
+    /// since. Such a server is not new, and only the catalog that it once followed knows its objects.
+    pub has_lost_copy: bool,
     /// The servers in its own cluster file.
     pub listed: Roster,
 }
@@ -129,6 +132,8 @@ pub struct CopyDescription {
     pub history: History,
     /// See [`CopyPosition::has_caught_up`].
     pub has_caught_up: bool,
+    /// See [`CopyPosition::has_lost_copy`].
+    pub has_lost_copy: bool,
     /// Why the catalog that it follows must not be used, if it could read that there.
     pub outdated: Option<String>,
     /// The policy in its copy.

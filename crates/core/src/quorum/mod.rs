@@ -165,6 +165,11 @@ impl Quorums {
         self.is_durable(|server| positions.get(&server).is_some_and(|at| at.index == 0))
     }
 
+    /// Whether these servers are in no more failure domains than parity covers.
+    pub fn can_lose(&self, servers: &BTreeSet<ServerId>) -> bool {
+        count_nonzero(&self.votes(|server| servers.contains(&server))) <= self.parity.into()
+    }
+
     /// A server whose history has forked from `best` in the same generation, with a change that may
     /// have been durable. Servers that have not `caught_up` may have lost it with an old disk.
     fn rival_of(

@@ -33,8 +33,9 @@ impl CopyRecord {
         framed
     }
 
-    /// The records of a file, up to the first that is torn, damaged or absent. The only error is a
-    /// record that a later version of Sheaf wrote, which must not be taken for the end.
+    /// The records of a file, up to the first that is torn, damaged or absent. A record whose
+    /// checksum is right is none of those. If it does not decode, another version of Sheaf wrote it,
+    /// and that is an error: taken for the end, it would make a server forget its checkpoints.
     pub fn unframe(
         mut file: &[u8],
         alignment: u64,
@@ -45,10 +46,7 @@ impl CopyRecord {
             let covered = rest.get(..4 + length)?;
             (checksum(covered) == u32::from_le_bytes(*sum)).then_some(())?;
             file = file.get((HEADER + length).next_multiple_of(alignment as usize)..)?;
-            match Self::decode(&covered[4..]) {
-                Err(FormatError::NoHeader(_) | FormatError::Damaged(..)) => None,
-                record => Some(record),
-            }
+            Some(Self::decode(&covered[4..]))
         })
     }
 }

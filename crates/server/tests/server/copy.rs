@@ -146,3 +146,29 @@ async fn a_caller_that_expects_another_server_is_told_so() {
         assert!(rig.ask(wrong).await.unwrap_err().contains("out of date"));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_has_objects_and_no_copy_follows_no_new_catalog() {
+    let rig = Rig::new().await;
+    rig.store(0, &[STRIPE]).await;
+    ["catalog.0", "catalog.1"].iter().for_each(|name| rig.files.remove(name).unwrap());
+    let empty = FlakyCatalog::open(&rig.site.host).await;
+    let theirs = empty.latest(&rig.site.host).await;
+    let site = Site { catalog: empty, disk: rig.site.disk.clone(), ..Site::new(1).await };
+    drop(rig);
+    let server = site.start().await;
+    sleep(seconds(30.0)).await;
+    let delete = Delete { objects: vec![object(0)], position: theirs.position };
+    assert!(server.ask(delete).await.is_err());
+    assert_eq!(server.inventory().await, [object(0)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_server_that_has_lost_its_copy_takes_it_again_and_sets_nothing_aside() {
+    let rig = Rig::new().await;
+    rig.store(0, &[STRIPE]).await;
+    ["catalog.0", "catalog.1"].iter().for_each(|name| rig.files.remove(name).unwrap());
+    let rig = rig.restart().await;
+    rig.copy_a_change().await.unwrap();
+    assert!(!rig.health().await.has_set_aside);
+}
