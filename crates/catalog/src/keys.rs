@@ -12,6 +12,7 @@ use crate::Selector;
 pub const RUNS: &str = "runs/";
 pub const OPEN: &str = "open/";
 pub const FILES: &str = "files/";
+const JOBS: &str = "jobs/";
 const LOG: &str = "log/";
 
 /// The name of the file whose record has this key, if it is a file's.
@@ -30,7 +31,11 @@ pub struct Key<T>(pub String, PhantomData<T>);
 
 impl Key<Rendezvous> {
     pub fn job(name: &str) -> Self {
-        Self(format!("jobs/{name}"), PhantomData)
+        Self(format!("{JOBS}{name}"), PhantomData)
+    }
+
+    pub fn all_jobs() -> Selector {
+        Selector::Prefix(JOBS.into())
     }
 }
 

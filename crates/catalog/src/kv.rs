@@ -83,6 +83,9 @@ pub(crate) async fn in_time<T>(
     host.timeout(timeouts::CATALOG_CALL, call).await.unwrap_or_else(late)
 }
 
+/// Says whether the answer to a read of some selectors is free of damage.
+pub type IsSound = fn(&[Selector], &[Item]) -> bool;
+
 /// A linearizable key-value store. Every call ends within a few seconds, one way or the other.
 #[async_trait]
 pub trait Catalog: Send + Sync {
@@ -111,5 +114,15 @@ pub trait Catalog: Send + Sync {
         selectors: &[Selector],
     ) -> Result<(Vec<Item>, u64), CatalogError> {
         Ok((self.read(selectors).await?, self.incarnation().await?))
+    }
+
+    /// As [`Self::read_with_incarnation`], but asks the other members if an answer is not sound.
+    /// If none is, gives one all the same. The default suits a catalog of one member.
+    async fn read_from_sound_member(
+        &self,
+        selectors: &[Selector],
+        _is_sound: IsSound,
+    ) -> Result<(Vec<Item>, u64), CatalogError> {
+        self.read_with_incarnation(selectors).await
     }
 }

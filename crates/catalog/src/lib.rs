@@ -17,7 +17,7 @@ mod none;
 
 pub use error::CatalogError;
 pub use etcd::decode_as_etcd;
-pub use kv::{Catalog, Item, Selector, Swap, Version};
+pub use kv::{Catalog, IsSound, Item, Selector, Swap, Version};
 pub use ledger::{
     CopyUpdate, Ledger, Opened, Ranks, Recollection, RecordedIn, Recovery, Replicas, checkpoints_in,
 };

@@ -15,12 +15,14 @@
 //! | --- | --- | --- |
 //! | `M`, `I` | a manifest, and a segment's index | `image` |
 //! | `F`, `O`, `R`, `J`, `D`, `H`, `L` | the catalog's records | `catalog` |
+//! | `Y` | one of those, with a checksum | [`checked`] |
 //! | `N` | the description of a checkpoint in a folder | [`folder`] |
 //! | `S`, `T`, `C` | a server's stamp, an object's trailer, and its copy of the catalog | [`server`] |
 
 mod arrays;
 mod blob;
 mod catalog;
+pub mod checked;
 mod fields;
 pub mod folder;
 mod ids;

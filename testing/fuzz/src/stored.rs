@@ -13,7 +13,7 @@ use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{
     AttemptId, ByteRange, Call, Checkpoint, FileName, Report, RunId, ServerId, SheafError,
 };
-use sheaf_format::Stored;
+use sheaf_format::{Stored, checked};
 use sheaf_net::{Budget, Host, JoinHandle};
 use sheaf_server::format::record::{self, FOOTER, FORMAT_VERSION};
 use sheaf_server::{Disk, MemoryDisk};
@@ -182,7 +182,10 @@ pub fn records(choices: &mut Choices) {
             let holds = ledger.open(id, &name, Purpose::Save(number), LEASE).await;
             let items = catalog.read(&[Selector::Prefix(String::new())]).await?;
             let item = &items[choices.below(items.len())];
-            let write = vec![(item.key.clone(), Some(choices.mangle(&item.value)))];
+            // With a right checksum, or no rule would ever see it.
+            let value = checked::unwrap(&item.key, &item.value).unwrap_or(&item.value);
+            let forged = checked::wrap(&item.key, &choices.mangle(value));
+            let write = vec![(item.key.clone(), Some(forged))];
             catalog.swap(&Swap { expect: Vec::new(), write }).await?;
 
             let Ok(snapshot) = ledger.snapshot().await else { break };

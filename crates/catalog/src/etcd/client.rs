@@ -1,6 +1,7 @@
 //! The catalog, as a client of etcd.
 //!
 //! - A client uses one member, chosen at random, until a call to that member fails.
+//! - A member's database can rot unnoticed. A client leaves a member whose answer is damaged.
 //! - A request that is slow is not yet lost. It is given up when a barrier that was sent after it
 //!   comes back before it. So a dead member costs a moment, and an overloaded cluster, where all
 //!   is slow, is not sent everything twice.
@@ -23,7 +24,7 @@ use sheaf_net::{Backoff, Host};
 use super::channel::{Channel, EtcdError};
 use super::messages::{Condition, KeyValue, Operation, Transaction, TransactionReply};
 use crate::kv::in_time;
-use crate::{Catalog, CatalogError, Item, Selector, Swap, Version};
+use crate::{Catalog, CatalogError, IsSound, Item, Selector, Swap, Version};
 
 /// What the catalog's keys start with in etcd.
 const ITEMS: &str = "items/";
@@ -50,6 +51,8 @@ struct EtcdCall<'a> {
     denials: BTreeSet<usize>,
     /// The incarnation that gave the last answer.
     incarnation: u64,
+    /// The member that gave it.
+    member: usize,
 }
 
 impl EtcdClient {
@@ -72,6 +75,7 @@ impl EtcdClient {
             errors: 0,
             denials: BTreeSet::new(),
             incarnation: 0,
+            member: 0,
         }
     }
 
@@ -129,14 +133,30 @@ impl EtcdClient {
 }
 
 impl EtcdCall<'_> {
-    async fn read(mut self, selectors: &[Selector]) -> Result<(Vec<Item>, u64), CatalogError> {
+    async fn read(
+        mut self,
+        selectors: &[Selector],
+        is_sound: IsSound,
+    ) -> Result<(Vec<Item>, u64), CatalogError> {
+        let client = self.client;
         let reads = selectors.iter().map(|selector| match selector {
             Selector::Key(key) => Operation::read(Selector::Key(stored(key))),
             Selector::Prefix(prefix) => Operation::read(Selector::Prefix(stored(prefix))),
         });
         let transaction = Transaction::through_the_log(reads.chain([read_era()]).collect());
-        let outcome = self.send_until_answered(&transaction).await?;
-        Ok((self.client.take_era(outcome).0, self.incarnation))
+        let mut untried = client.members.len();
+        loop {
+            let (items, _) = client.take_era(self.send_until_answered(&transaction).await?);
+            untried -= 1;
+            if untried == 0 || is_sound(selectors, &items) {
+                return Ok((items, self.incarnation));
+            }
+            tracing::warn!(
+                "the catalog's member at {} has a damaged record. Start it with an empty folder",
+                client.members[self.member].address
+            );
+            client.replace(self.member, client.after(self.member));
+        }
     }
 
     async fn swap(mut self, swap: &Swap) -> Result<bool, CatalogError> {
@@ -178,6 +198,7 @@ impl EtcdCall<'_> {
             answer = client.members[member].call_with_incarnation(transaction) => match answer {
                 Ok((outcome, incarnation)) => {
                     self.incarnation = incarnation;
+                    self.member = member;
                     return Ok(Some(outcome));
                 }
                 Err(error) => self.note_error(member, &error)?,
@@ -218,7 +239,15 @@ impl Catalog for EtcdClient {
         &self,
         selectors: &[Selector],
     ) -> Result<(Vec<Item>, u64), CatalogError> {
-        self.with_timeout(self.call().read(selectors)).await
+        self.read_from_sound_member(selectors, |_, _| true).await
+    }
+
+    async fn read_from_sound_member(
+        &self,
+        selectors: &[Selector],
+        is_sound: IsSound,
+    ) -> Result<(Vec<Item>, u64), CatalogError> {
+        self.with_timeout(self.call().read(selectors, is_sound)).await
     }
 
     async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {

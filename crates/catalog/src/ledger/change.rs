@@ -8,8 +8,8 @@ use sheaf_core::quorum::Copies;
 use sheaf_core::{SheafError, timeouts};
 use sheaf_net::Backoff;
 
-use super::Ledger;
 use super::transaction::Transaction;
+use super::{Ledger, damage};
 use crate::keys::Key;
 use crate::{CatalogError, Selector};
 
@@ -24,7 +24,9 @@ impl Ledger {
     /// Reads the head and the selected records, even from a catalog that is outdated.
     pub(super) async fn read(&self, selectors: &[Selector]) -> Result<Transaction, CatalogError> {
         let selectors = [&[Key::head().into()], selectors].concat();
-        let (items, incarnation) = self.catalog.read_with_incarnation(&selectors).await?;
+        let (items, incarnation) =
+            self.catalog.read_from_sound_member(&selectors, damage::is_sound).await?;
+        damage::check_answer(&selectors, &items)?;
         Ok(Transaction::new(items, incarnation))
     }
 

@@ -10,6 +10,7 @@ use sheaf_core::snapshot::{Snapshot, SnapshotUpdate};
 use sheaf_format::Stored;
 
 use super::Ledger;
+use super::damage::value_of;
 use super::transaction::Transaction;
 use crate::keys::{Key, file_of, is_replicated};
 use crate::{CatalogError, Selector};
@@ -32,7 +33,8 @@ pub struct CopyUpdate {
 pub fn checkpoints_in(copy: &Changes) -> BTreeSet<AttemptId> {
     let is_real_file = |key: &str| file_of(key).is_some_and(|name| name.draft_owner().is_none());
     let records = copy.records.iter().filter(|(key, _)| is_real_file(key));
-    let files = records.filter_map(|(_, value)| File::decode(value.as_ref()?).ok());
+    let files = records
+        .filter_map(|(key, stored)| File::decode(value_of(key, stored.as_ref()?).ok()?).ok());
     files.flat_map(|file| file.checkpoints).map(|kept| kept.attempt).collect()
 }
 

@@ -15,6 +15,7 @@
 
 mod attempts;
 mod change;
+mod damage;
 mod draft;
 mod feed;
 mod files;

@@ -5,13 +5,23 @@
 
 use sheaf_core::catalog_log::{Head, History, LogEntry, LogPosition, Policy, generation_after};
 
-use super::Ledger;
 use super::transaction::Transaction;
-use crate::CatalogError;
+use super::{Ledger, damage};
 use crate::keys::{FILES, Key, is_replicated};
+use crate::{CatalogError, Selector};
 
 /// The most keys that are removed in one swap.
 const BATCH: usize = 4096;
+
+/// The records that a recovery replaces.
+fn replaced() -> Vec<Selector> {
+    vec![Key::all_files(), Key::all_runs(), Key::all_open(), Key::all_log()]
+}
+
+/// The records that it leaves, unless they are damaged.
+fn left() -> Vec<Selector> {
+    vec![Key::all_jobs(), Key::maintenance_owner().into()]
+}
 
 /// A recovery in progress. If another begins, every further step of this one fails.
 pub struct Recovery<'a> {
@@ -21,7 +31,7 @@ pub struct Recovery<'a> {
 }
 
 impl Ledger {
-    /// Whether the catalog of `cluster` is in use, and lacks nothing that the copies at these
+    /// Whether the catalog of `cluster` is in use and undamaged, and lacks nothing that the copies at these
     /// `positions` have. Only a verified `incarnation` can rule out what earlier generations had.
     pub async fn is_current(
         &self,
@@ -29,12 +39,33 @@ impl Ledger {
         incarnation: u64,
         positions: &[LogPosition],
     ) -> Result<bool, CatalogError> {
-        let found = self.read(&Key::log_at(positions)).await?;
-        let head = found.head()?;
+        let head = self.read_head_unless_damaged().await?.head()?;
         head.require_cluster(cluster).map_err(CatalogError::Foreign)?;
+        // It may be too large to read, and there is no need to.
+        if head.outdated.is_some() {
+            return Ok(false);
+        }
+        let found = match self.read(&[replaced(), left()].concat()).await {
+            Err(CatalogError::Outdated(_)) => return Ok(false),
+            found => found?,
+        };
+        let head = found.head()?;
         let is_verified = head.verified == Some(incarnation);
         let agrees = |at| if is_verified { found.continues(at) } else { found.includes(at) };
         positions.iter().try_fold(head.outdated.is_none(), |so_far, at| Ok(so_far && agrees(*at)?))
+    }
+
+    /// Reads the head. A damaged one counts as absent, so that a recovery can replace it.
+    async fn read_head_unless_damaged(&self) -> Result<Transaction, CatalogError> {
+        let head = [Key::head().into()];
+        let (items, incarnation) =
+            self.catalog.read_from_sound_member(&head, damage::is_sound).await?;
+        let is_damaged = items.iter().any(damage::is_damaged);
+        let mut found = Transaction::new(items, incarnation);
+        if is_damaged {
+            found.disregard(&Key::head().0);
+        }
+        Ok(found)
     }
 
     /// Whether the catalog has never been verified, and so has never been used.
@@ -51,7 +82,7 @@ impl Ledger {
     pub async fn begin_recovery(&self) -> Result<Recovery<'_>, CatalogError> {
         let mark = format!("recovery {:016x} has begun and not finished", self.host.random());
         loop {
-            let mut transaction = self.read(&[]).await?;
+            let mut transaction = self.read_head_unless_damaged().await?;
             let head = Head { outdated: Some(mark.clone()), ..transaction.head()? };
             transaction.put(&Key::head(), &head);
             if self.swap_with_head(transaction).await? {
@@ -91,8 +122,9 @@ impl Recovery<'_> {
     /// Removes every file, run, open attempt and log entry. The attempts are not brought back: they
     /// fail, since their fences and holds are lost.
     pub async fn clear(&self) -> Result<(), CatalogError> {
-        let all = [Key::all_files(), Key::all_runs(), Key::all_open(), Key::all_log()];
-        let items = self.ledger.catalog.read(&all).await?;
+        let catalog = &self.ledger.catalog;
+        let mut items = catalog.read(&replaced()).await?;
+        items.extend(catalog.read(&left()).await?.into_iter().filter(damage::is_damaged));
         for batch in items.chunks(BATCH) {
             let removals = || batch.iter().map(|item| (item.key.clone(), None));
             self.step(|transaction| transaction.changed.extend(removals())).await?;

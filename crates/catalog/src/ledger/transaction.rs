@@ -6,8 +6,9 @@ use sheaf_core::catalog_log::{Head, LogEntry, LogPosition};
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, KeptCheckpoint, OpenAttempt, Purpose, Run, RunOutcomes};
 use sheaf_core::{AttemptId, FileName, RunId};
-use sheaf_format::Stored;
+use sheaf_format::{Stored, checked};
 
+use super::damage::value_of;
 use crate::keys::{FILES, Key, OPEN, RUNS, is_replicated};
 use crate::{CatalogError, Item, Selector, Swap, Version};
 
@@ -16,6 +17,7 @@ pub(super) struct Transaction {
     /// The incarnation of the catalog that they were read from.
     pub incarnation: u64,
     versions: BTreeMap<String, Version>,
+    /// Each as it is stored, with its checksum.
     pub values: BTreeMap<String, Vec<u8>>,
     pub changed: BTreeMap<String, Option<Vec<u8>>>,
     /// The change to append to the log, if the rule has made one that must outlive the catalog.
@@ -30,8 +32,8 @@ fn unreadable(key: &str) -> CatalogError {
     CatalogError::Unreachable(format!("its record {key:?} is damaged"))
 }
 
-fn parse<T: Stored>(key: &str, value: &[u8]) -> Result<T, CatalogError> {
-    T::decode(value)
+fn parse<T: Stored>(key: &str, stored: &[u8]) -> Result<T, CatalogError> {
+    T::decode(value_of(key, stored)?)
         .map_err(|error| CatalogError::Unreachable(format!("at its key {key:?}, {error}")))
 }
 
@@ -54,9 +56,13 @@ impl Transaction {
 
     pub fn put<T: Stored>(&mut self, key: &Key<T>, record: &T) {
         let value = record.encode();
-        if self.values.insert(key.0.clone(), value.clone()).as_ref() != Some(&value) {
-            self.note_change(&key.0, Some(value));
+        // The lack of a checksum is no reason to write, or a rule that only reads would do so.
+        if self.values.get(&key.0).is_some_and(|old| value_of(&key.0, old) == Ok(&value[..])) {
+            return;
         }
+        let stored = checked::wrap(&key.0, &value);
+        self.values.insert(key.0.clone(), stored.clone());
+        self.note_change(&key.0, Some(stored));
     }
 
     /// Writes a record back as it was read, which gives it a new version.
@@ -68,6 +74,11 @@ impl Transaction {
         if self.values.remove(&key.0).is_some() {
             self.note_change(&key.0, None);
         }
+    }
+
+    /// Takes a record for absent, although it is there. A swap still expects its version.
+    pub fn disregard(&mut self, key: &str) {
+        self.values.remove(key);
     }
 
     /// Removes a record that was not read.

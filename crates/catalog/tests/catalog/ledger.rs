@@ -306,6 +306,29 @@ pub async fn a_late_copy_of_a_recovery_step_removes_nothing_that_was_restored(ri
     assert_eq!(catalog.read(&runs).await.unwrap().len(), 1);
 }
 
+pub async fn a_damaged_record_is_never_believed_and_a_recovery_replaces_it(rig: &Rig) {
+    for key in [format!("runs/{RUN}"), "head".into(), "jobs/job".into()] {
+        let catalog = Arc::new(MemoryCatalog::default());
+        let ledger = Ledger::new(&rig.host, catalog.clone());
+        ledger.start_run("job", RUN, Some("node:1")).await.unwrap();
+        assert_eq!(ledger.is_current("test", 0, &[]).await, Ok(true));
+
+        let mut value = catalog.read(&[Selector::Key(key.clone())]).await.unwrap().remove(0).value;
+        *value.last_mut().unwrap() ^= 1;
+        let write = vec![(key.clone(), Some(value))];
+        catalog.swap(&Swap { expect: Vec::new(), write }).await.unwrap();
+        let copy = ledger.whole_copy(LogPosition::default()).await.map(drop);
+        let read = copy.and(ledger.rendezvous("job").await);
+        assert!(matches!(read, Err(CatalogError::Outdated(_))), "{key}");
+        assert_eq!(ledger.is_current("test", 0, &[]).await, Ok(false));
+
+        let recovery = ledger.begin_recovery().await.unwrap();
+        recovery.clear().await.unwrap();
+        recovery.finish(&Default::default(), None, 0, 0).await.unwrap();
+        assert_eq!(ledger.is_current("test", 0, &[]).await, Ok(true));
+    }
+}
+
 pub async fn a_missing_run_is_lost_only_once_the_servers_confirm_the_catalog(rig: &Rig) {
     let (ledger, id) = (
         Ledger::new(&rig.host, Arc::new(MemoryCatalog::default())),

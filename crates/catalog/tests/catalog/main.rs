@@ -38,6 +38,7 @@ fn main() {
         ledger::a_catalog_that_is_marked_as_outdated_decides_nothing,
         ledger::a_rank_that_reaches_no_server_learns_of_the_copies_from_the_catalog,
         ledger::a_commit_that_may_not_be_durable_is_not_read_without_a_quorum,
+        ledger::a_damaged_record_is_never_believed_and_a_recovery_replaces_it,
         ledger::a_missing_run_is_lost_only_once_the_servers_confirm_the_catalog,
         ledger::a_conflict_with_such_a_commit_does_not_wait_for_a_quorum,
         ledger::a_close_that_loses_its_race_does_not_wait_for_a_quorum,

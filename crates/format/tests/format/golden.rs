@@ -135,6 +135,10 @@ impl Golden {
         let found: Vec<_> = CopyRecord::unframe(&stored, GEOMETRY.alignment).collect();
         assert_eq!(found, [Ok(copy.clone())]);
         self.check("copy", copy);
+
+        let value = samples::file().encode();
+        let stored = self.read("file-checked", &sheaf_format::checked::wrap("files/f", &value));
+        assert_eq!(sheaf_format::checked::unwrap("files/f", &stored), Ok(&value[..]));
     }
 
     fn check_folder(&mut self) {

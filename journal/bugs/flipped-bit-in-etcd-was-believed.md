@@ -1,0 +1,11 @@
+# One flipped bit in one etcd member was believed
+
+**Showed.** With one bit of a file's size flipped in one member's database, up to 8 of 20 exports gave a wrong image, and up to 5 of 6 servers copied the record over their good one.
+
+**Cause.** etcd's database has no checksums, and neither had the records.
+
+**Fix.** Each record is stored with a CRC-32C over its key and its value, and keeps it in the servers' copies. Every answer is checked before anything uses it. The etcd client asks the next member if an answer is damaged. If all are, calls say to run `sheaf recover`, which now reads every record and replaces a damaged catalog.
+
+**Test.** `servers/flipped_bit_in_etcd_is_believed`; `a_damaged_record_is_never_believed_and_a_recovery_replaces_it`; every flipped bit, in `format/src/checked.rs`.
+
+**Cost.** A new stored kind, `Y`, of 7 bytes a record. Earlier builds cannot read it. Their records are still read, unchecked until they next change. The time for the checksums was not measured.
