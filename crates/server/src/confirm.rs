@@ -4,8 +4,8 @@
 //! if the boot that its writer names took all of its writes.
 //!
 //! The kernel answers such a look-up from its cache, also for a disk that has died. So each request
-//! also reads the trailer and one block of one of its parts from the disk itself. After any error,
-//! it does that for all of them: see [`sheaf_core::disk_health`].
+//! also reads the trailer and one block of an old part and of a new one, from the disk itself. After
+//! any error, it does that for all of them: see [`sheaf_core::disk_health`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +25,7 @@ impl Server {
     pub(crate) async fn confirm(self: Arc<Self>, parts: Vec<Part>) -> PartErrors {
         let arrived = self.moment();
         let has_evidence =
-            self.host.has_bug(InjectedBug::TrustsStat) || self.read_stalest(&parts).await;
+            self.host.has_bug(InjectedBug::TrustsStat) || self.read_samples(&parts).await;
         let looks_since = if has_evidence { Moment::default() } else { arrived };
         self.confirm_looked_at(parts, looks_since).await
     }
@@ -35,15 +35,26 @@ impl Server {
         self.confirm_looked_at(parts, Moment::default()).await
     }
 
-    /// Reads from the part that has gone longest without a look. Says whether it could.
-    async fn read_stalest(self: &Arc<Self>, parts: &[Part]) -> bool {
-        let looked_at = |part: &Part| {
+    /// Reads from the part that has gone longest without a look, and from the newest that has never
+    /// had one. A disk may keep its old blocks and lose all new ones. Says whether it could.
+    async fn read_samples(self: &Arc<Self>, parts: &[Part]) -> bool {
+        let moment_of = |part: &Part, moment: fn(&Object) -> Option<Moment>| {
             let object = self.objects.lock().get(part.object).ok()?;
-            Some((object.looked_at()?, object.id))
+            Some((moment(&object)?, object.id))
         };
-        let Some((_, stalest)) = parts.iter().filter_map(looked_at).min() else { return false };
-        self.require_working_disk().is_ok()
-            && self.with_object(stalest, Self::look_at).await.is_ok()
+        let looks = parts.iter().filter_map(|part| moment_of(part, Object::looked_at));
+        let Some((_, stalest)) = looks.min() else { return false };
+        let seals = parts.iter().filter_map(|part| moment_of(part, Object::unread_since));
+        // If one attempt wrote both, the first speaks for the new blocks already.
+        let newest = seals.max().map(|(_, id)| id).filter(|id| id.attempt != stalest.attempt);
+        for id in [stalest].into_iter().chain(newest) {
+            if self.require_working_disk().is_err()
+                || self.with_object(id, Self::look_at).await.is_err()
+            {
+                return false;
+            }
+        }
+        true
     }
 
     /// Confirms `parts`, and reads those that have had no trusted look `since` then.

@@ -74,11 +74,13 @@ pub struct Seen {
     pub taken: u64,
     /// When the disk itself last showed that it has the file.
     pub looked_at: Moment,
+    /// Whether only its sync has shown that. A disk may sync a write and not give it back.
+    pub is_unread: bool,
 }
 
 impl Seen {
     pub fn new(stat: Stat, trailer: &Trailer, looked_at: Moment) -> Self {
-        Self { stat, boot: trailer.boot, taken: trailer.taken, looked_at }
+        Self { stat, boot: trailer.boot, taken: trailer.taken, looked_at, is_unread: false }
     }
 }
 
@@ -137,6 +139,16 @@ impl Object {
         match &*self.state.lock() {
             State::Sealed { damaged: false, seen } => {
                 Some(seen.map_or(Moment::default(), |seen| seen.looked_at))
+            }
+            _ => None,
+        }
+    }
+
+    /// When it was sealed, if this boot did that and has not looked at it since.
+    pub fn unread_since(&self) -> Option<Moment> {
+        match &*self.state.lock() {
+            State::Sealed { damaged: false, seen: Some(seen) } if seen.is_unread => {
+                Some(seen.looked_at)
             }
             _ => None,
         }

@@ -147,7 +147,7 @@ impl Server {
 
     fn become_sealed(&self, object: &Object, stat: Stat) {
         if let Ok(trailer) = object.if_open(|open| open.trailer.clone()) {
-            let seen = Some(Seen::new(stat, &trailer, self.moment()));
+            let seen = Some(Seen { is_unread: true, ..Seen::new(stat, &trailer, self.moment()) });
             self.cache(trailer);
             let mut state = object.state.lock();
             // A failure of the disk drops open objects without waiting for their locks.

@@ -58,6 +58,7 @@ impl Server {
         }
         if let State::Sealed { seen: Some(seen), .. } = &mut *object.state.lock() {
             seen.looked_at = began;
+            seen.is_unread = false;
         }
         Ok(found)
     }
