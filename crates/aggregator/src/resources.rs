@@ -55,6 +55,7 @@ impl Resources {
             format: request.format,
             avoid: request.avoid.clone(),
             parity: request.parity,
+            shared_domains: request.shared_domains.clone(),
             may_narrow: request.may_narrow,
         };
         self.storage.writer(request.object(serial), options)
@@ -67,6 +68,7 @@ impl Resources {
     pub fn server_writer(&self, request: &RunTask, serial: u32) -> Writer {
         Writer::new(&self.servers, request.object(serial), request.avoid.clone())
             .with_parity(request.parity)
+            .with_domains(request.shared_domains.clone())
             .narrowing(request.may_narrow)
     }
 }

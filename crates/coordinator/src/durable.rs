@@ -114,8 +114,10 @@ impl Attempt<'_> {
         let (first, mut roots) = (self.new_object(), Vec::new());
         for (serial, manifest) in (0..).zip(manifests) {
             let object = ObjectId { serial, ..first };
-            let writer = Writer::new(&self.context.servers, object, self.avoided.clone());
-            roots.push(writer.with_parity(self.policy.parity).root(manifest).await?);
+            let writer = Writer::new(&self.context.servers, object, self.avoided.clone())
+                .with_parity(self.policy.parity)
+                .with_domains(self.policy.roster.shared_domains());
+            roots.push(writer.root(manifest).await?);
         }
         Ok(roots)
     }

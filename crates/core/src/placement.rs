@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::codec::scramble;
+use crate::roster::Roster;
 use crate::{Cluster, ServerId, timeouts};
 
 /// Servers in a neighbourhood beyond those of one group. Each adds a part to every segment.
@@ -86,6 +87,19 @@ impl Placement {
         usable: impl Fn(ServerId) -> bool,
         now: Duration,
     ) -> Vec<ServerId> {
+        self.choose_by(&Roster::default(), count, beside, usable, now)
+    }
+
+    /// As [`Self::choose`], and they share none in the cluster's own `roster` either. This writer's
+    /// cluster file may be too old to say that two servers can fail together.
+    pub fn choose_by(
+        &self,
+        roster: &Roster,
+        count: usize,
+        beside: &[ServerId],
+        usable: impl Fn(ServerId) -> bool,
+        now: Duration,
+    ) -> Vec<ServerId> {
         let mut ranked: Vec<_> =
             self.candidates.iter().filter(|c| !c.retired && usable(c.id)).collect();
         let near = self.neighbourhood.min(ranked.len());
@@ -102,7 +116,14 @@ impl Placement {
 
         let neighbours = self.candidates.iter().filter(|candidate| beside.contains(&candidate.id));
         let mut taken: BTreeSet<_> = neighbours.map(|candidate| candidate.domain).collect();
-        ranked.into_iter().filter(|c| taken.insert(c.domain)).map(|c| c.id).take(count).collect()
+        let mut taken_in_roster: BTreeSet<_> =
+            beside.iter().map(|server| roster.domain_of(*server)).collect();
+        let takes_domain = |candidate: &&Candidate| {
+            !taken.contains(&candidate.domain)
+                && taken_in_roster.insert(roster.domain_of(candidate.id))
+                && taken.insert(candidate.domain)
+        };
+        ranked.into_iter().filter(takes_domain).map(|c| c.id).take(count).collect()
     }
 
     /// A write to `server` begins.
@@ -136,6 +157,17 @@ mod tests {
     use crate::testing::cluster;
 
     const START: Duration = Duration::ZERO;
+
+    #[test]
+    fn a_writer_whose_file_lacks_the_racks_goes_by_the_roster() {
+        let rack = |first: u16| (first..first + 3).map(ServerId).collect();
+        let roster = Roster([0, 3, 6, 9].map(rack).into());
+        let placement = Placement::new(&cluster(12, 1), 0, 1);
+        let chosen = placement.choose_by(&roster, 9, &[ServerId(4)], |_| true, START);
+        let mut racks: Vec<_> = chosen.iter().map(|server| server.0 / 3).collect();
+        racks.sort_unstable();
+        assert_eq!(racks, [0, 2, 3]);
+    }
 
     #[test]
     fn no_two_stripes_share_a_failure_domain() {

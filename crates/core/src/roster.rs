@@ -37,6 +37,17 @@ impl Roster {
         self.0.iter().flatten().copied()
     }
 
+    /// Only the failure domains that have several servers, which is all that a writer must know.
+    pub fn shared_domains(&self) -> Self {
+        Self(self.0.iter().filter(|domain| domain.len() > 1).cloned().collect())
+    }
+
+    /// The first server in the failure domain of `server`, which stands for that domain.
+    pub fn domain_of(&self, server: ServerId) -> ServerId {
+        let domain = self.0.iter().find(|domain| domain.contains(&server));
+        domain.and_then(BTreeSet::first).copied().unwrap_or(server)
+    }
+
     /// Its quorums.
     pub fn quorums(&self, parity: u8) -> Quorums {
         let mut servers = Vec::new();

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use sheaf_core::folder::Format;
+use sheaf_core::roster::Roster;
 use sheaf_core::{ObjectId, ServerId};
 use sheaf_net::Host;
 
@@ -20,6 +21,8 @@ pub struct WriteOptions {
     pub avoid: BTreeSet<ServerId>,
     /// Parity stripes in each group.
     pub parity: u8,
+    /// Servers that can fail together, whatever the cluster file says.
+    pub shared_domains: Roster,
     /// Whether full servers may be worked around with narrower groups.
     pub may_narrow: bool,
 }
@@ -78,7 +81,9 @@ impl Storage for Arc<Servers> {
     }
 
     fn writer(&self, object: ObjectId, options: WriteOptions) -> Arc<dyn SegmentWriter> {
-        let writer = Writer::new(self, object, options.avoid).with_parity(options.parity);
+        let writer = Writer::new(self, object, options.avoid)
+            .with_parity(options.parity)
+            .with_domains(options.shared_domains);
         Arc::new(writer.narrowing(options.may_narrow))
     }
 }

@@ -106,6 +106,7 @@ impl Run {
             epoch: Epoch(1),
             avoid: Default::default(),
             parity: 1,
+            shared_domains: Default::default(),
             may_narrow: false,
             format: Default::default(),
             source: String::new(),

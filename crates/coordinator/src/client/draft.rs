@@ -65,7 +65,9 @@ impl StoreClient {
             last_epoch: attempt.last_epoch,
             _lease: lease,
         };
-        let ticket = DraftTicket { owner: id, parity: draft.policy.parity, revision };
+        let shared_domains = draft.policy.roster.shared_domains();
+        let ticket =
+            DraftTicket { owner: id, parity: draft.policy.parity, shared_domains, revision };
         Ok((draft, ticket))
     }
 }

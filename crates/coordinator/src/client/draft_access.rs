@@ -20,6 +20,7 @@ use sheaf_core::image::{Entry, Manifest, Part, Root, Segment};
 use sheaf_core::layers::layers_of;
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::retry::may_pass;
+use sheaf_core::roster::Roster;
 use sheaf_core::{AttemptId, ByteRange, Call, Checkpoint, Epoch, FileName, SheafError, timeouts};
 use sheaf_core::{ObjectId, Rank, RunId, Status};
 use sheaf_net::Backoff;
@@ -35,6 +36,8 @@ pub struct DraftTicket {
     pub owner: AttemptId,
     /// The parity that the catalog asks for.
     pub parity: u8,
+    /// The servers that can fail together, as the catalog has them.
+    pub shared_domains: Roster,
     /// The draft when it was opened.
     pub revision: Revision,
 }
@@ -46,6 +49,7 @@ pub struct DraftAccess {
     owner: AttemptId,
     draft: RunId,
     parity: u8,
+    shared_domains: Arc<Roster>,
     /// In a folder, the directory that has all the objects of the draft.
     dir: String,
     epoch: Epoch,
@@ -92,6 +96,7 @@ impl StoreClient {
             draft: ticket.revision.draft,
             dir,
             parity: ticket.parity,
+            shared_domains: Arc::new(ticket.shared_domains.clone()),
             epoch,
             serials: Arc::default(),
         }
@@ -122,8 +127,12 @@ impl DraftAccess {
     pub fn writer(&self) -> Arc<dyn SegmentWriter> {
         let (context, serial) = (&self.client.context, self.serials.fetch_add(1, Relaxed));
         let object = ObjectId { attempt: self.owner, epoch: self.epoch, serial };
-        let options =
-            WriteOptions { dir: self.dir.clone(), parity: self.parity, ..Default::default() };
+        let options = WriteOptions {
+            dir: self.dir.clone(),
+            parity: self.parity,
+            shared_domains: Roster::clone(&self.shared_domains),
+            ..Default::default()
+        };
         context.storage.writer(object, options)
     }
 

@@ -151,6 +151,7 @@ impl Dispatch<'_, '_> {
             epoch: grant.epoch,
             avoid: self.attempt.servers_to_avoid(),
             parity: self.attempt.policy.parity,
+            shared_domains: self.attempt.policy.roster.shared_domains(),
             may_narrow: self.attempt.cleanup.has_run(),
             format: self.attempt.format(),
             source: self.attempt.source.clone(),

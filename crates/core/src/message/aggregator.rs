@@ -14,6 +14,7 @@ use crate::folder::Format;
 use crate::image::{LostParts, Manifest, Segment};
 use crate::memory::NoMemory;
 use crate::plan::NodeSet;
+use crate::roster::Roster;
 use crate::table::MAX_BUFFER;
 use crate::{
     AggregatorId, AttemptId, ByteRange, Epoch, NodeId, ObjectId, ServerId, SheafError, Status,
@@ -39,6 +40,8 @@ pub struct RunTask {
     pub avoid: BTreeSet<ServerId>,
     /// Parity stripes in each group that it writes, whatever the aggregator's cluster file says.
     pub parity: u8,
+    /// Servers that can fail together, whatever that file says.
+    pub shared_domains: Roster,
     /// Whether full servers may be worked around with narrower groups, which take more space.
     /// Otherwise the task fails, and the coordinator first frees what it can.
     pub may_narrow: bool,

@@ -17,6 +17,7 @@ use sheaf_core::hedge::{GroupWrite, WriteAction};
 use sheaf_core::image::{Blob, Group, Part, Stripe};
 use sheaf_core::message::server::{ServerError, Write};
 use sheaf_core::placement::Ticket;
+use sheaf_core::roster::Roster;
 use sheaf_core::{Boot, ObjectId, ServerId, SheafError, Status, timeouts};
 use sheaf_net::Bulk;
 
@@ -52,6 +53,7 @@ pub struct Writer {
     object: ObjectId,
     avoid: BTreeSet<ServerId>,
     parity: u8,
+    shared_domains: Roster,
     may_narrow: bool,
     sent: Mutex<BTreeMap<ServerId, Sent>>,
     traffic: AtomicU64,
@@ -65,6 +67,7 @@ impl Writer {
             object,
             avoid,
             parity: servers.cluster.parity,
+            shared_domains: Roster::default(),
             may_narrow: true,
             sent: Mutex::default(),
             traffic: AtomicU64::new(0),
@@ -74,6 +77,11 @@ impl Writer {
     /// Gives every group this many parity stripes, whatever the cluster file says.
     pub fn with_parity(self, parity: u8) -> Self {
         Self { parity, ..self }
+    }
+
+    /// Keeps a group's stripes apart by these failure domains too, whatever the cluster file says.
+    pub fn with_domains(self, shared_domains: Roster) -> Self {
+        Self { shared_domains, ..self }
     }
 
     /// Says whether it may make narrower groups because servers are full, or must fail instead.
@@ -183,7 +191,8 @@ impl Writer {
                 && sent.get(&server).is_none_or(|sent| sent.error.is_none())
                 && !self.servers.is_down(server)
         };
-        self.servers.placement.lock().choose(count, beside, usable, self.servers.host.now())
+        let now = self.servers.host.now();
+        self.servers.placement.lock().choose_by(&self.shared_domains, count, beside, usable, now)
     }
 
     /// Writes one stripe. Gives `None` if it has to go to another server.
