@@ -28,6 +28,8 @@ pub struct Attempt<'a> {
     pub is_open: bool,
     /// The policy in the catalog or, until the attempt is opened, that in the cluster file.
     pub policy: Policy,
+    /// The attempts that wrote what it may inherit. On servers, that is read before the commit.
+    pub inherits_from: BTreeSet<AttemptId>,
     /// The policy of its file, once it has been opened in a folder.
     pub file_policy: Option<FilePolicy>,
     /// In a folder, the directory of the checkpoint that its tasks read.
@@ -63,6 +65,7 @@ impl<'a> Attempt<'a> {
             silence,
             is_open,
             policy,
+            inherits_from: BTreeSet::new(),
             file_policy: None,
             source: String::new(),
             target: String::new(),

@@ -75,6 +75,7 @@ impl Attempt<'_> {
         let mut retries = self.retry.start(LEAST_ROUNDS);
         let avoided_before = self.avoided.clone();
         let began = self.context.host.now();
+        let mut found_intact = BTreeSet::new();
         loop {
             // This grows with each round, so a server that is only slow is in time in the end.
             let spent = self.report.phases.transfer + (self.context.host.now() - began);
@@ -84,7 +85,7 @@ impl Attempt<'_> {
                 Action::Seal { parts, may_hedge } => {
                     Ok(self.seal(machine, parts, may_hedge, spent).await)
                 }
-                Action::Confirm(parts) => Ok(self.confirm(parts, spent).await),
+                Action::Confirm(parts) => Ok(self.confirm(parts, &mut found_intact, spent).await),
                 Action::CheckQuorum => self.check_quorum().await.map(|()| Event::HasQuorum),
                 Action::Rebuild { lost, reason } => {
                     events::rebuilding(self.id, lost.len(), reason);
@@ -144,12 +145,32 @@ impl Attempt<'_> {
         }
     }
 
-    async fn confirm(&self, parts: Vec<&Part>, spent: Duration) -> Event {
+    /// Inherited parts are also read, unless an earlier round has put them in `found_intact`.
+    async fn confirm(
+        &self,
+        parts: Vec<&Part>,
+        found_intact: &mut BTreeSet<Part>,
+        spent: Duration,
+    ) -> Event {
         let Context { host, servers, .. } = self.context;
         let mut lacking = UnconfirmedParts::new();
         if !host.has_bug(InjectedBug::CommitBeforeSync) {
             host.step(Step::Sealed).await;
-            let unconfirmed = servers.confirm_after(parts.into_iter().copied(), spent).await;
+            let confirm = || servers.confirm_after(parts.iter().map(|part| **part), spent);
+            let mut unconfirmed = confirm().await;
+            let is_inherited = |part: &Part| self.inherits_from.contains(&part.object.attempt);
+            let mut unread = Vec::from_iter(parts.iter().map(|part| **part).filter(is_inherited));
+            unread.retain(|part| !found_intact.contains(part));
+            // Reading may take minutes, for which a save that lacks servers must not wait.
+            if unconfirmed.is_empty() && !unread.is_empty() {
+                unconfirmed = servers.scrub(unread.iter().copied()).await;
+                unread.retain(|part| !unconfirmed.contains_key(&(part.server, part.object)));
+                found_intact.extend(unread);
+                // A server may have lost its disk while the others were reading.
+                if unconfirmed.is_empty() {
+                    unconfirmed = confirm().await;
+                }
+            }
             lacking = self.unless_ignored(unconfirmed);
         }
         Event::Confirmed { lacking, down: servers.down() }

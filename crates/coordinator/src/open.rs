@@ -32,6 +32,11 @@ impl Attempt<'_> {
     ) -> Result<Vec<KeptCheckpoint>, SheafError> {
         let Opened { holds, policy } = self.open_with_quorum(file, purpose).await?;
         self.is_open = true;
+        // A save to a draft commits no checkpoint. The draft's close reads what that inherits.
+        if matches!(purpose, Purpose::Save(_)) && file.draft_owner().is_none() {
+            self.inherits_from =
+                holds.iter().flat_map(|held| &held.root.attempts).copied().collect();
+        }
         let unset = || Status::Unavailable.because("no server of this cluster has started yet");
         self.policy = policy.ok_or_else(unset)?;
         if let Some(warning) = self.policy.ignored_parity(&self.context.cluster) {

@@ -8,6 +8,8 @@
 //! ends like any save: it makes the draft's manifest durable, and commits it if the draft's base
 //! is still the newest. If the lease lapses instead, the real file has never been touched.
 
+use std::collections::BTreeSet;
+
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::draft::{DraftStart, JobDraft, OpenFlags};
 use sheaf_core::records::Purpose;
@@ -27,6 +29,8 @@ pub struct Draft {
     policy: Policy,
     file: FileName,
     last_epoch: Epoch,
+    /// The attempts that wrote what the draft had when it was opened.
+    inherits_from: BTreeSet<AttemptId>,
     _lease: JoinHandle<Result<(), SheafError>>,
 }
 
@@ -63,6 +67,7 @@ impl StoreClient {
             policy: attempt.policy,
             file: file.clone(),
             last_epoch: attempt.last_epoch,
+            inherits_from: revision.checkpoint.root.attempts.clone(),
             _lease: lease,
         };
         let shared_domains = draft.policy.roster.shared_domains();
@@ -93,6 +98,7 @@ impl Draft {
         let mut attempt = self.client.resume_attempt(self.id);
         attempt.policy = self.policy.clone();
         attempt.last_epoch = self.last_epoch;
+        attempt.inherits_from = self.inherits_from.clone();
         attempt.report.bytes = declared;
         let backend = &self.client.context.backend;
         let outcome = backend.commit_draft(attempt, &self.file, self.draft).await;

@@ -60,7 +60,8 @@ pub enum Action<'a> {
         /// Whether [`Event::RebuiltInstead`] is an answer too. See [`SealProgress`].
         may_hedge: bool,
     },
-    /// Have the servers find these parts on their disks. Answer with [`Event::Confirmed`].
+    /// Have the servers find these parts on their disks, and read those that a save inherits against
+    /// their checksums. Answer with [`Event::Confirmed`].
     Confirm(Vec<&'a Part>),
     /// Check that enough servers are up to copy a commit, because after its swap a commit can only
     /// wait for them. Answer with [`Event::HasQuorum`].
