@@ -8,6 +8,8 @@
 //! ends like any save: it makes the draft's manifest durable, and commits it if the draft's base
 //! is still the newest. If the lease lapses instead, the real file has never been touched.
 
+use std::collections::BTreeSet;
+
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::draft::{DraftStart, JobDraft, OpenFlags};
 use sheaf_core::records::Purpose;
@@ -28,6 +30,8 @@ pub struct Draft {
     file: FileName,
     last_epoch: Epoch,
     unconfirmed: Option<Departure>,
+    /// The attempts that wrote what the draft had when it was opened.
+    inherits_from: BTreeSet<AttemptId>,
     _lease: JoinHandle<Result<(), SheafError>>,
 }
 
@@ -106,11 +110,14 @@ impl StoreClient {
             file: file.clone(),
             last_epoch: attempt.last_epoch,
             unconfirmed: None,
+            inherits_from: revision.checkpoint.root.attempts.clone(),
             _lease: lease,
         };
         let begun_from =
             attempt.begun_from.filter(|(_, saver)| *saver == revision.checkpoint.attempt);
-        let ticket = DraftTicket { owner: id, parity: draft.policy.parity, revision, begun_from };
+        let shared_domains = draft.policy.roster.shared_domains();
+        let parity = draft.policy.parity;
+        let ticket = DraftTicket { owner: id, parity, shared_domains, revision, begun_from };
         Ok((draft, ticket))
     }
 }
@@ -136,6 +143,7 @@ impl Draft {
         let mut attempt = self.client.resume_attempt(self.id);
         attempt.policy = self.policy.clone();
         attempt.last_epoch = self.last_epoch;
+        attempt.inherits_from = self.inherits_from.clone();
         attempt.report.bytes = declared;
         let backend = &self.client.context.backend;
         let outcome = backend.commit_draft(attempt, &self.file, self.draft).await;
