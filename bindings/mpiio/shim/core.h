@@ -94,9 +94,11 @@ bool core_must_wait_to_end(struct core_file *file);
 void core_finish(void);
 /* MPI_Finalize closes the files in the order of these numbers, the oldest first among equals. */
 uint64_t core_draft(struct core_file *file);
-int core_delete(const char *path);
+int core_delete(const char *path, uint64_t job);
 int core_transfer(struct core_file *file, const struct call *call, uint64_t *moved);
 int core_start(struct core_file *file, const struct call *call, struct core_completion **completion);
+/* Ends the calls that wait only for MPI. It calls MPI. */
+void core_make_progress(void);
 bool core_has_ended(struct core_completion *completion);
 /* Frees the completion. */
 int core_result(struct core_completion *completion, uint64_t *moved);
@@ -112,7 +114,7 @@ int core_byte_offset(struct core_file *file, int64_t offset, int64_t *byte);
 int core_size(struct core_file *file, int64_t *size);
 int core_resize(struct core_file *file, int64_t size, bool only_grows);
 int core_sync(struct core_file *file);
-int core_before_barrier(struct core_file *file, bool together);
+int core_publish(struct core_file *file, bool together);
 uint64_t core_capacity(struct core_file *file, const uint64_t *wanted);
 
 #endif

@@ -4,17 +4,19 @@
 //! and the others are in [`StoredBytes`]. Publishing moves bytes to the overlay if they are few,
 //! and otherwise to the draft. A collective write is published before it returns.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf::drafts::{Departure, Session, decode, encode};
 use sheaf::drafts::{Draft, DraftTicket, FIRST_REVISION, FileName, MAX_DEPTH, OpenFlags, RunId};
-use sheaf::{Piece, RankMemory, Status};
+use sheaf::{Piece, RankMemory, SheafError, Status};
 use sheaf_core::draft::Stage;
 
 use crate::access::{Access, AccessRuns};
 use crate::buffer::WriteBuffer;
 use crate::exchange::{self, Exchange, ExchangeFile};
+use crate::last_read::{self, Source};
 use crate::memory::{DestinationBytes, SourceBytes};
 use crate::pending::{self, TakenWrites};
 use crate::read_ahead::{self, ReadAhead};
@@ -52,6 +54,8 @@ pub struct OpenDraft {
     stored: StoredBytes,
     buffer: WriteBuffer,
     ahead: ReadAhead,
+    /// The checkpoint in `SHEAF_FROM` that the open has begun from, if it has.
+    source: Option<Source>,
     /// Calls through handles that have outlasted the open fail.
     has_ended: bool,
 }
@@ -68,17 +72,47 @@ impl OpenDraft {
         let session = comm.agree(session())?;
         // Otherwise this open could join the draft of one that has failed, and commit its half.
         comm.agree(session.finish_departures(name))?;
+        let read = options.writes.then(|| last_read::of_any(comm, name)).flatten();
         let mut owned = None;
         let ticket = comm.lead_with_bytes(|| {
             let job = Session::job_draft(options.job, name, options.writes);
             let store = session.store();
-            let (draft, ticket) = session.wait(store.draft_in(Some(job), name, options.flags))?;
+            let (draft, ticket) =
+                session.wait(store.draft_after_reading(read, Some(job), name, options.flags))?;
             owned = Some(draft);
             Ok(encode(&ticket))
         })?;
-        let stored =
-            StoredBytes::new(session, comm, decode(&ticket).expect("rank zero encoded it"));
-        Ok(Self::new(name.clone(), options, owned, stored))
+        let ticket: DraftTicket = decode(&ticket).expect("rank zero encoded it");
+        let source = ticket.begun_from;
+        let stored = StoredBytes::new(session, comm, ticket);
+        let mut open = Self { source, ..Self::new(name.clone(), options, owned, stored) };
+        open.check_same_store(comm).inspect_err(|_| open.end(comm, false))?;
+        Ok(open)
+    }
+
+    /// Collective. Fails unless every rank's store has the draft that rank zero has begun.
+    fn check_same_store(&mut self, comm: Comm) -> Result<()> {
+        /// The nodes of the rank zeros whose store this process is known to share.
+        static CHECKED: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
+        // A node's number also depends on its store, so one look by each is enough.
+        let nodes = comm.gather(self.stored.session.node());
+        let is_first_on_node = !nodes[..comm.rank as usize].contains(&nodes[comm.rank as usize]);
+        let must_look = comm.rank > 0 && is_first_on_node && !CHECKED.lock().contains(&nodes[0]);
+        let explain = |error: SheafError| match error.status {
+            Status::PeerLost => Status::Invalid.because(format!(
+                "rank {} does not find {}, which rank 0 has just opened. All ranks need the same \
+                 SHEAF_CLUSTER, or a SHEAF_STORE that all their nodes share",
+                comm.rank, self.name
+            )),
+            _ => error,
+        };
+        comm.agree(if must_look {
+            self.stored.newest().map(drop).map_err(explain)
+        } else {
+            Ok(())
+        })?;
+        CHECKED.lock().insert(nodes[0]);
+        Ok(())
     }
 
     fn new(
@@ -94,6 +128,7 @@ impl OpenDraft {
             buffer: WriteBuffer::new(stored.id()),
             stored,
             ahead: ReadAhead::default(),
+            source: None,
             has_ended: false,
         }
     }
@@ -201,6 +236,12 @@ impl OpenDraft {
         Ok(())
     }
 
+    /// Whether a read by `comm` might put the buffer or the overlay over what the draft has.
+    fn may_read_layers(&self, comm: Comm) -> bool {
+        // A collective read first copies the other ranks' buffers to the overlay.
+        comm.size > 1 || !self.buffer.is_empty() || self.stored.overlay().end() > 0
+    }
+
     /// Whether a read is better made by the aggregators.
     fn needs_load(&mut self, comm: Comm, runs: &dyn AccessRuns) -> Result<bool> {
         let is_scattered = || runs.hull().len() >= runs.length() + WASTED_BYTES;
@@ -260,6 +301,11 @@ impl OpenDraft {
         self.stored.is_whole(comm)
     }
 
+    /// Whether this is rank zero of the open. A later handle may number its ranks differently.
+    pub fn is_first_rank(&self) -> bool {
+        self.stored.is_first_rank
+    }
+
     pub fn has_ended(&self) -> bool {
         self.has_ended
     }
@@ -297,6 +343,9 @@ impl OpenDraft {
         if self.has_ended {
             return Ok(());
         }
+        if self.options.writes && comm.any(runs.is_converted() && self.may_read_layers(comm)) {
+            return self.publish_to(comm, PublishGoal::Stored);
+        }
         if comm.size > 1 {
             return self.publish(comm);
         }
@@ -312,6 +361,9 @@ impl OpenDraft {
     ) -> Result<u64> {
         self.unless_ended()?;
         let stored = self.read_stored(comm, runs, memory.clone())?;
+        if let Some(source) = self.source {
+            last_read::note(&self.name, source);
+        }
         let above = [self.stored.overlay(), self.buffer.pending()];
         let size = self.stored.known_size().max(above[1].end());
         Ok(pending::read_over(above, size, runs, stored, &*memory))

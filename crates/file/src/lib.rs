@@ -20,6 +20,7 @@ mod buffer;
 mod draft;
 mod exchange;
 mod file;
+mod last_read;
 mod mapped;
 mod memory;
 mod overlay;
@@ -35,8 +36,8 @@ pub use sheaf_core::open_file::HandleId;
 pub use self::access::{Access, AccessRuns, Strides};
 pub use self::draft::OpenOptions;
 pub use self::file::OpenFile;
-pub use self::session::{delete, finish};
-pub use self::state::{Closing, FileState, SharedState};
+pub use self::session::{delete, finish, start};
+pub use self::state::{Closing, FileState, SharedState, lock_together};
 pub use sheaf_core::comm::{Collectives, Comm, Failure};
 
 type Result<T, E = sheaf::SheafError> = std::result::Result<T, E>;
