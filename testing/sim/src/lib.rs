@@ -113,6 +113,8 @@ pub enum Scenario {
     FlatCloses,
     /// A restart is paused as it puts a flat file back, and another job saves meanwhile.
     LateRestart,
+    /// A person edits, moves, links and replaces a flat file, at any step of the jobs.
+    FlatUser,
     /// A purge takes the links that a close has made to its draft's files.
     PurgedClose,
     /// The close of a flat file writes twice, and the first write lands after the commit.
@@ -140,7 +142,7 @@ pub enum Promise {
     StandsAlone,
     /// 10. Damage costs only the checkpoints that hold it, and makes Sheaf delete nothing.
     DamageStays,
-    /// 11. Looking changes nothing.
+    /// 11. Looking changes nothing, and no file of a person's is destroyed.
     LookingOnly,
     /// 12. A close that succeeds has committed all of its writes, and none of a dead job's.
     CloseCommits,
@@ -213,9 +215,11 @@ pub fn simulate(
         | Scenario::Rivals
         | Scenario::SegmentsCloses
         | Scenario::PurgedClose => cluster = folder::draw_cluster(&rng, Format::Segments),
-        Scenario::Flat | Scenario::FlatCloses | Scenario::LateRestart | Scenario::RetriedClose => {
-            cluster = folder::draw_cluster(&rng, Format::Flat)
-        }
+        Scenario::Flat
+        | Scenario::FlatCloses
+        | Scenario::FlatUser
+        | Scenario::LateRestart
+        | Scenario::RetriedClose => cluster = folder::draw_cluster(&rng, Format::Flat),
         Scenario::Wide => world::widen(&mut cluster, &rng),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&rng),
         Scenario::OldDisk => cluster = scripted::recovery::small_cluster(&rng, &cluster),
