@@ -1,7 +1,9 @@
 /* Opening and closing a file of the store. */
 #include "shim.h"
 
+#include <pthread.h>
 #include <sched.h>
+#include <stdio.h>
 
 /* Each look at a draft costs the store a read, and thousands of ranks may be waiting. */
 enum { FIRST_PAUSE_MICROSECONDS = 2000, LONGEST_PAUSE_MICROSECONDS = 512000 };
@@ -28,6 +30,30 @@ static bool on_all_ranks(MPI_Comm comm, int holds) {
     return holds;
 }
 
+/* MPICH has only 2,048 communicators, and aborts the job when it wants another. An open takes up to
+ * three, and must leave some with which to report an error. */
+static bool has_spare_communicators(void) {
+#ifdef MPICH
+    enum { WANTED = 8 };
+    static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+    /* The program's own communicators keep their error handlers. */
+    static MPI_Comm lenient = MPI_COMM_NULL;
+    pthread_mutex_lock(&lock);
+    if (lenient == MPI_COMM_NULL) {
+        PMPI_Comm_split(MPI_COMM_SELF, 0, 0, &lenient);
+        PMPI_Comm_set_errhandler(lenient, MPI_ERRORS_RETURN);
+    }
+    MPI_Comm spares[WANTED];
+    int count = 0;
+    while (count < WANTED && PMPI_Comm_dup(lenient, &spares[count]) == MPI_SUCCESS) count++;
+    for (int i = 0; i < count; i++) PMPI_Comm_free(&spares[i]);
+    pthread_mutex_unlock(&lock);
+    return count == WANTED;
+#else
+    return true;
+#endif
+}
+
 /* Fills in a file that has its communicator and its stand-in. */
 static int open_core(struct file *file, const char *name, enum clobber clobber) {
     int rank, size, threads;
@@ -47,6 +73,11 @@ int open_stored(struct file *file, MPI_Comm comm, const char *name, MPI_Info inf
                 enum clobber clobber) {
     file->elementary = file->tile = MPI_BYTE;
     file->representation = "native";
+    if (!on_all_ranks(comm, has_spare_communicators())) {
+        if (file->ranks.rank == 0)
+            fprintf(stderr, "sheaf: cannot open %s: MPI has no communicators left. Close some files\n", name);
+        return fail_without_file(MPI_ERR_IO);
+    }
     MPI_File stand_in = open_stand_in();
     file->comm = private_copy(comm);
     bool is_ready = on_all_ranks(file->comm, stand_in != MPI_FILE_NULL);
