@@ -125,4 +125,9 @@ pub trait Catalog: Send + Sync {
     ) -> Result<(Vec<Item>, u64), CatalogError> {
         self.read_with_incarnation(selectors).await
     }
+
+    /// What each member that is up gives for a read, if there are several members to compare.
+    async fn read_from_each(&self, _: &[Selector]) -> Result<Vec<Vec<Item>>, CatalogError> {
+        Ok(Vec::new())
+    }
 }

@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{at_most, checked};
 use crate::roster::Roster;
+use crate::tally::Tally;
 use crate::{AttemptId, Cluster};
 
 /// How many of the newest changes the log, and every [`History`], keeps at least.
@@ -128,6 +129,8 @@ pub struct Head {
     pub verified: Option<u64>,
     /// A random number that each recovery draws, or zero before the first.
     pub recovery: u64,
+    /// That of all the records of files. A catalog from an earlier build lacks it at first.
+    pub tally: Option<Tally>,
     /// Absent until the first server has started.
     pub policy: Option<Policy>,
     /// Why the catalog must not be used until it is recovered, if that is so.

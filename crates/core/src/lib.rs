@@ -38,6 +38,7 @@ pub mod roster;
 pub mod snapshot;
 pub mod summary;
 pub mod table;
+pub mod tally;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;
 pub mod timeouts;

@@ -49,6 +49,14 @@ pub fn unwrap<'a>(key: &str, stored: &'a [u8]) -> Result<&'a [u8], FormatError> 
     }
 }
 
+/// The bytes that tell what was `stored` from any other value: its checksum, if it has one.
+pub fn label(stored: &[u8]) -> &[u8] {
+    match stored {
+        [MAGIC, kind, ..] if BARE_KINDS.contains(kind) => stored,
+        _ => stored.get(3..7).unwrap_or(stored),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

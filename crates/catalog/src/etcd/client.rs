@@ -139,11 +139,7 @@ impl EtcdCall<'_> {
         is_sound: IsSound,
     ) -> Result<(Vec<Item>, u64), CatalogError> {
         let client = self.client;
-        let reads = selectors.iter().map(|selector| match selector {
-            Selector::Key(key) => Operation::read(Selector::Key(stored(key))),
-            Selector::Prefix(prefix) => Operation::read(Selector::Prefix(stored(prefix))),
-        });
-        let transaction = Transaction::through_the_log(reads.chain([read_era()]).collect());
+        let transaction = read_of(selectors);
         let mut untried = client.members.len();
         loop {
             let (items, _) = client.take_era(self.send_until_answered(&transaction).await?);
@@ -250,6 +246,33 @@ impl Catalog for EtcdClient {
         self.with_timeout(self.call().read(selectors, is_sound)).await
     }
 
+    async fn read_from_each(&self, selectors: &[Selector]) -> Result<Vec<Vec<Item>>, CatalogError> {
+        let transaction = &read_of(selectors);
+        let mut replies =
+            FuturesUnordered::from_iter(self.members.iter().map(|member| async move {
+                match member.call_with_incarnation(transaction).await {
+                    // The connection may have been left over from before the member restarted.
+                    Err(_) => member.call_with_incarnation(transaction).await,
+                    reply => reply,
+                }
+            }));
+        let mut answers = Vec::new();
+        let hear_majority = async {
+            while answers.len() <= self.members.len() / 2 {
+                let too_few = || CatalogError::Unreachable("too few etcd members answer".into());
+                answers.extend(replies.next().await.ok_or_else(too_few)?);
+            }
+            Ok(())
+        };
+        self.with_timeout(hear_majority).await?;
+        while let Some(Some(reply)) =
+            self.host.timeout(timeouts::ETCD_LAST_MEMBER, replies.next()).await
+        {
+            answers.extend(reply);
+        }
+        Ok(answers.into_iter().map(|(outcome, _)| self.take_era(outcome).0).collect())
+    }
+
     async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
         self.with_timeout(self.call().swap(swap)).await
     }
@@ -261,6 +284,14 @@ impl Catalog for EtcdClient {
 
 fn stored(key: &str) -> String {
     format!("{ITEMS}{key}")
+}
+
+fn read_of(selectors: &[Selector]) -> Transaction {
+    let reads = selectors.iter().map(|selector| match selector {
+        Selector::Key(key) => Operation::read(Selector::Key(stored(key))),
+        Selector::Prefix(prefix) => Operation::read(Selector::Prefix(stored(prefix))),
+    });
+    Transaction::through_the_log(reads.chain([read_era()]).collect())
 }
 
 fn read_era() -> Operation {

@@ -98,6 +98,7 @@ impl Ledger {
                 {
                     head.copied = head.copied.max(durable.index);
                 }
+                head.tally = transaction.tally_after(&head, keys);
                 self.append(&mut transaction, &mut head, entry);
                 guarded.push(Key::head().into());
             }

@@ -3,13 +3,61 @@
 //! Every answer is checked here before a rule or a server's copy sees it. If no member has a sound
 //! one, the catalog counts as outdated, and `sheaf recover` rebuilds it from the servers.
 
-use sheaf_format::{FormatError, checked};
+use std::collections::BTreeMap;
 
+use sheaf_core::catalog_log::Head;
+use sheaf_core::tally::Tally;
+use sheaf_format::{FormatError, Stored, checked};
+
+use super::Ledger;
+use crate::keys::{FILES, Key};
 use crate::{CatalogError, Item, Selector};
 
+/// What the record that is `stored` under `key` adds to the head's tally.
+pub(super) fn tally_of(key: &str, stored: &[u8]) -> Tally {
+    match key.starts_with(FILES) {
+        true => Tally::of(key, checked::label(stored), stored.len()),
+        false => Tally::default(),
+    }
+}
+
+/// Refuses `items` that should be the head and every file, if they do not add up.
+fn check_tally(items: &[Item]) -> Result<(), CatalogError> {
+    let head = items.iter().find(|item| item.key == Key::head().0);
+    let head = head.and_then(|item| Head::decode(value_of(&item.key, &item.value).ok()?).ok());
+    // A recovery replaces the records first, and the tally last.
+    let expected = head.filter(|head| head.outdated.is_none()).and_then(|head| head.tally);
+    // A record comes twice if two selectors match it.
+    let records = BTreeMap::from_iter(items.iter().map(|item| (&item.key, &item.value)));
+    let tallies = records.into_iter().map(|(key, stored)| tally_of(key, stored));
+    if expected.is_some_and(|expected| expected != tallies.fold(Tally::default(), Tally::with)) {
+        return Err(CatalogError::Outdated("the record of some file is missing or old".into()));
+    }
+    Ok(())
+}
+
+impl Ledger {
+    /// Says why, if some member has lost the record of a file. A read of that one file cannot
+    /// tell, and would take it for never saved.
+    pub(super) async fn find_lost_record(&self) -> Result<Option<String>, CatalogError> {
+        let answers = self.catalog.read_from_each(&[Key::head().into(), Key::all_files()]).await?;
+        let has_lost = answers.iter().any(|items| check_tally(items).is_err());
+        Ok(has_lost.then(|| "a member has lost the record of some file".into()))
+    }
+
+    /// Gives a catalog from an earlier build its tally, unless another change comes in between.
+    pub(super) async fn add_tally(&self) -> Result<(), CatalogError> {
+        let mut found = self.read_if_current(&[Key::all_files()]).await?;
+        let head = Head { tally: Some(found.tally_of_files()), ..found.head()? };
+        found.put(&Key::head(), &head);
+        self.catalog.swap(&found.into_swap(&[Key::head().into()])).await.map(drop)
+    }
+}
+
 /// Refuses the answer to a read of some selectors, if it is damaged.
-pub(super) fn check_answer(_: &[Selector], items: &[Item]) -> Result<(), CatalogError> {
-    items.iter().try_for_each(|item| value_of(&item.key, &item.value).map(drop))
+pub(super) fn check_answer(selectors: &[Selector], items: &[Item]) -> Result<(), CatalogError> {
+    items.iter().try_for_each(|item| value_of(&item.key, &item.value).map(drop))?;
+    if selectors.contains(&Key::all_files()) { check_tally(items) } else { Ok(()) }
 }
 
 pub(super) fn is_sound(selectors: &[Selector], items: &[Item]) -> bool {

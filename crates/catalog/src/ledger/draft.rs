@@ -258,6 +258,7 @@ impl Ledger {
                 }
                 _ => Err(given_up(owner)),
             });
+            let outcome = transaction.unless_full(real, &file, outcome)?;
             let era = transaction.era()?;
             // As in `Self::commit`, a swap that this incarnation was sent earlier has lost its race.
             let may_have_committed =

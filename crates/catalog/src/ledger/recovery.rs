@@ -3,6 +3,8 @@
 //! The catalog stays marked as outdated from the first step to the last, so nobody uses it half
 //! filled, and no server's copy moves. A recovery that stops halfway can simply be run again.
 
+use std::collections::BTreeSet;
+
 use sheaf_core::catalog_log::{Head, History, LogEntry, LogPosition, Policy, generation_after};
 
 use super::transaction::Transaction;
@@ -41,8 +43,7 @@ impl Ledger {
     ) -> Result<bool, CatalogError> {
         let head = self.read_head_unless_damaged().await?.head()?;
         head.require_cluster(cluster).map_err(CatalogError::Foreign)?;
-        // It may be too large to read, and there is no need to.
-        if head.outdated.is_some() {
+        if head.outdated.is_some() || self.find_lost_record().await?.is_some() {
             return Ok(false);
         }
         let found = match self.read(&[replaced(), left()].concat()).await {
@@ -125,8 +126,12 @@ impl Recovery<'_> {
         let catalog = &self.ledger.catalog;
         let mut items = catalog.read(&replaced()).await?;
         items.extend(catalog.read(&left()).await?.into_iter().filter(damage::is_damaged));
-        for batch in items.chunks(BATCH) {
-            let removals = || batch.iter().map(|item| (item.key.clone(), None));
+        let mut keys = BTreeSet::from_iter(items.into_iter().map(|item| item.key));
+        // A member whose disk has spoiled a key has a record that the others lack.
+        let of_members = catalog.read_from_each(&replaced()).await?;
+        keys.extend(of_members.into_iter().flatten().map(|item| item.key));
+        for batch in Vec::from_iter(keys).chunks(BATCH) {
+            let removals = || batch.iter().map(|key| (key.clone(), None));
             self.step(|transaction| transaction.changed.extend(removals())).await?;
         }
         Ok(())
@@ -152,6 +157,7 @@ impl Recovery<'_> {
         let position = LogPosition { generation, ..history.position() };
         let trimmed = history.index - history.nonces.len() as u64;
         let recovery = self.ledger.host.random();
+        let tally = self.ledger.read(&[Key::all_files()]).await?.tally_of_files();
         self.step(|transaction| {
             for (index, nonce) in history.changes() {
                 transaction.put(&Key::log(index), &LogEntry { nonce, ..LogEntry::default() });
@@ -159,6 +165,7 @@ impl Recovery<'_> {
             let (policy, verified) = (policy.clone(), Some(incarnation));
             let mut head = Head { position, trimmed, verified, policy, ..Head::default() };
             head.recovery = recovery;
+            head.tally = Some(tally);
             // The prefix stands for every file: none may be shown before this change is durable.
             let entry = LogEntry { keys: vec![FILES.into()], ..LogEntry::default() };
             self.ledger.append(transaction, &mut head, entry);

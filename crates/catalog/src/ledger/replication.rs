@@ -230,6 +230,10 @@ impl Ledger {
         /// The most entries that are removed at a time.
         const BATCH: u64 = 4096;
         let (seen, checkpoint) = (self.read_if_current(&[]).await?.head()?, KEPT_CHANGES as u64);
+        if seen.tally.is_none() {
+            // The log must be kept short even if the files cannot be read.
+            self.add_tally().await.ok();
+        }
         let (position, mut trim_to) = (seen.position, 0);
         if seen.copied == position.index {
             return Ok(());

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use sheaf_core::catalog_log::{Head, LogEntry, LogPosition};
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, KeptCheckpoint, OpenAttempt, Purpose, Run, RunOutcomes};
-use sheaf_core::{AttemptId, FileName, RunId};
+use sheaf_core::tally::{RecordSize, Tally};
+use sheaf_core::{AttemptId, FileName, Outcome, RunId};
 use sheaf_format::{Stored, checked};
 
-use super::damage::value_of;
+use super::damage::{tally_of, value_of};
 use crate::keys::{FILES, Key, OPEN, RUNS, is_replicated};
 use crate::{CatalogError, Item, Selector, Swap, Version};
 
@@ -20,6 +21,8 @@ pub(super) struct Transaction {
     /// Each as it is stored, with its checksum.
     pub values: BTreeMap<String, Vec<u8>>,
     pub changed: BTreeMap<String, Option<Vec<u8>>>,
+    /// What those changes add to the head's tally, if every file that they change was read.
+    tally_change: Tally,
     /// The change to append to the log, if the rule has made one that must outlive the catalog.
     pub entry: Option<LogEntry>,
     /// What the servers must have of the resulting state before the rule's result may be used.
@@ -44,6 +47,7 @@ impl Transaction {
             versions: items.iter().map(|item| (item.key.clone(), item.version)).collect(),
             values: items.into_iter().map(|item| (item.key, item.value)).collect(),
             changed: BTreeMap::new(),
+            tally_change: Tally::default(),
             entry: None,
             needs: None,
             misses_run: false,
@@ -61,7 +65,10 @@ impl Transaction {
             return;
         }
         let stored = checked::wrap(&key.0, &value);
-        self.values.insert(key.0.clone(), stored.clone());
+        self.tally_change = self.tally_change.with(tally_of(&key.0, &stored));
+        if let Some(old) = self.values.insert(key.0.clone(), stored.clone()) {
+            self.tally_change = self.tally_change.without(tally_of(&key.0, &old));
+        }
         self.note_change(&key.0, Some(stored));
     }
 
@@ -71,7 +78,8 @@ impl Transaction {
     }
 
     pub fn remove<T>(&mut self, key: &Key<T>) {
-        if self.values.remove(&key.0).is_some() {
+        if let Some(old) = self.values.remove(&key.0) {
+            self.tally_change = self.tally_change.without(tally_of(&key.0, &old));
             self.note_change(&key.0, None);
         }
     }
@@ -175,6 +183,39 @@ impl Transaction {
             true => self.remove(&Key::file(name)),
             false => self.put(&Key::file(name), file),
         }
+    }
+
+    /// Gives the `outcome` of a commit that leaves a file like `after`, unless the catalog has no
+    /// room for that.
+    pub fn unless_full(
+        &self,
+        name: &FileName,
+        after: &File,
+        outcome: Outcome,
+    ) -> Result<Outcome, CatalogError> {
+        let size = |file: &File| RecordSize {
+            checkpoints: file.checkpoints.len(),
+            bytes: file.stored_size(),
+        };
+        let before = self.get(&Key::file(name))?.unwrap_or_default();
+        let tally = self.head()?.tally.unwrap_or_default();
+        Ok(outcome
+            .and_then(|done| tally.check_room(name, size(&before), size(after)).map(|()| done)))
+    }
+
+    /// The tally of the files that were read.
+    pub fn tally_of_files(&self) -> Tally {
+        let tallies = self.values.iter().map(|(key, stored)| tally_of(key, stored));
+        tallies.fold(Tally::default(), Tally::with)
+    }
+
+    /// The tally that `head` has after the changes, which were made on the records that were `read`.
+    pub fn tally_after(&self, head: &Head, read: &[Selector]) -> Option<Tally> {
+        let was_read = |key: &String| read.iter().any(|selector| selector.matches(key));
+        let is_known = self.changed.keys().filter(|key| key.starts_with(FILES)).all(was_read);
+        // Before its first change, the catalog has no file.
+        let before = head.tally.or((head.position.index == 0).then(Tally::default));
+        before.filter(|_| is_known).map(|tally| tally.with(self.tally_change))
     }
 
     pub fn files(&self) -> Result<BTreeMap<FileName, File>, CatalogError> {

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use sheaf_core::catalog_log::{Policy, generation_after};
+use sheaf_core::catalog_log::{Head, Policy, generation_after};
 use sheaf_core::message::server::CopyPosition;
 use sheaf_core::roster::JointQuorums;
 use sheaf_core::{Cluster, ServerId};
@@ -52,10 +52,25 @@ impl Ledger {
         }
         let positions = Vec::from_iter(answers.values().map(|answer| answer.position));
         let keys = [Key::log_at(&positions), vec![Key::head().into()]].concat();
-        self.try_change(&keys, |transaction| {
+        let rule = |transaction: &mut Transaction| {
             verify_by(transaction, incarnation, &quorums, &answers, self.host.date())
-        })
-        .await
+        };
+        // Comparing the members reads every file, so it waits until the servers' answers will do.
+        rule(&mut self.read_if_current(&keys).await?)?;
+        if let Some(why) = self.find_lost_record().await? {
+            self.try_change(&[Key::head().into()], |transaction| {
+                let head = transaction.head()?;
+                // A recovery may have mended it meanwhile.
+                if head.verified != Some(incarnation) {
+                    transaction.put(&Key::head(), &Head { outdated: Some(why.clone()), ..head });
+                }
+                Ok(())
+            })
+            .await?;
+            tracing::error!(event = "catalog_outdated", "{}", CatalogError::Outdated(why.clone()));
+            return Err(CatalogError::Outdated(why));
+        }
+        self.try_change(&keys, rule).await
     }
 
     /// Another server may get its answers sooner, and then a silent one need not be waited for.

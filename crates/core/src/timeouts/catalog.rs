@@ -13,6 +13,9 @@ pub const CATALOG_CALL: Duration = Duration::from_secs(5);
 /// the next call instead of starting over.
 pub const CATALOG_CONNECTION: Duration = Duration::from_secs(8);
 
+/// When every etcd member is read, how long the last is waited for once the others have answered.
+pub const ETCD_LAST_MEMBER: Duration = Duration::from_secs(2);
+
 /// How long one etcd member has to answer before the next is asked whether it could do better.
 /// A paused member thus delays a call by much less than [`CATALOG_CALL`].
 pub const ETCD_HEAD_START: Duration = Duration::from_millis(400);

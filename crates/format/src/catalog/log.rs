@@ -7,6 +7,7 @@ use sheaf_core::catalog_log::{
 };
 use sheaf_core::codec::Malformed;
 use sheaf_core::roster::Roster;
+use sheaf_core::tally::Tally;
 
 use crate::Stored;
 use crate::fields::{UNLIMITED, checked, decode_list, encode_list, optional};
@@ -132,6 +133,16 @@ pub struct HeadSchema {
     verified: Option<u64>,
     #[prost(fixed64, tag = 7)]
     recovery: u64,
+    #[prost(message, optional, tag = 8)]
+    tally: Option<TallySchema>,
+}
+
+#[derive(Clone, Copy, Message)]
+struct TallySchema {
+    #[prost(uint64, tag = 1)]
+    bytes: u64,
+    #[prost(fixed64, tag = 2)]
+    digest: u64,
 }
 
 impl Stored for Head {
@@ -146,6 +157,7 @@ impl Stored for Head {
             copied: self.copied,
             verified: self.verified,
             recovery: self.recovery,
+            tally: self.tally.map(|Tally { bytes, digest }| TallySchema { bytes, digest }),
             policy: self.policy.as_ref().map(Into::into),
             outdated_because: self.outdated.clone(),
         }
@@ -163,6 +175,7 @@ impl Stored for Head {
             copied: head.copied,
             verified: head.verified,
             recovery: head.recovery,
+            tally: head.tally.map(|TallySchema { bytes, digest }| Tally { bytes, digest }),
             policy,
             outdated,
         })

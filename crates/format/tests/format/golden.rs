@@ -115,6 +115,7 @@ impl Golden {
             "head",
             Head {
                 recovery: 0,
+                tally: None,
                 position,
                 trimmed: 69_000,
                 copied: 69_999,
@@ -123,6 +124,8 @@ impl Golden {
                 outdated,
             },
         );
+        let tally = Some(sheaf_core::tally::Tally { bytes: 70_000, digest: u64::MAX - 9 });
+        self.check("head-with-tally", Head { position, tally, ..Head::default() });
         let (keys, ended) =
             (vec!["files/f".into(), "runs/7".into()], samples::file().checkpoints[0].attempt);
         self.check("log-entry", LogEntry { nonce: 1 << 60, keys, ended: Some(ended) });

@@ -1,0 +1,108 @@
+//! What the catalog's head says of all the records of files together.
+//!
+//! Every change to such a record changes the tally in the same swap. It serves twice:
+//!
+//! - Servers, maintenance and recovery read all these records at once. So a commit is refused
+//!   before they outgrow one answer, after which nothing could be saved or even removed.
+//! - A record's own checksum cannot show that the record is missing, or that an older one has its
+//!   place. The digest does.
+
+use crate::codec::{checksum, scramble};
+use crate::{FileName, SheafError, Status};
+
+/// Beyond this many bytes no checkpoint is added. An answer of the catalog may have four times as
+/// many, which leaves room for its other records.
+pub const MAX_RECORDS: u64 = 64 << 20;
+/// Up to this many, a checkpoint may still take the place of a smaller one. So the jobs that are
+/// running go on saving, and their files are still repaired.
+const MAX_GROWTH: u64 = 80 << 20;
+/// What a record counts for beyond its bytes, which bounds their number too.
+const RECORD_OVERHEAD: u64 = 256;
+
+/// The size and the digest of some records. The order in which they were added does not matter.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// Their size.
+    pub bytes: u64,
+    /// The sum of a hash of each.
+    pub digest: u64,
+}
+
+/// How large a file's record is.
+#[derive(Debug, Clone, Copy)]
+pub struct RecordSize {
+    /// How many checkpoints it has.
+    pub checkpoints: usize,
+    /// How many bytes.
+    pub bytes: usize,
+}
+
+impl Tally {
+    /// That of one record with `length` bytes, which its `label` tells from others under the `key`.
+    pub fn of(key: &str, label: &[u8], length: usize) -> Self {
+        let both = u64::from(checksum(key.as_bytes())) << 32 | u64::from(checksum(label));
+        Self { bytes: (key.len() + length) as u64 + RECORD_OVERHEAD, digest: scramble(both) }
+    }
+
+    /// With these records too.
+    pub fn with(self, other: Self) -> Self {
+        let bytes = self.bytes.wrapping_add(other.bytes);
+        Self { bytes, digest: self.digest.wrapping_add(other.digest) }
+    }
+
+    /// Without these records.
+    pub fn without(self, other: Self) -> Self {
+        let bytes = self.bytes.wrapping_sub(other.bytes);
+        Self { bytes, digest: self.digest.wrapping_sub(other.digest) }
+    }
+
+    /// Judges a commit that takes the record of `file` from one size to another.
+    ///
+    /// # Errors
+    /// If it grows, and the catalog is full.
+    pub fn check_room(
+        self,
+        file: &FileName,
+        before: RecordSize,
+        after: RecordSize,
+    ) -> Result<(), SheafError> {
+        let limit = if after.checkpoints > before.checkpoints { MAX_RECORDS } else { MAX_GROWTH };
+        let growth = after.bytes.saturating_sub(before.bytes) as u64;
+        if growth == 0 || self.bytes.saturating_add(growth) <= limit {
+            return Ok(());
+        }
+        Err(Status::NoSpace.because(format!(
+            "the catalog has no room for {file}: the records of all files may take {} MiB. Remove \
+             files with `sheaf rm`, or keep fewer checkpoints with `sheaf keep`",
+            MAX_RECORDS >> 20
+        )))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fits(total: u64, before: (usize, usize), after: (usize, usize)) -> bool {
+        let size = |(checkpoints, bytes)| RecordSize { checkpoints, bytes };
+        let tally = Tally { bytes: total, digest: 0 };
+        tally.check_room(&FileName::new("f").unwrap(), size(before), size(after)).is_ok()
+    }
+
+    #[test]
+    fn a_full_catalog_takes_no_further_checkpoint_but_lets_one_be_replaced() {
+        assert!(fits(MAX_RECORDS - 500, (0, 0), (1, 500)));
+        assert!(!fits(MAX_RECORDS - 499, (0, 0), (1, 500)));
+        assert!(fits(MAX_RECORDS, (2, 1000), (2, 1010)));
+        assert!(!fits(MAX_GROWTH, (2, 1000), (2, 1010)));
+        assert!(fits(2 * MAX_GROWTH, (2, 1000), (2, 1000)));
+    }
+
+    #[test]
+    fn the_digest_tells_a_record_from_an_older_one_and_from_another_key() {
+        let record = Tally::of("files/f", b"new", 9);
+        assert_ne!(record, Tally::of("files/f", b"old", 9));
+        assert_ne!(record, Tally::of("files/g", b"new", 9));
+        assert_eq!(record.with(record).without(record), record);
+    }
+}
