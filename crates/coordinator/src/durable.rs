@@ -3,13 +3,15 @@
 //! The state machine decides every step. The loop here only does the I/O, and decides for how
 //! long to retry.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_catalog::CatalogError;
 use sheaf_core::durable::{Action, Event, MakeDurable, Origin, SavedCell, UnconfirmedParts};
-use sheaf_core::image::{LostParts, Manifest, Part, Root};
+use sheaf_core::image::{LostParts, Manifest, Part, Root, Segment};
 use sheaf_core::message::aggregator::Done;
+use sheaf_core::message::server::ServerError;
 use sheaf_core::plan::Domains;
 use sheaf_core::{ObjectId, SheafError, Status, timeouts};
 use sheaf_net::{InjectedBug, Step};
@@ -85,7 +87,9 @@ impl Attempt<'_> {
                 Action::Seal { parts, may_hedge } => {
                     Ok(self.seal(machine, parts, may_hedge, spent).await)
                 }
-                Action::Confirm(parts) => Ok(self.confirm(parts, &mut found_intact, spent).await),
+                Action::Confirm(parts) => {
+                    Ok(self.confirm(machine, parts, &mut found_intact, spent).await)
+                }
                 Action::CheckQuorum => self.check_quorum().await.map(|()| Event::HasQuorum),
                 Action::Rebuild { lost, reason } => {
                     events::rebuilding(self.id, lost.len(), reason);
@@ -148,6 +152,7 @@ impl Attempt<'_> {
     /// Inherited parts are also read, unless an earlier round has put them in `found_intact`.
     async fn confirm(
         &self,
+        machine: &MakeDurable,
         parts: Vec<&Part>,
         found_intact: &mut BTreeSet<Part>,
         spent: Duration,
@@ -158,6 +163,9 @@ impl Attempt<'_> {
             host.step(Step::Sealed).await;
             let confirm = || servers.confirm_after(parts.iter().map(|part| **part), spent);
             let mut unconfirmed = confirm().await;
+            if unconfirmed.is_empty() {
+                unconfirmed = self.crowded(machine, &parts).await;
+            }
             let is_inherited = |part: &Part| self.inherits_from.contains(&part.object.attempt);
             let mut unread = Vec::from_iter(parts.iter().map(|part| **part).filter(is_inherited));
             unread.retain(|part| !found_intact.contains(part));
@@ -174,6 +182,27 @@ impl Attempt<'_> {
             lacking = self.unless_ignored(unconfirmed);
         }
         Event::Confirmed { lacking, down: servers.down() }
+    }
+
+    /// Those of the sorted `parts` that share a failure domain with others of their groups.
+    async fn crowded(&self, machine: &MakeDurable, parts: &[&Part]) -> UnconfirmedParts {
+        let roster = self.policy.roster.shared_domains();
+        if roster.0.is_empty() {
+            return UnconfirmedParts::new();
+        }
+        let is_wanted = |segment: &Arc<Segment>| {
+            let attempt = segment.id.attempt;
+            let is_old = self.inherits_from.contains(&attempt) || machine.is_repair();
+            // A repair may have given up on the segment, whose parts then need no confirming.
+            is_old && segment.parts.iter().all(|part| parts.binary_search(&part).is_ok())
+        };
+        let segments: BTreeMap<_, _> =
+            machine.manifests().iter().flat_map(Manifest::segments).collect();
+        let wanted = segments.values().filter(|segment| is_wanted(segment));
+        let wanted = Vec::from_iter(wanted.map(Arc::as_ref));
+        let why = ServerError::Failed("it shares a failure domain with others of its group".into());
+        let crowded = self.context.crowded_parts(&roster, &wanted).await;
+        crowded.into_iter().map(|part| (part, Some(why.clone()))).collect()
     }
 
     async fn check_quorum(&self) -> Result<(), SheafError> {

@@ -14,6 +14,7 @@ mod client;
 mod commit;
 mod context;
 mod coordinator;
+mod crowding;
 mod dispatch;
 mod durable;
 mod events;

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog_log::Policy;
 use crate::cluster::ServerConfig;
+use crate::image::{Blob, LostParts, Part};
 use crate::quorum::{Copies, Quorums};
 use crate::{Cluster, ServerId};
 
@@ -46,6 +47,24 @@ impl Roster {
     pub fn domain_of(&self, server: ServerId) -> ServerId {
         let domain = self.0.iter().find(|domain| domain.contains(&server));
         domain.and_then(BTreeSet::first).copied().unwrap_or(server)
+    }
+
+    /// Whether two of these parts are on different servers of one failure domain.
+    pub fn has_neighbours(&self, parts: &[Part]) -> bool {
+        let servers = BTreeSet::from_iter(parts.iter().map(|part| part.server));
+        self.0.iter().any(|domain| domain.intersection(&servers).nth(1).is_some())
+    }
+
+    /// The parts with a stripe of `blob` that shares a failure domain with an earlier one of its group.
+    pub fn crowded_parts(&self, blob: &Blob) -> LostParts {
+        let mut crowded = LostParts::new();
+        for group in blob.groups() {
+            let mut taken = BTreeSet::new();
+            let surplus =
+                group.stripes.iter().filter(|one| !taken.insert(self.domain_of(one.server)));
+            crowded.extend(surplus.map(|stripe| (stripe.server, stripe.object)));
+        }
+        crowded
     }
 
     /// Its quorums.

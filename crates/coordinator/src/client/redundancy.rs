@@ -1,6 +1,7 @@
 //! Finding the files that lack some of their redundancy.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use futures::future::join_all;
 use sheaf_catalog::Snapshot;
@@ -8,6 +9,7 @@ use sheaf_core::image::Part;
 use sheaf_core::message::server::Health;
 use sheaf_core::reclaim::manifest_batches;
 use sheaf_core::records::{File, KeptCheckpoint};
+use sheaf_core::roster::Roster;
 use sheaf_core::{FileName, ServerId, SheafError};
 
 use super::StoreClient;
@@ -89,7 +91,35 @@ impl StoreClient {
             }
         }
         degraded.append(&mut self.confirm(unconfirmed).await);
+        let roster = snapshot.head.policy.as_ref().map(|policy| policy.roster.shared_domains());
+        let Some(roster) = roster.filter(|roster| !roster.0.is_empty()) else { return degraded };
+        // Only the files whose servers all answer, since each read of another could take seconds.
+        for (name, file) in names.iter().filter_map(|name| snapshot.files.get_key_value(name)) {
+            if !degraded.contains_key(name)
+                && let Some(crowded) = self.crowding_of(&roster, file).await
+            {
+                degraded.insert(name.clone(), crowded);
+            }
+        }
         degraded
+    }
+
+    /// What a file lacks because its groups have several stripes in one failure domain.
+    async fn crowding_of(&self, roster: &Roster, file: &File) -> Option<DegradedFile> {
+        let mut seen = BTreeSet::new();
+        let mut found = FileParts::default();
+        for KeptCheckpoint { root, .. } in &file.checkpoints {
+            let manifest = self.context.reader(root).manifest(root).await.unwrap_or_default();
+            let mut segments = manifest.segments();
+            segments.retain(|id, _| seen.insert(*id));
+            let segments = Vec::from_iter(segments.values().map(Arc::as_ref));
+            let mut crowded = self.context.crowded_parts(roster, &segments).await;
+            crowded.extend(roster.crowded_parts(&root.blob));
+            let parts = segments.iter().flat_map(|segment| &segment.parts).chain(&root.parts);
+            found.parts.extend(parts.filter(|part| crowded.contains(&(part.server, part.object))));
+        }
+        let servers = found.parts.iter().map(|part| part.server).collect();
+        (found.bytes() > 0).then(|| DegradedFile { bytes: found.bytes(), servers })
     }
 
     /// All the parts of a file, none of them confirmed yet.

@@ -6,6 +6,7 @@ use futures::StreamExt;
 use sheaf_core::image::{Blob, Index, LostParts, Manifest, Part, Segment};
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::retry::may_pass;
+use sheaf_core::roster::Roster;
 use sheaf_core::{ByteRange, Checkpoint, FileName, ServerId, SheafError};
 use sheaf_store::{Reader, SegmentReader};
 
@@ -23,7 +24,8 @@ pub struct VerifyReport {
     pub checkpoint: Checkpoint,
     /// Bytes that it takes on the servers, parity included.
     pub stored_bytes: u64,
-    /// The bytes in objects that are missing, damaged or out of reach.
+    /// The bytes in objects that are missing, damaged or out of reach, or that share a failure domain
+    /// with others of their group.
     pub damaged_bytes: u64,
     /// The servers that those objects are on.
     pub damaged_servers: BTreeSet<ServerId>,
@@ -70,7 +72,15 @@ impl StoreClient {
             let mut reports = Vec::new();
             let mut retries = attempt.retry.start(1);
             for checkpoint in holds {
-                reports.push(self.verify_checkpoint(&checkpoint, &mut retries, progress).await?);
+                reports.push(
+                    self.verify_checkpoint(
+                        &attempt.policy.roster,
+                        &checkpoint,
+                        &mut retries,
+                        progress,
+                    )
+                    .await?,
+                );
             }
             Ok(reports)
         };
@@ -87,6 +97,7 @@ impl StoreClient {
 
     async fn verify_checkpoint(
         &self,
+        roster: &Roster,
         checkpoint: &KeptCheckpoint,
         retries: &mut Retries<'_>,
         progress: Progress<'_>,
@@ -98,7 +109,7 @@ impl StoreClient {
         };
         let (reader, root) = (self.context.server_reader(), &checkpoint.root);
         let mut report = VerifyReport { checkpoint: checkpoint.number, ..VerifyReport::default() };
-        let (bad, _) = self.check(&reader, &root.parts, &[&root.blob]).await;
+        let (bad, _) = self.check(roster, &reader, &root.parts, &[&root.blob]).await;
         report.add(&root.parts, &bad);
         let manifest = reader.manifest(root).await.unwrap_or_else(|error| {
             report.unreadable = Some(error);
@@ -108,9 +119,9 @@ impl StoreClient {
         let total =
             report.stored_bytes + manifest.parts().iter().map(|part| part.bytes).sum::<u64>();
         let segments = manifest.segments();
-        let checks = segments
-            .values()
-            .map(|segment| async { (&segment.parts, self.check_segment(&reader, segment).await) });
+        let checks = segments.values().map(|segment| async {
+            (&segment.parts, self.check_segment(roster, &reader, segment).await)
+        });
         let mut checks =
             futures::stream::iter(checks.collect::<Vec<_>>()).buffer_unordered(AT_ONCE);
         while let Some((parts, (bad, unreadable))) = checks.next().await {
@@ -124,6 +135,7 @@ impl StoreClient {
 
     async fn check_segment(
         &self,
+        roster: &Roster,
         reader: &Reader,
         segment: &Segment,
     ) -> (LostParts, Option<SheafError>) {
@@ -132,7 +144,7 @@ impl StoreClient {
         if let Index::Stored(index) = &segment.index {
             blobs.push(index);
         }
-        let (bad, unreadable) = self.check(reader, &segment.parts, &blobs).await;
+        let (bad, unreadable) = self.check(roster, reader, &segment.parts, &blobs).await;
         (bad, entries.err().or(unreadable))
     }
 
@@ -140,6 +152,7 @@ impl StoreClient {
     /// the index's. A blob with more bad parts than parity is read, to see whether it still can be.
     async fn check(
         &self,
+        roster: &Roster,
         reader: &Reader,
         parts: &[Part],
         blobs: &[&Blob],
@@ -157,6 +170,8 @@ impl StoreClient {
                 unreadable = reader.read(blob, ByteRange::ALL).await.err();
             }
         }
+        let shared = roster.shared_domains();
+        bad.extend(blobs.iter().flat_map(|blob| shared.crowded_parts(blob)));
         (bad, unreadable)
     }
 }

@@ -63,7 +63,13 @@ impl<'a> Repairer<'a> {
         // A server whose disk has failed holds nothing. It is not down, so it is not waited for.
         let up = up.filter(|(_, health)| health.disk_failure.is_none());
         let states = up.map(|(id, health)| (id, (health.boot, health.damage_found))).collect();
+        let roster_in = |snapshot: &Snapshot| snapshot.head.policy.clone().map(|it| it.roster);
+        let roster = roster_in(snapshot);
         let update = ledger.update(snapshot).await?;
+        // Servers that are put in one failure domain may hold stripes of one group.
+        if roster_in(snapshot) != roster {
+            degraded.check_all_again();
+        }
         let names = degraded.take_files_to_check(snapshot, update, states, round.retries);
         degraded.files.extend(client.degraded_files(snapshot, &names).await);
         Ok(names)
@@ -129,7 +135,7 @@ async fn rebuild_and_commit(
         let restored = attempt.restore_redundancy(manifests).await?;
         let mut mended = Vec::new();
         for (held, new) in readable.into_iter().zip(restored) {
-            if new.has_new_segments || lacks_parts(attempt.context, &held.root).await {
+            if new.has_new_segments || lacks_parts(attempt, &held.root).await {
                 mended.push((held, new.root));
             }
         }
@@ -150,7 +156,9 @@ async fn rebuild_and_commit(
 }
 
 /// Whether the manifest at `root` has itself lost some of its redundancy.
-async fn lacks_parts(context: &Context, root: &Root) -> bool {
+async fn lacks_parts(attempt: &Attempt<'_>, root: &Root) -> bool {
+    let context = attempt.context;
     root.parts.iter().any(|part| context.is_retired(part.server))
+        || !attempt.policy.roster.crowded_parts(&root.blob).is_empty()
         || !context.servers.confirm(root.parts.iter().copied()).await.is_empty()
 }

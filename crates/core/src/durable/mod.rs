@@ -181,6 +181,11 @@ impl MakeDurable {
         self.candidate.manifests()
     }
 
+    /// Whether they are those of committed checkpoints.
+    pub fn is_repair(&self) -> bool {
+        self.candidate.is_repair()
+    }
+
     /// The servers that the current action must not write to.
     pub fn servers_to_avoid(&self) -> BTreeSet<ServerId> {
         self.servers.to_avoid()
