@@ -3,6 +3,9 @@
 //! A stripe is always written whole, from its start, so that its checksums are made in one pass.
 //! A write that supplies less than that pays for reading the rest. The fence is checked once more
 //! just before the disk is touched, however long the write has queued.
+//!
+//! The process may be paused between that check and the disk. So the fence is also checked after
+//! the write, and an object that was fenced meanwhile is removed before the writer gets its answer.
 
 use std::io;
 use std::sync::Arc;
@@ -14,7 +17,7 @@ use sheaf_net::{Buffer, Permit, Step};
 
 use crate::format::{Checksums, Geometry, Kind};
 use crate::model::Charge;
-use crate::objects::{Objects, SharedObject, StripeLock};
+use crate::objects::{Object, Objects, SharedObject, State, StripeLock};
 use crate::server::Server;
 
 /// The part of a write that falls within one stripe.
@@ -89,10 +92,22 @@ impl Server {
                 Some(outcome)
             });
             match outcome.await {
-                Some(outcome) => return outcome,
+                Some(outcome) => break outcome?,
                 None => self.fences.admit(write.object).await?,
             }
         }
+        let verdict = self.fences.admit(write.object).await;
+        if verdict == Err(ServerError::Fenced) {
+            self.on_disk(move |server| server.discard_fenced(&ready.object)).await;
+        }
+        verdict
+    }
+
+    /// Drops an open object that has taken a write too late. This blocks.
+    fn discard_fenced(&self, object: &Object) {
+        *object.state.lock() = State::Dropped(ServerError::Fenced);
+        // If this fails, the file goes when the attempt's objects are reclaimed.
+        self.remove_files(object.id).ok();
     }
 
     /// Takes the locks, and waits for as long as the [cost model](crate::model) says.

@@ -1,11 +1,16 @@
 //! Who may write. The lease is two seconds, and the server waits four for the catalog.
 
 use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::join_all;
 use sheaf_core::message::server::{Fence, ServerError, Write};
 use sheaf_core::{AttemptId, Call, Epoch, ObjectId, timeouts};
+use sheaf_server::{Disk, Space, Stat};
 
 use crate::rig::{ATTEMPT, EPOCH, Rig, Site, content, object, seconds};
 
@@ -145,4 +150,75 @@ async fn the_injected_bug_lets_a_fenced_write_through() {
     *rig.site.machine.bug.lock() = Some(sheaf_net::InjectedBug::NoFence);
     fence(&rig).await;
     assert_eq!(rig.put(0, 0, 1).await, Ok(rig.boot));
+}
+
+/// A disk that calls `pause` just before it takes a write of an open object.
+struct PausingDisk {
+    disk: Arc<dyn Disk>,
+    pause: Box<dyn Fn() + Send + Sync>,
+}
+
+impl Disk for PausingDisk {
+    fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if name.ends_with(".open") {
+            (self.pause)();
+        }
+        self.disk.write(name, offset, bytes)
+    }
+
+    fn alignment(&self) -> u64 {
+        self.disk.alignment()
+    }
+
+    fn space(&self) -> Option<Space> {
+        self.disk.space()
+    }
+
+    fn list(&self, visit: &mut dyn FnMut(&str)) -> io::Result<()> {
+        self.disk.list(visit)
+    }
+
+    fn create(&self, name: &str) -> io::Result<()> {
+        self.disk.create(name)
+    }
+
+    fn read(&self, name: &str, offset: u64, length: u64) -> io::Result<Bytes> {
+        self.disk.read(name, offset, length)
+    }
+
+    fn stat(&self, name: &str) -> io::Result<Stat> {
+        self.disk.stat(name)
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        self.disk.sync(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.disk.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.disk.remove(name)
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        self.disk.sync_folder()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_is_fenced_while_its_server_is_paused_is_refused_and_removed() {
+    let site = Site::new(0).await;
+    let ledger = site.catalog.ledger(&site.host);
+    let pause = Box::new(move || {
+        assert_eq!(ledger.renew(ATTEMPT, &BTreeSet::from([EPOCH])).now_or_never(), Some(true));
+        // The clock moves when this is first polled.
+        tokio::time::advance(seconds(10.0)).now_or_never();
+    });
+    let disk = Arc::new(PausingDisk { disk: site.disk.mount(), pause });
+    let server = site.start_on(disk).await.unwrap();
+    assert_eq!(server.put(0, 0, 1).await, Err(ServerError::Fenced));
+    assert!(server.get(0, 0, 1).await.is_err());
+    assert!(!site.disk.names().iter().any(|name| name.ends_with(".open")));
 }
