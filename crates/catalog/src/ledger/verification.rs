@@ -8,8 +8,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use sheaf_core::catalog_log::{Head, Policy, generation_after};
+use sheaf_core::catalog_log::{Head, LogPosition, Policy, generation_after};
 use sheaf_core::message::server::CopyPosition;
+use sheaf_core::quorum::Copies;
 use sheaf_core::roster::JointQuorums;
 use sheaf_core::{Cluster, ServerId};
 use sheaf_net::Backoff;
@@ -119,10 +120,19 @@ fn verify_by(
         caught_up.extend(has_caught_up.then_some(server));
         has_objection |= !transaction.continues(position)?;
     }
+    let answered = answers.keys().copied().collect();
     let heard = agreeing.keys().copied().collect();
+    // A generation that is durable began with all that was durable in the earlier ones, and no
+    // change of those can become so any more. So a server that is still in one has nothing to add.
+    let is_overruled = |position: LogPosition| {
+        let later = agreeing.iter().filter(|(_, at)| at.generation > position.generation);
+        quorums.copies(&later.map(|(server, _)| *server).collect()) == Copies::Durable
+    };
+    let overruled = answers.iter().filter(|(_, answer)| is_overruled(answer.position));
+    let has_no_more = &heard | &overruled.map(|(server, _)| *server).collect();
     let is_enough = quorums.all(|quorums| match has_objection {
         true => quorums.overrule(&agreeing),
-        false => quorums.have_heard_enough(&heard, &caught_up),
+        false => quorums.may_verify(&answered, &has_no_more, &caught_up),
     });
     if !is_enough {
         return Err(CatalogError::NoQuorum);
@@ -151,4 +161,50 @@ fn mark(
     }
     transaction.put(&Key::head(), &head);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use sheaf_core::catalog_log::LogEntry;
+    use sheaf_core::roster::Roster;
+    use sheaf_core::testing::cluster;
+
+    use super::*;
+
+    /// Where the catalog is. It began this generation after it had gone back.
+    const CURRENT: LogPosition = LogPosition { generation: 2, index: 5, nonce: 50 };
+    /// A server that has been away since then, with a change that the catalog lost.
+    const ASTRAY: LogPosition = LogPosition { generation: 1, index: 5, nonce: 51 };
+
+    /// Verifies a catalog that has restarted. The first of four servers answer from `positions`.
+    /// Gives the generation in which it goes on.
+    fn verify(positions: &[LogPosition], has_caught_up: bool) -> Result<u64, CatalogError> {
+        let cluster = cluster(4, 0);
+        let answer = |position: &LogPosition| CopyPosition {
+            position: *position,
+            has_caught_up,
+            has_lost_copy: false,
+            listed: Roster::of(&cluster),
+        };
+        let answers = (0..).map(ServerId).zip(positions.iter().map(answer)).collect();
+        let mut transaction = Transaction::new(Vec::new(), 7);
+        transaction.put(&Key::head(), &Head { position: CURRENT, ..Head::default() });
+        let entry = LogEntry { nonce: CURRENT.nonce, ..LogEntry::default() };
+        transaction.put(&Key::log(CURRENT.index), &entry);
+        verify_by(&mut transaction, 7, &Policy::of(&cluster).quorums(), &answers, 0)?;
+        Ok(transaction.head()?.position.generation)
+    }
+
+    #[test]
+    fn a_server_with_a_lost_change_of_an_earlier_generation_makes_up_a_quorum() {
+        assert_eq!(verify(&[CURRENT, CURRENT, ASTRAY], true), Ok(3));
+        assert_eq!(verify(&[CURRENT, CURRENT], true), Err(CatalogError::NoQuorum));
+    }
+
+    #[test]
+    fn such_a_server_does_not_vouch_for_the_catalog_if_its_change_may_be_durable() {
+        assert_eq!(verify(&[CURRENT, ASTRAY, ASTRAY], true), Err(CatalogError::NoQuorum));
+        // The silent server may have it, and so may a disk that has since been put back.
+        assert_eq!(verify(&[CURRENT, CURRENT, ASTRAY], false), Err(CatalogError::NoQuorum));
+    }
 }

@@ -146,10 +146,24 @@ impl Quorums {
         answered: &BTreeSet<ServerId>,
         caught_up: &BTreeSet<ServerId>,
     ) -> bool {
-        let is_silent = |server| !answered.contains(&server);
+        self.may_verify(answered, answered, caught_up)
+    }
+
+    /// Whether a catalog has every durable change, if it has all that the `agreeing` servers have.
+    ///
+    /// The others that have `answered` hold changes of an earlier generation, which it lacks. Those
+    /// may be durable, so such a server is no better a witness than a silent one. But it has told
+    /// its generation, and the quorum is needed so that the next one outranks all that were in use.
+    pub fn may_verify(
+        &self,
+        answered: &BTreeSet<ServerId>,
+        agreeing: &BTreeSet<ServerId>,
+        caught_up: &BTreeSet<ServerId>,
+    ) -> bool {
+        let may_have_more = |server| !agreeing.contains(&server);
         let is_unreliable = |server| !caught_up.contains(&server);
         self.copies(answered) >= Copies::Quorum
-            && !self.can_have_been_durable(is_silent, is_unreliable)
+            && !self.can_have_been_durable(may_have_more, is_unreliable)
     }
 
     /// Whether the copies at these `positions` have every durable change even if some disks are

@@ -88,6 +88,23 @@ fn enough_answers_include_a_holder_whose_disk_is_neither_old_nor_empty() {
     }
 }
 
+/// All servers answer, which is when the fewest need agree.
+#[test]
+fn enough_agreeing_servers_include_a_holder_whose_disk_is_neither_old_nor_empty() {
+    for quorums in small_clusters() {
+        let all: Set = quorums.servers().collect();
+        let durable = with_copies(&quorums, Copies::Durable);
+        for harmed in tolerable_losses(&quorums) {
+            let caught_up = &all - &harmed;
+            let is_enough = |agreeing: &Set| quorums.may_verify(&all, agreeing, &caught_up);
+            for agreeing in subsets(&quorums).into_iter().filter(is_enough) {
+                let witnesses = &agreeing - &harmed;
+                assert!(durable.iter().all(|set| !set.is_disjoint(&witnesses)), "{witnesses:?}");
+            }
+        }
+    }
+}
+
 #[test]
 fn only_a_cluster_without_slack_needs_more_than_a_quorum_after_all_servers_have_restarted() {
     for quorums in small_clusters() {
