@@ -10,6 +10,7 @@ use sheaf::drafts::{RunId, Segment, Session, decode, encode};
 use sheaf::{Rank, RankMemory, Status};
 use sheaf_core::draft::{DraftRecord, Stage};
 use sheaf_core::open_file::{RankHistory, WriteOrder, segments_in_order};
+use sheaf_core::retry::may_pass;
 
 use crate::Result;
 use crate::access::AccessRuns;
@@ -420,6 +421,14 @@ impl StoredBytes {
                 return Err(error);
             }
             self.adopt(newest);
+            // Such an error has taken all the time that servers are waited for. With that time
+            // again for each revision, repairs could keep a hopeless read going for minutes.
+            if may_pass(&error) {
+                self.session.wait(self.access.update());
+                let access = self.access.without_retries();
+                let reader = DirectReader::open(self.session, &access, &self.revision.checkpoint)?;
+                return work(reader.as_ref());
+            }
         }
     }
 

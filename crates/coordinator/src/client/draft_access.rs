@@ -50,6 +50,7 @@ pub struct DraftAccess {
     dir: String,
     epoch: Epoch,
     serials: Arc<AtomicU32>,
+    may_retry: bool,
 }
 
 /// A change to a draft. Its fields are applied in the order in which they are listed.
@@ -94,6 +95,7 @@ impl StoreClient {
             parity: ticket.parity,
             epoch,
             serials: Arc::default(),
+            may_retry: true,
         }
     }
 }
@@ -104,8 +106,17 @@ impl DraftAccess {
         self.client = self.client.up_to_date().await;
     }
 
+    /// The same access, for a call that has used up its time. Each step is tried once.
+    pub fn without_retries(&self) -> Self {
+        Self { may_retry: false, ..self.clone() }
+    }
+
     fn attempt(&self) -> Attempt<'_> {
-        self.client.resume_attempt(self.owner)
+        let attempt = self.client.resume_attempt(self.owner);
+        if !self.may_retry {
+            attempt.retry.refuse(None);
+        }
+        attempt
     }
 
     /// A reader of the draft's segments.

@@ -1,0 +1,11 @@
+# Repairs kept a hopeless MPI-IO read going
+
+**Showed.** With one server rotted, one hung and one slow, `MPI_File_read_at` failed after up to 138 s, where `sheaf_read_all` took 30 to 34 s.
+
+**Cause.** After an error the read moved on to the draft's newest revision, with a new 24 s. Each repair makes a revision.
+
+**Fix.** A read that has used up its time gets one more try, on the newest revision, and no retry.
+
+**Test.** `testing/regressions/outages/mpi_read_refused_late.py`.
+
+**Cost.** A read that has failed for 24 s no longer waits for a second repair, which might have saved it.
