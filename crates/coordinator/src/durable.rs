@@ -20,7 +20,8 @@ use crate::context::Context;
 use crate::events;
 use crate::task::PlannedTask;
 
-/// However long they take, this many rounds are tried on the servers, if each rebuilds something.
+/// However long they take, this many rounds are tried on the servers, if each rebuilds something
+/// and enough servers are left.
 const LEAST_ROUNDS: u32 = 5;
 
 /// The manifest of a committed checkpoint, stored anew by a repair.
@@ -75,6 +76,7 @@ impl Attempt<'_> {
         let mut retries = self.retry.start(LEAST_ROUNDS);
         let avoided_before = self.avoided.clone();
         let began = self.context.host.now();
+        let mut short_since = None;
         loop {
             // This grows with each round, so a server that is only slow is in time in the end.
             let spent = self.report.phases.transfer + (self.context.host.now() - began);
@@ -87,6 +89,10 @@ impl Attempt<'_> {
                 Action::Confirm(parts) => Ok(self.confirm(parts, spent).await),
                 Action::CheckQuorum => self.check_quorum().await.map(|()| Event::HasQuorum),
                 Action::Rebuild { lost, reason } => {
+                    if self.is_short_in_every_round(&mut short_since) {
+                        self.retry.refuse(None);
+                        return Err(reason.clone());
+                    }
                     events::rebuilding(self.id, lost.len(), reason);
                     self.rebuild(machine.rebuild_tasks(lost)).await.map(Event::Rebuilt)
                 }
@@ -108,6 +114,17 @@ impl Attempt<'_> {
                 .iter()
                 .for_each(|(segment, why)| events::left_degraded(*segment, why));
         }
+    }
+
+    /// Says whether a call has lost parts for lack of servers in each round for too long. `since` is when
+    /// the first of those rounds did. Each rebuild is progress, so the attempt's clock cannot tell.
+    fn is_short_in_every_round(&self, since: &mut Option<Duration>) -> bool {
+        let is_call = self.yielding.is_none();
+        if !is_call || !self.context.servers.are_short(self.policy.parity) {
+            *since = None;
+            return false;
+        }
+        self.retry.has_lacked_servers(*since.get_or_insert(self.context.host.now()))
     }
 
     async fn store(&mut self, manifests: &[Manifest]) -> Result<Vec<Root>, SheafError> {

@@ -87,6 +87,11 @@ impl<'a> RetryPolicy<'a> {
         self.hopeless_task.lock().take()
     }
 
+    /// See [`RetryLimit::has_lacked_servers`].
+    pub fn has_lacked_servers(&self, since: Duration) -> bool {
+        self.limit.lock().has_lacked_servers(since, self.context.host.now())
+    }
+
     /// See [`RetryLimit::start_again`].
     pub fn start_again(&self) -> bool {
         self.limit.lock().start_again()

@@ -149,6 +149,11 @@ impl RetryLimit {
             && self.is_reached(failing_for, Status::Unavailable, now)
     }
 
+    /// Whether to refuse a step that has found too few servers each time it has looked, `since` then.
+    pub fn has_lacked_servers(&self, since: Duration, now: Duration) -> bool {
+        self.is_reached(now - since, Status::Unavailable, now)
+    }
+
     /// Says whether the attempt may do its work again, on a record that has been repaired. The
     /// clock runs on. So an attempt that was refused gets one more try, and only once.
     pub fn start_again(&mut self) -> bool {
