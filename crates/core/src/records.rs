@@ -244,6 +244,7 @@ pub struct File {
     /// Who uses it, if it is a draft.
     pub draft: Option<DraftRecord>,
     /// In a folder, the checkpoints whose descriptions cannot be read, oldest first. Not stored.
+    #[serde(deserialize_with = "at_most::<MAX_KEPT, _, _>")]
     pub damaged: Vec<(Checkpoint, SheafError)>,
 }
 
@@ -453,6 +454,18 @@ mod tests {
     /// A stand-in. The tests of `sheaf-format` use the real measure.
     fn stored_size(file: &File) -> usize {
         100 * file.checkpoints.len()
+    }
+
+    /// Each takes three bytes on the wire, and over ten times that in memory.
+    #[test]
+    fn a_flood_of_damaged_checkpoints_is_not_decoded() {
+        let decodes = |count| {
+            let damaged = vec![(Checkpoint(1), Status::Corrupt.because("")); count];
+            let bytes = crate::codec::encode(&File { damaged, ..File::default() });
+            crate::codec::decode::<File>(&bytes).is_ok()
+        };
+        assert!(decodes(MAX_KEPT));
+        assert!(!decodes(MAX_KEPT + 1));
     }
 
     fn checkpoint(number: u64) -> KeptCheckpoint {
