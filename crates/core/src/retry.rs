@@ -26,6 +26,7 @@ use crate::{Cluster, SheafError, Status, timeouts};
 /// For how long one attempt retries.
 #[derive(Debug, Clone)]
 pub struct RetryLimit {
+    silence: Duration,
     when_unavailable: Duration,
     when_full: Duration,
     longest_failing_try: Duration,
@@ -82,6 +83,7 @@ impl RetryLimit {
     /// The limit for an attempt that begins `now`, in a run whose ranks may be silent for `silence`.
     pub fn new(cluster: &Cluster, silence: Duration, now: Duration) -> Self {
         Self {
+            silence,
             when_unavailable: timeouts::refuse_after(cluster, silence, Status::Unavailable),
             when_full: timeouts::refuse_after(cluster, silence, Status::NoSpace),
             longest_failing_try: timeouts::longest_failing_try(cluster),
@@ -191,6 +193,17 @@ impl RetryLimit {
             false => self.longest_failure_gap,
         };
         self.streak.length = self.streak.length.max(failure.hung_for);
+    }
+
+    /// An `outage` after another failure `now`. After a gap that is longer than a try, that is a new one.
+    fn extend(&self, outage: Option<Range<Duration>>, now: Duration) -> Range<Duration> {
+        let ongoing = outage.filter(|it| now - it.end <= self.longest_failing_try);
+        ongoing.map_or(now, |it| it.start)..now
+    }
+
+    /// Whether one more failing try could make a refusal late, because the first was slow to come.
+    fn has_no_time_for_a_try(&self, now: Duration) -> bool {
+        now - self.progress_at > self.when_unavailable + self.longest_failing_try
     }
 
     /// Notes whether a `failure`, which has this `status`, was for lack of space.
@@ -313,6 +326,9 @@ pub fn may_pass(error: &SheafError) -> bool {
 /// while only a dead aggregator fails, or it may be about to fail too. So once the time is up, each
 /// aggregator that has a task is waited for until it has failed once more.
 ///
+/// That may take a whole try. So an attempt that has no time for one does not wait for an aggregator
+/// which the servers have already kept failing for longer than a cut can last.
+///
 /// One task may also be hopeless while thousands of others succeed for minutes. The attempt is
 /// refused if that task keeps failing, also on aggregators that have just shown that they work.
 ///
@@ -324,6 +340,8 @@ pub struct TaskTries {
     failed_past_limit: BTreeSet<usize>,
     /// For each aggregator whose last task succeeded, when that was.
     succeeded_at: BTreeMap<usize, Duration>,
+    /// For each aggregator that the servers have failed since then, from when to when they have.
+    without_servers: BTreeMap<usize, Range<Duration>>,
     failing: BTreeMap<usize, FailingTask>,
     /// From when to when the servers have kept failing tasks, without all of those being done.
     outage: Option<Range<Duration>>,
@@ -360,7 +378,9 @@ impl TaskTries {
         let lacks_servers = matches!(error, AggregatorError::Failed(_));
         if lacks_servers {
             limit.streak.lacks_servers = true;
-            self.extend_outage(failure.at, limit);
+            self.outage = Some(limit.extend(self.outage.take(), failure.at));
+            let own = self.without_servers.remove(&grant.aggregator);
+            self.without_servers.insert(grant.aggregator, limit.extend(own, failure.at));
             let task = self.note_failure_of(grant.task, failure.at, limit);
             task.witnesses += usize::from(succeeded_at.is_some_and(|at| at > task.since));
             let failing_for = failure.hung_for.max(failure.at - task.since);
@@ -385,16 +405,15 @@ impl TaskTries {
         // A task that is slow to fail is raced by one aggregator after another, so there is always
         // a newer try. Those are not waited for once the servers have failed several aggregators.
         let are_servers_at_fault = lacks_servers && self.failed_past_limit.len() > LEAST_WITNESSES;
+        let is_short_of_time = lacks_servers && limit.has_no_time_for_a_try(failure.at);
         running.any(|other| {
+            let outage = self.without_servers.get(&other.aggregator);
+            let is_spent =
+                is_short_of_time && outage.is_some_and(|it| it.end - it.start > limit.silence);
             let is_new_race = other.task == grant.task && other.since > grant.since;
             let is_doomed = is_new_race && are_servers_at_fault;
-            !is_doomed && !self.failed_past_limit.contains(&other.aggregator)
+            !is_doomed && !is_spent && !self.failed_past_limit.contains(&other.aggregator)
         })
-    }
-
-    fn extend_outage(&mut self, now: Duration, limit: &RetryLimit) {
-        let ongoing = self.outage.take().filter(|it| now - it.end <= limit.longest_failing_try);
-        self.outage = Some(ongoing.map_or(now, |it| it.start)..now);
     }
 
     /// Notes that `task` is not going to be tried again, because the caller can do without it.
@@ -426,6 +445,7 @@ impl TaskTries {
     /// Notes that `grant` has done its task.
     pub fn succeeded(&mut self, grant: Grant, limit: &mut RetryLimit, now: Duration) {
         self.failed_past_limit.remove(&grant.aggregator);
+        self.without_servers.remove(&grant.aggregator);
         self.succeeded_at.insert(grant.aggregator, now);
         self.failing.remove(&grant.task);
         if self.failing.is_empty() {
@@ -569,6 +589,25 @@ mod tests {
         let mut limit = limit();
         assert_eq!(tasks_given_up_at(&mut limit, &[1], 100..900), None);
         assert_eq!(tasks_given_up_at(&mut limit, &[], 900..), Some(900));
+    }
+
+    /// Aggregators 0 and 1 take 11 s for each try, and first fail at `first` and 3 s later.
+    fn slow_tasks_given_up_at(first: u64) -> Option<u64> {
+        let mut limit = limit();
+        let mut tries = TaskTries::default();
+        let failures = (first..).step_by(11).flat_map(|time| [(time, 0), (time + 3, 1)]);
+        let mut goes_on = |(time, aggregator): (u64, usize)| {
+            let failed = grant(aggregator, aggregator);
+            let other = [grant(1 - aggregator, 1 - aggregator)].into_iter();
+            tries.failed(failed, &no_servers(), other, failure(time), &mut limit)
+        };
+        failures.into_iter().find(|next| !goes_on(*next)).map(|(time, _)| time)
+    }
+
+    #[test]
+    fn an_aggregator_that_keeps_failing_gets_a_last_try_only_if_there_is_time() {
+        assert_eq!(slow_tasks_given_up_at(1), Some(34));
+        assert_eq!(slow_tasks_given_up_at(20), Some(45));
     }
 
     #[test]
