@@ -102,10 +102,21 @@ impl<'a> Attempt<'a> {
     /// Reads a manifest, and retries while the servers that hold it may yet come back.
     pub async fn manifest(&self, root: &Root) -> Result<Manifest, SheafError> {
         let (reader, mut retries) = (self.context.reader(root), self.retry.start(1));
-        loop {
-            match reader.manifest(root).await {
-                Ok(manifest) => return Ok(manifest),
-                Err(error) => retries.wait_or_fail(error).await?,
+        let read = async {
+            loop {
+                match reader.manifest(root).await {
+                    Ok(manifest) => return Ok(manifest),
+                    Err(error) => retries.wait_or_fail(error).await?,
+                }
+            }
+        };
+        // The first try may wait long for stalled disks, and the retries count none of that time.
+        tokio::select! {
+            biased;
+            result = read => result,
+            error = self.retry.until_hopeless(self.policy.parity) => {
+                self.retry.refuse(None);
+                Err(error)
             }
         }
     }

@@ -87,6 +87,8 @@ pub enum Scenario {
     Unverified,
     /// More servers than parity covers die, hang or rot. Every call must still end.
     TooFew,
+    /// As `TooFew`, where a read's first try is slow to fail.
+    SlowFirstTry,
     /// Every disk crawls, and perhaps one aggregator or server is lost. No call may be refused.
     Crawling,
     /// Jobs and drafts under faults, on a cluster with groups of 16+2.
@@ -223,6 +225,7 @@ pub fn simulate(
         Scenario::LostChanges => cluster = scripted::lost_changes::cluster(&rng, &cluster),
         Scenario::Unverified => cluster = scripted::unverified::cluster(&cluster),
         Scenario::TooFew if rng.one_in(2) => cluster = scripted::too_few::cluster(&rng),
+        Scenario::SlowFirstTry => cluster = world::plain_cluster(3, 2, 1, 64),
         Scenario::Crawling => cluster = scripted::crawling::cluster(&rng),
         Scenario::SilentNode => cluster = scripted::silent_node::cluster(&rng),
         _ => {}

@@ -171,6 +171,11 @@ fn every_call_ends_in_time_when_too_few_servers_are_left() {
 }
 
 #[test]
+fn a_read_whose_first_try_is_slow_to_fail_is_refused_in_time() {
+    holds(Scenario::SlowFirstTry, 50, "status Unavailable");
+}
+
+#[test]
 fn a_catalog_that_has_started_anew_holds_up_no_more_than_it_must() {
     let listed = "\
         case LostGeneration, case ReturningDisk, case SlowServer, case DeadCoordinator, \

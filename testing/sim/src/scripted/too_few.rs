@@ -103,6 +103,31 @@ pub async fn play(world: &Arc<World>, host: &Host) {
     }
 }
 
+/// Of three servers one is dark, and another cannot read. The third disk stalls for a while, so that the
+/// hung one is waited for, and the first try at reading a manifest is slow to fail.
+pub async fn stall_first_try(world: &Arc<World>) {
+    let rng = &world.rng;
+    let file = File::dense("climate", 8 * world.cluster.stripe);
+    run(world, save(world, &file, 1, file.limit)).await;
+    let stalling = Site::Server(ServerId(2));
+    let stall = async {
+        let length = 10 * SECOND + rng.time(10 * SECOND);
+        world.fault_log.add(stalling, Effect::Paused, world.now(), length);
+        let _hung = world.impose(&[Condition::Hung(stalling, Some(DiskAccess::Read))]);
+        world.sleep(length).await;
+    };
+    let fail = async {
+        let dark = inject(world, ServerId(0), Fault::Dark, &[]);
+        let hung = inject(world, ServerId(1), Fault::Hung(Some(DiskAccess::Read)), &[]);
+        tokio::join!(biased; dark, hung, stall);
+    };
+    tokio::select! {
+        biased;
+        () = fail => {}
+        () = run(world, load(world, &file, None)) => {}
+    }
+}
+
 /// Mostly one server more than parity covers. Otherwise many, which all fail in the same way.
 fn draw_faults(world: &World) -> Vec<(ServerId, Fault)> {
     let rng = &world.rng;
