@@ -117,6 +117,8 @@ pub enum Scenario {
     LateRestart,
     /// A purge takes the links that a close has made to its draft's files.
     PurgedClose,
+    /// A purge takes all the files of a draft's base, which was committed as the draft began.
+    PurgedBase,
     /// The close of a flat file writes twice, and the first write lands after the commit.
     RetriedClose,
 }
@@ -214,7 +216,8 @@ pub fn simulate(
         Scenario::Segments
         | Scenario::Rivals
         | Scenario::SegmentsCloses
-        | Scenario::PurgedClose => cluster = folder::draw_cluster(&rng, Format::Segments),
+        | Scenario::PurgedClose
+        | Scenario::PurgedBase => cluster = folder::draw_cluster(&rng, Format::Segments),
         Scenario::Flat | Scenario::FlatCloses | Scenario::LateRestart | Scenario::RetriedClose => {
             cluster = folder::draw_cluster(&rng, Format::Flat)
         }

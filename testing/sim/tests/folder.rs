@@ -80,6 +80,11 @@ fn a_close_links_again_from_its_draft_what_a_purge_has_taken() {
 }
 
 #[test]
+fn a_close_commits_over_a_base_that_has_lost_all_its_files() {
+    common::holds(Scenario::PurgedBase, 20, "close Ok(())");
+}
+
+#[test]
 fn a_late_write_of_a_close_does_not_make_a_flat_file_a_strangers() {
     common::holds(Scenario::RetriedClose, 50, "changes made after they failed, status Ok");
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use sheaf_coordinator::OpenFlags;
-use sheaf_core::Checkpoint;
-use sheaf_core::folder::{CHECKPOINTS_SUFFIX, flat_image, object_path, parse_object};
+use sheaf_core::folder::{CHECKPOINTS_SUFFIX, flat_image, parse_object};
+use sheaf_core::{Checkpoint, ObjectId};
 use sheaf_net::Step;
 
 use crate::Promise;
@@ -40,6 +40,23 @@ pub async fn purge_links(world: &Arc<World>) {
     }
 }
 
+/// A checkpoint is committed while a draft begins, and becomes its base. A purge then takes all the files
+/// of that checkpoint. The draft needs none of them, so the close succeeds.
+pub async fn purge_base(world: &Arc<World>) {
+    let file = start(world);
+    let commit_meanwhile = async {
+        let opened = world.triggers.wait_for(Trigger::Step(Step::Opened), 0);
+        let opener = opened.await.expect("the draft is opened");
+        world.fault_log.add(opener.site, Effect::Paused, world.now(), SILENCE / 2);
+        opener.pause();
+        save_all(world, &file).await;
+        opener.resume();
+    };
+    let ((), owner) = tokio::join!(biased; commit_meanwhile, written_draft(world, &file));
+    purge(world, &file, |_| true);
+    owner.end(Ending::Commit).await;
+}
+
 /// Some calls of a flat close fail, and writes of its failed tries land after it has committed. Then its
 /// checkpoint loses its name for the image. `DIR/FILE` is still Sheaf's own, so the next save succeeds.
 pub async fn write_late(world: &Arc<World>) {
@@ -61,16 +78,22 @@ pub async fn write_late(world: &Arc<World>) {
     world.sleep(3 * LONGEST_DELAY).await;
     world.fault_log.forget();
 
-    purge_image(world, &file);
+    let is_image = |object: ObjectId| object == flat_image(object.attempt);
+    purge(world, &file, |name| parse_object(name).is_some_and(is_image));
     save_all(world, &file).await;
 }
 
-fn purge_image(world: &World, file: &File) {
-    let image = world.history.kept(&file.name).pop().expect("the close has committed");
-    let dir = format!("{}{CHECKPOINTS_SUFFIX}/{}", file.name, image.number);
+/// Takes the files that `picks` picks from the directory of the newest checkpoint.
+fn purge(world: &World, file: &File, picks: impl Fn(&str) -> bool) {
+    let newest = world.history.kept(&file.name).pop().expect("it has been committed");
+    let dir = format!("{}{CHECKPOINTS_SUFFIX}/{}", file.name, newest.number);
     let mut tree = world.folder.tree.lock();
     let inode = tree.find(&dir).expect("it is kept");
-    tree.take_from(inode, &object_path(&dir, flat_image(image.attempt)), world.now());
+    for (name, found) in tree.walk(inode) {
+        if !tree.nodes[found].is_dir && picks(&name) {
+            tree.take_from(inode, &format!("{dir}/{name}"), world.now());
+        }
+    }
     tree.sync_all();
     drop(tree);
     world.follow_checkpoints(&Actor::Person);

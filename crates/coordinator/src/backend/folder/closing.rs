@@ -134,7 +134,8 @@ impl InFolder {
         let has_no_other = at_open
             .filter(|known| known.checkpoint.attempt == attempt)
             .is_some_and(|known| found.iter().all(|object| known.objects.contains_key(object)));
-        Ok(has_own || has_no_other)
+        // The base may have been committed during the open, and then its description is not known.
+        Ok(has_own || has_no_other || found.is_empty())
     }
 
     /// The draft `id`, unless one of its members has ended without leaving it.
