@@ -89,6 +89,8 @@ pub enum Scenario {
     TooFew,
     /// As `TooFew`, where a read's first try is slow to fail.
     SlowFirstTry,
+    /// As `TooFew`, where one server is dead and another crawls.
+    DeadAndCrawling,
     /// Every disk crawls, and perhaps one aggregator or server is lost. No call may be refused.
     Crawling,
     /// Jobs and drafts under faults, on a cluster with groups of 16+2.
@@ -228,7 +230,9 @@ pub fn simulate(
         Scenario::LostChanges => cluster = scripted::lost_changes::cluster(&rng, &cluster),
         Scenario::Unverified => cluster = scripted::unverified::cluster(&cluster),
         Scenario::TooFew if rng.one_in(2) => cluster = scripted::too_few::cluster(&rng),
-        Scenario::SlowFirstTry => cluster = world::plain_cluster(3, 2, 1, 64),
+        Scenario::SlowFirstTry | Scenario::DeadAndCrawling => {
+            cluster = world::plain_cluster(3, 2, 1, 64)
+        }
         Scenario::Crawling => cluster = scripted::crawling::cluster(&rng),
         Scenario::SilentNode => cluster = scripted::silent_node::cluster(&rng),
         _ => {}

@@ -84,6 +84,7 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::Unverified => return unverified::play(world, host).await,
         Scenario::TooFew => return too_few::play(world, host).await,
         Scenario::SlowFirstTry => return too_few::stall_first_try(world).await,
+        Scenario::DeadAndCrawling => return too_few::crawl(world).await,
         Scenario::Crawling => return crawling::play(world).await,
         Scenario::Closes => return crate::closes::play(world, host).await,
         Scenario::NoCatalog => return no_catalog::play(world).await,

@@ -128,6 +128,22 @@ pub async fn stall_first_try(world: &Arc<World>) {
     }
 }
 
+/// Of three servers one is dead, and another crawls. That draws out each step of a save.
+pub async fn crawl(world: &Arc<World>) {
+    let file = File::dense("climate", 8 * world.cluster.stripe);
+    run(world, save(world, &file, 1, file.limit)).await;
+    let crawling = Site::Server(ServerId(2));
+    let delay = SECOND + world.rng.time(2 * SECOND);
+    world.fault_log.add(crawling, Effect::Slowed(delay), world.now(), OUTAGE);
+    let _slow = world.impose(&[Condition::Slow(crawling, delay)]);
+    let bytes = world.rng.pick(&[8 * RANKS, file.limit]);
+    tokio::select! {
+        biased;
+        () = inject(world, ServerId(0), Fault::Dead, &[]) => {}
+        () = run(world, save(world, &file, 2, bytes)) => {}
+    }
+}
+
 /// Mostly one server more than parity covers. Otherwise many, which all fail in the same way.
 fn draw_faults(world: &World) -> Vec<(ServerId, Fault)> {
     let rng = &world.rng;

@@ -1,0 +1,13 @@
+# A crawling server draws out a save that needs it (open)
+
+**Showed.** One of three servers is dead, and each frame and disk call of another takes up to 1 to 3 s. In 78 of 400 seeds of `dead-and-crawling` a save ended late,
+mostly with `SHEAF_UNAVAILABLE`, after up to 444 s. Random faults seldom come to this: seed 230099 of `jobs` was one in about 35,000.
+
+**Cause.** The server's answers from the catalog often take longer than the 2 s for which they permit writes, so it takes some writes and refuses others.
+A task that gets through is progress, and starts the 24 s again. The opening, each try and the record of the refusal take 8 to 30 s each.
+The coordinator does not count the server as out, since it answers probes.
+
+**Fix.** None yet. [Leaving out a last try](last-try-after-a-slow-start.md) is in the numbers above. Starting the clock after an opening of 6 s, and not of 12,
+left 69 of the 400 late, and would let a short cut refuse a call. Not tried: a server whose permission has come too late could refuse all writes until the catalog answers it promptly.
+
+**Test.** `testing/regressions/simulator/crawling_server_draws_out_a_save.py`, which is expected to fail.
