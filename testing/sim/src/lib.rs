@@ -87,6 +87,10 @@ pub enum Scenario {
     Unverified,
     /// More servers than parity covers die, hang or rot. Every call must still end.
     TooFew,
+    /// As `TooFew`, where a read's first try is slow to fail.
+    SlowFirstTry,
+    /// As `TooFew`, where one server is dead and another crawls.
+    DeadAndCrawling,
     /// Every disk crawls, and perhaps one aggregator or server is lost. No call may be refused.
     Crawling,
     /// Jobs and drafts under faults, on a cluster with groups of 16+2.
@@ -117,6 +121,8 @@ pub enum Scenario {
     FlatUser,
     /// A purge takes the links that a close has made to its draft's files.
     PurgedClose,
+    /// A purge takes all the files of a draft's base, which was committed as the draft began.
+    PurgedBase,
     /// The close of a flat file writes twice, and the first write lands after the commit.
     RetriedClose,
 }
@@ -214,7 +220,8 @@ pub fn simulate(
         Scenario::Segments
         | Scenario::Rivals
         | Scenario::SegmentsCloses
-        | Scenario::PurgedClose => cluster = folder::draw_cluster(&rng, Format::Segments),
+        | Scenario::PurgedClose
+        | Scenario::PurgedBase => cluster = folder::draw_cluster(&rng, Format::Segments),
         Scenario::Flat
         | Scenario::FlatCloses
         | Scenario::FlatUser
@@ -227,6 +234,9 @@ pub fn simulate(
         Scenario::LostChanges => cluster = scripted::lost_changes::cluster(&rng, &cluster),
         Scenario::Unverified => cluster = scripted::unverified::cluster(&cluster),
         Scenario::TooFew if rng.one_in(2) => cluster = scripted::too_few::cluster(&rng),
+        Scenario::SlowFirstTry | Scenario::DeadAndCrawling => {
+            cluster = world::plain_cluster(3, 2, 1, 64)
+        }
         Scenario::Crawling => cluster = scripted::crawling::cluster(&rng),
         Scenario::SilentNode => cluster = scripted::silent_node::cluster(&rng),
         _ => {}
