@@ -18,6 +18,7 @@ use sheaf_core::{Checkpoint, FileName};
 use sheaf_local::options::LocationOption;
 use sheaf_net::os::stamp_of;
 
+use crate::array_list;
 use crate::export::Copied;
 use crate::output::Output;
 use crate::show;
@@ -32,6 +33,8 @@ const RELEASE_EVERY: Duration = Duration::from_millis(20);
 /// The checkpoint has exactly that file's bytes: its holes read as zeros and take no space, and
 /// nothing is inherited. If IN is not a file here and FILE is, they are taken the other way round,
 /// so the arguments of an export also undo it.
+///
+/// If there is an IN.sheaf.json, the checkpoint has the named arrays that it lists.
 ///
 /// In a folder, importing DIR/FILE as FILE adopts it: flat saves may replace it from then on.
 #[derive(clap::Args)]
@@ -61,6 +64,7 @@ impl Args {
         let stamps = [stamp_of(input), input.canonicalize().and_then(|real| stamp_of(&real))];
         let image =
             Image::open(input).with_context(|| format!("cannot read {}", input.display()))?;
+        let arrays = array_list::arrays_of(input, image.size)?;
         let client = self.location.connect()?;
         let checkpoint = Checkpoint(match self.checkpoint {
             Some(number) => number,
@@ -71,8 +75,11 @@ impl Args {
         let adopts = stamp_among(stamps.into_iter().flatten(), &target);
         let mut job = client.join_alone(|options| options.adopts = adopts)?;
         let spinner = show::spinner("Importing");
-        let report = image.lend(|data| {
-            job.replace_all(name.as_str(), checkpoint, image.size, &image.pieces, data)
+        let report = image.lend(|data| match &arrays {
+            Some(arrays) => {
+                job.replace_arrays(name.as_str(), checkpoint, arrays, &image.pieces, data)
+            }
+            None => job.replace_all(name.as_str(), checkpoint, image.size, &image.pieces, data),
         });
         job.leave();
         drop(spinner);
