@@ -3,11 +3,15 @@
  * It comes through MPI alone, so no dead job can have had it. A collective call on MPI_COMM_WORLD
  * would hang in a coupled run where only one program has loaded this library. So one is made only
  * when all ranks open a file together. Before that, the ranks that need the name elect one of
- * themselves to choose it, through MPI's name service. */
+ * themselves to choose it, through MPI's name service.
+ *
+ * Without that service such an open has no name, and no later open could find it. So the job gets
+ * no name while one of those is open. */
 #include "shim.h"
 
 #include <inttypes.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -17,6 +21,9 @@
 
 /* The wait for a rank that is in the middle of an election. After it the job has no name. */
 enum { POLL_MICROSECONDS = 2000, MOST_POLLS = 300000 };
+/* In MPI_Init, the wait for a rank that may lack SHEAF_EVERY_RANK. After the first the job does
+ * without the setting. The second is for a job with no name service, which then ends. */
+enum { ROLL_CALL_POLL_MICROSECONDS = 20000, ROLL_CALL_POLLS = 250, MEETING_SECONDS = 20 };
 
 /* Open MPI keeps a job's names apart if it is asked to. */
 #ifdef OPEN_MPI
@@ -28,6 +35,13 @@ enum { HAS_PRIVATE_BOARD = false };
 static _Atomic uint64_t known_name;
 static _Atomic bool has_met, has_won;
 static bool is_board_usable = true;
+
+/* How many of this process's opens have no name, or have yet to learn whether they get one. */
+static int nameless_opens;
+/* How many of its threads have reported that count to a meeting, and wait for the result. */
+static int undecided_meetings;
+static pthread_mutex_t counts_lock = PTHREAD_MUTEX_INITIALIZER;
+static pthread_cond_t meeting_has_decided = PTHREAD_COND_INITIALIZER;
 
 uint64_t process_name(void) {
     static _Atomic uint64_t name;
@@ -47,7 +61,7 @@ struct board {
     bool has_failed;
 };
 
-enum subject { LEFT_HAS_COME, RIGHT_HAS_COME, WINNING_SIDE, NAME };
+enum subject { LEFT_HAS_COME, RIGHT_HAS_COME, WINNING_SIDE, NAME, ROLL_IS_CALLED, IS_HERE, ROLL_RESULT };
 
 static void write_key(char key[64], const struct board *board, long match, enum subject subject) {
     snprintf(key, 64, "sheaf-%d-%ld-%d", board->ranks, match, subject);
@@ -163,27 +177,116 @@ static uint64_t known_to_any(MPI_Comm comm) {
     return name;
 }
 
+void count_nameless_open(int change) {
+    pthread_mutex_lock(&counts_lock);
+    /* A meeting that has missed this open may be about to give the job a name. */
+    while (change > 0 && undecided_meetings > 0) pthread_cond_wait(&meeting_has_decided, &counts_lock);
+    nameless_opens += change;
+    pthread_mutex_unlock(&counts_lock);
+}
+
+/* Gives the job a name, unless any rank has an open without one. Other threads' opens wait for this,
+ * so all ranks must be here already: one that was still to come might be waiting for such a thread. */
+static void name_whole_job(MPI_Comm comm) {
+    enum { KNOWN, PROPOSED, NAMELESS, COUNT };
+    pthread_mutex_lock(&counts_lock);
+    uint64_t most[] = {[KNOWN] = known_name, [PROPOSED] = process_name(), [NAMELESS] = nameless_opens};
+    undecided_meetings++;
+    pthread_mutex_unlock(&counts_lock);
+
+    PMPI_Allreduce(MPI_IN_PLACE, most, COUNT, MPI_INT64_T, MPI_MAX, comm);
+
+    pthread_mutex_lock(&counts_lock);
+    if (most[KNOWN] || !most[NAMELESS]) known_name = most[KNOWN] ?: most[PROPOSED];
+    undecided_meetings--;
+    pthread_cond_broadcast(&meeting_has_decided);
+    pthread_mutex_unlock(&counts_lock);
+}
+
 /* No rank may skip this because it has met the others already: threads can open files at once, and
  * end in different orders on different ranks. */
 void meet_whole_job(MPI_Comm comm) {
-    uint64_t names[] = {known_name, process_name()};
-    PMPI_Allreduce(MPI_IN_PLACE, names, 2, MPI_INT64_T, MPI_MAX, comm);
-    known_name = names[0] ?: names[1];
+    if (!known_to_any(comm)) name_whole_job(comm);
     has_met = true;
 }
 
-/* A name server can be shared by several jobs, and then still has a dead one's name. MPICH refuses
- * a key that is there already, so each rank finds that out by posting one of its own. It does so
- * whether or not it will open a file, since in the next job it may. */
+/* A name server that several jobs share has other jobs' names, and none can be told from our own.
+ * MPICH's gives itself away, to every rank alike: it answers for a key that nobody has posted. */
+static bool is_shared(struct board *board) {
+    char text[MPI_MAX_PORT_NAME];
+    return PMPI_Lookup_name("sheaf-never-posted", board->scope, text) == MPI_SUCCESS;
+}
+
+/* As a second guard, each rank posts a key of its own, which MPICH refuses if it is there already.
+ * It does so whether or not it will open a file, since in the next job it may. */
 static uint64_t claim_place(struct board *board, int rank) {
+    if (is_shared(board)) return false;
     post(board, (long)board->ranks + rank, LEFT_HAS_COME, true);
     return !board->has_failed;
 }
 
+static bool comes_soon(struct board *board, long match, enum subject subject) {
+    for (int polls = 0; polls < ROLL_CALL_POLLS && !board->has_failed; polls++) {
+        if (look(board, match, subject)) return true;
+        usleep(ROLL_CALL_POLL_MICROSECONDS);
+    }
+    return false;
+}
+
+/* Says whether every rank has come here. A rank answers for itself and for those below it in a heap,
+ * and only once rank zero is known to be listening. So all that have answered learn one result. */
+static uint64_t call_roll(struct board *board, int rank) {
+    enum { SOME = 1, ALL };
+    if (rank == 0) post(board, 0, ROLL_IS_CALLED, true);
+    bool are_all_here = comes_soon(board, 0, ROLL_IS_CALLED);
+    for (long below = 2L * rank + 1; below <= 2L * rank + 2 && below < board->ranks; below++)
+        are_all_here = are_all_here && comes_soon(board, below, IS_HERE);
+    if (rank == 0) post(board, 0, ROLL_RESULT, are_all_here ? ALL : SOME);
+    else if (are_all_here) post(board, rank, IS_HERE, true);
+    return are_all_here && await(board, 0, ROLL_RESULT) == ALL;
+}
+
+/* It counts its own pauses, so a job that was suspended does not give up. */
+static void *end_job_unless_met(void *unused) {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, NULL);
+    for (int tenths = 0; tenths < 10 * MEETING_SECONDS; tenths++) {
+        if (has_met) return unused;
+        usleep(100000);
+    }
+    fprintf(stderr, "sheaf: ending the job, since only some of its ranks have Sheaf with "
+                    "SHEAF_EVERY_RANK=1. Have the launcher set it for all, or for none\n");
+    _exit(1);
+}
+
+/* Unlike a collective call on MPI_COMM_WORLD, this cannot be taken for one of the program's by a rank
+ * that lacks the setting. But it waits for that rank, and only the end of the process stops it. */
+static void meet_without_board(void) {
+    enum { TAG = 27182 };
+    pthread_t timer;
+    if (pthread_create(&timer, NULL, end_job_unless_met, NULL) == 0) pthread_detach(timer);
+    MPI_Group ranks;
+    MPI_Comm comm;
+    PMPI_Comm_group(MPI_COMM_WORLD, &ranks);
+    PMPI_Comm_create_group(MPI_COMM_WORLD, ranks, TAG, &comm);
+    meet_whole_job(comm);
+    PMPI_Comm_free(&comm);
+    PMPI_Group_free(&ranks);
+}
+
+/* A launcher may give a variable to the ranks of the first node only. So the setting alone is no
+ * reason for a collective call. */
 void enter_job(void) {
+    if (is_whole_job(MPI_COMM_SELF)) return meet_whole_job(MPI_COMM_WORLD);
     bool is_everywhere = strcmp(getenv("SHEAF_EVERY_RANK") ?: "", "1") == 0;
-    if (is_everywhere || is_whole_job(MPI_COMM_SELF)) meet_whole_job(MPI_COMM_WORLD);
-    else if (!HAS_PRIVATE_BOARD) is_board_usable = at_board(claim_place);
+    if (is_everywhere || !HAS_PRIVATE_BOARD) is_board_usable = at_board(claim_place);
+    if (!is_everywhere) return;
+    if (!is_board_usable) return meet_without_board();
+    if (at_board(call_roll)) return meet_whole_job(MPI_COMM_WORLD);
+    int rank;
+    PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    if (rank == 0) fprintf(stderr, "sheaf: ignoring SHEAF_EVERY_RANK, since not every rank has it\n");
 }
 
 bool has_met_whole_job(void) {

@@ -3,13 +3,15 @@
 //! The state machine decides every step. The loop here only does the I/O, and decides for how
 //! long to retry.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_catalog::CatalogError;
 use sheaf_core::durable::{Action, Event, MakeDurable, Origin, SavedCell, UnconfirmedParts};
-use sheaf_core::image::{LostParts, Manifest, Part, Root};
+use sheaf_core::image::{LostParts, Manifest, Part, Root, Segment};
 use sheaf_core::message::aggregator::Done;
+use sheaf_core::message::server::ServerError;
 use sheaf_core::plan::Domains;
 use sheaf_core::{ObjectId, SheafError, Status, timeouts};
 use sheaf_net::{InjectedBug, Step};
@@ -20,7 +22,8 @@ use crate::context::Context;
 use crate::events;
 use crate::task::PlannedTask;
 
-/// However long they take, this many rounds are tried on the servers, if each rebuilds something.
+/// However long they take, this many rounds are tried on the servers, if each rebuilds something
+/// and enough servers are left.
 const LEAST_ROUNDS: u32 = 5;
 
 /// The manifest of a committed checkpoint, stored anew by a repair.
@@ -75,6 +78,8 @@ impl Attempt<'_> {
         let mut retries = self.retry.start(LEAST_ROUNDS);
         let avoided_before = self.avoided.clone();
         let began = self.context.host.now();
+        let mut found_intact = BTreeSet::new();
+        let mut short_since = None;
         loop {
             // This grows with each round, so a server that is only slow is in time in the end.
             let spent = self.report.phases.transfer + (self.context.host.now() - began);
@@ -84,9 +89,15 @@ impl Attempt<'_> {
                 Action::Seal { parts, may_hedge } => {
                     Ok(self.seal(machine, parts, may_hedge, spent).await)
                 }
-                Action::Confirm(parts) => Ok(self.confirm(parts, spent).await),
+                Action::Confirm(parts) => {
+                    Ok(self.confirm(machine, parts, &mut found_intact, spent).await)
+                }
                 Action::CheckQuorum => self.check_quorum().await.map(|()| Event::HasQuorum),
                 Action::Rebuild { lost, reason } => {
+                    if self.is_short_in_every_round(&mut short_since) {
+                        self.retry.refuse(None);
+                        return Err(reason.clone());
+                    }
                     events::rebuilding(self.id, lost.len(), reason);
                     self.rebuild(machine.rebuild_tasks(lost)).await.map(Event::Rebuilt)
                 }
@@ -110,12 +121,25 @@ impl Attempt<'_> {
         }
     }
 
+    /// Says whether a call has lost parts for lack of servers in each round for too long. `since` is when
+    /// the first of those rounds did. Each rebuild is progress, so the attempt's clock cannot tell.
+    fn is_short_in_every_round(&self, since: &mut Option<Duration>) -> bool {
+        let is_call = self.yielding.is_none();
+        if !is_call || !self.context.servers.are_short(self.policy.parity) {
+            *since = None;
+            return false;
+        }
+        self.retry.has_lacked_servers(*since.get_or_insert(self.context.host.now()))
+    }
+
     async fn store(&mut self, manifests: &[Manifest]) -> Result<Vec<Root>, SheafError> {
         let (first, mut roots) = (self.new_object(), Vec::new());
         for (serial, manifest) in (0..).zip(manifests) {
             let object = ObjectId { serial, ..first };
-            let writer = Writer::new(&self.context.servers, object, self.avoided.clone());
-            roots.push(writer.with_parity(self.policy.parity).root(manifest).await?);
+            let writer = Writer::new(&self.context.servers, object, self.avoided.clone())
+                .with_parity(self.policy.parity)
+                .with_domains(self.policy.roster.shared_domains());
+            roots.push(writer.root(manifest).await?);
         }
         Ok(roots)
     }
@@ -142,15 +166,60 @@ impl Attempt<'_> {
         }
     }
 
-    async fn confirm(&self, parts: Vec<&Part>, spent: Duration) -> Event {
+    /// Inherited parts are also read, unless an earlier round has put them in `found_intact`.
+    async fn confirm(
+        &self,
+        machine: &MakeDurable,
+        parts: Vec<&Part>,
+        found_intact: &mut BTreeSet<Part>,
+        spent: Duration,
+    ) -> Event {
         let Context { host, servers, .. } = self.context;
         let mut lacking = UnconfirmedParts::new();
         if !host.has_bug(InjectedBug::CommitBeforeSync) {
             host.step(Step::Sealed).await;
-            let unconfirmed = servers.confirm_after(parts.into_iter().copied(), spent).await;
+            let confirm = || servers.confirm_after(parts.iter().map(|part| **part), spent);
+            let mut unconfirmed = confirm().await;
+            if unconfirmed.is_empty() {
+                unconfirmed = self.crowded(machine, &parts).await;
+            }
+            let is_inherited = |part: &Part| self.inherits_from.contains(&part.object.attempt);
+            let mut unread = Vec::from_iter(parts.iter().map(|part| **part).filter(is_inherited));
+            unread.retain(|part| !found_intact.contains(part));
+            // Reading may take minutes, for which a save that lacks servers must not wait.
+            if unconfirmed.is_empty() && !unread.is_empty() {
+                unconfirmed = servers.scrub(unread.iter().copied()).await;
+                unread.retain(|part| !unconfirmed.contains_key(&(part.server, part.object)));
+                found_intact.extend(unread);
+                // A server may have lost its disk while the others were reading.
+                if unconfirmed.is_empty() {
+                    unconfirmed = confirm().await;
+                }
+            }
             lacking = self.unless_ignored(unconfirmed);
         }
         Event::Confirmed { lacking, down: servers.down() }
+    }
+
+    /// Those of the sorted `parts` that share a failure domain with others of their groups.
+    async fn crowded(&self, machine: &MakeDurable, parts: &[&Part]) -> UnconfirmedParts {
+        let roster = self.policy.roster.shared_domains();
+        if roster.0.is_empty() {
+            return UnconfirmedParts::new();
+        }
+        let is_wanted = |segment: &Arc<Segment>| {
+            let attempt = segment.id.attempt;
+            let is_old = self.inherits_from.contains(&attempt) || machine.is_repair();
+            // A repair may have given up on the segment, whose parts then need no confirming.
+            is_old && segment.parts.iter().all(|part| parts.binary_search(&part).is_ok())
+        };
+        let segments: BTreeMap<_, _> =
+            machine.manifests().iter().flat_map(Manifest::segments).collect();
+        let wanted = segments.values().filter(|segment| is_wanted(segment));
+        let wanted = Vec::from_iter(wanted.map(Arc::as_ref));
+        let why = ServerError::Failed("it shares a failure domain with others of its group".into());
+        let crowded = self.context.crowded_parts(&roster, &wanted).await;
+        crowded.into_iter().map(|part| (part, Some(why.clone()))).collect()
     }
 
     async fn check_quorum(&self) -> Result<(), SheafError> {

@@ -14,6 +14,7 @@ mod client;
 mod commit;
 mod context;
 mod coordinator;
+mod crowding;
 mod dispatch;
 mod durable;
 mod events;
@@ -39,8 +40,8 @@ mod testing;
 mod tree;
 
 pub use client::{
-    Draft, DraftAccess, DraftChange, DraftTicket, OpenCheckpoint, RecoveryReport, StoreClient,
-    VerifyReport,
+    Departure, Draft, DraftAccess, DraftChange, DraftTicket, OpenCheckpoint, RecoveryReport,
+    StoreClient, VerifyReport,
 };
 pub use context::Context;
 pub use coordinator::Coordinator;

@@ -87,13 +87,20 @@ impl<'a> RetryPolicy<'a> {
         self.hopeless_task.lock().take()
     }
 
+    /// See [`RetryLimit::has_lacked_servers`].
+    pub fn has_lacked_servers(&self, since: Duration) -> bool {
+        self.limit.lock().has_lacked_servers(since, self.context.host.now())
+    }
+
     /// See [`RetryLimit::start_again`].
     pub fn start_again(&self) -> bool {
         self.limit.lock().start_again()
     }
 
     fn failure(&self) -> Failure {
-        Failure { at: self.context.host.now(), hung_for: self.context.servers.hung_for() }
+        let Context { host, servers, .. } = self.context;
+        let has_absent_server = !servers.down().is_empty();
+        Failure { at: host.now(), hung_for: servers.hung_for(), has_absent_server }
     }
 
     /// Watches the servers while the attempt is stuck, and ends only if it is hopeless. Without this,

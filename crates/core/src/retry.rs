@@ -11,6 +11,8 @@
 //!   a cut of that length.
 //! - Nothing is refused if the catalog or one of the job's nodes was also unreachable recently. Some
 //!   node is then probably cut off. It will come back, or its neighbours will report it as lost.
+//! - Lack of space is refused sooner, but only for the time that space was lacking, and only if no
+//!   server was out of reach. That one may have room.
 //! - A pause of the coordinator itself does not use the time up.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +26,7 @@ use crate::{Cluster, SheafError, Status, timeouts};
 /// For how long one attempt retries.
 #[derive(Debug, Clone)]
 pub struct RetryLimit {
+    silence: Duration,
     when_unavailable: Duration,
     when_full: Duration,
     longest_failing_try: Duration,
@@ -34,6 +37,7 @@ pub struct RetryLimit {
     /// When the last overdue answer came, or was no longer waited for.
     overdue_until: Duration,
     streak: Streak,
+    shortage: Option<Shortage>,
     progress_at: Duration,
     /// The tasks that are done since the attempt last started again, and the most that ever were.
     tasks_done: u64,
@@ -54,6 +58,15 @@ struct Streak {
     has_had_last_chance: bool,
 }
 
+/// The latest failures for lack of space, between which nothing else kept failing.
+#[derive(Debug, Clone)]
+struct Shortage {
+    /// From the first to the last.
+    span: Range<Duration>,
+    /// Whether a server was down at any of them.
+    has_absent_server: bool,
+}
+
 /// One try that has failed.
 #[derive(Debug, Clone, Copy)]
 pub struct Failure {
@@ -62,12 +75,15 @@ pub struct Failure {
     /// For how long many disks had been hung by then. Those are waited for in silence, and that
     /// wait must count as failing, or the two waits would add up to more than promise 7 allows.
     pub hung_for: Duration,
+    /// Whether any server was down.
+    pub has_absent_server: bool,
 }
 
 impl RetryLimit {
     /// The limit for an attempt that begins `now`, in a run whose ranks may be silent for `silence`.
     pub fn new(cluster: &Cluster, silence: Duration, now: Duration) -> Self {
         Self {
+            silence,
             when_unavailable: timeouts::refuse_after(cluster, silence, Status::Unavailable),
             when_full: timeouts::refuse_after(cluster, silence, Status::NoSpace),
             longest_failing_try: timeouts::longest_failing_try(cluster),
@@ -76,6 +92,7 @@ impl RetryLimit {
             overdue_since: Duration::ZERO,
             overdue_until: Duration::ZERO,
             streak: Streak::default(),
+            shortage: None,
             progress_at: now,
             tasks_done: 0,
             most_tasks_done: 0,
@@ -134,6 +151,11 @@ impl RetryLimit {
             && self.is_reached(failing_for, Status::Unavailable, now)
     }
 
+    /// Whether to refuse a step that has found too few servers each time it has looked, `since` then.
+    pub fn has_lacked_servers(&self, since: Duration, now: Duration) -> bool {
+        self.is_reached(now - since, Status::Unavailable, now)
+    }
+
     /// Says whether the attempt may do its work again, on a record that has been repaired. The
     /// clock runs on. So an attempt that was refused gets one more try, and only once.
     pub fn start_again(&mut self) -> bool {
@@ -173,10 +195,46 @@ impl RetryLimit {
         self.streak.length = self.streak.length.max(failure.hung_for);
     }
 
+    /// An `outage` after another failure `now`. After a gap that is longer than a try, that is a new one.
+    fn extend(&self, outage: Option<Range<Duration>>, now: Duration) -> Range<Duration> {
+        let ongoing = outage.filter(|it| now - it.end <= self.longest_failing_try);
+        ongoing.map_or(now, |it| it.start)..now
+    }
+
+    /// Whether one more failing try could make a refusal late, because the first was slow to come.
+    fn has_no_time_for_a_try(&self, now: Duration) -> bool {
+        now - self.progress_at > self.when_unavailable + self.longest_failing_try
+    }
+
+    /// Notes whether a `failure`, which has this `status`, was for lack of space.
+    fn note_space(&mut self, status: Status, failure: Failure) {
+        if status != Status::NoSpace {
+            // A dead aggregator may keep failing between the failures of those that find no room.
+            self.shortage.take_if(|it| failure.at - it.span.end > self.longest_failure_gap);
+            return;
+        }
+        let first = Shortage { span: failure.at..failure.at, has_absent_server: false };
+        let shortage = self.shortage.get_or_insert(first);
+        shortage.span.end = failure.at;
+        shortage.has_absent_server |= failure.has_absent_server;
+    }
+
+    /// How long everything may fail before a failure with `status` is the last.
+    fn time_allowed(&self, status: Status) -> Duration {
+        let Some(shortage) = self.shortage.as_ref().filter(|_| status == Status::NoSpace) else {
+            return self.timeout(status);
+        };
+        if shortage.span.end - shortage.span.start <= self.when_full {
+            // A cut may have used the time up, and the first try after it has yet to make room.
+            return self.when_unavailable + self.when_full;
+        }
+        if shortage.has_absent_server { self.when_unavailable } else { self.when_full }
+    }
+
     /// Whether to refuse with `status`, when everything has been `failing_for` so long.
     fn is_reached(&self, failing_for: Duration, status: Status, now: Duration) -> bool {
         let in_touch_for = now.saturating_sub(self.overdue_until);
-        let timeout = self.timeout(status);
+        let timeout = self.time_allowed(status);
         // Failures from before an outage of the catalog still count, once it has been back a while.
         let counted = match in_touch_for > timeout / 2 {
             true => failing_for.saturating_sub(self.streak.overdue_for),
@@ -214,6 +272,7 @@ impl Tries {
         if !may_pass(error) {
             return false;
         }
+        limit.note_space(error.status, failure);
         let began = std::mem::replace(&mut self.try_began, failure.at);
         let mut failing_for = limit.streak.length;
         if limit.progress_at <= began {
@@ -267,6 +326,9 @@ pub fn may_pass(error: &SheafError) -> bool {
 /// while only a dead aggregator fails, or it may be about to fail too. So once the time is up, each
 /// aggregator that has a task is waited for until it has failed once more.
 ///
+/// That may take a whole try. So an attempt that has no time for one does not wait for an aggregator
+/// which the servers have already kept failing for longer than a cut can last.
+///
 /// One task may also be hopeless while thousands of others succeed for minutes. The attempt is
 /// refused if that task keeps failing, also on aggregators that have just shown that they work.
 ///
@@ -278,6 +340,8 @@ pub struct TaskTries {
     failed_past_limit: BTreeSet<usize>,
     /// For each aggregator whose last task succeeded, when that was.
     succeeded_at: BTreeMap<usize, Duration>,
+    /// For each aggregator that the servers have failed since then, from when to when they have.
+    without_servers: BTreeMap<usize, Range<Duration>>,
     failing: BTreeMap<usize, FailingTask>,
     /// From when to when the servers have kept failing tasks, without all of those being done.
     outage: Option<Range<Duration>>,
@@ -309,11 +373,14 @@ impl TaskTries {
         limit.note(failure);
         let succeeded_at = self.succeeded_at.remove(&grant.aggregator);
         let status = error.clone().into_sheaf_error().status;
+        limit.note_space(status, failure);
         // Any other error is the fault of an aggregator or a node, and not of the task.
         let lacks_servers = matches!(error, AggregatorError::Failed(_));
         if lacks_servers {
             limit.streak.lacks_servers = true;
-            self.extend_outage(failure.at, limit);
+            self.outage = Some(limit.extend(self.outage.take(), failure.at));
+            let own = self.without_servers.remove(&grant.aggregator);
+            self.without_servers.insert(grant.aggregator, limit.extend(own, failure.at));
             let task = self.note_failure_of(grant.task, failure.at, limit);
             task.witnesses += usize::from(succeeded_at.is_some_and(|at| at > task.since));
             let failing_for = failure.hung_for.max(failure.at - task.since);
@@ -338,16 +405,15 @@ impl TaskTries {
         // A task that is slow to fail is raced by one aggregator after another, so there is always
         // a newer try. Those are not waited for once the servers have failed several aggregators.
         let are_servers_at_fault = lacks_servers && self.failed_past_limit.len() > LEAST_WITNESSES;
+        let is_short_of_time = lacks_servers && limit.has_no_time_for_a_try(failure.at);
         running.any(|other| {
+            let outage = self.without_servers.get(&other.aggregator);
+            let is_spent =
+                is_short_of_time && outage.is_some_and(|it| it.end - it.start > limit.silence);
             let is_new_race = other.task == grant.task && other.since > grant.since;
             let is_doomed = is_new_race && are_servers_at_fault;
-            !is_doomed && !self.failed_past_limit.contains(&other.aggregator)
+            !is_doomed && !is_spent && !self.failed_past_limit.contains(&other.aggregator)
         })
-    }
-
-    fn extend_outage(&mut self, now: Duration, limit: &RetryLimit) {
-        let ongoing = self.outage.take().filter(|it| now - it.end <= limit.longest_failing_try);
-        self.outage = Some(ongoing.map_or(now, |it| it.start)..now);
     }
 
     /// Notes that `task` is not going to be tried again, because the caller can do without it.
@@ -379,6 +445,7 @@ impl TaskTries {
     /// Notes that `grant` has done its task.
     pub fn succeeded(&mut self, grant: Grant, limit: &mut RetryLimit, now: Duration) {
         self.failed_past_limit.remove(&grant.aggregator);
+        self.without_servers.remove(&grant.aggregator);
         self.succeeded_at.insert(grant.aggregator, now);
         self.failing.remove(&grant.task);
         if self.failing.is_empty() {
@@ -411,7 +478,7 @@ mod tests {
     }
 
     fn failure(seconds: u64) -> Failure {
-        Failure { at: at(seconds), hung_for: Duration::ZERO }
+        Failure { at: at(seconds), hung_for: Duration::ZERO, has_absent_server: false }
     }
 
     /// When a step is given up that fails with `status` at each of these `times`.
@@ -451,6 +518,28 @@ mod tests {
     fn a_step_is_retried_for_longer_than_a_rank_may_be_silent() {
         assert_eq!(given_up_at(1, Status::Unavailable, 100..200), Some(126));
         assert_eq!(given_up_at(1, Status::NoSpace, 100..200), Some(114));
+    }
+
+    #[test]
+    fn a_cut_does_not_count_as_lack_of_space() {
+        let mut limit = limit();
+        assert_eq!(tasks_given_up_at(&mut limit, &[], 100..120), None);
+        let full = Status::NoSpace.because("").into();
+        let mut tries = TaskTries::default();
+        let mut goes_on =
+            |time| tries.failed(grant(0, 0), &full, [].into_iter(), failure(time), &mut limit);
+        assert_eq!((120..).find(|time| !goes_on(*time)), Some(133));
+    }
+
+    #[test]
+    fn lack_of_space_outlasts_a_cut_from_a_server_that_may_have_room() {
+        let mut limit = limit();
+        let mut tries = Tries::at_least(1, at(0));
+        let mut goes_on = |time| {
+            let failure = Failure { has_absent_server: true, ..failure(time) };
+            tries.failed(&Status::NoSpace.because(""), failure, &mut limit)
+        };
+        assert_eq!((100..).find(|time| !goes_on(*time)), Some(126));
     }
 
     #[test]
@@ -500,6 +589,25 @@ mod tests {
         let mut limit = limit();
         assert_eq!(tasks_given_up_at(&mut limit, &[1], 100..900), None);
         assert_eq!(tasks_given_up_at(&mut limit, &[], 900..), Some(900));
+    }
+
+    /// Aggregators 0 and 1 take 11 s for each try, and first fail at `first` and 3 s later.
+    fn slow_tasks_given_up_at(first: u64) -> Option<u64> {
+        let mut limit = limit();
+        let mut tries = TaskTries::default();
+        let failures = (first..).step_by(11).flat_map(|time| [(time, 0), (time + 3, 1)]);
+        let mut goes_on = |(time, aggregator): (u64, usize)| {
+            let failed = grant(aggregator, aggregator);
+            let other = [grant(1 - aggregator, 1 - aggregator)].into_iter();
+            tries.failed(failed, &no_servers(), other, failure(time), &mut limit)
+        };
+        failures.into_iter().find(|next| !goes_on(*next)).map(|(time, _)| time)
+    }
+
+    #[test]
+    fn an_aggregator_that_keeps_failing_gets_a_last_try_only_if_there_is_time() {
+        assert_eq!(slow_tasks_given_up_at(1), Some(34));
+        assert_eq!(slow_tasks_given_up_at(20), Some(45));
     }
 
     #[test]
@@ -619,7 +727,7 @@ mod tests {
 
     #[test]
     fn the_wait_for_many_hung_disks_counts_as_failing() {
-        let failure = Failure { at: at(41), hung_for: at(40) };
+        let failure = Failure { hung_for: at(40), ..failure(41) };
         let mut tries = TaskTries::default();
         assert!(!tries.failed(grant(0, 0), &no_servers(), [].into_iter(), failure, &mut limit()));
     }

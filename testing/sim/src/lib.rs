@@ -87,6 +87,10 @@ pub enum Scenario {
     Unverified,
     /// More servers than parity covers die, hang or rot. Every call must still end.
     TooFew,
+    /// As `TooFew`, where a read's first try is slow to fail.
+    SlowFirstTry,
+    /// As `TooFew`, where one server is dead and another crawls.
+    DeadAndCrawling,
     /// Every disk crawls, and perhaps one aggregator or server is lost. No call may be refused.
     Crawling,
     /// Jobs and drafts under faults, on a cluster with groups of 16+2.
@@ -113,6 +117,14 @@ pub enum Scenario {
     FlatCloses,
     /// A restart is paused as it puts a flat file back, and another job saves meanwhile.
     LateRestart,
+    /// A person edits, moves, links and replaces a flat file, at any step of the jobs.
+    FlatUser,
+    /// A purge takes the links that a close has made to its draft's files.
+    PurgedClose,
+    /// A purge takes all the files of a draft's base, which was committed as the draft began.
+    PurgedBase,
+    /// The close of a flat file writes twice, and the first write lands after the commit.
+    RetriedClose,
 }
 
 /// What users may rely on. The numbers are those in `docs/guarantees.md`.
@@ -136,7 +148,7 @@ pub enum Promise {
     StandsAlone,
     /// 10. Damage costs only the checkpoints that hold it, and makes Sheaf delete nothing.
     DamageStays,
-    /// 11. Looking changes nothing.
+    /// 11. Looking changes nothing, and no file of a person's is destroyed.
     LookingOnly,
     /// 12. A close that succeeds has committed all of its writes, and none of a dead job's.
     CloseCommits,
@@ -205,12 +217,16 @@ pub fn simulate(
         }
         Scenario::StalledJobs => scripted::stalled_jobs::shrink(&mut cluster),
         Scenario::PausedRank if rng.one_in(3) => cluster.aggregators.clear(),
-        Scenario::Segments | Scenario::Rivals | Scenario::SegmentsCloses => {
-            cluster = folder::draw_cluster(&rng, Format::Segments)
-        }
-        Scenario::Flat | Scenario::FlatCloses | Scenario::LateRestart => {
-            cluster = folder::draw_cluster(&rng, Format::Flat)
-        }
+        Scenario::Segments
+        | Scenario::Rivals
+        | Scenario::SegmentsCloses
+        | Scenario::PurgedClose
+        | Scenario::PurgedBase => cluster = folder::draw_cluster(&rng, Format::Segments),
+        Scenario::Flat
+        | Scenario::FlatCloses
+        | Scenario::FlatUser
+        | Scenario::LateRestart
+        | Scenario::RetriedClose => cluster = folder::draw_cluster(&rng, Format::Flat),
         Scenario::Wide => world::widen(&mut cluster, &rng),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&rng),
         Scenario::OldDisk => cluster = scripted::recovery::small_cluster(&rng, &cluster),
@@ -218,6 +234,9 @@ pub fn simulate(
         Scenario::LostChanges => cluster = scripted::lost_changes::cluster(&rng, &cluster),
         Scenario::Unverified => cluster = scripted::unverified::cluster(&cluster),
         Scenario::TooFew if rng.one_in(2) => cluster = scripted::too_few::cluster(&rng),
+        Scenario::SlowFirstTry | Scenario::DeadAndCrawling => {
+            cluster = world::plain_cluster(3, 2, 1, 64)
+        }
         Scenario::Crawling => cluster = scripted::crawling::cluster(&rng),
         Scenario::SilentNode => cluster = scripted::silent_node::cluster(&rng),
         _ => {}

@@ -3,7 +3,7 @@
 mod common;
 
 use sheaf_net::{InjectedBug, Step};
-use sheaf_sim::Scenario::{self, Flat, LateRestart, Rivals, Segments};
+use sheaf_sim::Scenario::{self, Flat, FlatUser, LateRestart, Rivals, Segments};
 use sheaf_sim::{Promise, simulate};
 
 const SEEDS: u64 = 4000;
@@ -39,7 +39,18 @@ fn every_promise_holds_for_segments() {
 
 #[test]
 fn every_promise_holds_for_flat_files() {
-    holds(Flat, &format!("{WORTH_REACHING}, late writes to a published file"), &[]);
+    holds(Flat, &format!("{WORTH_REACHING}, writes after their commit"), &[]);
+}
+
+#[test]
+fn no_file_that_a_person_puts_in_a_flat_files_place_is_destroyed() {
+    let deeds = ["replaced", "edited", "touched", "moved away", "linked", "put back", "deleted"];
+    let deeds = deeds.map(|deed| format!("files {deed} by a person")).join(", ");
+    common::holds(
+        FlatUser,
+        SEEDS / 4,
+        &format!("{deeds}, expired images put back, status Conflict"),
+    );
 }
 
 #[test]
@@ -72,6 +83,21 @@ fn a_restart_that_is_late_never_replaces_a_flat_file_by_an_older_one() {
         let violation = simulate(LateRestart, seed, Some(InjectedBug::NoTurn), None).violation;
         assert_eq!(violation.map(|it| it.promise), Some(Promise::NoMixing), "seed {seed}");
     }
+}
+
+#[test]
+fn a_close_links_again_from_its_draft_what_a_purge_has_taken() {
+    common::holds(Scenario::PurgedClose, 20, "purged links, close Ok(())");
+}
+
+#[test]
+fn a_close_commits_over_a_base_that_has_lost_all_its_files() {
+    common::holds(Scenario::PurgedBase, 20, "close Ok(())");
+}
+
+#[test]
+fn a_late_write_of_a_close_does_not_make_a_flat_file_a_strangers() {
+    common::holds(Scenario::RetriedClose, 50, "changes made after they failed, status Ok");
 }
 
 #[test]

@@ -15,15 +15,11 @@ pub struct ViewAccess {
     /// Where the bytes are in memory. The displacements of this layout are addresses.
     pub(super) memory: Layout,
     pub(super) ascends: bool,
+    pub(super) is_converted: bool,
     pub length: u64,
 }
 
 impl ViewAccess {
-    /// Whether its bytes lie in a row in the file.
-    pub fn is_one_run(&self) -> bool {
-        self.length == 0 || self.file.run_at(self.start).1 >= self.length
-    }
-
     fn walk_memory(&self, position: u64, length: usize, mut copy: impl FnMut(u64, Range<usize>)) {
         let mut done = 0;
         self.memory.walk(position, position + length as u64, &mut |runs| {
@@ -57,6 +53,10 @@ impl AccessRuns for ViewAccess {
 impl Access for ViewAccess {
     fn ascends(&self) -> bool {
         self.ascends
+    }
+
+    fn is_converted(&self) -> bool {
+        self.is_converted
     }
 
     fn offset_at(&self, position: u64) -> u64 {

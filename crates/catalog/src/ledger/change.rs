@@ -8,8 +8,8 @@ use sheaf_core::quorum::Copies;
 use sheaf_core::{SheafError, timeouts};
 use sheaf_net::Backoff;
 
-use super::Ledger;
 use super::transaction::Transaction;
+use super::{Ledger, damage};
 use crate::keys::Key;
 use crate::{CatalogError, Selector};
 
@@ -24,7 +24,9 @@ impl Ledger {
     /// Reads the head and the selected records, even from a catalog that is outdated.
     pub(super) async fn read(&self, selectors: &[Selector]) -> Result<Transaction, CatalogError> {
         let selectors = [&[Key::head().into()], selectors].concat();
-        let (items, incarnation) = self.catalog.read_with_incarnation(&selectors).await?;
+        let (items, incarnation) =
+            self.catalog.read_from_sound_member(&selectors, damage::is_sound).await?;
+        damage::check_answer(&selectors, &items)?;
         Ok(Transaction::new(items, incarnation))
     }
 
@@ -96,6 +98,7 @@ impl Ledger {
                 {
                     head.copied = head.copied.max(durable.index);
                 }
+                head.tally = transaction.tally_after(&head, keys);
                 self.append(&mut transaction, &mut head, entry);
                 guarded.push(Key::head().into());
             }
@@ -125,7 +128,7 @@ impl Ledger {
     }
 
     /// As [`Self::change`], for a rule that decides no outcome. It waits for the catalog for as long
-    /// as that takes, but gives up on a quorum of servers, unless the rule needs a commit to be durable.
+    /// as that takes, but gives up on a quorum of servers, unless the rule may have committed.
     pub(super) async fn change_or_refuse<T>(
         &self,
         keys: &[Selector],
@@ -138,7 +141,7 @@ impl Ledger {
             let mut may_have_committed = false;
             let noting = |transaction: &mut Transaction| {
                 let result = rule(transaction);
-                may_have_committed = transaction.needs == Some(Copies::Durable);
+                may_have_committed = transaction.may_have_committed;
                 result
             };
             let answer = self.try_change(keys, noting).await;

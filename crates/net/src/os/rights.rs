@@ -10,6 +10,7 @@ use rustix::fs::{Mode, OFlags, StatxFlags, XattrFlags, fgetxattr, fremovexattr, 
 use rustix::io::Errno;
 
 use super::beneath::Dir;
+use super::file_io::create_shared_in;
 
 const ACCESS_LIST: &CStr = c"system.posix_acl_access";
 /// The most that Linux allows for the value of an extended attribute.
@@ -86,8 +87,13 @@ pub fn create_if_private(root: &Dir, path: &str, model: &str) -> io::Result<bool
         _ => return Ok(false),
     };
     // Whoever opened it before a change of mode could read all that is written later.
-    let file = root.create(path, OFlags::empty(), Mode::from_raw_mode(READ_AND_WRITE))?;
+    create_shared_in(root, path, Mode::from_raw_mode(READ_AND_WRITE))?;
     if let Some(model) = model {
+        let (file, found) = root.open_file(path, OFlags::WRONLY)?;
+        // Whoever may write the folder could have put another file in its place.
+        if found.len() > 0 || found.nlink() > 1 {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "it has been replaced"));
+        }
         // Its writers have yet to open it.
         set_mode(&file, pass_on_group(&model, &file)? | READ_AND_WRITE)?;
         pass_on_owner(&model, &file)?;

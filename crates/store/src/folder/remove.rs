@@ -6,43 +6,62 @@
 
 use std::future::ready;
 
-use sheaf_core::folder::{DESCRIPTION, Description, Format, Found, flat_image, object_path};
-use sheaf_core::records::KeptCheckpoint;
+use sheaf_core::folder::{DESCRIPTION, Description, Format, Found};
+use sheaf_core::records::{File, KeptCheckpoint, changed_during_removal};
 use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status};
 use sheaf_net::Step;
 
 use super::Folder;
 use super::change::{Change, prepared_tickets};
+use super::flat::Commit;
 use super::objects::for_all;
 
 impl Folder {
-    /// Removes all of `file`, or only the checkpoints `after` one that is whole. This may be repeated.
+    /// Removes all of `file`, or only the checkpoints `after` one that is whole. This may be repeated,
+    /// since it removes nothing that was saved after the command had `seen` the file.
     pub async fn remove(
         &self,
         file: &FileName,
         after: Option<Checkpoint>,
+        seen: &File,
     ) -> Result<(), SheafError> {
-        let remove = async |change: Change| match after {
-            Some(number) => change.go_back_to(number).await,
-            None => change.remove_all().await,
+        let remove = async |change: Change| {
+            // This is asked again in the turn. A command with nothing to do must not wait for that.
+            if !change.is_removal_due(after, seen).await? {
+                return Ok(());
+            }
+            let Some(number) = after else { return change.remove_all(seen).await };
+            change.go_back_to(number, seen).await.map_err(|error| match error.status {
+                // It was there when the command began, and an earlier try may have gone back to it.
+                Status::Expired | Status::NotCommitted => changed_during_removal(file),
+                _ => error,
+            })
         };
         self.change_alone(file, remove).await
     }
 
-    /// Makes the `newest` checkpoint of a flat `file` its ordinary file, if something has come between
-    /// the two: a power cut, a `sheaf rm` that died, or the deletion of `.sheaf`.
-    /// That is done in the background.
+    /// As [`Self::catch_up`], in the background.
     pub fn catch_up_soon(&self, file: &FileName, newest: &KeptCheckpoint) {
         let (folder, file, newest) = (self.clone(), file.clone(), newest.clone());
         self.in_background(async move {
-            if let Err(why) = folder.catch_up(&file, &newest).await {
-                tracing::info!("{file} is left as it is until its next save: {why}");
-            }
+            folder.catch_up(&file, &newest).await;
             Ok(())
         });
     }
 
-    async fn catch_up(&self, file: &FileName, newest: &KeptCheckpoint) -> Result<(), SheafError> {
+    /// Makes the `newest` checkpoint of a flat `file` its ordinary file, if something has come between
+    /// the two: a power cut, a `sheaf rm` that died, or the deletion of `.sheaf`.
+    pub async fn catch_up(&self, file: &FileName, newest: &KeptCheckpoint) {
+        if let Err(why) = self.try_catch_up(file, newest).await {
+            tracing::info!("{file} is left as it is until its next save: {why}");
+        }
+    }
+
+    async fn try_catch_up(
+        &self,
+        file: &FileName,
+        newest: &KeptCheckpoint,
+    ) -> Result<(), SheafError> {
         let found = self.checkpoints(file)?.newest().await?.and_then(|it| it.description.ok());
         let is_due = |it: &Description| {
             it.policy.format == Format::Flat && it.checkpoint.attempt == newest.attempt
@@ -85,9 +104,41 @@ impl Folder {
 }
 
 impl Change {
-    async fn remove_all(&self) -> Result<(), SheafError> {
+    /// See [`File::is_removal_due`].
+    async fn is_removal_due(
+        &self,
+        after: Option<Checkpoint>,
+        seen: &File,
+    ) -> Result<bool, SheafError> {
+        let now = self.checkpoints.record().await?;
+        let is_due = now.is_removal_due(&self.checkpoints.file, after, seen)?;
+        if !is_due {
+            // Whoever has removed what was seen may not have synced that yet.
+            self.folder.sync_unless_removed(&self.checkpoints.dir).await?;
+        }
+        Ok(is_due)
+    }
+
+    /// Fails if a job's save has the turn.
+    async fn check_no_save_has_turn(&self) -> Result<(), SheafError> {
+        let Some(holder) = self.folder.holder_in(self.work()).await? else { return Ok(()) };
+        match self.folder.announced_file(holder).await? {
+            Some(file) => Err(changed_during_removal(&file)),
+            None => Ok(()),
+        }
+    }
+
+    async fn remove_all(&self, seen: &File) -> Result<(), SheafError> {
         self.check_removable(None).await?;
-        self.take_turn(|| ready(Ok(()))).await?;
+        // A command that has found no file only clears up, and must not abort the file's first save.
+        let may_overtake = async || match *seen == File::default() {
+            true => self.check_no_save_has_turn().await,
+            false => Ok(()),
+        };
+        self.take_turn(&may_overtake).await?;
+        if !self.is_removal_due(None, seen).await? {
+            return Ok(());
+        }
         if self.checkpoints.is_flat().await? && self.owns_target().await? {
             self.check_may_remove(self.target()).await?;
             self.check_may_remove(&self.arrays_path()).await?;
@@ -101,7 +152,7 @@ impl Change {
         Ok(())
     }
 
-    async fn go_back_to(&self, number: Checkpoint) -> Result<(), SheafError> {
+    async fn go_back_to(&self, number: Checkpoint, seen: &File) -> Result<(), SheafError> {
         let kept = self.checkpoints.open(Some(number)).await?;
         self.checkpoints.check_files(&kept).await?;
         let description = self.description_of(number, kept.attempt).await?;
@@ -114,10 +165,15 @@ impl Change {
             self.stage_checkpoint(&kept).await?;
         }
         self.take_turn(|| ready(Ok(()))).await?;
-        // It may have expired while this waited, and then nothing would be left.
+        if !self.is_removal_due(Some(number), seen).await? {
+            return Ok(());
+        }
+        // It may have been damaged while this waited, and then nothing whole might be left.
         self.description_of(number, kept.attempt).await?;
         self.check_staged_lists().await?;
-        self.publish(format, None).await?;
+        if format == Format::Flat && !self.publish(number, kept.attempt, Commit::Own).await? {
+            return Err(self.foreign_target());
+        }
         let newer = self.checkpoints.numbers().await?.into_iter().filter(|it| *it > number);
         self.remove_in_order(newer.rev().collect()).await?;
         // If another has ended the turn, what was staged has been deleted and not renamed.
@@ -156,10 +212,10 @@ impl Change {
         let is_free = async || {
             let holder = self.folder.holder_in(self.work()).await?;
             let prepared = self.folder.list(self.work()).await?;
-            match prepared_tickets(&prepared).any(|ticket| Some(ticket) == holder) {
-                true => Err(busy()),
-                false => Ok(()),
-            }
+            let undecided = prepared_tickets(&prepared).find(|ticket| Some(*ticket) == holder);
+            let Some(holder) = undecided else { return Ok(()) };
+            // Only a save is announced. A `sheaf rm` that has had its time is dead, or will try again.
+            self.folder.announced_file(holder).await?.map_or(Ok(()), |_| Err(busy()))
         };
         is_free().await?;
         self.stage_checkpoint(newest).await?;
@@ -173,12 +229,14 @@ impl Change {
             return Ok(());
         }
         self.check_staged_lists().await?;
-        self.publish(Format::Flat, None).await
+        self.publish(newest.number, newest.attempt, Commit::Own).await.map(drop)
     }
 
     async fn stage_checkpoint(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {
         self.check_replace().await?;
-        self.stage(&object_path(&kept.root.dir, flat_image(kept.attempt)), &kept.arrays).await
+        self.check_unedited(kept).await?;
+        self.stage_lists(&kept.arrays).await?;
+        self.stage_image(&self.image_of(kept.number, kept.attempt)).await
     }
 
     async fn description_of(

@@ -6,11 +6,13 @@
 mod after_faults;
 mod commands;
 mod faults;
+pub mod flat_user;
 pub mod late_restart;
 mod onlookers;
 mod people;
 mod removals;
 pub mod rivals;
+pub mod troubled_closes;
 
 use std::num::NonZero;
 use std::sync::Arc;

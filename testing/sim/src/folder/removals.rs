@@ -76,7 +76,7 @@ pub async fn remove(world: &Arc<World>, file: &File) -> Vec<Arc<Image>> {
     let after = target.as_ref().map(|image| image.number);
     doomed.retain(|image| Some(image.number) > after);
 
-    let removal = Arc::new(Removal { after, ended_in: OnceLock::new() });
+    let removal = Arc::new(Removal { after, file: file.name.clone(), began_in: OnceLock::new() });
     let name = world.name_remover(&removal);
     tracing::info!("{name} is to remove {} after {after:?}", file.name);
     let key = file.key();
@@ -94,11 +94,12 @@ pub async fn remove(world: &Arc<World>, file: &File) -> Vec<Arc<Image>> {
                 states.iter().any(|kept| kept.iter().all(|it| it.attempt != target.attempt))
             }
             (Some(target), Status::Corrupt) => history.damage(target.attempt) != Damage::None,
+            (Some(_), Status::Conflict) if world.folder.users_files.is_shared(&file.name) => true,
+            (_, Status::Conflict) => states.len() > 1,
             _ => false,
         }
     };
     let result = command(world, REMOVER, &name, work, follows).await;
-    removal.ended_in.get_or_init(|| history.present(file));
     if let Some(Ok(())) = result {
         world.count(if goes_back { "files gone back" } else { "files removed" });
         check_gone(world, file, &doomed);
@@ -113,7 +114,9 @@ fn check_gone(world: &World, file: &File, removed: &[Arc<Image>]) {
     for image in removed {
         let attempt = image.attempt.to_string();
         let dir = format!("{}{CHECKPOINTS_SUFFIX}/{}", file.name, image.number);
-        for path in [&dir, &file.name] {
+        // A person may have made the flat file their own, or have put it back.
+        let flat = Some(&file.name).filter(|name| !world.folder.users_files.is_shared(name));
+        for path in [&dir].into_iter().chain(flat) {
             let origin = tree.find(path).map(|inode| &tree.nodes[inode].origin);
             if origin.is_some_and(|origin| origin.contains(&format!("save-{attempt}."))) {
                 world.violate(Promise::Durable, format!("DIR/{path} has outlived its removal"));

@@ -62,7 +62,7 @@ impl InFolder {
             {
                 let lease = timeouts::lease(owner.silence);
                 // This only saves work, so after an error the member copies too.
-                draft.wait_for_copy(base.number, lease).await.ok();
+                draft.wait_for_copy(run, base.number, lease).await.ok();
                 waited_for = Some(base);
                 continue;
             }
@@ -134,7 +134,8 @@ impl InFolder {
         let has_no_other = at_open
             .filter(|known| known.checkpoint.attempt == attempt)
             .is_some_and(|known| found.iter().all(|object| known.objects.contains_key(object)));
-        Ok(has_own || has_no_other)
+        // The base may have been committed during the open, and then its description is not known.
+        Ok(has_own || has_no_other || found.is_empty())
     }
 
     /// The draft `id`, unless one of its members has ended without leaving it.
@@ -180,6 +181,8 @@ impl InFolder {
         let KeptCheckpoint { size, arrays, root, .. } = revision;
         let intent = SaveIntent { file, size: *size, arrays, inherits: false };
         self.make_directory(owner, intent).await?;
+        // A link that a purge takes is made again from the draft. The base may never have had that file.
+        self.update(owner.id, |open| open.source.clone_from(&root.dir));
         let mut manifest = owner.manifest(root).await?;
         if owner.format() == Format::Flat {
             manifest = owner.flatten(root, manifest, *size, Format::Flat).await?;

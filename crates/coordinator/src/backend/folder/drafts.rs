@@ -142,10 +142,17 @@ impl InFolder {
             return Ok((run, Try::Overtaken));
         }
         let newest = self.newest(owner, start.real).await?;
+        // An open that joins a draft, or empties the file, inherits nothing from `SHEAF_FROM`.
+        let joins = shared.as_ref().is_some_and(|shared| shared.record.draft.is_some());
+        let read = owner.last_read.filter(|_| !joins && !start.flags.truncate);
         let parent = match newest.exists() {
             true => newest.record.clone(),
-            false => Newest::of(self.parent_elsewhere(owner, start.real).await?).record,
+            false => {
+                Newest::of(self.read_or_newest_elsewhere(owner, start.real, read).await?).record
+            }
         };
+        let elsewhere = parent.checkpoints.last().filter(|_| !newest.exists());
+        owner.begun_from = elsewhere.map(|kept| (kept.number, kept.attempt));
         let damage = parent.newest().err();
         let start =
             DraftStart { held: parent.checkpoints.last(), damage: damage.as_ref(), ..*start };
@@ -270,13 +277,21 @@ impl Drafts for InFolder {
         owner: &mut Attempt<'_>,
         start: DraftStart<'_>,
     ) -> Result<Revision, SheafError> {
+        let own = start.held.filter(|held| within_from(&held.root.dir).is_none());
+        let flat = own.filter(|_| owner.format() == Format::Flat);
+        if let Some(newest) = flat {
+            self.folder.warn_if_changed(start.real, newest).await.ok();
+        }
         if start.job.is_none_or(|job| job.writes) {
             // Otherwise the application would learn of it only when it has written everything.
             self.check_flat_target(owner, start.real).await?;
+        } else if flat.is_some() && start.flags.by_path {
+            // Otherwise it would read other bytes than those at the path that it has given.
+            owner.retrying(|| self.folder.check_is_own(start.real)).await?;
         }
-        let own = start.held.filter(|held| within_from(&held.root.dir).is_none());
-        if let Some(newest) = own.filter(|_| owner.format() == Format::Flat) {
-            self.folder.warn_if_changed(start.real, newest).await.ok();
+        if let Some(newest) = flat {
+            // Not in the background, which nothing waits for when an MPI program ends.
+            self.folder.catch_up(start.real, newest).await;
         }
         let blank = KeptCheckpoint::blank(owner.id, Root::default());
         let start = DraftStart { blank: Some(&blank), ..start };
@@ -382,7 +397,13 @@ impl Drafts for InFolder {
         self.close(owner, file, draft).await
     }
 
-    async fn leave_draft(&self, context: &Context, owner: RunId, id: RunId, discards: bool) {
+    async fn leave_draft(
+        &self,
+        context: &Context,
+        owner: RunId,
+        id: RunId,
+        discards: bool,
+    ) -> Result<(), SheafError> {
         let rule = |record: &mut File| {
             record.leave(owner, discards);
             Ok(())
@@ -391,7 +412,22 @@ impl Drafts for InFolder {
             Some(draft) => draft.update(rule).await.map(drop),
             None => Ok(()),
         };
-        retrying(context, &leave).await.ok();
+        retrying(context, &leave).await
+    }
+
+    async fn end_new_draft(&self, context: &Context, draft: RunId) -> Result<bool, SheafError> {
+        let rule = |record: &mut File| {
+            if record.is_draft_of_new_file() {
+                *record = File::default();
+            }
+            Ok(())
+        };
+        let found = retrying(context, || self.folder.draft(draft)).await?;
+        let Some(found) = found.filter(|found| found.record.is_draft_of_new_file()) else {
+            return Ok(false);
+        };
+        retrying(context, || found.update(rule)).await?;
+        Ok(true)
     }
 
     /// The directory in which its ranks write has gone with it.

@@ -414,7 +414,7 @@ impl Model {
     }
 
     fn judge_error(&self, world: &World, call: &Call, error: &SheafError) -> Verdict {
-        if self.committed.contains(&call.attempt) {
+        if self.committed.contains(&call.attempt) && !self.was_discarded(world, call, error) {
             return Err((Promise::SameOutcome, format!("{error:?}, but it is committed")));
         }
         let is_interrupted = world.fault_log.excuse_by_rollback(error, call.span);
@@ -422,7 +422,14 @@ impl Model {
             Some(_) => self.follows_in_folder(call, error.status),
             None => self.follows_from_request(call, error.status),
         };
-        if is_interrupted || follows { Ok(()) } else { excuse(world, error, call.span) }
+        let is_in_the_way = error.status == Status::Conflict
+            && error.message.contains("sheaf import")
+            && world.folder.users_files.is_shared(&call.plan.file.name);
+        if is_interrupted || follows || is_in_the_way {
+            Ok(())
+        } else {
+            excuse(world, error, call.span)
+        }
     }
 
     /// Whether what a call asked for could fail with `status` if nothing else were wrong.
