@@ -155,8 +155,9 @@ class SheafBackend(BackendEntrypoint):
             if type(variable) is xr.Variable:
                 variable.__class__ = _PinnedVariable
             # Decoding may have put a selection of its own around the cells.
-            if type(variable._data) is indexing.LazilyIndexedArray:
-                variable._data.__class__ = _LazySelection
+            cells: Any = variable._data
+            if type(cells) is indexing.LazilyIndexedArray:
+                cells.__class__ = _LazySelection
         dataset.encoding["checkpoint"] = found.number
         dataset.set_close(None)
         return dataset
