@@ -7,6 +7,7 @@ kept the name, and the next join got `SHEAF_PEER_LOST`.
 
 **Fix.** A rank passes on to another name if the holder is another user, or refuses callers for a second. After four names it takes a random
 one, and leads itself. A listener shuts its socket down as it closes, so that a child's copy refuses callers.
+A leader closes its listener before any rank returns from the join, so only a fork in mid-join can keep the name.
 
 **Test.** `interfaces/stranger_takes_the_leaders_socket`, `interfaces/stranger_takes_every_name_of_a_leader` and
 `interfaces/forked_child_keeps_the_jobs_name`.

@@ -202,7 +202,12 @@ impl Leader {
     pub(super) async fn on_enter(self: Arc<Self>, incoming: Incoming<Enter>) -> Outcome {
         let Enter { call, summary } = incoming.request;
         self.report_for(&incoming.link, |child| LeaderEvent::ChildEntered { child, call, summary });
-        self.state.wait_for(|state| state.protocol.outcome(call)).await
+        // A program may fork as soon as it has joined, and the child would keep the listener's name.
+        let may_answer =
+            |state: &LeaderState| state.has_freed_name || !state.has_finished_joining();
+        self.state
+            .wait_for(|state| state.protocol.outcome(call).filter(|_| may_answer(state)))
+            .await
     }
 
     pub(super) async fn on_call_started(self: Arc<Self>, incoming: Incoming<CallStarted>) {

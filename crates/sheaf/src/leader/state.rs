@@ -50,6 +50,8 @@ pub(super) struct LeaderState {
     pub arrivals: Option<Arrivals>,
     /// Why joining must fail, if this leader has had to turn ranks or nodes away for good.
     pub shut_out: Option<String>,
+    /// Whether the listener for ranks has been closed, as it is once joining has ended.
+    pub has_freed_name: bool,
 }
 
 enum ChildLink {

@@ -172,6 +172,7 @@ impl Leader {
             }
         }
         drop(listener);
+        self.state.update(|state| state.has_freed_name = true);
         let is_stranger = |link: &&Link| self.state.read(|state| state.child_at(link).is_none());
         accepted.iter().filter(is_stranger).for_each(Link::close);
         while held.next().await.is_some() {}
