@@ -4,6 +4,7 @@
 
 #include <errno.h>
 #include <limits.h>
+#include <string.h>
 #include <sys/stat.h>
 
 /* Only this many open files keep a descriptor for their syncs, and the others open one each time.
@@ -18,10 +19,27 @@ struct native_open {
     MPI_Info info;
     MPI_File handle;
     int code;
+    bool is_too_long;
 };
+
+/* OMPIO copies a path into a buffer of this size, and adds to it. The program's own path does not
+ * show that a draft's is safe, since it may be a short link to a long one. */
+#ifdef OPEN_MPI
+enum { LONGEST_PATH = 255, ROOM_FOR_MPI = 32 };
+
+static bool is_too_long(const struct native_open *it, const char *draft) {
+    int overruns = strlen(it->path) < LONGEST_PATH && strlen(draft) + ROOM_FOR_MPI > LONGEST_PATH;
+    PMPI_Allreduce(MPI_IN_PLACE, &overruns, 1, MPI_INT, MPI_LOR, it->comm);
+    return overruns;
+}
+#else
+#define is_too_long(it, draft) false
+#endif
 
 bool shim_open_native(struct native_open *it, const char *draft, bool is_protected) {
     int mode = is_protected ? it->mode & ~MPI_MODE_DELETE_ON_CLOSE : it->mode;
+    it->is_too_long = draft && is_too_long(it, draft);
+    if (it->is_too_long) return false;
     defer_handler(true);
     it->code = NATIVE(File_open)(it->comm, draft ? draft : it->path, mode, it->info, &it->handle);
     defer_handler(false);
@@ -55,9 +73,11 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         .is_written_by_mpi = is_written,
         .clobber = clobber,
     };
-    struct native_open native = {comm, path, mode, info, MPI_FILE_NULL, MPI_SUCCESS};
+    struct native_open native = {comm, path, mode, info, MPI_FILE_NULL, MPI_SUCCESS, false};
     int class = mpi_class(path_open(ranks, path, request, &native, &file->path));
     if (class != MPI_SUCCESS) return fail_without_file(class);
+    /* The job has a draft by a shorter path, so the file could not be left to MPI. */
+    if (native.is_too_long) return fail_without_file(MPI_ERR_BAD_FILE);
     file->handle = native.handle;
     if (file->path) {
         file->comm = shared_copy(comm);
