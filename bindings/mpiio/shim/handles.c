@@ -1,6 +1,7 @@
 /* Routing each open, and the list of the files that are open and Sheaf's, or that a later open must heed. */
 #include "shim.h"
 
+#include <limits.h>
 #include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
@@ -56,24 +57,77 @@ MPI_Comm private_copy(MPI_Comm comm) {
     return comm;
 }
 
-MPI_Comm shared_copy(MPI_Comm comm) {
-    int size, threads, likeness = MPI_UNEQUAL;
+/* MPICH has 2,048 communicators, and takes one for each file itself. */
+#ifdef MPICH
+enum { MOST_FILES_WITH_COPIES = 64 };
+#else
+enum { MOST_FILES_WITH_COPIES = INT_MAX };
+#endif
+
+static int count_files(void) {
+    int count = 0;
+    pthread_rwlock_rdlock(&files_lock);
+    for (struct file *it = files; it; it = it->next) count++;
+    pthread_rwlock_unlock(&files_lock);
+    return count;
+}
+
+/* Null if no copy can be spared. */
+static MPI_Comm shared_copy(MPI_Comm comm) {
+    enum { THREADS, FILES, COUNT };
+    int size, most[COUNT] = {[FILES] = count_files()};
     PMPI_Comm_size(comm, &size);
     if (size == 1) return MPI_COMM_SELF;
+    PMPI_Query_thread(&most[THREADS]);
+    PMPI_Allreduce(MPI_IN_PLACE, most, COUNT, MPI_INT, MPI_MAX, comm);
     /* Threads could make calls on two files at once, and in different orders on different ranks. */
-    PMPI_Query_thread(&threads);
-    PMPI_Allreduce(MPI_IN_PLACE, &threads, 1, MPI_INT, MPI_MAX, comm);
-    for (struct file *it = files; threads != MPI_THREAD_MULTIPLE && it; it = it->next) {
-        if (it->path) PMPI_Comm_compare(comm, it->comm, &likeness);
+    if (most[THREADS] == MPI_THREAD_MULTIPLE) {
+        bool are_too_many = most[FILES] >= MOST_FILES_WITH_COPIES && is_within_job(comm);
+        return are_too_many ? MPI_COMM_NULL : private_copy(comm);
+    }
+    for (struct file *it = files; it; it = it->next) {
+        int likeness = MPI_UNEQUAL;
+        if (it->path && !it->tag) PMPI_Comm_compare(comm, it->comm, &likeness);
         if (likeness == MPI_CONGRUENT) return it->comm;
     }
     return private_copy(comm);
 }
 
-void drop_shared_copy(struct file *file) {
+void take_comm(struct file *file, MPI_Comm comm) {
+    file->comm = shared_copy(comm);
+    if (file->comm != MPI_COMM_NULL) {
+        file->ranks.handle = MPI_Comm_c2f(file->comm);
+        return;
+    }
+    /* Two handles on one draft need different tags, so the draft's number will not do. */
+    static _Atomic uint64_t tags_drawn;
+    int *largest, is_known;
+    PMPI_Comm_get_attr(MPI_COMM_WORLD, MPI_TAG_UB, &largest, &is_known);
+    file->tag = 1 + (process_name() + tags_drawn++) % *largest;
+    PMPI_Bcast(&file->tag, 1, MPI_INT, 0, comm);
+    PMPI_Comm_group(comm, &file->group);
+}
+
+void begin_collective(struct file *file) {
+    if (!file->tag) return;
+    PMPI_Comm_create_group(MPI_COMM_WORLD, file->group, file->tag, &file->comm);
+    PMPI_Comm_set_errhandler(file->comm, MPI_ERRORS_ARE_FATAL);
+    file->ranks.handle = MPI_Comm_c2f(file->comm);
+}
+
+void end_collective(struct file *file) {
+    if (file->tag) PMPI_Comm_free(&file->comm);
+}
+
+void drop_comm(struct file *file) {
+    if (file->tag) {
+        PMPI_Group_free(&file->group);
+        return;
+    }
     bool is_in_use = file->comm == MPI_COMM_SELF;
     pthread_rwlock_rdlock(&files_lock);
-    for (struct file *it = files; it; it = it->next) is_in_use |= it->path && it->comm == file->comm;
+    for (struct file *it = files; it; it = it->next)
+        is_in_use |= it->path && !it->tag && it->comm == file->comm;
     pthread_rwlock_unlock(&files_lock);
     if (!is_in_use) PMPI_Comm_free(&file->comm);
 }

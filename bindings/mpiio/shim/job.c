@@ -155,8 +155,7 @@ bool is_whole_job(MPI_Comm comm) {
     return likeness != MPI_UNEQUAL;
 }
 
-/* Whether all the ranks of `comm` were started together, and none by MPI_Comm_spawn. */
-static bool is_within_job(MPI_Comm comm) {
+bool is_within_job(MPI_Comm comm) {
     MPI_Group ranks, job, strangers;
     int count;
     PMPI_Comm_group(comm, &ranks);

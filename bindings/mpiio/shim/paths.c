@@ -80,8 +80,7 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
     if (native.is_too_long) return fail_without_file(MPI_ERR_BAD_FILE);
     file->handle = native.handle;
     if (file->path) {
-        file->comm = shared_copy(comm);
-        file->ranks = ranks_of(file->comm);
+        take_comm(file, comm);
         path_identify(file->path, &file->watch.device, &file->watch.inode);
         file->watch.descriptor = -1;
         if (request.writes) file->watch.alarm = path_make_alarm(file->path);
@@ -97,7 +96,9 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
 
 int before_access(struct file *file, struct transfer transfer, const int64_t *size) {
     const struct comm *ranks = transfer.together ? &file->ranks : NULL;
+    if (ranks) begin_collective(file);
     int class = mpi_class(path_before(file->path, ranks, transfer.writes, size));
+    if (ranks) end_collective(file);
     being_changed = transfer.writes && class == MPI_SUCCESS ? &file->watch : NULL;
     bytes_written = 0;
     errno = 0;
@@ -138,7 +139,9 @@ int sync_path(struct file *file) {
     bool must_sync = code == MPI_SUCCESS && !(file->mode & MPI_MODE_RDONLY);
     int synced = must_sync ? path_sync(file->path) : 0;
     /* A rank whose own sync has failed takes part too, since the others wait for it. */
+    begin_collective(file);
     int kept = path_after_sync(file->path, file->ranks);
+    end_collective(file);
     return code == MPI_SUCCESS ? conclude(file->handle, mpi_class(synced ?: kept)) : code;
 }
 
@@ -147,6 +150,7 @@ static enum ending ending_of(const struct file *file, bool is_one_of_several) {
     return is_one_of_several ? WITH_OTHERS : COMMIT;
 }
 
+/* Follows begin_collective. */
 static int end_path(struct file *file, enum ending ending) {
     bool has_committed = false;
     end_watch(&file->watch);
@@ -157,7 +161,8 @@ static int end_path(struct file *file, enum ending ending) {
     file->path = NULL;
     kept_descriptors -= file->keeps_descriptor;
     if (has_committed && file->ranks.rank == 0) count_file(file->tally, COMMITTED);
-    drop_shared_copy(file);
+    end_collective(file);
+    drop_comm(file);
     return class;
 }
 
@@ -168,6 +173,7 @@ int close_path(struct file *file, bool is_one_of_several) {
     PMPI_File_set_errhandler(file->handle, MPI_ERRORS_RETURN);
 
     enum ending ending = ending_of(file, is_one_of_several);
+    begin_collective(file);
     bool needs_sync = path_needs_sync(file->path, file->ranks, ending);
     /* On Lustre a close takes the error of a failed write-back, and OMPIO drops that. */
     if (needs_sync) path_sync(file->path);
@@ -186,6 +192,7 @@ int close_path(struct file *file, bool is_one_of_several) {
 
 /* MPI's own I/O may have shut down by now. It is not needed, since only a file that is synced counts. */
 int finalize_path(struct file *file) {
+    begin_collective(file);
     return end_path(file, ending_of(file, true));
 }
 

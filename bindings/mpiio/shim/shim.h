@@ -37,6 +37,9 @@ struct file {
     bool has_announced_end;
     MPI_Comm comm;
     struct comm ranks;
+    /* What makes `comm` anew. The tag is zero if that is kept. */
+    MPI_Group group;
+    int tag;
     int mode;
     /* The hash of the path that the program gave, and where that has led. */
     uint64_t tally;
@@ -84,10 +87,13 @@ bool is_written_by_mpi(const char *path);
 void finalize_files(void);
 /* A duplicate, on which an error ends the job. */
 MPI_Comm private_copy(MPI_Comm comm);
-/* The same, but it may be one that an ordinary path of the same ranks has, since an MPI has only so
- * many communicators. The second function frees it, unless another file still has it. */
-MPI_Comm shared_copy(MPI_Comm comm);
-void drop_shared_copy(struct file *file);
+/* Gives an ordinary path a communicator of the ranks of `comm`, and takes it away. An MPI has only so
+ * many. So it may be another file's too, or be made anew for each collective step. */
+void take_comm(struct file *file, MPI_Comm comm);
+void drop_comm(struct file *file);
+/* Around each use of an ordinary path's `ranks`. */
+void begin_collective(struct file *file);
+void end_collective(struct file *file);
 
 /* stored.c and paths.c. An open sets the file's handle if it succeeds. */
 int open_stored(struct file *file, MPI_Comm comm, const char *name, MPI_Info info, enum clobber);
@@ -126,8 +132,10 @@ uint64_t process_name(void);
 void count_nameless_open(int change);
 /* Whether `comm` has every rank of MPI_COMM_WORLD. */
 bool is_whole_job(MPI_Comm comm);
-/* Collective over such a `comm`. From then on the job is known to have this library on every rank.
- * It also has a name, unless an open is counted that has none. */
+/* Whether all the ranks of `comm` were started together, and none by MPI_Comm_spawn. */
+bool is_within_job(MPI_Comm comm);
+/* Collective over a `comm` that is the whole job. From then on the job is known to have this library
+ * on every rank. It also has a name, unless an open is counted that has none. */
 void meet_whole_job(MPI_Comm comm);
 bool has_met_whole_job(void);
 /* In a job that has not met, true for the rank that chose its name, or else for rank zero. */

@@ -91,6 +91,10 @@ class Clients(PathRig):
             self.job("mpich", 2, self.compile("mpicc.mpich", "many_opens.c", "-pthread"), "files")
         self.assertEqual(self.leftovers(), [])
 
+    def test_writing_files_that_have_no_communicator_of_their_own(self):
+        self.job("mpich", 2, self.compile("mpicc.mpich", "many_opens.c", "-pthread"), "writes")
+        self.assertEqual(([it.read_text() for it in self.dir.glob("file-*")], self.leftovers()), (["ab"] * 96, []))
+
     def test_a_write_that_finds_no_room_is_never_committed_whatever_mpi_reports(self):
         for mpi in MPIS:
             client = self.compile(f"mpicc.{mpi}", "no_room.c")

@@ -1,5 +1,6 @@
-/* many_opens threads|files: the job's first opens are made by eight threads at once, each on its own
- * duplicate of the world; or one thread has 1,100 files open. */
+/* many_opens threads|files|writes: the job's first opens are made by eight threads at once, each on its own
+ * duplicate of the world; or one thread has 1,100 files open; or it writes 96, and may have
+ * other threads. */
 #include "check.h"
 #include <pthread.h>
 
@@ -20,10 +21,26 @@ static void *open_and_close(void *argument) {
     return NULL;
 }
 
+static void write_many(void) {
+    enum { WRITTEN = 96 };
+    int rank;
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    for (long at = 0; at < WRITTEN; at++) open_one(MPI_COMM_WORLD, at, 0);
+    for (long at = 0; at < WRITTEN; at++) {
+        OK(MPI_File_write_at_all(files[at], rank, &"ab"[rank], 1, MPI_CHAR, MPI_STATUS_IGNORE));
+        OK(MPI_File_sync(files[at]));
+        /* MPI_Finalize commits the others. */
+        if (at % 2) OK(MPI_File_close(&files[at]));
+    }
+}
+
 int main(int count, char **arguments) {
     int has_threads = strcmp(arguments[1], "threads") == 0, level;
-    MPI_Init_thread(NULL, NULL, has_threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &level);
-    if (has_threads) {
+    int writes = strcmp(arguments[1], "writes") == 0;
+    MPI_Init_thread(NULL, NULL, has_threads || writes ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &level);
+    if (writes) {
+        write_many();
+    } else if (has_threads) {
         pthread_t threads[THREADS];
         for (long at = 0; at < THREADS; at++) MPI_Comm_dup(MPI_COMM_WORLD, &worlds[at]);
         for (long at = 0; at < THREADS; at++) pthread_create(&threads[at], NULL, open_and_close, (void *)at);
