@@ -54,7 +54,8 @@ impl File {
         })?;
 
         let Mode { writes, create, exclusive, truncate, job, .. } = mode;
-        let flags = OpenFlags { create, exclusive, truncate };
+        let by_path = crate::routing::is_stored_by_name(&name);
+        let flags = OpenFlags { create, exclusive, truncate, by_path };
         let options = OpenOptions { writes, flags, job };
         match OpenFile::open(comm, name, options) {
             Ok(open) => Ok(Self { mode, comm, open }),
@@ -87,20 +88,12 @@ impl File {
 
     /// Lets other processes see this one's writes, and this one see those that they have published.
     pub fn publish(&self, together: bool) -> Result<()> {
-        Ok(self.open.lock().publish(self.comm_for(together))?)
+        let comm = self.comm_for(together);
+        Ok(self.open.lock_for(comm).publish(comm)?)
     }
 
     pub fn sync(&self) -> Result<()> {
-        Ok(self.open.lock().sync(self.comm)?)
-    }
-
-    /// Publishes pending writes. An error is kept for the next call on the file. Unless the ranks
-    /// publish `together`, this skips a file that another thread is using, since waiting for that
-    /// thread could deadlock.
-    pub fn publish_before_barrier(&self, together: bool) {
-        if together || !self.open.state().is_locked() {
-            self.publish(together).ok();
-        }
+        Ok(self.open.lock_for(self.comm).sync(self.comm)?)
     }
 
     pub fn size(&self) -> Result<u64> {
@@ -113,7 +106,7 @@ impl File {
         let is_valid = self.comm.all_have(size) && size <= MAX_FILE_SIZE;
         let valid = Class::ARGUMENT.unless(is_valid, "ranks must give one size, from 0 to 2^60");
         self.comm.agree(self.permit(true).and(valid))?;
-        Ok(self.open.lock().resize(self.open.handle(), self.comm, size, only_grows)?)
+        Ok(self.open.lock_for(self.comm).resize(self.open.handle(), self.comm, size, only_grows)?)
     }
 
     /// Reads or writes the bytes of an access, and returns how many were moved.
@@ -124,7 +117,7 @@ impl File {
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
         let comm = self.comm_for(together);
-        self.open.lock().transfer(self.open.handle(), comm, writes, access, memory)
+        self.open.lock_for(comm).transfer(self.open.handle(), comm, writes, access, memory)
     }
 
     pub fn permit(&self, writes: bool) -> Result<()> {
@@ -135,12 +128,12 @@ impl File {
     }
 }
 
-/// Notes that a collective write has failed with an `error` of which the other ranks have not
-/// heard. They have made their parts, so the file must not be committed: the close fails on all.
-pub fn note_unheard_failure(state: &mut FileState, handle: HandleId, error: &Error) {
+/// Notes that a write has failed with an `error` although some of its bytes may have been written.
+/// The file must not be committed then, so the close fails on all ranks.
+pub fn note_partial_write(state: &mut FileState, handle: HandleId, error: &Error) {
     // A file that is open for reading is so on all ranks, and none has written.
     if error.class != Class::READ_ONLY {
-        let why = "a nonblocking collective write has failed on only some of its ranks";
+        let why = "a write has failed after a part of it was made";
         state.note_change(handle);
         state.note_loss(Err(Status::Unavailable.because(why))).ok();
     }

@@ -3,15 +3,27 @@
 //! The catalog stays marked as outdated from the first step to the last, so nobody uses it half
 //! filled, and no server's copy moves. A recovery that stops halfway can simply be run again.
 
+use std::collections::BTreeSet;
+
 use sheaf_core::catalog_log::{Head, History, LogEntry, LogPosition, Policy, generation_after};
 
-use super::Ledger;
 use super::transaction::Transaction;
-use crate::CatalogError;
+use super::{Ledger, damage};
 use crate::keys::{FILES, Key, is_replicated};
+use crate::{CatalogError, Selector};
 
 /// The most keys that are removed in one swap.
 const BATCH: usize = 4096;
+
+/// The records that a recovery replaces.
+fn replaced() -> Vec<Selector> {
+    vec![Key::all_files(), Key::all_runs(), Key::all_open(), Key::all_log()]
+}
+
+/// The records that it leaves, unless they are damaged.
+fn left() -> Vec<Selector> {
+    vec![Key::all_jobs(), Key::maintenance_owner().into()]
+}
 
 /// A recovery in progress. If another begins, every further step of this one fails.
 pub struct Recovery<'a> {
@@ -21,7 +33,7 @@ pub struct Recovery<'a> {
 }
 
 impl Ledger {
-    /// Whether the catalog of `cluster` is in use, and lacks nothing that the copies at these
+    /// Whether the catalog of `cluster` is in use and undamaged, and lacks nothing that the copies at these
     /// `positions` have. Only a verified `incarnation` can rule out what earlier generations had.
     pub async fn is_current(
         &self,
@@ -29,12 +41,37 @@ impl Ledger {
         incarnation: u64,
         positions: &[LogPosition],
     ) -> Result<bool, CatalogError> {
-        let found = self.read(&Key::log_at(positions)).await?;
-        let head = found.head()?;
+        let head = self.read_head_unless_damaged().await?.head()?;
         head.require_cluster(cluster).map_err(CatalogError::Foreign)?;
+        if head.outdated.is_some() || self.find_lost_record().await?.is_some() {
+            return Ok(false);
+        }
+        let found = match self.read(&[replaced(), left()].concat()).await {
+            Err(CatalogError::Outdated(_)) => return Ok(false),
+            found => found?,
+        };
+        let head = found.head()?;
         let is_verified = head.verified == Some(incarnation);
         let agrees = |at| if is_verified { found.continues(at) } else { found.includes(at) };
         positions.iter().try_fold(head.outdated.is_none(), |so_far, at| Ok(so_far && agrees(*at)?))
+    }
+
+    /// Reads the head. A damaged one counts as absent, so that a recovery can replace it.
+    async fn read_head_unless_damaged(&self) -> Result<Transaction, CatalogError> {
+        let head = [Key::head().into()];
+        let (items, incarnation) =
+            self.catalog.read_from_sound_member(&head, damage::is_sound).await?;
+        let is_damaged = items.iter().any(damage::is_damaged);
+        let mut found = Transaction::new(items, incarnation);
+        if is_damaged {
+            found.disregard(&Key::head().0);
+        }
+        Ok(found)
+    }
+
+    /// Whether the catalog has never been verified, and so has never been used.
+    pub async fn is_new(&self) -> Result<bool, CatalogError> {
+        Ok(self.read(&[]).await?.head()?.verified.is_none())
     }
 
     /// Why the catalog must not be used, if that is so.
@@ -46,7 +83,7 @@ impl Ledger {
     pub async fn begin_recovery(&self) -> Result<Recovery<'_>, CatalogError> {
         let mark = format!("recovery {:016x} has begun and not finished", self.host.random());
         loop {
-            let mut transaction = self.read(&[]).await?;
+            let mut transaction = self.read_head_unless_damaged().await?;
             let head = Head { outdated: Some(mark.clone()), ..transaction.head()? };
             transaction.put(&Key::head(), &head);
             if self.swap_with_head(transaction).await? {
@@ -86,10 +123,15 @@ impl Recovery<'_> {
     /// Removes every file, run, open attempt and log entry. The attempts are not brought back: they
     /// fail, since their fences and holds are lost.
     pub async fn clear(&self) -> Result<(), CatalogError> {
-        let all = [Key::all_files(), Key::all_runs(), Key::all_open(), Key::all_log()];
-        let items = self.ledger.catalog.read(&all).await?;
-        for batch in items.chunks(BATCH) {
-            let removals = || batch.iter().map(|item| (item.key.clone(), None));
+        let catalog = &self.ledger.catalog;
+        let mut items = catalog.read(&replaced()).await?;
+        items.extend(catalog.read(&left()).await?.into_iter().filter(damage::is_damaged));
+        let mut keys = BTreeSet::from_iter(items.into_iter().map(|item| item.key));
+        // A member whose disk has spoiled a key has a record that the others lack.
+        let of_members = catalog.read_from_each(&replaced()).await?;
+        keys.extend(of_members.into_iter().flatten().map(|item| item.key));
+        for batch in Vec::from_iter(keys).chunks(BATCH) {
+            let removals = || batch.iter().map(|key| (key.clone(), None));
             self.step(|transaction| transaction.changed.extend(removals())).await?;
         }
         Ok(())
@@ -115,6 +157,7 @@ impl Recovery<'_> {
         let position = LogPosition { generation, ..history.position() };
         let trimmed = history.index - history.nonces.len() as u64;
         let recovery = self.ledger.host.random();
+        let tally = self.ledger.read(&[Key::all_files()]).await?.tally_of_files();
         self.step(|transaction| {
             for (index, nonce) in history.changes() {
                 transaction.put(&Key::log(index), &LogEntry { nonce, ..LogEntry::default() });
@@ -122,6 +165,7 @@ impl Recovery<'_> {
             let (policy, verified) = (policy.clone(), Some(incarnation));
             let mut head = Head { position, trimmed, verified, policy, ..Head::default() };
             head.recovery = recovery;
+            head.tally = Some(tally);
             // The prefix stands for every file: none may be shown before this change is durable.
             let entry = LogEntry { keys: vec![FILES.into()], ..LogEntry::default() };
             self.ledger.append(transaction, &mut head, entry);

@@ -22,6 +22,7 @@ mod location;
 mod marks;
 mod mount_check;
 mod no_journal;
+mod private_dir;
 mod private_file;
 mod reader;
 mod replace;
@@ -43,6 +44,8 @@ pub use descriptors::{descriptor_limit, explain_shortage, raise_descriptor_limit
 pub use frame::Protection;
 pub use keys::Keys;
 pub use location::{Location, environment, parse_variable};
+pub use marks::stamp_of;
+pub use private_dir::make_private_dir;
 pub use reader::{Decrypt, FrameReader};
 pub use runtime::Runtime;
 pub use signals::{GuestStderr, block_signals};
