@@ -6,7 +6,6 @@ use std::collections::BTreeSet;
 use std::ffi::{CStr, CString, OsStr, c_char, c_int, c_void};
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::sync::LazyLock;
 
 use parking_lot::Mutex;
@@ -161,8 +160,7 @@ extern "C" fn path_draft(handle: &Handle) -> u64 {
 #[unsafe(no_mangle)]
 extern "C" fn path_identify(handle: &Handle, device: &mut u64, inode: &mut u64) {
     if let Some(found) = handle.lock().identify() {
-        *device = found.dev();
-        *inode = found.ino();
+        (*device, *inode) = found;
     }
 }
 

@@ -132,7 +132,7 @@ class Updates(Trials):
 
         # A loss of power also needs these in order: the last write, a sync, the rename, a sync.
         calls = [(call, os.path.basename(path)) for call, path, _ in self.whole.calls()]
-        at = len(calls) - 1 - calls[::-1].index(("rename", "file"))
+        at = len(calls) - 1 - calls[::-1].index(("renameat", "file"))
         changes = ["pwrite", "pwrite64", "copy_file_range", "ftruncate64", "fchmod", "fsync"]
         self.assertEqual([call for call, _ in calls[:at] if call in changes][-1], "fsync")
         self.assertEqual(calls[at + 1], ("fsync", self.whole.dir.name))
@@ -171,7 +171,7 @@ class Updates(Trials):
         """Only a write or a sync that reports an error may fail the job."""
         outcome = self.outcome(trial)
         call = trial.calls()[trial.step][0]
-        if action == "twice" or call in ["mkdir", "rmdir", "unlink", "symlink", "linkat", "rename"]:
+        if action == "twice" or call.removesuffix("at") in ["mkdir", "rmdir", "unlink", "symlink", "link", "rename"]:
             self.assertEqual(outcome, "success", trial.dir)
 
     def test_empty_directories_are_removed_at_any_moment(self):

@@ -1,19 +1,19 @@
 //! Whether an open can begin a draft, and of which kind.
 
-use std::fs::{self, File};
-use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::{fs, io};
 
-use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags, accessat, statvfs, statx};
+use rustix::fs::{AtFlags, CWD, OFlags, StatxAttributes, StatxFlags, statx};
 use sheaf_core::comm::Comm;
 use sheaf_net::os::is_coherent;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::error::{if_present, insist};
+use crate::entry::Status;
+use crate::error::insist;
 use crate::permissions::{can_take_owner, make_file_like};
-use crate::place::{Note, Place, Version, random, remove};
+use crate::place::{Note, Place, random};
 use crate::record::{Draft, Stage};
 
 /// What a library was about to do to the file before this open, and has been kept from doing.
@@ -61,7 +61,7 @@ impl Survey {
             return Self { has_descriptor: false, has_one_client: false };
         }
         let machine = fs::read("/proc/sys/kernel/random/boot_id").ok();
-        let mount = fs::metadata(place.dir()).map(|dir| dir.dev()).ok();
+        let mount = place.dir.status().ok().flatten().map(|dir| dir.device);
         let client =
             machine.zip(mount).map_or_else(random, |(id, dev)| xxh3_64_with_seed(&id, dev));
         let [has_descriptor, highest, not_lowest] =
@@ -82,23 +82,23 @@ fn has_descriptor(place: &Place) -> bool {
             target.file_name() == Some(place.name())
                 || target.as_os_str().as_bytes().ends_with(b" (deleted)")
         };
-        fs::read_link(&link).is_ok_and(may_be_it) && identity(link) == identity(place.file.clone())
+        fs::read_link(&link).is_ok_and(may_be_it) && identity(link) == identity(place.path.clone())
     })
 }
 
 /// Why this open must not begin a draft.
 pub fn find_obstacle(place: &Place, request: Request, survey: Survey) -> Option<String> {
-    if fs::metadata(&place.file).is_ok_and(|found| !found.is_file()) {
+    if fs::metadata(&place.path).is_ok_and(|found| !found.is_file()) {
         return Some("it is not a regular file".into());
     }
-    let found = statx(CWD, &place.file, AtFlags::empty(), StatxFlags::empty());
+    let found = statx(CWD, &place.path, AtFlags::empty(), StatxFlags::empty());
     if found.is_ok_and(|found| found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)) {
         return Some("it is a mount point, which cannot be replaced".into());
     }
     if !place.has_usable_draft_path() {
         return Some("the path of a draft would be too long for MPI, or have a colon".into());
     }
-    if let Err(error) = File::open(place.dir()) {
+    if let Err(error) = place.dir.open_dir() {
         return Some(format!("its directory cannot be opened in order to sync it: {error}"));
     }
     if request.job == 0 {
@@ -107,27 +107,26 @@ pub fn find_obstacle(place: &Place, request: Request, survey: Survey) -> Option<
         return Some(why.into());
     }
     let why = "its file system may go on showing other nodes the old file after a rename";
-    (!survey.has_one_client && !is_coherent(place.dir())).then(|| why.into())
+    (!survey.has_one_client && !is_coherent(&place.dir.path())).then(|| why.into())
 }
 
 fn room_beside(place: &Place) -> io::Result<u64> {
-    let space = statvfs(place.dir())?;
+    let space = place.dir.space()?;
     // Some file systems do not know their size, and give zero.
     Ok(if space.f_blocks == 0 { u64::MAX } else { space.f_bavail.saturating_mul(space.f_frsize) })
 }
 
 /// Makes a draft with no handles yet. Gives `None` if MPI is going to refuse the open.
 pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Option<Draft>> {
-    let old = insist(|| if_present(fs::symlink_metadata(&place.file)))?;
+    let old = place.file().status()?;
     let kept = old.as_ref().filter(|_| request.clobber != Clobber::Remove);
-    let is_writable = || accessat(CWD, &place.file, Access::WRITE_OK, AtFlags::EACCESS);
     match kept {
         _ if request.is_exclusive && (kept.is_some() || place.link.is_some()) => return Ok(None),
-        Some(_) => insist(|| Ok(is_writable()?))?,
+        Some(_) => insist(|| place.file().check_writable())?,
         None if !request.creates => return Ok(None),
         None => {}
     }
-    let needed = old.as_ref().map_or(0, |old| old.blocks() * 512);
+    let needed = old.as_ref().map_or(0, |old| old.room);
     let room = if needed > 0 { room_beside(place)? } else { u64::MAX };
     if room < needed {
         return Err(io::Error::new(io::ErrorKind::StorageFull, "there is no room for it twice"));
@@ -137,19 +136,19 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         id: random().max(1),
         inode: 0,
         stage: Stage::Apart,
-        base: old.as_ref().map(Version::of),
+        base: old.map(|old| old.version),
         handles: 0,
         has_orphaned_changes: false,
         is_spoiled: false,
     };
-    let path = place.draft(draft.id);
+    let entry = place.draft(draft.id);
     let mut make = || {
         // The note comes first. A draft without one would never be named or removed.
-        insist(|| File::create(place.note(draft.id, Note::Blank)))?;
-        if !is_coherent(place.dir()) {
+        place.make_note(draft.id, Note::Blank)?;
+        if !is_coherent(&place.dir.path()) {
             // A commit needs a hard link across directories, which some file systems refuse.
-            fs::hard_link(place.note(draft.id, Note::Blank), &path)?;
-            remove(&path)?;
+            place.note(draft.id, Note::Blank).link_to(&entry)?;
+            entry.remove()?;
         }
         let Some(old) = kept else { return Ok(()) };
         // A new inode is cheaper if the file is emptied, and leaves other programs the version that
@@ -162,15 +161,19 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         };
         // If others take the room for the copy, only a draft that is the file itself can carry on.
         let has_room = room / 2 >= needed;
-        let may_be_new = !needs_inode && has_room && old.nlink() == 1 && can_take_owner(old);
-        if may_be_new && File::open(&place.file).and_then(|old| make_file_like(&path, &old)).is_ok()
-        {
+        let may_be_new = !needs_inode && has_room && old.links == 1 && can_take_owner(old);
+        let make_hollow = || {
+            let model = place.file().open_inode(old.version.inode, OFlags::RDONLY).ok()??;
+            make_file_like(&entry, &model).and_then(Status::of).ok()
+        };
+        if may_be_new && let Some(made) = make_hollow() {
             draft.stage = Stage::Hollow;
+            draft.inode = made.version.inode;
         } else {
-            insist(|| remove(&path).and_then(|()| fs::hard_link(&place.file, &path)))?;
+            insist(|| entry.remove().and_then(|()| place.file().link_to(&entry)))?;
             draft.stage = Stage::Linked;
+            draft.inode = entry.version()?.ok_or(io::ErrorKind::NotFound)?.inode;
         }
-        draft.inode = insist(|| fs::symlink_metadata(&path))?.ino();
         Ok(())
     };
     match make() {

@@ -4,16 +4,15 @@
 //! - A close that succeeds has seen the handle's changes synced, and at the file's name.
 //! - A draft that lacks a write is never committed. It stays in sight, like a dead job's.
 
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::fs;
 
+use rustix::fs::OFlags;
 use sheaf_core::comm::Comm;
 
 use crate::copy::{Copy, copy_share};
+use crate::entry::Version;
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
-use crate::place::{Note, Place, Version, remove, sync_dir};
+use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Locked, Record, Stage};
 use crate::rivals::{self, conflict};
 
@@ -47,10 +46,10 @@ pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes)
         let own = [locked.record.ids(), vec![job]].concat();
         let Some(draft) = locked.record.draft(id) else {
             // Another job's commit has removed the record, and has spared a draft with no bytes.
-            if Version::at(&place.note(id, Note::Spent))?.is_some() {
+            if place.note(id, Note::Spent).version()?.is_some() {
                 place.remove_draft(id);
             }
-            remove(&place.note(id, Note::Flawed))?;
+            place.note(id, Note::Flawed).remove()?;
             return if changes == Changes::None { Ok(false) } else { Err(conflict()) };
         };
         draft.handles -= 1;
@@ -63,13 +62,15 @@ pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes)
         }
         let is_left_to_others = draft.stage == Stage::Apart && changes != Changes::None;
         let outcome = match (&place.link, ending) {
-            (Some(link), Ending::Delete) => remove(link).map_err(Error::from).and(outcome),
+            (Some(link), Ending::Delete) => {
+                insist(|| if_present(fs::remove_file(link))).map_err(Error::from).and(outcome)
+            }
             _ => outcome,
         };
         let saved = locked.save();
         // The record says it now.
         if is_flawed && saved.is_ok() {
-            remove(&place.note(id, Note::Flawed)).ok();
+            place.note(id, Note::Flawed).remove().ok();
         }
         match saved {
             Err(error) if is_left_to_others => outcome.and(Err(error.into())),
@@ -80,7 +81,7 @@ pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes)
     leave().map_err(|error| {
         let draft = place.draft(id);
         let advice =
-            draft.is_file().then(|| format!(". What was written is in {}", draft.display()));
+            draft.is_file().then(|| format!(". What was written is in {}", draft.path().display()));
         error.explained(|why| format!("cannot commit {place}: {why}{}", advice.unwrap_or_default()))
     })
 }
@@ -97,7 +98,7 @@ fn settle(
         (Stage::Removed, _) => Ok(false),
         _ if ending == Ending::Delete && place.link.is_none() => {
             discard(place, draft)?;
-            remove(&place.file)?;
+            place.file().remove()?;
             Ok(false)
         }
         // The bytes are where they would be without Sheaf, and MPI has reported any failure.
@@ -118,31 +119,25 @@ fn settle(
 
 /// Gives the draft the file's name. `own` has the numbers of the job and of its drafts.
 fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
-    if draft.is_spoiled || Version::at(&place.note(draft.id, Note::Flawed))?.is_some() {
+    if draft.is_spoiled || place.note(draft.id, Note::Flawed).version()?.is_some() {
         return Err(ErrorKind::Io.because("another of this job's handles on it has failed"));
     }
-    let path = place.draft(draft.id);
+    let entry = place.draft(draft.id);
     let gone = || conflict().explained(|why| format!("its draft is gone, or {why}"));
     // While this is open, no other file can get the number of its inode.
-    let opened = insist(|| if_present(open_to_sync(&path)))?.ok_or_else(gone)?;
-    if opened.metadata()?.ino() != draft.inode {
-        return Err(gone());
-    }
+    let open = |access| entry.open_inode(draft.inode, access);
+    let opened = open(OFlags::RDONLY).or_else(|_| open(OFlags::WRONLY))?.ok_or_else(gone)?;
     // MPI syncs only on the ranks that have written, so perhaps not the size and the rights.
     opened.sync_all()?;
     let is_expected = |found: Option<Version>| found.is_none() || found == draft.base;
-    rivals::replace(place, draft.id, &path, is_expected)?.clear(place, own);
+    rivals::replace(place, draft.id, &entry, draft.inode, is_expected)?.clear(place, own);
     draft.stage = Stage::InPlace;
     // Until the new name is durable, the draft's may be the only one that a loss of power leaves.
-    sync_dir(place.dir())?;
+    place.dir.sync_dir()?;
     if draft.handles > 0 {
         place.note_in_place(draft.id);
     }
     Ok(())
-}
-
-fn open_to_sync(path: &Path) -> io::Result<File> {
-    File::open(path).or_else(|_| File::options().write(true).open(path))
 }
 
 /// Takes its name away from a `draft`, whose file is about to be removed. The caller has the lock.
@@ -150,7 +145,7 @@ pub fn discard(place: &Place, draft: &mut Draft) -> Result<()> {
     // Its handles can still read, and soon there is no file to copy.
     if draft.stage == Stage::Hollow && draft.handles > 0 {
         let copy = Copy::begin(place, draft, Access::Read)?;
-        copy_share(Comm::ALONE, place, draft.id, Stage::Hollow, copy.left)?;
+        copy_share(Comm::ALONE, place, draft.id, Stage::Hollow, copy.work)?;
         copy.finish(place, draft)?;
     }
     draft.stage = Stage::Removed;
@@ -173,7 +168,7 @@ pub fn delete(place: &Place, job: u64) -> Result<bool> {
         let Some(draft) = locked.record.current(place)? else { return Ok(false) };
         discard(place, draft)?;
         locked.save()?;
-        remove(&place.file)?;
+        place.file().remove()?;
         Ok(true)
     };
     delete().map_err(|error| error.explained(|why| format!("cannot delete {place}: {why}")))

@@ -4,16 +4,15 @@ use std::fs::{File, FileTimes};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 
 use rustix::fs::{OFlags, SeekFrom, fcntl_setfl, ioctl_ficlone, seek};
 use rustix::io::Errno;
 use sheaf_core::comm::Comm;
-use sheaf_net::os::{find_lost_names, is_fuse};
 
+use crate::entry::{Entry, Status, Version};
 use crate::error::{Result, if_present, insist};
 use crate::permissions::make_file_like;
-use crate::place::{Note, Place, Version, sync_dir};
+use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Stage};
 use crate::rivals::{self, conflict};
 
@@ -29,14 +28,21 @@ pub struct Copy {
     target: File,
     /// How many bytes of the file the draft keeps.
     kept: u64,
-    /// How many bytes the ranks have to copy.
-    pub left: u64,
+    pub work: Work,
+}
+
+/// What the ranks have to copy. They open both files by name, and so must be told what to find.
+#[derive(Clone, Copy, Default)]
+pub struct Work {
+    pub length: u64,
+    pub source_inode: u64,
+    pub target_inode: u64,
 }
 
 impl Copy {
     pub fn begin(place: &Place, draft: &Draft, access: Access) -> Result<Self> {
-        let source = insist(|| if_present(File::open(&place.file)))?.ok_or_else(conflict)?;
-        let found = Version::of(&source.metadata()?);
+        let source = insist(|| if_present(place.file().open()))?.ok_or_else(conflict)?;
+        let found = Status::of(&source)?.version;
         let kept = match access {
             Access::Resize(size) => size.min(found.size),
             _ => found.size,
@@ -46,7 +52,7 @@ impl Copy {
             if kept > 0 && Some(found) != draft.base {
                 return Err(conflict());
             }
-            (open_to_write(&place.draft(draft.id))?, kept)
+            (open(&place.draft(draft.id), draft.inode, OFlags::WRONLY)?, kept)
         } else {
             let target = make_file_like(&place.note(draft.id, Note::Copy), &source)?;
             // Only now: a rival that changes the inode after this check finds the copy, and removes it.
@@ -60,7 +66,9 @@ impl Copy {
         };
         // XFS and Btrfs can share all the blocks at once.
         let left = if length > 0 && ioctl_ficlone(&target, &source).is_ok() { 0 } else { length };
-        Ok(Self { source, target, kept, left })
+        let target_inode = Status::of(&target)?.version.inode;
+        let work = Work { length: left, source_inode: found.inode, target_inode };
+        Ok(Self { source, target, kept, work })
     }
 
     /// Follows the ranks' shares. Afterwards the draft and the file are apart.
@@ -69,7 +77,7 @@ impl Copy {
             return Err(conflict());
         }
         if draft.stage == Stage::Hollow {
-            // The ranks opened the file by its name, which may have changed hands meanwhile.
+            // Another program may have changed the file while the ranks read it.
             let is_whole = self.kept == 0 || place.version()? == draft.base;
             return if is_whole { Ok(()) } else { Err(conflict()) };
         }
@@ -78,35 +86,35 @@ impl Copy {
         self.target.sync_all()?;
         let copy = place.note(draft.id, Note::Copy);
         let is_expected = |found: Option<Version>| found.is_some_and(|it| it.inode == draft.inode);
-        draft.base = Version::at(&copy)?;
-        rivals::replace(place, draft.id, &copy, is_expected)?;
-        find_lost_names(&place.incomplete_dir());
+        draft.base = Some(Status::of(&self.target)?.version);
+        rivals::replace(place, draft.id, &copy, self.work.target_inode, is_expected)?;
+        place.incomplete_dir().find_lost_names();
         // Otherwise a loss of power could give the name back to the inode that is about to change.
-        Ok(sync_dir(place.dir())?)
+        Ok(place.dir.sync_dir()?)
     }
 }
 
-/// Copies this rank's share of the first `length` bytes of the file.
-pub fn copy_share(comm: Comm, place: &Place, id: u64, stage: Stage, length: u64) -> Result<()> {
-    let share = share_of(length, comm);
+/// Copies this rank's share of the `work`.
+pub fn copy_share(comm: Comm, place: &Place, id: u64, stage: Stage, work: Work) -> Result<()> {
+    let share = share_of(work.length, comm);
     if share.is_empty() {
         return Ok(());
     }
     let target = if stage == Stage::Hollow { place.draft(id) } else { place.note(id, Note::Copy) };
-    let target = open_to_write(&target)?;
-    let source = insist(|| File::open(&place.file))?;
+    let target = open(&target, work.target_inode, OFlags::WRONLY)?;
+    let source = open(&place.file(), work.source_inode, OFlags::RDONLY)?;
     // ceph-fuse's page cache can keep bytes that other nodes have overwritten. Those must neither be
     // copied, nor be left there for MPI to read. FUSE needs no alignment for direct I/O.
-    if is_fuse(place.dir()) {
+    if place.dir.is_on_fuse() {
         fcntl_setfl(&source, OFlags::DIRECT).ok();
         fcntl_setfl(&target, OFlags::DIRECT).ok();
     }
     Ok(copy_range(&source, &target, share)?)
 }
 
-/// A name that is gone has been removed by a rival's commit.
-fn open_to_write(path: &Path) -> Result<File> {
-    insist(|| if_present(File::options().write(true).open(path)))?.ok_or_else(conflict)
+/// A name that no longer leads to the `inode` has been taken by a rival's commit, or by a stranger.
+fn open(entry: &Entry, inode: u64, access: OFlags) -> Result<File> {
+    entry.open_inode(inode, access)?.ok_or_else(conflict)
 }
 
 /// This rank's part of the first `length` bytes. It is empty on most ranks of a large job.

@@ -4,13 +4,13 @@
 //! about the directory, all wait until it is, which can take 5 s. A sync of the directory ends the wait,
 //! through a descriptor from before the change. No promise rests on this.
 
-use std::fs::File;
-use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread;
 
 use sheaf_core::timeouts;
-use sheaf_net::os::{block_signals, is_fuse};
+use sheaf_net::os::block_signals;
+
+use crate::entry::Entry;
 
 /// Has a thread sync a directory now and then until it is dropped, and once more after that.
 pub struct Flusher {
@@ -19,8 +19,8 @@ pub struct Flusher {
 
 impl Flusher {
     /// `None` where none is needed.
-    pub fn start(dir: &Path) -> Option<Self> {
-        let dir = is_fuse(dir).then(|| File::open(dir).ok())??;
+    pub fn start(dir: &Entry) -> Option<Self> {
+        let dir = dir.is_on_fuse().then(|| dir.open_dir().ok())??;
         let (stop, stopped) = mpsc::channel();
         let flush = move || {
             block_signals();

@@ -2,14 +2,12 @@
 //!
 //! Invariant: MPI changes a draft only once that is apart from the file, or has been committed.
 
-use std::fs::{self, File, Metadata};
-
 use sheaf_core::comm::Comm;
 
 use crate::closing::{self, Changes, Ending};
-use crate::copy::{Copy, copy_share};
-use crate::error::{Error, ErrorKind, Result, insist};
-use crate::place::{Note, Place, Version, remove};
+use crate::copy::{Copy, Work, copy_share};
+use crate::error::{Error, ErrorKind, Result};
+use crate::place::{Note, Place};
 use crate::record::{Access, Locked, Record, Stage, Wait};
 use crate::rivals::{self, conflict};
 
@@ -63,12 +61,12 @@ impl Handle {
         &self.place
     }
 
-    /// The draft as this node sees it. A caller that cannot know that cannot watch for failed writes,
-    /// so the close of a handle that writes then fails.
-    pub fn identify(&mut self) -> Option<Metadata> {
-        let found = insist(|| fs::metadata(self.place.draft(self.draft)));
-        self.after(false, found.is_err());
-        found.ok()
+    /// The draft's device and inode, as this node sees them. A caller that cannot know those cannot
+    /// watch for failed writes, so the close of a handle that writes then fails.
+    pub fn identify(&mut self) -> Option<(u64, u64)> {
+        let found = self.place.draft(self.draft).status().ok().flatten();
+        self.after(false, found.is_none());
+        found.map(|found| (found.device, found.version.inode))
     }
 
     /// A number that all the job's handles on this draft have, and no others.
@@ -85,7 +83,7 @@ impl Handle {
         let mut access = if self.writes { access } else { Access::Read };
         if let (Access::Resize(size), Some(comm)) = (access, comm) {
             let has_size = || {
-                let found = Version::at(&self.place.draft(self.draft));
+                let found = self.place.draft(self.draft).version();
                 found.is_ok_and(|found| found.is_some_and(|found| found.size == size))
             };
             let differs = comm.rank == 0 && !has_size();
@@ -129,7 +127,7 @@ impl Handle {
     /// used for that, because the disk may be too full to write it.
     fn note_loss(&mut self, kind: ErrorKind) {
         if self.loss.is_none() {
-            insist(|| File::create(self.place.note(self.draft, Note::Flawed))).ok();
+            self.place.make_note(self.draft, Note::Flawed).ok();
         }
         self.loss = Some(kind);
     }
@@ -141,33 +139,35 @@ impl Handle {
         let place = &self.place.clone();
         let mut locked = None;
         let mut copy = Err(conflict());
-        let [stage, length] = comm.lead(|| -> Result<_> {
+        let [stage, length, source_inode, target_inode] = comm.lead(|| -> Result<_> {
             let mut held = match self.lock_unless_ready(access)? {
                 Ok(held) => held,
-                Err(stage) => return Ok([stage as u64, 0]),
+                Err(stage) => return Ok([stage as u64, 0, 0, 0]),
             };
             let draft = held.record.draft(self.draft).ok_or_else(conflict)?;
             let stage = draft.stage;
             if stage.allows(access) {
-                return Ok([stage as u64, 0]);
+                return Ok([stage as u64, 0, 0, 0]);
             }
             copy = Copy::begin(place, draft, access);
             locked = Some(held);
-            Ok([stage as u64, copy.as_ref().map_or(0, |copy| copy.left)])
+            let work = copy.as_ref().map(|copy| copy.work).unwrap_or_default();
+            Ok([stage as u64, work.length, work.source_inode, work.target_inode])
         })?;
         self.stage = Stage::ALL[stage as usize];
         if self.stage.allows(access) {
             return Ok(());
         }
 
-        let copied = comm.agree(copy_share(comm, place, self.draft, self.stage, length));
+        let work = Work { length, source_inode, target_inode };
+        let copied = comm.agree(copy_share(comm, place, self.draft, self.stage, work));
         self.has_cut_early = self.stage == Stage::Hollow && matches!(access, Access::Resize(_));
         let [stage] = comm.lead(|| {
             let mut locked = locked.take().expect("the leader has the lock");
             let draft = locked.record.draft(self.draft).expect("it was there under this lock");
             let finished = copy.and_then(|copy| copied.and_then(|()| copy.finish(place, draft)));
             if draft.stage == Stage::Linked {
-                remove(&place.note(draft.id, Note::Copy)).ok();
+                place.note(draft.id, Note::Copy).remove().ok();
             }
             draft.stage = match finished {
                 Ok(()) => Stage::Apart,

@@ -18,6 +18,7 @@
 mod beginning;
 mod closing;
 mod copy;
+mod entry;
 mod error;
 mod flush;
 mod handle;

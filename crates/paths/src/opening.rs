@@ -9,9 +9,9 @@ use sheaf_core::comm::Comm;
 
 use crate::beginning::{Clobber, Request, Survey, begin, find_obstacle};
 use crate::closing::discard;
-use crate::error::{Error, ErrorKind, Result, insist};
+use crate::error::{Error, ErrorKind, Result};
 use crate::handle::Handle;
-use crate::place::{Note, Place, remove};
+use crate::place::{Note, Place};
 use crate::record::{Draft, Locked, Record, Stage};
 use crate::rivals::{self, conflict};
 
@@ -43,7 +43,7 @@ pub struct Opened {
 
 /// What the leader decides.
 enum Decision {
-    Use(Plan),
+    Use(Box<Plan>),
     /// With the reason, if a writer should be told that it is not protected.
     LeaveToMpi(Option<String>),
 }
@@ -90,13 +90,13 @@ fn open_once(comm: Comm, place: &Place, request: Request, mpi: &mut dyn MpiFile)
         let decision = decide(place, request, survey)?;
         opened.leftovers = rivals::leftovers(place, request.job);
         let Plan { draft, is_new, .. } = match decision {
-            Decision::Use(decided) => plan.insert(decided),
+            Decision::Use(decided) => plan.insert(*decided),
             Decision::LeaveToMpi(obstacle) => {
                 opened.obstacle = obstacle;
                 return carry_out(request.clobber, place).map(|()| [0; 4]);
             }
         };
-        opened.leftovers.retain(|path| *path != place.draft(draft.id));
+        opened.leftovers.retain(|path| *path != place.draft(draft.id).path());
         Ok([draft.id, draft.stage as u64, (*is_new).into(), draft.is_unborn().into()])
     })?;
 
@@ -134,14 +134,14 @@ fn open_once(comm: Comm, place: &Place, request: Request, mpi: &mut dyn MpiFile)
 }
 
 fn inode_and_date(place: &Place) -> Option<(u64, i64, i64)> {
-    let found = fs::symlink_metadata(&place.file).ok()?;
+    let found = fs::symlink_metadata(&place.path).ok()?;
     Some((found.ino(), found.ctime(), found.ctime_nsec()))
 }
 
 /// Does what the library was kept from doing, since the file is not protected after all.
 fn carry_out(clobber: Clobber, place: &Place) -> Result<()> {
     if clobber == Clobber::Remove {
-        remove(&place.file)?;
+        place.file().remove()?;
     }
     Ok(())
 }
@@ -168,7 +168,7 @@ fn decide(place: &Place, request: Request, survey: Survey) -> Result<Decision> {
         }
         Some(draft) => {
             let draft = draft.clone();
-            return Ok(Decision::Use(Plan { locked, draft, is_new: false }));
+            return Ok(Decision::Use(Box::new(Plan { locked, draft, is_new: false })));
         }
         None => {}
     }
@@ -176,7 +176,7 @@ fn decide(place: &Place, request: Request, survey: Survey) -> Result<Decision> {
         return Ok(Decision::LeaveToMpi(obstacle));
     }
     Ok(match begin(place, request, survey) {
-        Ok(Some(draft)) => Decision::Use(Plan { locked, draft, is_new: true }),
+        Ok(Some(draft)) => Decision::Use(Box::new(Plan { locked, draft, is_new: true })),
         // A job that has lost to a rival must not go on to write over the winner in place.
         _ if !locked.is_held() => return Err(conflict()),
         Ok(None) => Decision::LeaveToMpi(None),
@@ -202,7 +202,7 @@ impl Plan {
                 if !place.change_note(id, Note::Blank, Note::Unsynced)? {
                     return Err(conflict());
                 }
-                draft.inode = insist(|| fs::symlink_metadata(place.draft(id)))?.ino();
+                draft.inode = place.draft(id).version()?.ok_or_else(conflict)?.inode;
             }
             draft.handles += 1;
             locked.record.drafts.retain(|other| other.id != id);
@@ -227,5 +227,5 @@ impl Plan {
 pub fn draft_path(place: &Place, job: u64) -> Option<PathBuf> {
     let mut record = Record::read(place, job).ok()?;
     let draft = record.current(place).ok()?.filter(|draft| draft.stage == Stage::Apart)?;
-    Some(place.draft(draft.id))
+    Some(place.draft(draft.id).path())
 }

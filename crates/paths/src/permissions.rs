@@ -1,14 +1,15 @@
 //! Giving what Sheaf makes the rights of what it stands in for, and no more.
 
 use std::ffi::CStr;
-use std::fs::{self, DirBuilder, File, Permissions};
+use std::fs::{File, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
-use std::path::Path;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 
-use rustix::fs::{OFlags, XattrFlags, fgetxattr, flistxattr, fremovexattr, fsetxattr};
+use rustix::fs::{XattrFlags, fgetxattr, flistxattr, fremovexattr, fsetxattr};
 use rustix::io::Errno;
 use rustix::process::{getegid, geteuid, getgroups};
+
+use crate::entry::{Entry, Status};
 
 /// The most that Linux allows for the value of an extended attribute, or for a list of their names.
 const LARGEST_ATTRIBUTE: usize = 64 << 10;
@@ -18,32 +19,49 @@ const SET_GROUP: u32 = 0o2000;
 const WRITABLE_BY_OTHERS: u32 = 0o022;
 
 /// Makes `dir`, unless it exists, so that just those may change it who may replace a file in `model`.
-pub fn make_dir_like(dir: &Path, model: &Path) -> io::Result<()> {
-    let wanted = fs::metadata(model)?;
-    let is_sticky = wanted.mode() & STICKY != 0;
-    let mode = (wanted.mode() & 0o777 | 0o700) & !WRITABLE_BY_OTHERS;
-    if let Err(error) = DirBuilder::new().mode(mode).create(dir) {
+pub fn make_dir_like(dir: &Entry, model: &Entry) -> io::Result<()> {
+    let wanted = model.status()?.ok_or(ErrorKind::NotFound)?;
+    let is_sticky = wanted.mode & STICKY != 0;
+    let is_shared = wanted.mode & WRITABLE_BY_OTHERS != 0 || wanted.owner != geteuid().as_raw();
+    // A chmod by an outsider would clear the bit by which new files get the directory's group.
+    let keeps_group = wanted.mode & SET_GROUP == 0 || is_member(wanted.group);
+    let is_to_be_shared = is_shared && !is_sticky && keeps_group;
+
+    let mode = (wanted.mode & 0o777 | 0o700) & !WRITABLE_BY_OTHERS;
+    if let Err(error) = dir.create_dir(if is_to_be_shared { mode | STICKY } else { mode }) {
         // An error does not show that the directory is missing: the request may have been sent twice.
-        let found = match fs::symlink_metadata(dir) {
-            Err(missing) if error.kind() == ErrorKind::AlreadyExists => return Err(missing),
-            found => found.map_err(|_| error)?,
+        let found = match dir.status() {
+            Ok(Some(found)) => found,
+            _ => return Err(error),
         };
         // In a sticky directory nobody else may replace the file. The owner of this one could.
-        let is_trusted = !is_sticky || [geteuid().as_raw(), wanted.uid()].contains(&found.uid());
-        if found.is_dir() && is_trusted {
+        let is_trusted = !is_sticky || [geteuid().as_raw(), wanted.owner].contains(&found.owner);
+        if !(found.is_dir() && is_trusted) {
+            let why = format!("{} is another user's, or is no directory", dir.path().display());
+            return Err(io::Error::new(ErrorKind::PermissionDenied, why));
+        }
+        if !awaits_its_rights(&found) {
             return Ok(());
         }
-        let why = format!("{} is another user's, or is no directory", dir.display());
-        return Err(io::Error::new(ErrorKind::PermissionDenied, why));
     }
-    // Where this fails, the directory stays this user's alone. Others then leave their files to MPI.
-    let is_shared = wanted.mode() & WRITABLE_BY_OTHERS != 0 || wanted.uid() != geteuid().as_raw();
-    // A chmod by an outsider would clear the bit by which new files get the directory's group.
-    let keeps_group = wanted.mode() & SET_GROUP == 0 || is_member(wanted.gid());
-    if is_shared && !is_sticky && keeps_group {
-        let made =
-            File::options().read(true).custom_flags(OFlags::NOFOLLOW.bits() as i32).open(dir);
-        made.and_then(|made| copy_rights(&File::open(model)?, &made)).ok();
+    if is_to_be_shared {
+        // Where this fails, the directory stays this user's alone. Others then leave their files to MPI.
+        share(dir, model).ok();
+    }
+    Ok(())
+}
+
+/// The sticky bit means nothing on a directory that only its owner may change. So it can mark one
+/// that has just been made here.
+fn awaits_its_rights(dir: &Status) -> bool {
+    dir.mode & (STICKY | WRITABLE_BY_OTHERS) == STICKY
+}
+
+fn share(dir: &Entry, model: &Entry) -> io::Result<()> {
+    let opened = dir.open_dir()?;
+    // Somebody may have given this name to a private directory meanwhile.
+    if awaits_its_rights(&Status::of(&opened)?) {
+        copy_rights(&model.open_dir()?, &opened)?;
     }
     Ok(())
 }
@@ -80,9 +98,9 @@ fn copy_rights(from: &File, to: &File) -> io::Result<()> {
     to.set_permissions(Permissions::from_mode(wanted.mode()))
 }
 
-/// Makes a file at `path` that is one hole, with the size, rights and attributes of `model`.
-pub fn make_file_like(path: &Path, model: &File) -> io::Result<File> {
-    let made = File::options().read(true).write(true).create_new(true).mode(0o600).open(path)?;
+/// Makes a file at `entry` that is one hole, with the size, rights and attributes of `model`.
+pub fn make_file_like(entry: &Entry, model: &File) -> io::Result<File> {
+    let made = entry.create(0o600)?;
     copy_attributes(model, &made)?;
     copy_rights(model, &made)?;
     made.set_len(model.metadata()?.len())?;
@@ -106,6 +124,6 @@ fn copy_attributes(from: &File, to: &File) -> io::Result<()> {
 }
 
 /// Whether a file that this process makes can have the owner of `model`.
-pub fn can_take_owner(model: &fs::Metadata) -> bool {
-    geteuid().is_root() || geteuid().as_raw() == model.uid()
+pub fn can_take_owner(model: &Status) -> bool {
+    geteuid().is_root() || geteuid().as_raw() == model.owner
 }

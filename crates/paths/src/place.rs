@@ -14,15 +14,12 @@
 //! `DRAFT` and `JOB` are random numbers. Both directories go when they are empty.
 
 use std::ffi::{OsStr, OsString};
-use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::{fmt, io};
+use std::{fmt, fs, io};
 
-use serde::{Deserialize, Serialize};
-
+use crate::entry::{Entry, Version};
 use crate::error::{if_present, insist};
 use crate::permissions;
 
@@ -66,30 +63,13 @@ const SUFFIXES: [(Note, &str); 10] = [
     (Note::NewRecord, "new"),
 ];
 
-/// What tells one state of a file from another.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Version {
-    pub inode: u64,
-    pub size: u64,
-    modified: (i64, i64),
-}
-
-impl Version {
-    pub fn of(found: &fs::Metadata) -> Self {
-        let modified = (found.mtime(), found.mtime_nsec());
-        Self { inode: found.ino(), size: found.len(), modified }
-    }
-
-    pub fn at(path: &Path) -> io::Result<Option<Self>> {
-        Ok(insist(|| if_present(fs::symlink_metadata(path)))?.as_ref().map(Self::of))
-    }
-}
-
 /// An ordinary file, which need not exist.
 #[derive(Debug, Clone)]
 pub struct Place {
     /// Absolute, since the program may change its directory. The last component is no link.
-    pub(crate) file: PathBuf,
+    pub(crate) path: PathBuf,
+    /// The directory that has the file.
+    pub(crate) dir: Entry,
     /// The program's own path, if that is a symbolic link.
     pub(crate) link: Option<PathBuf>,
     /// The file's directory as MPI is to be given it: with the program's prefix, and relative if the
@@ -114,9 +94,10 @@ impl Place {
                 Err(_) => {
                     let mut dir_for_mpi = OsString::from(driver);
                     dir_for_mpi.push(dir.join(""));
-                    let file = std::path::absolute(&target).ok()?;
-                    let link = std::path::absolute(given).ok().filter(|given| *given != file);
-                    return Some(Self { file, link, dir_for_mpi });
+                    let path = std::path::absolute(&target).ok()?;
+                    let link = std::path::absolute(given).ok().filter(|given| *given != path);
+                    let dir = Entry::top(path.parent()?);
+                    return Some(Self { path, dir, link, dir_for_mpi });
                 }
             }
         }
@@ -130,19 +111,19 @@ impl Place {
         (driver, &path[driver.len()..])
     }
 
-    pub(crate) fn dir(&self) -> &Path {
-        self.file.parent().unwrap_or(Path::new("/"))
+    pub(crate) fn file(&self) -> Entry {
+        self.dir.join(self.name())
     }
 
     pub(crate) fn name(&self) -> &OsStr {
-        self.file.file_name().unwrap_or_default()
+        self.path.file_name().unwrap_or_default()
     }
 
-    pub(crate) fn incomplete_dir(&self) -> PathBuf {
-        self.dir().join(INCOMPLETE)
+    pub(crate) fn incomplete_dir(&self) -> Entry {
+        self.dir.join(INCOMPLETE)
     }
 
-    pub(crate) fn hidden_dir(&self) -> PathBuf {
+    pub(crate) fn hidden_dir(&self) -> Entry {
         let mut name = OsString::from(".");
         name.push(self.name());
         self.incomplete_dir().join(name)
@@ -154,8 +135,8 @@ impl Place {
         Path::new(INCOMPLETE).join(name)
     }
 
-    pub(crate) fn draft(&self, draft: u64) -> PathBuf {
-        self.dir().join(self.draft_from_dir(draft))
+    pub(crate) fn draft(&self, draft: u64) -> Entry {
+        self.dir.join(self.draft_from_dir(draft))
     }
 
     pub(crate) fn draft_for_mpi(&self, draft: u64) -> OsString {
@@ -174,11 +155,11 @@ impl Place {
         let becomes_too_long =
             given < LONGEST_FOR_MPI && path.len() + ROOM_FOR_MPI > LONGEST_FOR_MPI;
         let gains_colon = self.link.is_some() && bare.contains(&b':');
-        let name = self.draft(0).file_name().map_or(0, OsStr::len);
+        let name = self.draft_from_dir(0).file_name().map_or(0, OsStr::len);
         name + ROOM_FOR_MPI <= LONGEST_FOR_MPI && !becomes_too_long && !gains_colon
     }
 
-    pub(crate) fn note(&self, number: u64, note: Note) -> PathBuf {
+    pub(crate) fn note(&self, number: u64, note: Note) -> Entry {
         let (_, suffix) = SUFFIXES[note as usize];
         self.hidden_dir().join(format!("{number:016x}.{suffix}"))
     }
@@ -190,15 +171,12 @@ impl Place {
             let (note, _) = SUFFIXES.into_iter().find(|(_, known)| *known == suffix)?;
             Some((u64::from_str_radix(number, 16).ok()?, note))
         };
-        let mut notes = Vec::new();
-        for entry in if_present(fs::read_dir(self.hidden_dir()))?.into_iter().flatten() {
-            notes.extend(entry?.file_name().to_str().and_then(parse));
-        }
-        Ok(notes)
+        let names = if_present(self.hidden_dir().list())?.unwrap_or_default();
+        Ok(names.iter().filter_map(|name| parse(name.to_str()?)).collect())
     }
 
     pub(crate) fn version(&self) -> io::Result<Option<Version>> {
-        Version::at(&self.file)
+        self.file().version()
     }
 
     /// Whether `inode` has the file's name.
@@ -206,23 +184,28 @@ impl Place {
         Ok(self.version()?.is_some_and(|version| version.inode == inode))
     }
 
+    /// Whether the file's directory exists. One that has been removed can still be looked at.
+    pub(crate) fn has_dir(&self) -> bool {
+        self.dir.status().is_ok_and(|found| found.is_some_and(|found| found.links > 0))
+    }
+
     /// Until something is in them, anybody may remove the directories again.
     pub(crate) fn make_dirs(&self) -> io::Result<()> {
-        permissions::make_dir_like(&self.incomplete_dir(), self.dir())?;
-        permissions::make_dir_like(&self.hidden_dir(), self.dir())
+        permissions::make_dir_like(&self.incomplete_dir(), &self.dir)?;
+        permissions::make_dir_like(&self.hidden_dir(), &self.dir)
     }
 
     pub(crate) fn remove_empty_dirs(&self) {
-        fs::remove_dir(self.hidden_dir()).ok();
-        fs::remove_dir(self.incomplete_dir()).ok();
+        self.hidden_dir().remove_dir().ok();
+        self.incomplete_dir().remove_dir().ok();
     }
 
     /// Removes a draft's names. Its note goes last, so that what a crash leaves can still be found.
     pub(crate) fn remove_draft(&self, draft: u64) {
-        remove(&self.draft(draft)).ok();
+        self.draft(draft).remove().ok();
         // In the order in which a note is renamed, so that none is missed.
         for note in [Note::Blank, Note::Unsynced, Note::Synced, Note::Spent] {
-            if let Ok(Some(())) = insist(|| if_present(fs::remove_file(self.note(draft, note)))) {
+            if let Ok(Some(())) = insist(|| if_present(self.note(draft, note).unlink())) {
                 break;
             }
         }
@@ -236,31 +219,30 @@ impl Place {
         }
     }
 
+    /// Makes a note that has no content.
+    pub(crate) fn make_note(&self, draft: u64, note: Note) -> io::Result<()> {
+        insist(|| match self.note(draft, note).create(0o666) {
+            // Another rank has made it, or a request was sent twice.
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+            made => made.map(drop),
+        })
+    }
+
     /// Renames a draft's note, and says whether it is `to` now. If not, a rival has taken it.
     pub(crate) fn change_note(&self, draft: u64, from: Note, to: Note) -> io::Result<bool> {
         let new = self.note(draft, to);
-        let rename = || if_present(fs::rename(self.note(draft, from), &new));
-        Ok(insist(rename)?.is_some() || Version::at(&new)?.is_some())
+        let rename = || if_present(self.note(draft, from).rename_to(&new));
+        Ok(insist(rename)?.is_some() || new.version()?.is_some())
     }
 }
 
 impl fmt::Display for Place {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.file.display().fmt(formatter)
+        self.path.display().fmt(formatter)
     }
 }
 
 /// A number that no other process draws. The standard library seeds its hashers from the system.
 pub(crate) fn random() -> u64 {
     RandomState::new().hash_one(std::process::id())
-}
-
-/// Removes a name that nobody will make again, if it exists.
-pub(crate) fn remove(path: &Path) -> io::Result<()> {
-    insist(|| if_present(fs::remove_file(path))).map(drop)
-}
-
-/// Unlike a file's, a directory's sync drops nothing when it fails, so it may be repeated.
-pub(crate) fn sync_dir(dir: &Path) -> io::Result<()> {
-    insist(|| File::open(dir)?.sync_all())
 }

@@ -6,19 +6,23 @@
 //!   never broken, and no other job ever waits for it.
 //! - A draft is in the record for as long as any handle is open on it.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, symlink};
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::timeouts;
 
+use crate::entry::{Status, Version};
 use crate::error::{if_present, insist};
 use crate::flush::Flusher;
-use crate::place::{Note, Place, Version, random, remove};
+use crate::place::{Note, Place, random};
+
+/// A record says which inodes may be copied and written, so only the job's user may change it.
+const RECORD_MODE: u32 = 0o644;
 
 /// What MPI is about to do.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -93,7 +97,7 @@ pub struct Record {
 
 impl Record {
     pub fn read(place: &Place, job: u64) -> io::Result<Self> {
-        let bytes = match insist(|| if_present(fs::read(place.note(job, Note::Record)))) {
+        let bytes = match insist(|| if_present(read_own_record(place, job))) {
             // The job cannot have made a record in such a place.
             Err(error) if is_unusable_place(&error) => None,
             read => read?,
@@ -128,6 +132,28 @@ impl Record {
     }
 }
 
+fn read_own_record(place: &Place, job: u64) -> io::Result<Vec<u8>> {
+    let mut file = place.note(job, Note::Record).open()?;
+    if !is_own(place, Status::of(&file)?)? {
+        return Err(io::Error::other("another user has replaced the job's record of the file"));
+    }
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// Whether a `record` is this user's, and nobody else can have written it.
+fn is_own(place: &Place, record: Status) -> io::Result<bool> {
+    if record.owner == geteuid().as_raw() && record.mode & 0o777 & !RECORD_MODE == 0 {
+        return Ok(true);
+    }
+    // Some file systems give all new files another owner or mode, as NFS does to root's.
+    let sample = place.note(random(), Note::NewRecord);
+    let made = sample.create(RECORD_MODE).and_then(Status::of);
+    sample.remove().ok();
+    made.map(|made| (made.owner, made.mode) == (record.owner, record.mode))
+}
+
 fn is_unusable_place(error: &io::Error) -> bool {
     use ErrorKind::{InvalidFilename, NotADirectory, PermissionDenied};
     matches!(error.kind(), InvalidFilename | NotADirectory | PermissionDenied)
@@ -158,7 +184,7 @@ impl Locked {
     pub fn try_take(place: &Place, job: u64) -> io::Result<Option<Self>> {
         let lock = place.note(job, Note::Lock);
         // Ranks that wait must only look: a try to change the directory holds up the lock's holder.
-        if fs::read_link(&lock).is_ok() {
+        if lock.read_link().is_ok() {
             return Ok(None);
         }
         let token = PathBuf::from(format!("{:016x}", random()));
@@ -167,16 +193,14 @@ impl Locked {
             // The directories go whenever they are empty, by another close or by the user's hand.
             let made = place.make_dirs().and_then(|()| {
                 flusher = Flusher::start(&place.hidden_dir());
-                symlink(&token, &lock)
+                lock.create_symlink(&token)
             });
             match made {
                 Ok(()) => Ok(true),
                 // A request that was sent twice reports a failure although it has made the link.
-                Err(_) if fs::read_link(&lock).is_ok_and(|found| found == token) => Ok(true),
+                Err(_) if lock.read_link().is_ok_and(|found| found == token) => Ok(true),
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
-                Err(error) if error.kind() == ErrorKind::NotFound && place.dir().is_dir() => {
-                    Ok(false)
-                }
+                Err(error) if error.kind() == ErrorKind::NotFound && place.has_dir() => Ok(false),
                 Err(error) => Err(error),
             }
         };
@@ -191,22 +215,22 @@ impl Locked {
 
     /// A rival's commit removes the lock along with a dead job's.
     pub fn is_held(&self) -> bool {
-        fs::read_link(self.place.note(self.job, Note::Lock)).is_ok_and(|found| found == self.token)
+        self.place.note(self.job, Note::Lock).read_link().is_ok_and(|found| found == self.token)
     }
 
     /// Stores the record. It is not synced, since it means nothing once the job is dead.
     pub fn save(&mut self) -> io::Result<()> {
         self.record.drafts.retain(|draft| draft.handles > 0);
-        let path = self.place.note(self.job, Note::Record);
+        let stored = self.place.note(self.job, Note::Record);
         if self.record.drafts.is_empty() {
-            return remove(&path);
+            return stored.remove();
         }
         let new = self.place.note(self.job, Note::NewRecord);
         let write = || {
-            File::create(&new)?.write_all_at(&encode(&self.record), 0)?;
-            fs::rename(&new, &path)
+            new.create(RECORD_MODE)?.write_all_at(&encode(&self.record), 0)?;
+            new.rename_to(&stored)
         };
-        insist(write).inspect_err(|_| _ = remove(&new))
+        insist(|| write().inspect_err(|_| _ = new.remove()))
     }
 }
 
@@ -214,8 +238,8 @@ impl Drop for Locked {
     fn drop(&mut self) {
         let lock = self.place.note(self.job, Note::Lock);
         // After a removal that only seemed to fail, the lock may be another process's already.
-        let unlock = || match if_present(fs::read_link(&lock))? {
-            Some(found) if found == self.token => fs::remove_file(&lock),
+        let unlock = || match if_present(lock.read_link())? {
+            Some(found) if found == self.token => lock.unlink(),
             _ => Ok(()),
         };
         insist(unlock).ok();

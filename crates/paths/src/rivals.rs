@@ -10,13 +10,13 @@
 //! - A draft of another job is removed only by whoever has removed its `.unsynced` or `.spent` note, and only after
 //!   a commit that the draft would conflict with.
 
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use sheaf_core::timeouts;
 
+use crate::entry::{Entry, Version};
 use crate::error::{Error, ErrorKind, Result, if_present};
-use crate::place::{Note, Place, Version, remove, sync_dir};
+use crate::place::{Note, Place};
 use crate::record::{Record, Wait};
 
 pub fn conflict() -> Error {
@@ -27,35 +27,38 @@ pub fn conflict() -> Error {
 /// The names in the hidden directory, as they were just before a replacement.
 pub struct Overtaken(Vec<(u64, Note)>);
 
-/// Gives the file's name to the inode at `source`, if what has that name `is_expected`. The caller
+/// Gives the file's name to the `inode` at `source`, if what has that name `is_expected`. The caller
 /// then syncs the directory.
 pub fn replace(
     place: &Place,
     draft: u64,
-    source: &Path,
+    source: &Entry,
+    inode: u64,
     is_expected: impl Fn(Option<Version>) -> bool,
 ) -> Result<Overtaken> {
     let next = place.note(draft, Note::Next);
-    let inode = Version::at(source)?.ok_or_else(conflict)?.inode;
     let try_once = || -> Result<Overtaken> {
-        remove(&next)?;
-        if_present(fs::hard_link(source, &next))?.ok_or_else(conflict)?;
+        next.remove()?;
+        if_present(source.link_to(&next))?.ok_or_else(conflict)?;
+        if next.version()?.is_some_and(|linked| linked.inode != inode) {
+            return Err(conflict());
+        }
         let notes = place.notes()?;
         let check = || if is_expected(place.version()?) { Ok(()) } else { Err(conflict()) };
         // A job that has lost already must not stop others.
         check()?;
-        let is_commit = source == place.draft(draft);
+        let is_commit = source.path() == place.draft(draft).path();
         for (rival, note) in notes.iter().copied().filter(|(id, _)| *id != draft) {
             if note == Note::Next || (note == Note::Copy && is_commit) {
                 // In this order, since the rival makes its `.next` as a link to its `.copy`.
                 if is_commit {
-                    remove(&place.note(rival, Note::Copy))?;
+                    place.note(rival, Note::Copy).remove()?;
                 }
-                remove(&place.note(rival, Note::Next))?;
+                place.note(rival, Note::Next).remove()?;
             }
         }
         check()?;
-        match fs::rename(&next, &place.file) {
+        match next.rename_to(&place.file()) {
             // A request that was sent twice reports a failure although it has renamed.
             Err(error) if !place.holds(inode)? => Err(error.into()),
             _ => Ok(Overtaken(notes)),
@@ -71,7 +74,7 @@ pub fn replace(
         wait.pause()?;
         outcome = try_once();
     }
-    outcome.inspect_err(|_| _ = remove(&next))
+    outcome.inspect_err(|_| _ = next.remove())
 }
 
 impl Overtaken {
@@ -79,20 +82,20 @@ impl Overtaken {
     /// the numbers of the committing job and of its open drafts.
     pub fn clear(self, place: &Place, own: &[u64]) {
         for (number, note) in self.0.into_iter().filter(|(number, _)| !own.contains(number)) {
-            let path = place.note(number, note);
+            let entry = place.note(number, note);
             match note {
                 // Its job may be in MPI's open, which can hang if only some ranks find the draft.
                 Note::Blank => _ = place.change_note(number, Note::Blank, Note::Spent),
                 // If the draft's job is alive and syncs just now, only one of us gets the note.
                 Note::Unsynced | Note::Spent => {
-                    if fs::remove_file(path).is_ok() {
-                        remove(&place.draft(number)).ok();
+                    if entry.unlink().is_ok() {
+                        place.draft(number).remove().ok();
                     }
                 }
-                Note::Synced if !matches!(Version::at(&place.draft(number)), Ok(None)) => {}
+                Note::Synced if !matches!(place.draft(number).version(), Ok(None)) => {}
                 // These were removed before the rename. One that is there again is a later try's.
                 Note::Next => {}
-                _ => _ = remove(&path),
+                _ => _ = entry.remove(),
             }
         }
     }
@@ -104,9 +107,9 @@ pub fn keep_for_user(place: &Place, draft: u64) -> Result<()> {
         return Err(conflict());
     }
     // Without this, a loss of power could bring the note `.unsynced` back.
-    sync_dir(&place.hidden_dir())?;
-    sync_dir(&place.incomplete_dir())?;
-    Ok(sync_dir(place.dir())?)
+    place.hidden_dir().sync_dir()?;
+    place.incomplete_dir().sync_dir()?;
+    Ok(place.dir.sync_dir()?)
 }
 
 /// The drafts of the file that the `job` does not have open.
@@ -118,5 +121,6 @@ pub fn leftovers(place: &Place, job: u64) -> Vec<PathBuf> {
     }
     let own = Record::read(place, job).unwrap_or_default().ids();
     let others = notes.into_iter().filter(|(draft, _)| !own.contains(draft));
-    others.map(|(draft, _)| place.draft(draft)).filter(|path| path.is_file()).collect()
+    let drafts = others.map(|(draft, _)| place.draft(draft));
+    drafts.filter(Entry::is_file).map(|draft| draft.path()).collect()
 }

@@ -118,7 +118,7 @@ impl Routes {
     fn covers(&self, path: &[u8], given: &Path) -> bool {
         let is_plain = given.components().all(|part| part != Component::ParentDir);
         let written = std::path::absolute(given).ok().filter(|_| is_plain);
-        let target = Place::of(path).map(|place| with_resolved_parent(&place.file));
+        let target = Place::of(path).map(|place| with_resolved_parent(&place.path));
         let matches = |path: &Path| {
             let text = path.to_string_lossy();
             self.paths.iter().any(|pattern| pattern.matches_with(&text, GLOBBING))

@@ -4,12 +4,13 @@
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::thread;
 
 use sheaf_core::comm::Comm;
 
+use crate::place::Note;
 use crate::{Access, Clobber, Ending, ErrorKind, Handle, MpiFile, Place, Request, Result};
 
 struct Descriptor {
@@ -164,4 +165,58 @@ fn a_resize_that_mpi_refuses_commits_no_file_that_lacks_its_tail() {
     open.handle.after(true, false);
     assert!(open.end(Ending::Commit).is_err());
     assert_eq!(text(&path), "before");
+}
+
+#[test]
+fn no_name_that_is_swapped_after_the_open_leads_to_a_private_file() {
+    type Swap = fn(&Path, &Path);
+    let by_link: Swap = |private, name| symlink(private, name).unwrap();
+    let by_rename: Swap = |private, name| fs::hard_link(private, name).unwrap();
+    for swap in [by_link, by_rename] {
+        for victim in 0..5 {
+            let (dir, path) = file_with("public");
+            let private = dir.path().join("private");
+            fs::write(&private, "secret").unwrap();
+            let mut open = Open::new(&path, 1, true).unwrap();
+            let place = open.handle.place().clone();
+            let id = open.handle.draft();
+            let names = [
+                place.file(),
+                place.draft(id),
+                place.note(id, Note::Flawed),
+                place.note(1, Note::NewRecord),
+                place.note(1, Note::Record),
+            ];
+            names[victim].remove().unwrap();
+            swap(&private, &names[victim].path());
+
+            open.write(0, b"x").ok();
+            open.handle.after(false, true);
+            let mut drafted = [0; 6];
+            open.file.read_exact_at(&mut drafted, 0).unwrap();
+            assert!(open.end(Ending::Commit).is_err());
+            assert_eq!(text(&private), "secret");
+            assert!(!drafted.ends_with(b"ecret"));
+        }
+    }
+}
+
+#[test]
+fn nothing_is_made_through_a_link_in_place_of_the_directory_of_drafts() {
+    let (dir, path) = file_with("before");
+    let mut open = Open::new(&path, 1, true).unwrap();
+    let drafts = dir.path().join("sheaf-incomplete");
+    fs::rename(&drafts, dir.path().join("aside")).unwrap();
+    symlink("aside", &drafts).unwrap();
+    assert!(open.write(0, b"x").is_err());
+    assert_eq!(text(&path), "before");
+}
+
+#[test]
+fn a_record_that_others_could_have_written_is_not_believed() {
+    let (_dir, path) = file_with("before");
+    let mut open = Open::new(&path, 1, true).unwrap();
+    let record = open.handle.place().note(1, Note::Record).path();
+    fs::set_permissions(record, fs::Permissions::from_mode(0o666)).unwrap();
+    assert!(open.write(0, b"x").is_err());
 }

@@ -23,9 +23,9 @@ int refusing_open(const char *path, int flags, int mode) {
 
 static int is_closing;
 
-ssize_t readlink(const char *path, char *text, size_t room) {
+ssize_t readlinkat(int dir, const char *path, char *text, size_t room) {
     if (is_closing) is_closing = 0, meet();
-    return ((__typeof__(readlink) *)dlsym(RTLD_NEXT, "readlink"))(path, text, room);
+    return ((__typeof__(readlinkat) *)dlsym(RTLD_NEXT, "readlinkat"))(dir, path, text, room);
 }
 
 int main(void) {

@@ -26,12 +26,17 @@ static int remove_if_empty(const char *path, const struct stat *found, int kind,
     return 0;
 }
 
+/* The call is on the descriptor, on the path, or on the path from the descriptor. An empty path is not counted. */
 static enum fate reach(const char *call, int descriptor, const char *path) {
     static _Atomic int steps;
     char link[32], target[4096] = {0}, action[8];
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
-    if (!path && readlink(link, target, sizeof target - 1) < 0) return 0;
-    if (!path) path = target;
+    if (descriptor >= 0) {
+        long length = readlink(link, target, sizeof target - 1);
+        if (length < 0 || (path && !*path)) return 0;
+        if (path) snprintf(target + length, sizeof target - length, "/%s", path);
+        path = target;
+    }
     const char *own = getenv(getenv("PMI_RANK") ? "PMI_RANK" : "OMPI_COMM_WORLD_RANK");
     const char *folder = getenv("TRAP_FOLDER");
     int rank, step;
@@ -68,13 +73,16 @@ TRAP(int, open, (Path path, int flags, int mode), (path, flags, mode), -1, flags
 TRAP(int, mkdir, (Path path, int mode), (path, mode), -1, path)
 TRAP(int, rmdir, (Path path), (path), -1, path)
 TRAP(int, unlink, (Path path), (path), -1, path)
-TRAP(int, unlinkat, (int dir, Path name, int flags), (dir, name, flags), dir, dir < 0 ? name : NULL)
+TRAP(int, unlinkat, (int dir, Path name, int flags), (dir, name, flags), dir, name)
 TRAP(int, symlink, (Path text, Path path), (text, path), -1, path)
-TRAP(int, linkat, (int a, Path from, int b, Path to, int flags), (a, from, b, to, flags), b, b < 0 ? to : NULL)
-TRAP(int, renameat, (int a, Path from, int b, Path to), (a, from, b, to), b, b < 0 ? to : NULL)
-TRAP(int, mkdirat, (int dir, Path name, int mode), (dir, name, mode), dir, dir < 0 ? name : NULL)
+TRAP(int, symlinkat, (Path text, int dir, Path name), (text, dir, name), dir, name)
+TRAP(int, openat, (int dir, Path name, int flags, int mode), (dir, name, flags, mode), dir,
+     flags & O_CREAT ? name : "")
+TRAP(int, linkat, (int a, Path from, int b, Path to, int flags), (a, from, b, to, flags), b, to)
+TRAP(int, renameat, (int a, Path from, int b, Path to), (a, from, b, to), b, to)
+TRAP(int, mkdirat, (int dir, Path name, int mode), (dir, name, mode), dir, name)
 TRAP(int, openat64, (int dir, Path name, int flags, int mode), (dir, name, flags, mode), dir,
-     flags & O_CREAT ? NULL : "")
+     flags & O_CREAT ? name : "")
 TRAP(int, fsetxattr, (int file, Path name, void *value, long size, int flags),
      (file, name, value, size, flags), file, NULL)
 TRAP(int, rename, (Path from, Path to), (from, to), -1, to)

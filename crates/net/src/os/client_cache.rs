@@ -102,11 +102,6 @@ pub fn is_coherent(dir: &Path) -> bool {
     })
 }
 
-/// Whether a program serves `dir`, as ceph-fuse does.
-pub fn is_fuse(dir: &Path) -> bool {
-    statfs::statfs(dir).is_ok_and(|found| found.filesystem_type() == FUSE_SUPER_MAGIC)
-}
-
 fn is_ceph_fuse(dir: &Path) -> io::Result<bool> {
     let device = fs::stat(dir)?.st_dev;
     let device = format!("{}:{}", fs::major(device), fs::minor(device));

@@ -37,7 +37,7 @@ mod write_turn;
 mod writer;
 
 pub use address::{ip_for_job, listening_place};
-pub use client_cache::{find_lost_names, is_coherent, is_fuse};
+pub use client_cache::{find_lost_names, is_coherent};
 pub use descriptors::{descriptor_limit, explain_shortage, raise_descriptor_limit};
 pub use frame::Protection;
 pub use keys::Keys;

@@ -1,0 +1,254 @@
+//! Names in and below a file's directory, which others may be able to change at any moment.
+//!
+//! Invariants:
+//! - Every call starts at a descriptor of that directory, so it does not matter if it is renamed.
+//! - No call follows a symbolic link below it.
+//! - A file is made only under a name that is free. Whoever writes to one that exists, or copies
+//!   it, says which inode it must be: a private file can be renamed to any of these names.
+
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
+
+use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, Stat, StatVfs};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{if_present, insist};
+
+/// Opens a directory only to look up names in it, which needs no right to read it.
+const SEARCH: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
+const FUSE_SUPER_MAGIC: fs::FsWord = 0x6573_5546;
+
+/// What tells one state of a file from another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    pub inode: u64,
+    pub size: u64,
+    modified: (i64, i64),
+}
+
+/// What is known of an inode.
+#[derive(Debug, Clone, Copy)]
+pub struct Status {
+    pub version: Version,
+    pub device: u64,
+    pub mode: u32,
+    pub owner: u32,
+    pub group: u32,
+    pub links: u64,
+    /// How many bytes of the disk it takes.
+    pub room: u64,
+}
+
+impl Status {
+    pub fn of(file: impl AsFd) -> io::Result<Self> {
+        Ok(fs::fstat(file)?.into())
+    }
+
+    pub fn is_file(&self) -> bool {
+        FileType::from_raw_mode(self.mode).is_file()
+    }
+
+    pub fn is_dir(&self) -> bool {
+        FileType::from_raw_mode(self.mode).is_dir()
+    }
+}
+
+impl From<Stat> for Status {
+    // The types of the fields differ between processors.
+    #[allow(clippy::unnecessary_cast)]
+    fn from(found: Stat) -> Self {
+        let modified = (found.st_mtime as i64, found.st_mtime_nsec as i64);
+        Self {
+            version: Version { inode: found.st_ino as u64, size: found.st_size as u64, modified },
+            device: found.st_dev as u64,
+            mode: found.st_mode,
+            owner: found.st_uid,
+            group: found.st_gid,
+            links: found.st_nlink as u64,
+            room: found.st_blocks as u64 * 512,
+        }
+    }
+}
+
+/// The file's directory. It is opened when it is first used.
+#[derive(Debug)]
+struct Top {
+    path: PathBuf,
+    descriptor: OnceLock<Arc<OwnedFd>>,
+}
+
+impl Top {
+    fn descriptor(&self) -> io::Result<Arc<OwnedFd>> {
+        if let Some(descriptor) = self.descriptor.get() {
+            return Ok(descriptor.clone());
+        }
+        let opened = open_shared(&self.path)?;
+        Ok(self.descriptor.get_or_init(|| opened).clone())
+    }
+}
+
+/// Files in one directory share a descriptor of it, since a program may have few to spare.
+fn open_shared(path: &Path) -> io::Result<Arc<OwnedFd>> {
+    type Key = (PathBuf, u64, u64);
+    static OPEN: Mutex<BTreeMap<Key, Weak<OwnedFd>>> = Mutex::new(BTreeMap::new());
+
+    let opened = Arc::new(fs::open(path, SEARCH, Mode::empty())?);
+    let found = Status::of(&opened)?;
+    let mut open = OPEN.lock().unwrap_or_else(PoisonError::into_inner);
+    open.retain(|_, descriptor| descriptor.strong_count() > 0);
+    let key = (path.to_owned(), found.device, found.version.inode);
+    let shared = open.entry(key).or_insert_with(|| Arc::downgrade(&opened));
+    Ok(shared.upgrade().unwrap_or(opened))
+}
+
+/// A directory, or a name below it, which need not exist.
+#[derive(Debug, Clone)]
+pub struct Entry {
+    top: Arc<Top>,
+    below: PathBuf,
+}
+
+impl Entry {
+    /// The directory at `path`.
+    pub fn top(path: &Path) -> Self {
+        let top = Top { path: path.to_owned(), descriptor: OnceLock::new() };
+        Self { top: Arc::new(top), below: PathBuf::new() }
+    }
+
+    pub fn join(&self, name: impl AsRef<Path>) -> Self {
+        Self { top: self.top.clone(), below: self.below.join(name) }
+    }
+
+    /// For messages, and for other libraries.
+    pub fn path(&self) -> PathBuf {
+        self.top.path.iter().chain(&self.below).collect()
+    }
+
+    fn name(&self) -> &OsStr {
+        self.below.file_name().unwrap_or(OsStr::new("."))
+    }
+
+    /// The directory that has the name.
+    fn parent(&self) -> io::Result<Arc<OwnedFd>> {
+        let mut dir = self.top.descriptor()?;
+        for name in self.below.parent().into_iter().flatten() {
+            dir = Arc::new(fs::openat(&dir, name, SEARCH | OFlags::NOFOLLOW, Mode::empty())?);
+        }
+        Ok(dir)
+    }
+
+    /// `None` if nothing has the name.
+    pub fn status(&self) -> io::Result<Option<Status>> {
+        let look = || Ok(fs::statat(self.parent()?, self.name(), AtFlags::SYMLINK_NOFOLLOW)?);
+        Ok(insist(|| if_present(look()))?.map(Status::from))
+    }
+
+    pub fn version(&self) -> io::Result<Option<Version>> {
+        Ok(self.status()?.map(|found| found.version))
+    }
+
+    /// False also if that cannot be found out.
+    pub fn is_file(&self) -> bool {
+        self.status().is_ok_and(|found| found.is_some_and(|found| found.is_file()))
+    }
+
+    fn open_with(&self, flags: OFlags, mode: u32) -> io::Result<File> {
+        let flags = flags | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        Ok(fs::openat(self.parent()?, self.name(), flags, Mode::from_raw_mode(mode))?.into())
+    }
+
+    /// Opens whatever has the name, for reading.
+    pub fn open(&self) -> io::Result<File> {
+        self.open_with(OFlags::RDONLY, 0)
+    }
+
+    /// `None` unless the name leads to `inode`.
+    pub fn open_inode(&self, inode: u64, access: OFlags) -> io::Result<Option<File>> {
+        insist(|| {
+            let Some(file) = if_present(self.open_with(access, 0))? else { return Ok(None) };
+            Ok((Status::of(&file)?.version.inode == inode).then_some(file))
+        })
+    }
+
+    pub fn open_dir(&self) -> io::Result<File> {
+        self.open_with(OFlags::RDONLY | OFlags::DIRECTORY, 0)
+    }
+
+    /// Makes a new file, for reading and writing.
+    pub fn create(&self, mode: u32) -> io::Result<File> {
+        self.open_with(OFlags::RDWR | OFlags::CREATE | OFlags::EXCL, mode)
+    }
+
+    pub fn create_dir(&self, mode: u32) -> io::Result<()> {
+        Ok(fs::mkdirat(self.parent()?, self.name(), Mode::from_raw_mode(mode))?)
+    }
+
+    pub fn create_symlink(&self, text: &Path) -> io::Result<()> {
+        Ok(fs::symlinkat(text, self.parent()?, self.name())?)
+    }
+
+    pub fn read_link(&self) -> io::Result<PathBuf> {
+        let text = fs::readlinkat(self.parent()?, self.name(), Vec::new())?;
+        Ok(OsStr::from_bytes(text.as_bytes()).into())
+    }
+
+    pub fn link_to(&self, new: &Self) -> io::Result<()> {
+        Ok(fs::linkat(self.parent()?, self.name(), new.parent()?, new.name(), AtFlags::empty())?)
+    }
+
+    pub fn rename_to(&self, new: &Self) -> io::Result<()> {
+        Ok(fs::renameat(self.parent()?, self.name(), new.parent()?, new.name())?)
+    }
+
+    /// Tries once, and fails if the name is not there.
+    pub fn unlink(&self) -> io::Result<()> {
+        Ok(fs::unlinkat(self.parent()?, self.name(), AtFlags::empty())?)
+    }
+
+    /// Removes a name that nobody will make again, if it exists.
+    pub fn remove(&self) -> io::Result<()> {
+        insist(|| if_present(self.unlink())).map(drop)
+    }
+
+    pub fn remove_dir(&self) -> io::Result<()> {
+        Ok(fs::unlinkat(self.parent()?, self.name(), AtFlags::REMOVEDIR)?)
+    }
+
+    pub fn list(&self) -> io::Result<Vec<OsString>> {
+        let name = |entry: fs::DirEntry| OsStr::from_bytes(entry.file_name().to_bytes()).into();
+        fs::Dir::new(self.open_dir()?)?.map(|entry| Ok(name(entry?))).collect()
+    }
+
+    /// Unlike a file's, a directory's sync drops nothing when it fails, so it may be repeated.
+    pub fn sync_dir(&self) -> io::Result<()> {
+        insist(|| self.open_dir()?.sync_all())
+    }
+
+    /// Fails unless this user may write the file.
+    pub fn check_writable(&self) -> io::Result<()> {
+        Ok(fs::accessat(self.parent()?, self.name(), fs::Access::WRITE_OK, AtFlags::EACCESS)?)
+    }
+
+    pub fn space(&self) -> io::Result<StatVfs> {
+        Ok(fs::fstatvfs(self.top.descriptor()?)?)
+    }
+
+    /// Whether a program serves the file system, as ceph-fuse does.
+    pub fn is_on_fuse(&self) -> bool {
+        let is_fuse = |top| fs::fstatfs(top).is_ok_and(|found| found.f_type == FUSE_SUPER_MAGIC);
+        self.top.descriptor().is_ok_and(is_fuse)
+    }
+
+    /// Makes ceph-fuse ask for the names in this directory again.
+    pub fn find_lost_names(&self) {
+        if let Ok(dir) = self.open_with(SEARCH, 0) {
+            sheaf_net::os::find_lost_names(format!("/proc/self/fd/{}", dir.as_raw_fd()).as_ref());
+        }
+    }
+}
