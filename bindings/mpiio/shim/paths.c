@@ -41,6 +41,7 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         .writes = !(file->mode & MPI_MODE_RDONLY),
         .creates = file->mode & MPI_MODE_CREATE,
         .is_exclusive = mode & MPI_MODE_CREATE && mode & MPI_MODE_EXCL,
+        .deletes = file->mode & MPI_MODE_DELETE_ON_CLOSE,
         .clobber = clobber,
     };
     struct native_open native = {comm, path, mode, info, MPI_FILE_NULL, MPI_SUCCESS};
@@ -123,7 +124,8 @@ int close_path(struct file *file, bool is_one_of_several) {
 
 /* MPI's own I/O may have shut down by now. It is not needed, since only a file that is synced counts. */
 int finalize_path(struct file *file) {
-    return end_path(file, ending_of(file, true));
+    /* A reader that was never closed must not delete what has been saved under its name since. */
+    return end_path(file, file->mode & MPI_MODE_RDONLY ? WITH_OTHERS : ending_of(file, true));
 }
 
 int delete_path(const char *path, MPI_Info info) {

@@ -25,7 +25,7 @@ enum clobber { NO_CLOBBER, TRUNCATE, REMOVE };
 
 struct path_request {
     uint64_t job;
-    bool is_whole_job, writes, creates, is_exclusive;
+    bool is_whole_job, writes, creates, is_exclusive, deletes;
     enum clobber clobber;
 };
 

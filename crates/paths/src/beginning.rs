@@ -1,8 +1,5 @@
 //! Whether an open can begin a draft, and of which kind.
 
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
 use std::{fs, io};
 
 use rustix::fs::{AtFlags, CWD, OFlags, StatxAttributes, StatxFlags, statx};
@@ -10,6 +7,7 @@ use sheaf_core::comm::Comm;
 use sheaf_net::os::is_coherent;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::descriptors;
 use crate::entry::Status;
 use crate::error::insist;
 use crate::permissions::{can_take_owner, make_file_like};
@@ -42,6 +40,8 @@ pub struct Request {
     pub creates: bool,
     /// Whether the file must not exist.
     pub is_exclusive: bool,
+    /// Whether the close is to remove the file.
+    pub deletes: bool,
     /// Only the leader's counts.
     pub clobber: Clobber,
 }
@@ -72,18 +72,12 @@ impl Survey {
 
 /// Whether this process has the file open, or cannot tell.
 fn has_descriptor(place: &Place) -> bool {
-    let Ok(mut descriptors) = fs::read_dir("/proc/self/fd") else { return true };
-    let identity = |path| fs::metadata(path).ok().map(|found| (found.dev(), found.ino()));
-    descriptors.any(|entry| {
-        let Ok(link) = entry.map(|entry| entry.path()) else { return true };
-        // The name comes first, since asking about a file on some other mount could hang. A
-        // descriptor shows as deleted once its name has been renamed over, even if it is back.
-        let may_be_it = |target: PathBuf| {
-            target.file_name() == Some(place.name())
-                || target.as_os_str().as_bytes().ends_with(b" (deleted)")
-        };
-        fs::read_link(&link).is_ok_and(may_be_it) && identity(link) == identity(place.path.clone())
-    })
+    let Ok(file) = place.file().status() else { return true };
+    let Some(file) = file else { return false };
+    // One that was opened on an earlier draft has that draft's name.
+    let found = descriptors::list(|name, is_deleted| is_deleted || name == place.name());
+    let Ok(found) = found else { return true };
+    found.iter().any(|it| (it.device, it.inode) == (file.device, file.version.inode))
 }
 
 /// Why this open must not begin a draft.

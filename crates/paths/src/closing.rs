@@ -173,3 +173,15 @@ pub fn delete(place: &Place, job: u64) -> Result<bool> {
     };
     delete().map_err(|error| error.explained(|why| format!("cannot delete {place}: {why}")))
 }
+
+/// Removes the program's path at the close of a reader that has no draft. The job may have begun one since.
+pub fn delete_after_reading(place: &Place, job: u64) -> Result<()> {
+    if !delete(place, job)? {
+        // MPI does not report it either if it cannot delete a file at the close.
+        match &place.link {
+            Some(link) => fs::remove_file(link).ok(),
+            None => place.file().remove().ok(),
+        };
+    }
+    Ok(())
+}

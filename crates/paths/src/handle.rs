@@ -17,6 +17,8 @@ pub struct Handle {
     place: Place,
     job: u64,
     draft: u64,
+    /// False for a reader of the file itself, which is here only to delete that at the close.
+    has_draft: bool,
     writes: bool,
     /// The draft has reached this stage, at least.
     stage: Stage,
@@ -39,6 +41,7 @@ impl Handle {
             place: place.clone(),
             job,
             draft,
+            has_draft: true,
             writes,
             stage,
             agreed_stage: stage,
@@ -49,6 +52,11 @@ impl Handle {
             is_kept_for_user: false,
             obstacle: None,
         }
+    }
+
+    /// `number` stands in for the draft's, and is the same on all ranks.
+    pub(crate) fn without_draft(place: &Place, job: u64, number: u64) -> Self {
+        Self { has_draft: false, ..Self::new(place, job, number, false, Stage::Removed) }
     }
 
     pub(crate) fn note_change(&mut self) {
@@ -249,6 +257,12 @@ impl Handle {
     /// # Errors
     /// If a change through this handle is not at the file's name, or may not outlast a loss of power.
     pub fn end(self, comm: Comm, ending: Ending) -> Result<bool> {
+        if !self.has_draft {
+            if ending == Ending::Delete {
+                comm.lead(|| closing::delete_after_reading(&self.place, self.job))?;
+            }
+            return Ok(false);
+        }
         let [has_changed, is_unsynced] = comm.any_each([self.has_changed, self.is_unsynced]);
         let loss = comm.agree(self.loss.map_or(Ok(()), |kind| Err(kind.because(""))));
         let changes = if let Err(Error { kind, .. }) = loss {

@@ -18,6 +18,7 @@
 mod beginning;
 mod closing;
 mod copy;
+mod descriptors;
 mod entry;
 mod error;
 mod flush;
@@ -25,6 +26,7 @@ mod handle;
 mod opening;
 mod permissions;
 mod place;
+mod reading;
 mod record;
 mod rivals;
 mod routes;

@@ -1,22 +1,20 @@
 //! Beginning the job's draft of a file, joining it, or leaving the file to MPI.
 
 use std::ffi::OsStr;
-use std::os::unix::fs::MetadataExt;
+use std::io;
 use std::path::PathBuf;
-use std::{fs, io};
 
 use sheaf_core::comm::Comm;
+use sheaf_core::timeouts;
 
 use crate::beginning::{Clobber, Request, Survey, begin, find_obstacle};
 use crate::closing::discard;
 use crate::error::{Error, ErrorKind, Result};
 use crate::handle::Handle;
-use crate::place::{Note, Place};
+use crate::place::{Note, Place, random};
+use crate::reading::Witness;
 use crate::record::{Draft, Locked, Record, Stage};
 use crate::rivals::{self, conflict};
-
-/// How often an open for reading starts again because the job changed the file's inode meanwhile.
-const MOST_REOPENS: u32 = 3;
 
 /// MPI's own open and close of the file. Both are collective.
 pub trait MpiFile {
@@ -46,6 +44,8 @@ enum Decision {
     Use(Box<Plan>),
     /// With the reason, if a writer should be told that it is not protected.
     LeaveToMpi(Option<String>),
+    /// A reader opens the file itself. The job's lock keeps its writers from replacing that meanwhile.
+    ReadUnder(Box<Locked>),
 }
 
 /// The lock is held until MPI has opened the draft, since another open of the job could otherwise
@@ -60,37 +60,39 @@ struct Plan {
 ///
 /// # Errors
 /// If the job may have a draft of the file, and this open can neither join it nor rule that out.
+/// Or if other jobs replace the file during every try to open it.
 pub fn open(comm: Comm, place: &Place, request: Request, mpi: &mut dyn MpiFile) -> Result<Opened> {
     let explain = |error: Error| error.explained(|why| format!("cannot open {place}: {why}"));
-    // While a reader opens, other ranks of the job may give the file's name to a copy. The reader
-    // would then never see their writes, as it does without Sheaf.
-    let may_race = !request.writes && !request.is_whole_job;
-    let mut reopens = 0;
-    loop {
-        let before = (may_race && comm.rank == 0).then(|| inode_and_date(place));
-        let opened = open_once(comm, place, request, mpi).map_err(explain)?;
-        if !may_race || !opened.is_open || opened.handle.is_some() || reopens == MOST_REOPENS {
+    for tries in 0..timeouts::PATH_READ_TRIES {
+        let has_raced = tries > 0;
+        if let Some(opened) = open_once(comm, place, request, has_raced, mpi).map_err(explain)? {
             return Ok(opened);
         }
-        let has_raced =
-            |before| Record::may_exist(place, request.job) || before != inode_and_date(place);
-        if !comm.any(before.is_some_and(has_raced)) {
-            return Ok(opened);
-        }
-        mpi.close();
-        reopens += 1;
     }
+    comm.agree(Err(explain(conflict())))
 }
 
-fn open_once(comm: Comm, place: &Place, request: Request, mpi: &mut dyn MpiFile) -> Result<Opened> {
+/// `None` if a reader must try again.
+fn open_once(
+    comm: Comm,
+    place: &Place,
+    request: Request,
+    has_raced: bool,
+    mpi: &mut dyn MpiFile,
+) -> Result<Option<Opened>> {
     let survey = Survey::take(comm, place, request);
     let mut opened = Opened::default();
     let mut plan = None;
+    let mut readers_lock = None;
     let [id, stage, is_new, has_created] = comm.lead(|| {
-        let decision = decide(place, request, survey)?;
+        let decision = decide(place, request, survey, has_raced)?;
         opened.leftovers = rivals::leftovers(place, request.job);
         let Plan { draft, is_new, .. } = match decision {
             Decision::Use(decided) => plan.insert(*decided),
+            Decision::ReadUnder(locked) => {
+                readers_lock = Some(*locked);
+                return Ok([0; 4]);
+            }
             Decision::LeaveToMpi(obstacle) => {
                 opened.obstacle = obstacle;
                 return carry_out(request.clobber, place).map(|()| [0; 4]);
@@ -113,7 +115,7 @@ fn open_once(comm: Comm, place: &Place, request: Request, mpi: &mut dyn MpiFile)
                 if has_created > 0 {
                     handle.note_change();
                 }
-                return Ok(Opened { is_open, handle: Some(handle), ..opened });
+                return Ok(Some(Opened { is_open, handle: Some(handle), ..opened }));
             }
             Err(_) if is_open => mpi.close(),
             _ => {}
@@ -121,21 +123,30 @@ fn open_once(comm: Comm, place: &Place, request: Request, mpi: &mut dyn MpiFile)
         // The file itself must not be opened in place of a draft that other handles are writing, or
         // that has lost to a rival.
         if is_new == 0 || entered.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict) {
-            return entered.map(|()| opened);
+            return entered.map(|()| Some(opened));
         }
         let why = entered.err().and_then(|error| error.message);
         opened.obstacle = Some(why.unwrap_or_else(|| "MPI cannot open a draft of it".into()));
         comm.lead(|| carry_out(request.clobber, place))?;
     }
-    opened.is_open = !comm.any(!mpi.open(None, false));
+    let witness = (!request.writes).then(|| Witness::before_open(comm, place));
+    // MPI would delete the file when a reader closes it to try again, and would leave any draft of
+    // it to bring it back.
+    let needs_handle = !request.writes && request.deletes;
+    opened.is_open = !comm.any(!mpi.open(None, needs_handle));
     // If MPI cannot open the file either, its own error says more.
     opened.obstacle.take_if(|_| !opened.is_open || comm.rank != 0);
-    Ok(opened)
-}
-
-fn inode_and_date(place: &Place) -> Option<(u64, i64, i64)> {
-    let found = fs::symlink_metadata(&place.path).ok()?;
-    Some((found.ino(), found.ctime(), found.ctime_nsec()))
+    if !opened.is_open {
+        return Ok(Some(opened));
+    }
+    if witness.is_some_and(|witness| !witness.confirms(comm, place, request, readers_lock)) {
+        mpi.close();
+        return Ok(None);
+    }
+    if needs_handle {
+        opened.handle = Some(Handle::without_draft(place, request.job, comm.broadcast(random())));
+    }
+    Ok(Some(opened))
 }
 
 /// Does what the library was kept from doing, since the file is not protected after all.
@@ -146,11 +157,13 @@ fn carry_out(clobber: Clobber, place: &Place) -> Result<()> {
     Ok(())
 }
 
-fn decide(place: &Place, request: Request, survey: Survey) -> Result<Decision> {
+fn decide(place: &Place, request: Request, survey: Survey, has_raced: bool) -> Result<Decision> {
     let obstacle = request.writes.then(|| find_obstacle(place, request, survey)).flatten();
     let may_begin = request.writes && obstacle.is_none();
     // Readers take no lock as a rule, since thousands may open one input file, each by itself.
-    if !may_begin && Record::read(place, request.job)?.drafts.is_empty() {
+    // A job without a name has no drafts, and would share the lock with other such jobs.
+    let needs_lock = may_begin || (has_raced && request.job != 0);
+    if !needs_lock && Record::read(place, request.job)?.drafts.is_empty() {
         return Ok(Decision::LeaveToMpi(obstacle));
     }
     let mut locked = match Locked::take(place, request.job) {
@@ -171,6 +184,9 @@ fn decide(place: &Place, request: Request, survey: Survey) -> Result<Decision> {
             return Ok(Decision::Use(Box::new(Plan { locked, draft, is_new: false })));
         }
         None => {}
+    }
+    if !request.writes {
+        return Ok(Decision::ReadUnder(Box::new(locked)));
     }
     if !may_begin {
         return Ok(Decision::LeaveToMpi(obstacle));

@@ -31,6 +31,42 @@ impl MpiFile for Descriptor {
     }
 }
 
+/// Plays MPI for a reader. The name leads to a copy for just as long as each of its first opens takes.
+struct Overtaken {
+    mpi: Descriptor,
+    times: u32,
+}
+
+impl MpiFile for Overtaken {
+    fn open(&mut self, draft: Option<&OsStr>, is_protected: bool) -> bool {
+        if self.times == 0 {
+            return self.mpi.open(draft, is_protected);
+        }
+        self.times -= 1;
+        let mut rival = Open::new(&self.mpi.path, 2, false).unwrap();
+        rival.write(0, b"a").unwrap();
+        let is_open = self.mpi.open(draft, is_protected);
+        rival.end(Ending::Commit).unwrap();
+        is_open
+    }
+
+    fn close(&mut self) {
+        self.mpi.close();
+    }
+}
+
+fn request(job: u64, is_whole_job: bool) -> Request {
+    Request {
+        job,
+        is_whole_job,
+        writes: true,
+        creates: true,
+        is_exclusive: false,
+        deletes: false,
+        clobber: Clobber::Nothing,
+    }
+}
+
 /// One process's open of a file, by itself. Dropping it is a crash.
 struct Open {
     file: File,
@@ -40,14 +76,7 @@ struct Open {
 impl Open {
     fn new(path: &Path, job: u64, is_whole_job: bool) -> Result<Self> {
         let place = Place::of(path.as_os_str().as_bytes()).unwrap();
-        let request = Request {
-            job,
-            is_whole_job,
-            writes: true,
-            creates: true,
-            is_exclusive: false,
-            clobber: Clobber::Nothing,
-        };
+        let request = request(job, is_whole_job);
         let mut mpi = Descriptor { path: path.into(), file: None };
         let opened = crate::open(Comm::ALONE, &place, request, &mut mpi)?;
         let handle = opened.handle.expect("nothing here is a reason to leave a file to MPI");
@@ -219,4 +248,19 @@ fn a_record_that_others_could_have_written_is_not_believed() {
     let record = open.handle.place().note(1, Note::Record).path();
     fs::set_permissions(record, fs::Permissions::from_mode(0o666)).unwrap();
     assert!(open.write(0, b"x").is_err());
+}
+
+#[test]
+fn a_reader_never_keeps_a_copy_that_had_the_name_only_during_its_open() {
+    for (times, succeeds) in [(1, true), (10, true), (u32::MAX, false)] {
+        let (_dir, path) = file_with("before");
+        let place = Place::of(path.as_os_str().as_bytes()).unwrap();
+        let request = Request { writes: false, ..request(1, false) };
+        let mut reader = Overtaken { mpi: Descriptor { path: path.clone(), file: None }, times };
+        assert_eq!(crate::open(Comm::ALONE, &place, request, &mut reader).is_ok(), succeeds);
+
+        fs::write(&path, "latest").unwrap();
+        let read = reader.mpi.file.map(|file| std::io::read_to_string(file).unwrap());
+        assert_eq!(read.as_deref(), succeeds.then_some("latest"));
+    }
 }

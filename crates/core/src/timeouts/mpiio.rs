@@ -26,6 +26,9 @@ pub const PATH_FLUSH: Duration = Duration::from_millis(25);
 /// The longest pause between two tries for that lock.
 pub const PATH_POLL: Duration = Duration::from_millis(500);
 
+/// How often a job opens an ordinary file for reading, when other jobs keep replacing it meanwhile.
+pub const PATH_READ_TRIES: u32 = 64;
+
 /// How often a job tries to replace an ordinary file, when other jobs keep stopping it without
 /// replacing the file themselves, or the file system fails. That takes a few seconds.
 pub const PATH_REPLACE_TRIES: u32 = 64;

@@ -1,0 +1,39 @@
+//! The descriptors that this process has of a file, whoever has opened them.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::{fs, io};
+
+/// What the kernel adds to a descriptor's path once the name has been removed or renamed over, even
+/// if the inode has got it back.
+const DELETED: &[u8] = b" (deleted)";
+
+/// A descriptor of a regular file.
+#[derive(PartialEq, Eq)]
+pub struct Descriptor {
+    link: PathBuf,
+    pub device: u64,
+    pub inode: u64,
+}
+
+/// The descriptors whose last component `is_wanted`. That is also told whether the name is deleted.
+pub fn list(is_wanted: impl Fn(&OsStr, bool) -> bool) -> io::Result<Vec<Descriptor>> {
+    let describe = |link: PathBuf| {
+        let target = fs::read_link(&link).ok()?;
+        let name = target.file_name()?;
+        let former = name.as_bytes().strip_suffix(DELETED).map(OsStr::from_bytes);
+        // The name comes first, since asking about a file on some other mount could hang.
+        if !is_wanted(former.unwrap_or(name), former.is_some()) {
+            return None;
+        }
+        let found = fs::metadata(&link).ok().filter(fs::Metadata::is_file)?;
+        Some(Descriptor { link, device: found.dev(), inode: found.ino() })
+    };
+    let mut descriptors = Vec::new();
+    for entry in fs::read_dir("/proc/self/fd")? {
+        descriptors.extend(describe(entry?.path()));
+    }
+    Ok(descriptors)
+}
