@@ -2,17 +2,15 @@
 //!
 //! [`sheaf_core::open_file`] has the layers that a rank sees. The top one is its [`WriteBuffer`],
 //! and the others are in [`StoredBytes`]. Publishing moves bytes to the overlay if they are few,
-//! and otherwise to the draft. Small collective writes are not published when they are made, and
-//! [`WriteOrder`] makes sure that the later of two writes still wins.
+//! and otherwise to the draft. A collective write is published before it returns.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use sheaf::drafts::{Departure, Session, decode, encode};
 use sheaf::drafts::{Draft, DraftTicket, FIRST_REVISION, FileName, MAX_DEPTH, OpenFlags, RunId};
-use sheaf::drafts::{Session, decode, encode};
 use sheaf::{Piece, RankMemory, Status};
 use sheaf_core::draft::Stage;
-use sheaf_core::open_file::WriteOrder;
 
 use crate::access::{Access, AccessRuns};
 use crate::buffer::WriteBuffer;
@@ -42,8 +40,6 @@ pub struct OpenOptions {
     pub writes: bool,
     /// What is to happen if the file exists, or does not.
     pub flags: OpenFlags,
-    /// Whether the ranks publish together at a barrier, which other threads could prevent.
-    pub has_collective_barriers: bool,
     /// A random name that the processes of this job have agreed on.
     pub job: u64,
 }
@@ -55,7 +51,6 @@ pub struct OpenDraft {
     owned: Option<Draft>,
     stored: StoredBytes,
     buffer: WriteBuffer,
-    order: WriteOrder,
     ahead: ReadAhead,
     /// Calls through handles that have outlasted the open fail.
     has_ended: bool,
@@ -71,6 +66,8 @@ impl OpenDraft {
     /// A draft that is joined keeps its bytes: the caller must truncate it.
     pub fn open(comm: Comm, name: &FileName, options: OpenOptions) -> Result<Self> {
         let session = comm.agree(session())?;
+        // Otherwise this open could join the draft of one that has failed, and commit its half.
+        comm.agree(session.finish_departures(name))?;
         let mut owned = None;
         let ticket = comm.lead_with_bytes(|| {
             let job = Session::job_draft(options.job, name, options.writes);
@@ -96,7 +93,6 @@ impl OpenDraft {
             owned,
             buffer: WriteBuffer::new(stored.id()),
             stored,
-            order: WriteOrder::default(),
             ahead: ReadAhead::default(),
             has_ended: false,
         }
@@ -124,24 +120,12 @@ impl OpenDraft {
 
     /// Buffers or stores a write, which only this rank need see for now.
     fn write_alone(&mut self, runs: &dyn AccessRuns, memory: Arc<dyn RankMemory>) -> Result<()> {
-        if is_fine_grained(runs) && !self.stored.is_late() {
+        if is_fine_grained(runs) {
             self.buffer.flush(&mut self.stored)?;
             self.stored.add_alone(false)?;
             return self.stored.save(Comm::ALONE, runs, memory);
         }
         self.buffer.write(&mut self.stored, runs, &*memory)
-    }
-
-    fn write_independent(
-        &mut self,
-        runs: &dyn AccessRuns,
-        memory: Arc<dyn RankMemory>,
-    ) -> Result<()> {
-        if !self.stored.has_one_rank() && self.order.note_independent(runs.hull()) {
-            self.buffer.flush(&mut self.stored)?;
-            self.stored.become_late();
-        }
-        self.write_alone(runs, memory)
     }
 
     fn write_collective(
@@ -164,27 +148,14 @@ impl OpenDraft {
             self.publish_all(comm, PublishGoal::Stored)?;
             return self.stored.save(comm, runs, memory);
         }
-        let may_wait = !fits_overlay || self.order.has_deferred() || self.stored.has_overflowed();
-        // A write is deferred only if the ranks publish together at a barrier. Otherwise they would
-        // publish in any order, and a read after the barrier could see an older write on top.
-        if !(may_wait && Self::may_interleave(comm) && self.options.has_collective_barriers) {
-            self.publish_all(comm, PublishGoal::Visible)?;
-            comm.agree(self.write_alone(runs, memory))?;
-            return self.publish_all(comm, PublishGoal::Visible);
-        }
-        let hulls = comm.gather(WriteOrder::claim(runs.hull()));
-        let must_follow = self.stored.is_late() || self.order.is_overwritten(comm.rank, &hulls);
-        if comm.any(must_follow) {
-            self.publish_all(comm, PublishGoal::Visible)?;
-        }
-        self.order.note_deferred(comm.rank, &hulls);
-        self.stored.keep_history();
-        comm.agree(self.write_alone(runs, memory))
+        self.publish_all(comm, PublishGoal::Visible)?;
+        comm.agree(self.write_alone(runs, memory))?;
+        // Left with its rank, this write could be published after a later one, and undo that.
+        self.publish_all(comm, PublishGoal::Visible)
     }
 
     /// Publishes what all the ranks of the open have written.
     fn publish_all(&mut self, comm: Comm, goal: PublishGoal) -> Result<()> {
-        let order = std::mem::take(&mut self.order);
         // Buffered writes are newer than the rank's own segments, but the overlay lies below those
         // segments. So if the rank has any, its buffer must be appended to them instead.
         let flushed = match self.stored.has_segments() {
@@ -194,19 +165,19 @@ impl OpenDraft {
         let mut status = self.stored.status(comm, flushed, !self.buffer.is_empty())?;
         if status.has_buffered {
             let total = comm.sum(self.buffer.pending().cost());
-            if total <= overlay::MOST_AT_ONCE {
+            if total <= overlay::MOST_AT_ONCE && self.stored.has_room_in_overlay(comm, total) {
                 self.stored.exchange(comm, &self.buffer.take(), &mut status);
             } else if Self::may_interleave(comm) {
                 comm.agree(self.buffer.flush(&mut self.stored))?;
                 status.has_segments = true;
             } else {
-                self.stored.add_all(comm, status, &order, PublishGoal::Stored)?;
+                self.stored.add_all(comm, status, PublishGoal::Stored)?;
                 let taken = Arc::new(TakenWrites(self.buffer.take()));
                 self.stored.save(comm, &taken.0, taken.clone())?;
                 return self.publish_all(comm, goal);
             }
         }
-        self.stored.add_all(comm, status, &order, goal)
+        self.stored.add_all(comm, status, goal)
     }
 
     /// Publishes for all the ranks of the open, or for this one alone.
@@ -226,10 +197,6 @@ impl OpenDraft {
         self.buffer.flush(&mut self.stored)?;
         if goal != PublishGoal::Visible || self.stored.has_segments() {
             self.stored.add_alone(goal == PublishGoal::Synced)?;
-        }
-        self.order.note_published(self.stored.revision().checkpoint.number.0);
-        if self.order.has_deferred() {
-            self.stored.become_late();
         }
         Ok(())
     }
@@ -251,7 +218,7 @@ impl OpenDraft {
         runs: &dyn Access,
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
-        let ready = self.stored.prepare_read(runs).and_then(|()| self.needs_load(comm, runs));
+        let ready = self.stored.refresh().and_then(|()| self.needs_load(comm, runs));
         if !comm.any(comm.agree(ready)?) {
             return comm.agree(self.stored.read_directly(runs, &*memory));
         }
@@ -303,7 +270,7 @@ impl OpenDraft {
     }
 
     pub fn size(&mut self) -> Result<u64> {
-        Ok(self.stored.size()?.max(self.buffer.pending().end()).max(self.order.least_size()))
+        Ok(self.stored.size()?.max(self.buffer.pending().end()))
     }
 
     pub fn resize(&mut self, comm: Comm, size: u64, only_grows: bool) -> Result<()> {
@@ -320,11 +287,23 @@ impl OpenDraft {
     ) -> Result<()> {
         self.unless_ended()?;
         match comm.size {
-            1 => self.write_independent(runs, memory),
+            1 => self.write_alone(runs, memory),
             _ => self.write_collective(comm, runs, memory),
         }
     }
 
+    /// Publishes the writes that a read of `runs` must see, and would not find where they are.
+    pub fn publish_for_read(&mut self, comm: Comm, runs: &dyn Access) -> Result<()> {
+        if self.has_ended {
+            return Ok(());
+        }
+        if comm.size > 1 {
+            return self.publish(comm);
+        }
+        if self.stored.has_segments_in(runs) { self.stored.add_alone(false) } else { Ok(()) }
+    }
+
+    /// It moves no write, so its errors lose none. [`Self::publish_for_read`] must come first.
     pub fn read(
         &mut self,
         comm: Comm,
@@ -332,12 +311,9 @@ impl OpenDraft {
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
         self.unless_ended()?;
-        if comm.size > 1 && self.options.writes {
-            self.publish_to(comm, PublishGoal::Visible)?;
-        }
         let stored = self.read_stored(comm, runs, memory.clone())?;
         let above = [self.stored.overlay(), self.buffer.pending()];
-        let size = self.stored.known_size().max(above[1].end()).max(self.order.least_size());
+        let size = self.stored.known_size().max(above[1].end());
         Ok(pending::read_over(above, size, runs, stored, &*memory))
     }
 
@@ -350,6 +326,7 @@ impl OpenDraft {
             return self.publish_to(comm, PublishGoal::Synced);
         }
         self.ahead = ReadAhead::default();
+        self.finish_departures(comm)?;
         self.stored.follow(comm, &self.name, self.options.job)
     }
 
@@ -377,6 +354,11 @@ impl OpenDraft {
         self.publish_to(comm, PublishGoal::Stored)
     }
 
+    /// Collective. Ends the drafts of this file that failed opens of these ranks could not end.
+    pub fn finish_departures(&self, comm: Comm) -> Result<()> {
+        comm.agree(self.stored.session.finish_departures(&self.name))
+    }
+
     /// Collective. Fails if the draft has ended, or its file has been changed by anything else.
     pub fn check_current(&self, comm: Comm) -> Result<()> {
         comm.lead(|| self.stored.current(&self.name).map(drop))
@@ -400,14 +382,18 @@ impl OpenDraft {
     /// Commits the draft, and ends the open. All its ranks have just [stored](Self::store_all) their
     /// writes, which had `declared` bytes.
     pub fn commit_and_end(&mut self, comm: Comm, declared: u64) -> Result<()> {
-        let session = self.stored.session;
-        comm.agree(self.take_owned().map_or(Ok(()), |draft| commit(session, draft, declared)))
+        let committed = self.take_owned().map_or(Ok(()), |draft| self.commit(draft, declared));
+        comm.agree(committed).inspect_err(|_| self.share_failure(comm))
     }
 
     /// As [`Self::commit_and_end`], for the ranks of `comm`, but the open goes on. A member leaves
     /// the draft when it commits, so a second member is made for that.
     pub fn commit_and_stay(&mut self, comm: Comm, declared: u64) -> Result<()> {
-        comm.lead(|| commit(self.stored.session, self.join_again()?.0, declared))
+        let committed = comm.lead(|| {
+            let (second, _) = self.join_again()?;
+            self.commit(second, declared)
+        });
+        committed.inspect_err(|_| self.share_failure(comm))
     }
 
     /// Another open of the same draft, by this process alone.
@@ -440,7 +426,7 @@ impl OpenDraft {
         match is_same {
             Ok(()) => Ok((draft, ticket)),
             Err(error) => {
-                leave(session, draft, false);
+                self.leave(draft, false);
                 Err(error)
             }
         }
@@ -450,13 +436,27 @@ impl OpenDraft {
     pub fn end(&mut self, comm: Comm, spoils: bool) {
         let session = self.stored.session;
         match self.take_owned() {
-            Some(draft) if self.options.writes => leave(session, draft, spoils),
+            Some(draft) if self.options.writes => self.leave(draft, spoils),
             // No other open shares a snapshot's draft, so nothing need wait for its end.
             Some(draft) => session.after_close(draft.discard()),
             None => {}
         }
         // Otherwise another rank's next open might find the draft still in use, and outdated.
         comm.barrier();
+        if spoils && self.options.writes {
+            self.share_failure(comm);
+        }
+    }
+
+    /// Collective, for an open that has failed. If the store may not know of that, every rank
+    /// remembers it, since any of them may be the next to open the file.
+    fn share_failure(&self, comm: Comm) {
+        let session = self.stored.session;
+        if comm.any(session.has_departures(&self.name)) {
+            let draft = self.stored.revision().draft;
+            let departure = Departure { owner: self.id(), draft, discards: true };
+            session.remember_departure(&self.name, departure);
+        }
     }
 
     fn take_owned(&mut self) -> Option<Draft> {
@@ -464,17 +464,26 @@ impl OpenDraft {
         self.stored.session.release_memory();
         self.owned.take()
     }
-}
 
-fn commit(session: &Session, mut draft: Draft, declared: u64) -> Result<()> {
-    let outcome = session.wait(draft.commit_and_leave(declared));
-    session.after_close(draft.clear_up());
-    outcome
-}
+    fn commit(&self, mut draft: Draft, declared: u64) -> Result<()> {
+        let outcome = self.stored.session.wait(draft.commit_and_leave(declared));
+        self.after_leaving(draft);
+        outcome
+    }
 
-fn leave(session: &Session, draft: Draft, spoils: bool) {
-    session.wait(draft.leave(spoils));
-    session.after_close(draft.clear_up());
+    fn leave(&self, mut draft: Draft, spoils: bool) {
+        self.stored.session.wait(draft.leave(spoils));
+        self.after_leaving(draft);
+    }
+
+    fn after_leaving(&self, draft: Draft) {
+        let session = self.stored.session;
+        if let Some(departure) = draft.unconfirmed_departure() {
+            session.remember_departure(&self.name, departure);
+            session.keep_departing(departure);
+        }
+        session.after_close(draft.clear_up());
+    }
 }
 
 impl ExchangeFile for OpenDraft {

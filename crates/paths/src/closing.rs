@@ -127,7 +127,7 @@ fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
     // While this is open, no other file can get the number of its inode.
     let open = |access| entry.open_inode(draft.inode, access);
     let opened = open(OFlags::RDONLY).or_else(|_| open(OFlags::WRONLY))?.ok_or_else(gone)?;
-    // MPI syncs only on the ranks that have written, so perhaps not the size and the rights.
+    // A handle that has changed nothing has not synced, and may be committing for others.
     opened.sync_all()?;
     let is_expected = |found: Option<Version>| found.is_none() || found == draft.base;
     rivals::replace(place, draft.id, &entry, draft.inode, is_expected)?.clear(place, own);

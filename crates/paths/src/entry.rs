@@ -168,6 +168,11 @@ impl Entry {
         self.open_with(OFlags::RDONLY, 0)
     }
 
+    /// Opens whatever has the name.
+    pub fn open_as(&self, access: OFlags) -> io::Result<File> {
+        self.open_with(access, 0)
+    }
+
     /// `None` unless the name leads to `inode`.
     pub fn open_inode(&self, inode: u64, access: OFlags) -> io::Result<Option<File>> {
         insist(|| {
