@@ -104,10 +104,10 @@ fn settle(
         // The bytes are where they would be without Sheaf, and MPI has reported any failure.
         (Stage::InPlace, _) if ending == Ending::WithOthers => Ok(false),
         (_, Changes::Flawed(kind, why)) => Err(kind.because(why)),
-        (Stage::InPlace, Changes::Synced) => match place.version()? {
-            Some(found) if found.inode != draft.inode => Err(conflict()),
-            _ => Ok(false),
-        },
+        (Stage::InPlace, Changes::Synced) => {
+            rivals::confirm(place, draft.id, draft.inode)?.clear(place, own);
+            Ok(false)
+        }
         (Stage::Apart, _) if ending == Ending::WithOthers && draft.handles > 0 => {
             draft.has_orphaned_changes = has_changes;
             Ok(false)

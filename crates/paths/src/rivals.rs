@@ -7,6 +7,7 @@
 //!   rename fails however long its job was paused, or its own check finds the other's file.
 //! - A commit also removes other jobs' `.copy` names before it renames. Those may be of this very inode,
 //!   from before it was changed, and the check of the inode would let them take its place.
+//! - A close that has written in place does the same, except that it has nothing to rename.
 //! - A draft of another job is removed only by whoever has removed its `.unsynced` or `.spent` note, and only after
 //!   a commit that the draft would conflict with.
 
@@ -15,7 +16,7 @@ use std::path::PathBuf;
 use sheaf_core::timeouts;
 
 use crate::entry::{Entry, Version};
-use crate::error::{Error, ErrorKind, Result, if_present};
+use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::place::{Note, Place};
 use crate::record::{Record, Wait};
 
@@ -48,15 +49,7 @@ pub fn replace(
         // A job that has lost already must not stop others.
         check()?;
         let is_commit = source.path() == place.draft(draft).path();
-        for (rival, note) in notes.iter().copied().filter(|(id, _)| *id != draft) {
-            if note == Note::Next || (note == Note::Copy && is_commit) {
-                // In this order, since the rival makes its `.next` as a link to its `.copy`.
-                if is_commit {
-                    place.note(rival, Note::Copy).remove()?;
-                }
-                place.note(rival, Note::Next).remove()?;
-            }
-        }
+        stop_rivals(place, draft, &notes, is_commit)?;
         check()?;
         match next.rename_to(&place.file()) {
             // A request that was sent twice reports a failure although it has renamed.
@@ -75,6 +68,36 @@ pub fn replace(
         outcome = try_once();
     }
     outcome.inspect_err(|_| _ = next.remove())
+}
+
+/// Makes sure that the `inode`, which has been changed in place, has the file's name, and that no
+/// version from before that change can take its place.
+pub fn confirm(place: &Place, draft: u64, inode: u64) -> Result<Overtaken> {
+    let check = || match place.version()? {
+        Some(found) if found.inode != inode => Err(conflict()),
+        _ => Ok(()),
+    };
+    let notes = insist(|| place.notes())?;
+    // A job that has lost already must not stop others.
+    check()?;
+    stop_rivals(place, draft, &notes, true)?;
+    check()?;
+    Ok(Overtaken(notes))
+}
+
+/// Makes the renames that others are about to make fail. If this job `has_changed` the file, their
+/// copies of it are out of date too.
+fn stop_rivals(place: &Place, draft: u64, notes: &[(u64, Note)], has_changed: bool) -> Result<()> {
+    for (rival, note) in notes.iter().copied().filter(|(id, _)| *id != draft) {
+        if note == Note::Next || (note == Note::Copy && has_changed) {
+            // In this order, since the rival makes its `.next` as a link to its `.copy`.
+            if has_changed {
+                place.note(rival, Note::Copy).remove()?;
+            }
+            place.note(rival, Note::Next).remove()?;
+        }
+    }
+    Ok(())
 }
 
 impl Overtaken {
