@@ -13,6 +13,7 @@ use crate::error::insist;
 use crate::permissions::{can_take_owner, make_file_like};
 use crate::place::{Note, Place, random};
 use crate::record::{Draft, Stage};
+use crate::rivals;
 
 /// What a library was about to do to the file before this open, and has been kept from doing.
 #[repr(C)]
@@ -121,7 +122,13 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         None => {}
     }
     let needed = old.as_ref().map_or(0, |old| old.room);
-    let room = if needed > 0 { room_beside(place)? } else { u64::MAX };
+    let measure = || if needed > 0 { room_beside(place) } else { Ok(u64::MAX) };
+    let mut room = measure()?;
+    // Without a file, no copy of it is of use to anybody.
+    if old.is_none() || room / 2 < needed {
+        rivals::free_room(place, request.job).ok();
+        room = measure()?;
+    }
     if room < needed {
         return Err(io::Error::new(io::ErrorKind::StorageFull, "there is no room for it twice"));
     }

@@ -9,8 +9,9 @@
 //!   from before it was changed, and the check of the inode would let them take its place.
 //! - A close that has written in place does the same, except that it has nothing to rename.
 //! - A draft of another job is removed only by whoever has removed its `.unsynced` or `.spent` note, and only after
-//!   a commit that the draft would conflict with.
+//!   a commit that the draft would conflict with. One in which no job has written also goes if room is short.
 
+use std::io;
 use std::path::PathBuf;
 
 use sheaf_core::timeouts;
@@ -122,6 +123,27 @@ impl Overtaken {
             }
         }
     }
+}
+
+/// Removes other jobs' copies of the file, which take room although nothing names them to the user.
+/// They hold nothing that a job wrote. If such a job is alive, it loses as it would to a commit.
+pub fn free_room(place: &Place, job: u64) -> io::Result<()> {
+    let own = Record::read(place, job)?.ids();
+    for (number, note) in place.notes()?.into_iter().filter(|(number, _)| !own.contains(number)) {
+        match note {
+            Note::Copy | Note::Next => place.note(number, note).remove()?,
+            Note::Blank | Note::Spent => {
+                let draft = place.draft(number);
+                let takes_room = draft.status()?.is_some_and(|it| it.room > 0 && it.links == 1);
+                // If the draft's job is alive and about to write, only one of us gets the note.
+                if takes_room && place.change_note(number, Note::Blank, Note::Spent)? {
+                    draft.remove()?;
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 /// Makes sure that only the user removes `draft`, and that it outlasts a loss of power.
