@@ -2,9 +2,10 @@
 //!
 //! Invariants:
 //! - A close that succeeds has seen the handle's changes synced, and at the file's name.
+//! - A close that fails leaves the previous file at that name, or says that it could not.
 //! - A draft that lacks a write is never committed. It stays in sight, like a dead job's.
 
-use std::fs;
+use std::{fs, io};
 
 use rustix::fs::OFlags;
 use sheaf_core::comm::Comm;
@@ -14,7 +15,7 @@ use crate::entry::Version;
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Locked, Record, Stage};
-use crate::rivals::{self, conflict};
+use crate::rivals::{self, Overtaken, conflict};
 
 /// How a handle ends.
 #[repr(C)]
@@ -129,13 +130,58 @@ fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
     let opened = open(OFlags::RDONLY).or_else(|_| open(OFlags::WRONLY))?.ok_or_else(gone)?;
     // A handle that has changed nothing has not synced, and may be committing for others.
     opened.sync_all()?;
-    let is_expected = |found: Option<Version>| found.is_none() || found == draft.base;
-    rivals::replace(place, draft.id, &entry, draft.inode, is_expected)?.clear(place, own);
-    draft.stage = Stage::InPlace;
-    // Until the new name is durable, the draft's may be the only one that a loss of power leaves.
-    place.dir.sync_dir()?;
+    let previous = place.note(draft.id, Note::Previous);
+    let kept =
+        insist(|| previous.remove().and_then(|()| if_present(place.file().link_to(&previous))));
+    let published = publish(place, draft, kept.map(|kept| kept.is_some()));
+    // ceph-fuse loses sight of the other names of a file that is renamed over.
+    place.hidden_dir().find_lost_names();
+    previous.remove().ok();
+    published?.clear(place, own);
     if draft.handles > 0 {
         place.note_in_place(draft.id);
+    }
+    Ok(())
+}
+
+/// Gives the draft the file's name durably, or else takes it back. `has_previous` says whether there
+/// was a file, unless that could not be given its second name.
+fn publish(place: &Place, draft: &mut Draft, has_previous: io::Result<bool>) -> Result<Overtaken> {
+    let is_expected = |found: Option<Version>| found.is_none() || found == draft.base;
+    let entry = place.draft(draft.id);
+    let overtaken = rivals::replace(place, draft.id, &entry, draft.inode, is_expected)?;
+    // Until the new name is durable, the draft's may be the only one that a loss of power leaves.
+    let Err(error) = place.dir.sync_dir().map_err(Error::from) else {
+        draft.stage = Stage::InPlace;
+        return Ok(overtaken);
+    };
+    if has_previous.is_ok_and(|has_previous| take_back(place, draft, has_previous).is_ok()) {
+        place.dir.sync_dir().ok();
+        return Err(error);
+    }
+    draft.stage = Stage::InPlace;
+    let advice = "The previous file could not be put back, and a loss of power may leave either";
+    Err(error.explained(|why| format!("{why}. {advice}")))
+}
+
+fn take_back(place: &Place, draft: &Draft, has_previous: bool) -> Result<()> {
+    let previous = place.note(draft.id, Note::Previous);
+    let is_draft = |found: Option<Version>| found.is_some_and(|it| it.inode == draft.inode);
+    if has_previous {
+        place.hidden_dir().find_lost_names();
+        let inode = previous.version()?.ok_or_else(conflict)?.inode;
+        rivals::replace(place, draft.id, &previous, inode, is_draft)?;
+        place.incomplete_dir().find_lost_names();
+        return Ok(());
+    }
+    if !is_draft(place.version()?) {
+        return Err(conflict());
+    }
+    // A rival may commit just now. Unlike a removal, a rename can then be undone.
+    insist(|| if_present(place.file().rename_to(&previous)))?;
+    if !is_draft(previous.version()?) {
+        insist(|| previous.link_to(&place.file()))?;
+        return Err(conflict());
     }
     Ok(())
 }

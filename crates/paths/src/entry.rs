@@ -232,7 +232,11 @@ impl Entry {
 
     /// Unlike a file's, a directory's sync drops nothing when it fails, so it may be repeated.
     pub fn sync_dir(&self) -> io::Result<()> {
-        insist(|| self.open_dir()?.sync_all())
+        insist(|| match self.open_dir()?.sync_all() {
+            // Some file systems have no such call, and nothing more can be asked of them.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
+            synced => synced,
+        })
     }
 
     /// Fails unless this user may write the file.

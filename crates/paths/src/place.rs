@@ -9,6 +9,7 @@
 //! | `.NAME/DRAFT.flawed` | an empty file, from a rank whose write has failed |
 //! | `.NAME/DRAFT.next` | what is about to be renamed to `D/NAME` |
 //! | `.NAME/DRAFT.copy` | a copy of the previous version that is being made |
+//! | `.NAME/DRAFT.previous` | the previous version, until the commit that replaces it is durable |
 //! | `.NAME/JOB.record`, `.lock` and `.new` | the job's [record](crate::record) |
 //!
 //! `DRAFT` and `JOB` are random numbers. Both directories go when they are empty.
@@ -45,12 +46,13 @@ pub(crate) enum Note {
     Flawed,
     Next,
     Copy,
+    Previous,
     Record,
     Lock,
     NewRecord,
 }
 
-const SUFFIXES: [(Note, &str); 10] = [
+const SUFFIXES: [(Note, &str); 11] = [
     (Note::Blank, "blank"),
     (Note::Unsynced, "unsynced"),
     (Note::Synced, "synced"),
@@ -58,6 +60,7 @@ const SUFFIXES: [(Note, &str); 10] = [
     (Note::Flawed, "flawed"),
     (Note::Next, "next"),
     (Note::Copy, "copy"),
+    (Note::Previous, "previous"),
     (Note::Record, "record"),
     (Note::Lock, "lock"),
     (Note::NewRecord, "new"),

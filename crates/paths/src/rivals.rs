@@ -131,7 +131,7 @@ pub fn free_room(place: &Place, job: u64) -> io::Result<()> {
     let own = Record::read(place, job)?.ids();
     for (number, note) in place.notes()?.into_iter().filter(|(number, _)| !own.contains(number)) {
         match note {
-            Note::Copy | Note::Next => place.note(number, note).remove()?,
+            Note::Copy | Note::Next | Note::Previous => place.note(number, note).remove()?,
             Note::Blank | Note::Spent => {
                 let draft = place.draft(number);
                 let takes_room = draft.status()?.is_some_and(|it| it.room > 0 && it.links == 1);
