@@ -25,7 +25,7 @@ use crate::error::{if_present, insist};
 use crate::permissions;
 
 const INCOMPLETE: &str = "sheaf-incomplete";
-/// What ROMIO lets a program put before a path, to name the file system.
+/// What ROMIO lets a program put before a path, to name the file system. It also takes capitals.
 const DRIVERS: [&str; 8] =
     ["ufs:", "nfs:", "lustre:", "gpfs:", "xfs:", "panfs:", "pvfs2:", "beegfs:"];
 /// The most symbolic links that are followed for one path. Linux has the same limit.
@@ -95,7 +95,7 @@ impl Place {
             match fs::read_link(&target) {
                 Ok(next) => target = dir.join(next),
                 Err(_) => {
-                    let mut dir_for_mpi = OsString::from(driver);
+                    let mut dir_for_mpi = OsStr::from_bytes(driver).to_owned();
                     dir_for_mpi.push(dir.join(""));
                     let path = std::path::absolute(&target).ok()?;
                     let link = std::path::absolute(given).ok().filter(|given| *given != path);
@@ -108,10 +108,12 @@ impl Place {
     }
 
     /// The prefix that names a file system, which may be empty, and the rest.
-    pub(crate) fn split_driver(path: &[u8]) -> (&'static str, &[u8]) {
-        let driver = DRIVERS.into_iter().find(|driver| path.starts_with(driver.as_bytes()));
-        let driver = driver.unwrap_or_default();
-        (driver, &path[driver.len()..])
+    pub(crate) fn split_driver(path: &[u8]) -> (&[u8], &[u8]) {
+        let is_used = |driver: &&str| {
+            path.starts_with(driver.as_bytes())
+                || path.starts_with(driver.to_uppercase().as_bytes())
+        };
+        path.split_at(DRIVERS.into_iter().find(is_used).map_or(0, str::len))
     }
 
     pub(crate) fn file(&self) -> Entry {
