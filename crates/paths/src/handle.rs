@@ -235,7 +235,7 @@ impl Handle {
                 Some(stage) if stage.allows(access) => return Ok(Err(stage)),
                 _ => {}
             }
-            match Locked::try_take(&self.place, self.job)? {
+            match Locked::try_take(&self.place, self.job, &mut wait)? {
                 Some(locked) => return Ok(Ok(locked)),
                 None => wait.pause()?,
             }

@@ -173,7 +173,7 @@ impl Locked {
     pub fn take(place: &Place, job: u64) -> io::Result<Self> {
         let mut wait = Wait::beside(place);
         loop {
-            match Self::try_take(place, job)? {
+            match Self::try_take(place, job, &mut wait)? {
                 Some(locked) => return Ok(locked),
                 None => wait.pause()?,
             }
@@ -181,10 +181,11 @@ impl Locked {
     }
 
     /// `None` if it may work a moment later.
-    pub fn try_take(place: &Place, job: u64) -> io::Result<Option<Self>> {
+    pub fn try_take(place: &Place, job: u64, wait: &mut Wait) -> io::Result<Option<Self>> {
         let lock = place.note(job, Note::Lock);
         // Ranks that wait must only look: a try to change the directory holds up the lock's holder.
-        if lock.read_link().is_ok() {
+        if let Ok(holder) = lock.read_link() {
+            wait.note_holder(holder);
             return Ok(None);
         }
         let token = PathBuf::from(format!("{:016x}", random()));
@@ -253,16 +254,28 @@ impl Drop for Locked {
 pub struct Wait<'a> {
     place: &'a Place,
     waited: Duration,
+    /// The token that the lock had at the last look.
+    holder: PathBuf,
+    /// The part of the wait that has been spent on that holder.
+    held_for: Duration,
 }
 
 impl<'a> Wait<'a> {
     pub fn beside(place: &'a Place) -> Self {
-        Self { place, waited: Duration::ZERO }
+        Self { place, waited: Duration::ZERO, holder: PathBuf::new(), held_for: Duration::ZERO }
+    }
+
+    /// The time limit is for one holder. A queue of thousands of ranks may take longer.
+    fn note_holder(&mut self, token: PathBuf) {
+        if token != self.holder {
+            self.holder = token;
+            self.held_for = Duration::ZERO;
+        }
     }
 
     pub fn pause(&mut self) -> io::Result<()> {
         let size = || self.place.version().ok().flatten().map_or(0, |version| version.size);
-        if self.waited > timeouts::path_lock(0) && self.waited > timeouts::path_lock(size()) {
+        if self.held_for > timeouts::path_lock(0) && self.held_for > timeouts::path_lock(size()) {
             let why = "another process of this job has not released its lock on the file";
             return Err(io::Error::new(ErrorKind::TimedOut, why));
         }
@@ -271,6 +284,7 @@ impl<'a> Wait<'a> {
         let pause = longest.mul_f64(random() as f64 / u64::MAX as f64);
         std::thread::sleep(pause);
         self.waited += pause;
+        self.held_for += pause;
         Ok(())
     }
 }
