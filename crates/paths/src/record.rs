@@ -9,12 +9,14 @@
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::thread;
 use std::time::Duration;
 
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::timeouts;
+use sheaf_net::os::block_signals;
 
 use crate::entry::{Status, Version};
 use crate::error::{if_present, insist};
@@ -237,13 +239,23 @@ impl Locked {
 
 impl Drop for Locked {
     fn drop(&mut self) {
-        let lock = self.place.note(self.job, Note::Lock);
+        let place = self.place.clone();
+        let lock = place.note(self.job, Note::Lock);
+        let token = std::mem::take(&mut self.token);
         // After a removal that only seemed to fail, the lock may be another process's already.
-        let unlock = || match if_present(lock.read_link())? {
-            Some(found) if found == self.token => lock.unlink(),
+        let unlock = move || match if_present(lock.read_link())? {
+            Some(found) if found == token => lock.unlink(),
             _ => Ok(()),
         };
-        insist(unlock).ok();
+        if insist(&unlock).is_err() {
+            // Nobody else may break the lock, and this call must not wait for a fault to end.
+            let keep_trying = move || {
+                block_signals();
+                let mut wait = Wait::beside(&place);
+                while wait.pause().is_ok() && unlock().is_err() {}
+            };
+            thread::Builder::new().spawn(keep_trying).ok();
+        }
         if self.record.drafts.is_empty() {
             self.place.remove_empty_dirs();
         }
@@ -282,7 +294,7 @@ impl<'a> Wait<'a> {
         // At random, so that thousands of waiting ranks do not all ask at once.
         let longest = (self.waited / 4).clamp(Duration::from_micros(200), timeouts::PATH_POLL);
         let pause = longest.mul_f64(random() as f64 / u64::MAX as f64);
-        std::thread::sleep(pause);
+        thread::sleep(pause);
         self.waited += pause;
         self.held_for += pause;
         Ok(())
