@@ -3,10 +3,10 @@
 //! | in `D/sheaf-incomplete/` | is |
 //! | --- | --- |
 //! | `NAME.DRAFT` | the draft, which MPI has open |
-//! | `.NAME/DRAFT.blank` | an empty file: the draft's *note*, while the draft has no bytes of its own |
+//! | `.NAME/DRAFT.blank` | a symbolic link to it: the draft's *note*, while the draft has no bytes of its own |
 //! | `.NAME/DRAFT.unsynced`, then `.synced` | the note, once it has |
 //! | `.NAME/DRAFT.spent` | the note, once the draft has become the file, or a blank one has lost to a rival |
-//! | `.NAME/DRAFT.flawed` | an empty file, from a rank whose write has failed |
+//! | `.NAME/DRAFT.flawed` | the same, from a rank whose write has failed |
 //! | `.NAME/DRAFT.next` | what is about to be renamed to `D/NAME` |
 //! | `.NAME/DRAFT.copy` | a copy of the previous version that is being made |
 //! | `.NAME/DRAFT.previous` | the previous version, until the commit that replaces it is durable |
@@ -224,12 +224,14 @@ impl Place {
         }
     }
 
-    /// Makes a note that has no content.
+    /// Makes a note that says all by its name. `find -empty -delete` would remove an empty file, and
+    /// a full disk may have no room for a byte. So it is a link, which is never followed.
     pub(crate) fn make_note(&self, draft: u64, note: Note) -> io::Result<()> {
-        insist(|| match self.note(draft, note).create(0o666) {
+        let text = Path::new("../..").join(self.draft_from_dir(draft));
+        insist(|| match self.note(draft, note).create_symlink(&text) {
             // Another rank has made it, or a request was sent twice.
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
-            made => made.map(drop),
+            made => made,
         })
     }
 
