@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::ffi::{CStr, CString, OsStr, c_char, c_int, c_void};
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 use std::sync::LazyLock;
 
 use parking_lot::Mutex;
@@ -57,6 +58,15 @@ fn say_once(notice: String) {
     static SAID: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
     if SAID.lock().insert(xxhash_rust::xxh3::xxh3_64(notice.as_bytes())) {
         std::io::stderr().write_all(format!("sheaf: {notice}\n").as_bytes()).ok();
+    }
+}
+
+fn name_leftovers(place: &Place, leftovers: Vec<PathBuf>) {
+    for leftover in leftovers {
+        let leftover = leftover.display();
+        say_once(format!(
+            "a job has not closed {place}. What it wrote, if anything, is in {leftover}"
+        ));
     }
 }
 
@@ -140,12 +150,7 @@ unsafe extern "C" fn path_open(
         };
         let opened =
             sheaf_paths::open(comm.into(), &place, request, &mut native).map_err(translate)?;
-        for leftover in opened.leftovers {
-            let leftover = leftover.display();
-            say_once(format!(
-                "a job has not closed {place}. What it wrote, if anything, is in {leftover}"
-            ));
-        }
+        name_leftovers(&place, opened.leftovers);
         say_unprotected(&place, opened.obstacle);
         *handle = opened.handle.map(|handle| Box::new(handle.into()));
         Ok(())
@@ -250,7 +255,11 @@ unsafe extern "C" fn path_delete(path: *const c_char, job: u64, had_draft: &mut 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn path_of_draft(path: *const c_char, job: u64, draft: &mut [u8; 4096]) -> bool {
     // SAFETY: the shim passes a terminated string.
-    let place = unsafe { place_of(path) }.ok();
-    let found = place.and_then(|place| sheaf_paths::draft_path(&place, job));
+    let Ok(place) = (unsafe { place_of(path) }) else { return false };
+    let found = sheaf_paths::draft_path(&place, job);
+    // PnetCDF then gives up before MPI's open, which would name them.
+    if found.is_none() && place.is_missing() {
+        name_leftovers(&place, sheaf_paths::leftovers(&place, job));
+    }
     found.inspect(|found| copy_out(found.as_os_str().as_bytes(), draft)).is_some()
 }

@@ -40,4 +40,5 @@ pub use self::handle::{Alarm, Handle};
 pub use self::opening::{MpiFile, Opened, draft_path, open};
 pub use self::place::Place;
 pub use self::record::Access;
+pub use self::rivals::leftovers;
 pub use self::routes::{Route, Routes};

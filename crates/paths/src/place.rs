@@ -180,6 +180,11 @@ impl Place {
         Ok(names.iter().filter_map(|name| parse(name.to_str()?)).collect())
     }
 
+    /// Whether the file is known not to exist.
+    pub fn is_missing(&self) -> bool {
+        matches!(self.version(), Ok(None))
+    }
+
     pub(crate) fn version(&self) -> io::Result<Option<Version>> {
         self.file().version()
     }
