@@ -15,7 +15,7 @@ use crate::entry::Version;
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Locked, Record, Stage};
-use crate::rivals::{self, Overtaken, conflict};
+use crate::rivals::{self, Overtaken, conflict, is_base};
 
 /// How a handle ends.
 #[repr(C)]
@@ -59,6 +59,7 @@ pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes)
         draft.is_spoiled |= outcome.is_err();
         let is_worth_keeping = draft.stage == Stage::Apart && draft.is_spoiled;
         if draft.handles == 0 && !is_worth_keeping {
+            place.note(id, Note::StandIn).remove().ok();
             place.remove_draft(id);
         }
         let is_left_to_others = draft.stage == Stage::Apart && changes != Changes::None;
@@ -147,7 +148,8 @@ fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
 /// Gives the draft the file's name durably, or else takes it back. `has_previous` says whether there
 /// was a file, unless that could not be given its second name.
 fn publish(place: &Place, draft: &mut Draft, has_previous: io::Result<bool>) -> Result<Overtaken> {
-    let is_expected = |found: Option<Version>| found.is_none() || found == draft.base;
+    let is_expected =
+        |found: Option<Version>| found.is_none_or(|found| is_base(place, found, draft.base));
     let entry = place.draft(draft.id);
     let overtaken = rivals::replace(place, draft.id, &entry, draft.inode, is_expected)?;
     // Until the new name is durable, the draft's may be the only one that a loss of power leaves.
@@ -195,6 +197,7 @@ pub fn discard(place: &Place, draft: &mut Draft) -> Result<()> {
         copy.finish(place, draft)?;
     }
     draft.stage = Stage::Removed;
+    place.note(draft.id, Note::StandIn).remove().ok();
     place.remove_draft(draft.id);
     Ok(())
 }

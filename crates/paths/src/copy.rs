@@ -26,6 +26,8 @@ const LEAST_SHARE: u64 = 4 << 20;
 pub struct Copy {
     source: File,
     target: File,
+    /// The source, as it was before the copy.
+    found: Version,
     /// How many bytes of the file the draft keeps.
     kept: u64,
     pub work: Work,
@@ -49,7 +51,7 @@ impl Copy {
         };
         let (target, length) = if draft.stage == Stage::Hollow {
             // The draft has the size of the base, so it can stand for no other version.
-            if kept > 0 && Some(found) != draft.base {
+            if kept > 0 && !rivals::is_base(place, found, draft.base) {
                 return Err(conflict());
             }
             (open(&place.draft(draft.id), draft.inode, OFlags::WRONLY)?, kept)
@@ -68,7 +70,7 @@ impl Copy {
         let left = if length > 0 && ioctl_ficlone(&target, &source).is_ok() { 0 } else { length };
         let target_inode = Status::of(&target)?.version.inode;
         let work = Work { length: left, source_inode: found.inode, target_inode };
-        Ok(Self { source, target, kept, work })
+        Ok(Self { source, target, found, kept, work })
     }
 
     /// Follows the ranks' shares. Afterwards the draft and the file are apart.
@@ -78,7 +80,7 @@ impl Copy {
         }
         if draft.stage == Stage::Hollow {
             // Another program may have changed the file while the ranks read it.
-            let is_whole = self.kept == 0 || place.version()? == draft.base;
+            let is_whole = self.kept == 0 || place.version()? == Some(self.found);
             return if is_whole { Ok(()) } else { Err(conflict()) };
         }
         self.target
@@ -87,7 +89,9 @@ impl Copy {
         let copy = place.note(draft.id, Note::Copy);
         let is_expected = |found: Option<Version>| found.is_some_and(|it| it.inode == draft.inode);
         draft.base = Some(Status::of(&self.target)?.version);
-        rivals::replace(place, draft.id, &copy, self.work.target_inode, is_expected)?;
+        rivals::note_stand_in(place, draft.id, self.work.target_inode, draft.inode);
+        rivals::replace(place, draft.id, &copy, self.work.target_inode, is_expected)
+            .inspect_err(|_| _ = place.note(draft.id, Note::StandIn).remove())?;
         place.incomplete_dir().find_lost_names();
         // Otherwise a loss of power could give the name back to the inode that is about to change.
         Ok(place.dir.sync_dir()?)

@@ -32,6 +32,13 @@ pub struct Version {
     modified: (i64, i64),
 }
 
+impl Version {
+    /// Whether the two differ at most in their inodes, as a file and its copy do.
+    pub fn looks_like(self, other: Self) -> bool {
+        (self.size, self.modified) == (other.size, other.modified)
+    }
+}
+
 /// What is known of an inode.
 #[derive(Debug, Clone, Copy)]
 pub struct Status {

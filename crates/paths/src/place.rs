@@ -9,6 +9,7 @@
 //! | `.NAME/DRAFT.flawed` | the same, from a rank whose write has failed |
 //! | `.NAME/DRAFT.next` | what is about to be renamed to `D/NAME` |
 //! | `.NAME/DRAFT.copy` | a copy of the previous version that is being made |
+//! | `.NAME/DRAFT.standin` | a symbolic link whose text is two inodes: of that copy, and of the file for which it stands in |
 //! | `.NAME/DRAFT.previous` | the previous version, until the commit that replaces it is durable |
 //! | `.NAME/JOB.record`, `.lock` and `.new` | the job's [record](crate::record) |
 //!
@@ -46,13 +47,14 @@ pub(crate) enum Note {
     Flawed,
     Next,
     Copy,
+    StandIn,
     Previous,
     Record,
     Lock,
     NewRecord,
 }
 
-const SUFFIXES: [(Note, &str); 11] = [
+const SUFFIXES: [(Note, &str); 12] = [
     (Note::Blank, "blank"),
     (Note::Unsynced, "unsynced"),
     (Note::Synced, "synced"),
@@ -60,6 +62,7 @@ const SUFFIXES: [(Note, &str); 11] = [
     (Note::Flawed, "flawed"),
     (Note::Next, "next"),
     (Note::Copy, "copy"),
+    (Note::StandIn, "standin"),
     (Note::Previous, "previous"),
     (Note::Record, "record"),
     (Note::Lock, "lock"),

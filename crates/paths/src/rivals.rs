@@ -11,6 +11,7 @@
 //! - A draft of another job is removed only by whoever has removed its `.unsynced` or `.spent` note, and only after
 //!   a commit that the draft would conflict with. One in which no job has written also goes if room is short.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 
@@ -24,6 +25,38 @@ use crate::record::{Record, Wait};
 pub fn conflict() -> Error {
     ErrorKind::Conflict
         .because("another job or program has replaced or changed it since it was opened")
+}
+
+/// Tells rivals that the inode `copy`, which is about to take the file's name, has the bytes of `original`.
+pub fn note_stand_in(place: &Place, draft: u64, copy: u64, original: u64) {
+    let text = format!("{copy} {original}");
+    // Without it, a rival only loses although nobody has closed the file.
+    place.note(draft, Note::StandIn).create_symlink(text.as_ref()).ok();
+}
+
+/// Whether `found` is the `base`, or a copy that another job has put in its place. The size and the
+/// time alone do not show that, since a file system's clock may count in seconds.
+pub fn is_base(place: &Place, found: Version, base: Option<Version>) -> bool {
+    let Some(base) = base.filter(|base| base.looks_like(found)) else { return false };
+    if found == base {
+        return true;
+    }
+    let read = |(number, note)| -> Option<(u64, u64)> {
+        let text = (note == Note::StandIn).then(|| place.note(number, note).read_link())?.ok()?;
+        let (copy, original) = text.to_str()?.split_once(' ')?;
+        copy.parse().ok().zip(original.parse().ok())
+    };
+    let notes = place.notes().unwrap_or_default();
+    let mut originals: BTreeMap<_, _> = notes.into_iter().filter_map(read).collect();
+    // Each job that has died in turn has left a copy of the copy.
+    let mut inode = found.inode;
+    while let Some(original) = originals.remove(&inode) {
+        if original == base.inode {
+            return true;
+        }
+        inode = original;
+    }
+    false
 }
 
 /// The names in the hidden directory, as they were just before a replacement.

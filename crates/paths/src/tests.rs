@@ -264,3 +264,25 @@ fn a_reader_never_keeps_a_copy_that_had_the_name_only_during_its_open() {
         assert_eq!(read.as_deref(), succeeds.then_some("latest"));
     }
 }
+
+#[test]
+fn the_first_to_close_wins_over_jobs_that_have_only_put_copies_in_place() {
+    for writes_first in [true, false] {
+        let (dir, path) = file_with("before");
+        let mut winner = Open::new(&path, 1, true).unwrap();
+        if writes_first {
+            winner.write(0, b"a").unwrap();
+        }
+        let mut rivals = Vec::new();
+        for job in [2, 3] {
+            let mut rival = Open::new(&path, job, false).unwrap();
+            rival.write(1, b"x").unwrap();
+            rivals.push(rival);
+        }
+        winner.write(0, b"a").unwrap();
+        winner.end(Ending::Commit).unwrap();
+        assert!(rivals.into_iter().all(|rival| rival.end(Ending::Commit).is_err()));
+        assert_eq!(text(&path), "aefore");
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+    }
+}
