@@ -7,7 +7,7 @@ use sheaf_core::comm::Comm;
 use sheaf_net::os::is_coherent;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::descriptors;
+use crate::descriptors::{self, Descriptor};
 use crate::entry::Status;
 use crate::error::insist;
 use crate::permissions::{can_take_owner, make_file_like};
@@ -47,11 +47,14 @@ pub struct Request {
     pub clobber: Clobber,
 }
 
-/// What the ranks know together before the leader decides, if they are the whole job.
+/// What the ranks know together before the leader decides, if they are the whole job. Otherwise they
+/// assume the worst of the ranks outside.
 #[derive(Clone, Copy)]
 pub struct Survey {
     /// Whether any rank has a descriptor of the file already, such as a `FILE*` or a reader's handle.
     has_descriptor: bool,
+    /// Whether any of those can write, which Sheaf is not told of.
+    pub has_writing_descriptor: bool,
     /// Whether all ranks reach the file through one mount on one machine.
     has_one_client: bool,
 }
@@ -59,26 +62,37 @@ pub struct Survey {
 impl Survey {
     pub fn take(comm: Comm, place: &Place, request: Request) -> Self {
         if !(request.writes && request.is_whole_job) {
-            return Self { has_descriptor: false, has_one_client: false };
+            return Self {
+                has_descriptor: true,
+                has_writing_descriptor: true,
+                has_one_client: false,
+            };
         }
         let machine = fs::read("/proc/sys/kernel/random/boot_id").ok();
         let mount = place.dir.status().ok().flatten().map(|dir| dir.device);
         let client =
             machine.zip(mount).map_or_else(random, |(id, dev)| xxh3_64_with_seed(&id, dev));
-        let [has_descriptor, highest, not_lowest] =
-            comm.max_each([has_descriptor(place).into(), client, !client]);
-        Self { has_descriptor: has_descriptor > 0, has_one_client: highest == !not_lowest }
+        let own = descriptors_of(place);
+        let has_any = own.as_ref().is_none_or(|own| !own.is_empty());
+        let may_write = own.is_none_or(|own| own.iter().any(Descriptor::may_write));
+        let [has_any, may_write, highest, not_lowest] =
+            comm.max_each([has_any.into(), may_write.into(), client, !client]);
+        Self {
+            has_descriptor: has_any > 0,
+            has_writing_descriptor: may_write > 0,
+            has_one_client: highest == !not_lowest,
+        }
     }
 }
 
-/// Whether this process has the file open, or cannot tell.
-fn has_descriptor(place: &Place) -> bool {
-    let Ok(file) = place.file().status() else { return true };
-    let Some(file) = file else { return false };
+/// This process's descriptors of the file. `None` if it cannot tell.
+fn descriptors_of(place: &Place) -> Option<Vec<Descriptor>> {
+    let Some(file) = place.file().status().ok()? else { return Some(Vec::new()) };
     // One that was opened on an earlier draft has that draft's name.
-    let found = descriptors::list(|name, is_deleted| is_deleted || name == place.name());
-    let Ok(found) = found else { return true };
-    found.iter().any(|it| (it.device, it.inode) == (file.device, file.version.inode))
+    let mut found =
+        descriptors::list(|name, is_deleted| is_deleted || name == place.name()).ok()?;
+    found.retain(|it| (it.device, it.inode) == (file.device, file.version.inode));
+    Some(found)
 }
 
 /// Why this open must not begin a draft.
@@ -139,6 +153,7 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         stage: Stage::Apart,
         base: old.map(|old| old.version),
         handles: 0,
+        has_stand_in: false,
         has_orphaned_changes: false,
         is_spoiled: false,
     };
@@ -154,15 +169,10 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         let Some(old) = kept else { return Ok(()) };
         // A new inode is cheaper if the file is emptied, and leaves other programs the version that
         // they have open. But it must not be possible for the job to tell.
-        let needs_inode = match request.is_whole_job {
-            true => survey.has_descriptor,
-            // Ranks outside this open may have descriptors. Newer PnetCDFs clobber by removing the
-            // file, so no program can count on those then.
-            false => request.clobber == Clobber::Nothing,
-        };
         // If others take the room for the copy, only a draft that is the file itself can carry on.
         let has_room = room / 2 >= needed;
-        let may_be_new = !needs_inode && has_room && old.links == 1 && can_take_owner(old);
+        let may_be_new =
+            !survey.has_descriptor && has_room && old.links == 1 && can_take_owner(old);
         let make_hollow = || {
             let model = place.file().open_inode(old.version.inode, OFlags::RDONLY).ok()??;
             make_file_like(&entry, &model).and_then(Status::of).ok()

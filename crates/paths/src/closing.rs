@@ -115,8 +115,29 @@ fn settle(
             Ok(false)
         }
         (Stage::Apart, _) if has_changes => commit(place, draft, own).map(|()| true),
+        (Stage::Apart, _) if draft.has_stand_in && draft.handles == 0 && !draft.is_spoiled => {
+            give_back(place, draft, own)
+        }
         _ => Ok(false),
     }
+}
+
+/// Ends a draft that is the file's own inode, and that MPI has not changed. Descriptors and hard
+/// links need it to have the name again. Says whether that was a commit.
+fn give_back(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<bool> {
+    let entry = place.draft(draft.id);
+    let versions = entry.version()?.zip(draft.base);
+    if versions.is_some_and(|(found, stand_in)| !found.looks_like(stand_in)) {
+        // A descriptor has written.
+        return commit(place, draft, own).map(|()| true);
+    }
+    match rivals::replace(place, draft.id, &entry, draft.inode, |found| found == draft.base) {
+        Ok(_) => place.dir.sync_dir()?,
+        // Whatever has happened to the file meanwhile, this job has nothing to add to it.
+        Err(error) if error.kind == ErrorKind::Conflict => {}
+        Err(error) => return Err(error),
+    }
+    Ok(false)
 }
 
 /// Gives the draft the file's name. `own` has the numbers of the job and of its drafts.

@@ -92,6 +92,7 @@ impl Copy {
         rivals::note_stand_in(place, draft.id, self.work.target_inode, draft.inode);
         rivals::replace(place, draft.id, &copy, self.work.target_inode, is_expected)
             .inspect_err(|_| _ = place.note(draft.id, Note::StandIn).remove())?;
+        draft.has_stand_in = true;
         place.incomplete_dir().find_lost_names();
         // Otherwise a loss of power could give the name back to the inode that is about to change.
         Ok(place.dir.sync_dir()?)

@@ -10,12 +10,22 @@ use std::{fs, io};
 /// if the inode has got it back.
 const DELETED: &[u8] = b" (deleted)";
 
+/// The bit of a link in `/proc/self/fd` that is set if the descriptor can write.
+const WRITES: u32 = 0o200;
+
 /// A descriptor of a regular file.
 #[derive(PartialEq, Eq)]
 pub struct Descriptor {
     link: PathBuf,
     pub device: u64,
     pub inode: u64,
+}
+
+impl Descriptor {
+    /// False only if it is known not to.
+    pub fn may_write(&self) -> bool {
+        !fs::symlink_metadata(&self.link).is_ok_and(|link| link.mode() & WRITES == 0)
+    }
 }
 
 /// The descriptors whose last component `is_wanted`. That is also told whether the name is deleted.

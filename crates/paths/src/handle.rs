@@ -164,6 +164,13 @@ impl Handle {
         self.loss = Some(kind);
     }
 
+    /// Keeps the previous version whole from now on, whoever changes the draft.
+    pub(crate) fn separate_at_once(&mut self, comm: Comm) -> Result<()> {
+        self.separate(comm, Access::Write)?;
+        self.agreed_stage = self.stage;
+        Ok(())
+    }
+
     /// Copies the file, so that the draft and the file are apart, unless another process has done so.
     fn separate(&mut self, comm: Comm, access: Access) -> Result<()> {
         // A rank that is still in an independent call may need the lock before it can come here.

@@ -8,7 +8,7 @@ use sheaf_core::comm::Comm;
 use sheaf_core::timeouts;
 
 use crate::beginning::{Clobber, Request, Survey, begin, find_obstacle};
-use crate::closing::discard;
+use crate::closing::{Ending, discard};
 use crate::error::{Error, ErrorKind, Result};
 use crate::handle::Handle;
 use crate::place::{Note, Place, random};
@@ -72,7 +72,7 @@ pub fn open(comm: Comm, place: &Place, request: Request, mpi: &mut dyn MpiFile) 
     comm.agree(Err(explain(conflict())))
 }
 
-/// `None` if a reader must try again.
+/// `None` if the file was replaced meanwhile, and the ranks must try again.
 fn open_once(
     comm: Comm,
     place: &Place,
@@ -114,6 +114,19 @@ fn open_once(
                 let mut handle = Handle::new(place, request.job, id, request.writes, stage);
                 if has_created > 0 {
                     handle.note_change();
+                }
+                if request.writes && stage == Stage::Linked && survey.has_writing_descriptor {
+                    if let Err(error) = handle.separate_at_once(comm) {
+                        mpi.close();
+                        handle.end(comm, Ending::Commit).ok();
+                        // A rival has replaced the file, and nothing is lost by opening that one.
+                        return if error.kind == ErrorKind::Conflict {
+                            Ok(None)
+                        } else {
+                            Err(error)
+                        };
+                    }
+                    opened.obstacle = handle.obstacle.take();
                 }
                 return Ok(Some(Opened { is_open, handle: Some(handle), ..opened }));
             }

@@ -43,7 +43,8 @@ pub enum Stage {
     /// The draft is a new inode, and one hole. The file must be copied into it before any access.
     Hollow,
     /// The draft is a second name of the file's own inode, which keeps descriptors and hard links
-    /// working. A copy must take the file's name before any change.
+    /// working. A copy must take the file's name before any change, and at once if a descriptor can
+    /// make one.
     Linked,
     /// The draft and the file are apart, and a commit will rename one onto the other.
     Apart,
@@ -77,6 +78,8 @@ pub struct Draft {
     pub base: Option<Version>,
     /// How many opens have it.
     pub handles: u32,
+    /// Whether it is the file's own inode, whose name a copy has taken.
+    pub has_stand_in: bool,
     /// Whether a handle has ended, and has left its changes for another to commit.
     pub has_orphaned_changes: bool,
     /// Whether it must never be committed, because it lacks writes.

@@ -286,3 +286,18 @@ fn the_first_to_close_wins_over_jobs_that_have_only_put_copies_in_place() {
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
     }
 }
+
+#[test]
+fn a_descriptor_changes_only_the_draft_and_keeps_its_file_although_mpi_changes_nothing() {
+    for (is_whole_job, written) in [(true, "aa"), (false, "aa"), (true, "")] {
+        let (dir, path) = file_with("before");
+        let descriptor = File::options().write(true).open(&path).unwrap();
+        let open = Open::new(&path, 1, is_whole_job).unwrap();
+        descriptor.write_all_at(written.as_bytes(), 6).unwrap();
+        assert_eq!(text(&path), "before");
+        open.end(Ending::Commit).unwrap();
+        descriptor.write_all_at(b"B", 0).unwrap();
+        assert_eq!(text(&path), format!("Before{written}"));
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+    }
+}
