@@ -120,15 +120,16 @@ static enum ending ending_of(const struct file *file, bool is_one_of_several) {
 }
 
 static int end_path(struct file *file, enum ending ending) {
-    bool has_committed = false;
+    bool has_committed = false, is_in_place = false;
     end_watch(&file->watch);
     path_free_alarm(file->watch.alarm);
     /* A program that has not waited for a nonblocking write may have closed the file under it. */
     path_after(file->path, false, file->watch.has_failed || file->watch.running > 0);
-    int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed));
+    int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed, &is_in_place));
     file->path = NULL;
     kept_descriptors -= file->keeps_descriptor;
-    if (has_committed && file->ranks.rank == 0) count_file(file->tally, COMMITTED);
+    if (has_committed) count_file(file->tally, COMMITTED);
+    if (is_in_place) count_file(file->tally, WRITTEN_IN_PLACE);
     drop_shared_copy(file);
     return class;
 }

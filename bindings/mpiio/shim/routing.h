@@ -55,9 +55,9 @@ void path_keep_descriptor(struct path_handle *handle);
 /* Syncs this rank's changes. If that fails, so does the close. */
 int path_sync(struct path_handle *handle);
 int path_after_sync(struct path_handle *handle, struct comm ranks);
-/* Frees the handle. */
+/* Frees the handle. Only the first rank is told what became of the file. */
 int path_end(struct path_handle *handle, struct comm ranks, enum ending ending,
-             bool *has_committed);
+             bool *has_committed, bool *has_written_in_place);
 int path_delete(const char *path, uint64_t job, bool *had_draft);
 /* Whether the job's bytes of the file are in a draft, and if so the path of that. */
 bool path_of_draft(const char *path, uint64_t job, char draft[4096]);

@@ -127,7 +127,7 @@ bool speaks_for_job(void);
 
 /* summary.c */
 extern _Atomic bool has_matched;
-enum fate { COMMITTED, WRITTEN_BY_MPI, FATES };
+enum fate { COMMITTED, WRITTEN_BY_MPI, WRITTEN_IN_PLACE, FATES };
 uint64_t tally_of(const char *path);
 void count_file(uint64_t tally, enum fate fate);
 void print_summary(void);

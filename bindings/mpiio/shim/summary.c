@@ -41,6 +41,12 @@ static void drop_repeats(struct tallies *it) {
 }
 
 void count_file(uint64_t tally, enum fate fate) {
+    /* Such a file counts as left to MPI, although some rank may have committed it. So it is put among
+     * those that were committed in any case, and is subtracted in the end. */
+    if (fate == WRITTEN_IN_PLACE) {
+        count_file(tally, COMMITTED);
+        count_file(tally, WRITTEN_BY_MPI);
+    }
     pthread_mutex_lock(&tallies_lock);
     struct tallies *it = &by_fate[fate];
     if (it->count == it->capacity) {
@@ -82,6 +88,7 @@ void print_summary(void) {
     /* Unless all ranks are known to have loaded this library, a collective call could hang. */
     MPI_Comm comm = has_met_whole_job() ? MPI_COMM_WORLD : MPI_COMM_SELF;
     long committed = count_together(comm, &by_fate[COMMITTED]);
+    committed -= count_together(comm, &by_fate[WRITTEN_IN_PLACE]);
     long left = count_together(comm, &by_fate[WRITTEN_BY_MPI]);
     int rank, any_has_matched = has_matched;
     PMPI_Allreduce(MPI_IN_PLACE, &any_has_matched, 1, MPI_INT, MPI_LOR, comm);

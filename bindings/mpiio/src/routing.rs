@@ -234,9 +234,15 @@ extern "C" fn path_end(
     comm: MpiComm,
     ending: Ending,
     has_committed: &mut bool,
+    has_written_in_place: &mut bool,
 ) -> c_int {
     guarded(|| {
-        *has_committed = handle.into_inner().end(comm.into(), ending).map_err(translate)?;
+        let handle = handle.into_inner();
+        let place = handle.place().clone();
+        let ended = handle.end(comm.into(), ending).map_err(translate)?;
+        say_unprotected(&place, ended.obstacle);
+        *has_committed = ended.has_committed;
+        *has_written_in_place = ended.has_written_in_place;
         Ok(())
     })
 }

@@ -156,6 +156,7 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         has_stand_in: false,
         has_orphaned_changes: false,
         is_spoiled: false,
+        is_unprotected: false,
     };
     let entry = place.draft(draft.id);
     let mut make = || {

@@ -11,7 +11,7 @@ use rustix::fs::OFlags;
 use sheaf_core::comm::Comm;
 
 use crate::copy::{Copy, copy_share};
-use crate::entry::Version;
+use crate::entry::{Status, Version};
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Locked, Record, Stage};
@@ -30,6 +30,21 @@ pub enum Ending {
     Delete,
 }
 
+/// Why a file is no longer protected once it has been committed.
+pub const IN_PLACE: &str =
+    "the job has closed one of its handles on it, and another now writes in place";
+
+/// What the end of a handle has done. Only the leader knows.
+#[derive(Debug, Default)]
+pub struct Ended {
+    /// Whether it has replaced the file.
+    pub has_committed: bool,
+    /// Whether the handle has changed a file that was not protected.
+    pub has_written_in_place: bool,
+    /// Why it was not, unless the user has been told.
+    pub obstacle: Option<String>,
+}
+
 /// What all the ranks of a handle have done to the draft.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Changes {
@@ -39,9 +54,10 @@ pub enum Changes {
     Flawed(ErrorKind, &'static str),
 }
 
-/// Takes a handle out of the `job`'s draft `id`. Says whether that has replaced the file.
-pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes) -> Result<bool> {
-    let leave = || {
+/// Takes a handle out of the `job`'s draft `id`.
+pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes) -> Result<Ended> {
+    let mut ended = Ended::default();
+    let mut leave = || {
         let mut locked = Locked::take(place, job)?;
         let is_flawed = matches!(changes, Changes::Flawed(..));
         let own = [locked.record.ids(), vec![job]].concat();
@@ -54,6 +70,15 @@ pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes)
             return if changes == Changes::None { Ok(false) } else { Err(conflict()) };
         };
         draft.handles -= 1;
+        if draft.stage == Stage::InPlace && changes != Changes::None {
+            // The handle may have made all its changes before another committed them.
+            let has_changed = || place.version().is_ok_and(|found| found != draft.base);
+            if !draft.is_unprotected && has_changed() {
+                draft.is_unprotected = true;
+                ended.obstacle = Some(IN_PLACE.into());
+            }
+            ended.has_written_in_place = draft.is_unprotected;
+        }
         let outcome = settle(place, draft, ending, changes, &own);
         // A close that has failed must not be made good, in part, by another handle's.
         draft.is_spoiled |= outcome.is_err();
@@ -80,7 +105,7 @@ pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes)
             _ => outcome,
         }
     };
-    leave().map_err(|error| {
+    leave().map(|has_committed| Ended { has_committed, ..ended }).map_err(|error| {
         let draft = place.draft(id);
         let advice =
             draft.is_file().then(|| format!(". What was written is in {}", draft.path().display()));
@@ -152,6 +177,7 @@ fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
     let opened = open(OFlags::RDONLY).or_else(|_| open(OFlags::WRONLY))?.ok_or_else(gone)?;
     // A handle that has changed nothing has not synced, and may be committing for others.
     opened.sync_all()?;
+    let committed = Status::of(&opened)?.version;
     let previous = place.note(draft.id, Note::Previous);
     let kept =
         insist(|| previous.remove().and_then(|()| if_present(place.file().link_to(&previous))));
@@ -160,6 +186,7 @@ fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
     place.hidden_dir().find_lost_names();
     previous.remove().ok();
     published?.clear(place, own);
+    draft.base = Some(committed);
     if draft.handles > 0 {
         place.note_in_place(draft.id);
     }

@@ -6,14 +6,19 @@ use std::fs::File;
 use std::io;
 
 use rustix::fs::OFlags;
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use sheaf_core::comm::Comm;
 
-use crate::closing::{self, Changes, Ending};
+use crate::closing::{self, Changes, Ended, Ending, IN_PLACE};
 use crate::copy::{Copy, Work, copy_share};
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::place::{Note, Place};
-use crate::record::{Access, Locked, Record, Stage, Wait};
+use crate::record::{Access, Draft, Locked, Record, Stage, Wait};
 use crate::rivals::{self, conflict};
+
+/// How many handles this process has ended. Any of those may have committed a draft that others share.
+static ENDS: AtomicU64 = AtomicU64::new(0);
 
 /// One rank's part in an open. The methods that take ranks of `comm` are collective over those of the open.
 #[derive(Debug)]
@@ -37,6 +42,8 @@ pub struct Handle {
     /// Whether the draft has been left without the file's tail, for a resize that is yet to be made.
     has_cut_early: bool,
     is_kept_for_user: bool,
+    /// What [`ENDS`] was when this rank last looked whether the draft had been committed.
+    ends_at_last_look: Option<u64>,
     /// Why the file has had to be left unprotected, until the caller takes it.
     pub obstacle: Option<String>,
 }
@@ -70,6 +77,7 @@ impl Handle {
             loss: None,
             has_cut_early: false,
             is_kept_for_user: false,
+            ends_at_last_look: None,
             obstacle: None,
         }
     }
@@ -139,7 +147,30 @@ impl Handle {
         if changes && let Err(error) = &ready {
             self.note_loss(error.kind);
         }
+        if changes && ready.is_ok() && comm.is_none_or(|comm| comm.rank == 0) {
+            self.look_for_commit().ok();
+        }
         ready.map_err(|error| error.explained(|why| format!("cannot use {}: {why}", self.place)))
+    }
+
+    /// Has the user told before a change in place, since the job may not live to close the file. To
+    /// look before every write would cost too much, so another process's commit may show only at the close.
+    fn look_for_commit(&mut self) -> Result<()> {
+        let ends = Some(ENDS.load(Ordering::Relaxed));
+        if std::mem::replace(&mut self.ends_at_last_look, ends) == ends {
+            return Ok(());
+        }
+        let is_news = |draft: &&mut Draft| draft.stage == Stage::InPlace && !draft.is_unprotected;
+        if Record::read(&self.place, self.job)?.draft(self.draft).filter(is_news).is_none() {
+            return Ok(());
+        }
+        let mut locked = Locked::take(&self.place, self.job)?;
+        if let Some(draft) = locked.record.draft(self.draft).filter(is_news) {
+            draft.is_unprotected = true;
+            self.obstacle = Some(IN_PLACE.into());
+            locked.save()?;
+        }
+        Ok(())
     }
 
     /// Notes how MPI's change or sync has ended. One that was `refused`, as for a bad argument, has
@@ -214,6 +245,7 @@ impl Handle {
                 // The draft is the file's own inode, so the program can go on as without Sheaf.
                 Err(error) if error.kind != ErrorKind::Conflict && place.holds(draft.inode)? => {
                     self.obstacle = error.message.or_else(|| Some("a rank cannot copy it".into()));
+                    draft.is_unprotected = true;
                     Stage::InPlace
                 }
                 Err(_) if place.version()?.is_none() => Stage::Removed,
@@ -315,16 +347,16 @@ impl Handle {
         Ok(())
     }
 
-    /// Ends the open, once it has been synced for the last time. Says whether that has replaced the file.
+    /// Ends the open, once it has been synced for the last time.
     ///
     /// # Errors
     /// If a change through this handle is not at the file's name, or may not outlast a loss of power.
-    pub fn end(self, comm: Comm, ending: Ending) -> Result<bool> {
+    pub fn end(self, comm: Comm, ending: Ending) -> Result<Ended> {
         if !self.has_draft {
             if ending == Ending::Delete {
                 comm.lead(|| closing::delete_after_reading(&self.place, self.job))?;
             }
-            return Ok(false);
+            return Ok(Ended::default());
         }
         let [has_changed, is_unsynced] = comm.any_each([self.has_changed, self.is_unsynced]);
         let loss = comm.agree(self.loss.map_or(Ok(()), |kind| Err(kind.because(""))));
@@ -338,7 +370,9 @@ impl Handle {
             Changes::None
         };
         let leave = || closing::leave(&self.place, self.job, self.draft, ending, changes);
-        let has_replaced = comm.lead(|| leave().map(u8::from))?;
-        Ok(has_replaced > 0)
+        let mut ended = Ended::default();
+        comm.lead(|| leave().map(|found| ended = found))?;
+        ENDS.fetch_add(1, Ordering::Relaxed);
+        Ok(ended)
     }
 }

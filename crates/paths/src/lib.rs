@@ -34,7 +34,7 @@ mod routes;
 mod tests;
 
 pub use self::beginning::{Clobber, Request};
-pub use self::closing::{Ending, delete};
+pub use self::closing::{Ended, Ending, delete};
 pub use self::error::{Error, ErrorKind, Result};
 pub use self::handle::{Alarm, Handle};
 pub use self::opening::{MpiFile, Opened, draft_path, open};

@@ -74,7 +74,7 @@ pub struct Draft {
     pub id: u64,
     pub inode: u64,
     pub stage: Stage,
-    /// What a commit expects to replace.
+    /// What a commit expects to replace. After the commit, what that has left.
     pub base: Option<Version>,
     /// How many opens have it.
     pub handles: u32,
@@ -84,6 +84,8 @@ pub struct Draft {
     pub has_orphaned_changes: bool,
     /// Whether it must never be committed, because it lacks writes.
     pub is_spoiled: bool,
+    /// Whether the user has been told that it is written in place.
+    pub is_unprotected: bool,
 }
 
 impl Draft {

@@ -90,7 +90,7 @@ impl Open {
 
     fn end(mut self, ending: Ending) -> Result<bool> {
         self.handle.sync()?;
-        self.handle.end(Comm::ALONE, ending)
+        Ok(self.handle.end(Comm::ALONE, ending)?.has_committed)
     }
 }
 

@@ -31,6 +31,8 @@ int main(int count, char **arguments) {
     if (code == MPI_SUCCESS) {
         MPI_File_write_at_all(file, start + rank * each, bytes, each, MPI_BYTE, MPI_STATUS_IGNORE);
         if (getenv("SYNC")) MPI_File_sync(file);
+        /* No rank writes in place, after another's close. */
+        if (getenv("APART") && !getenv("ONLY")) MPI_Barrier(MPI_COMM_WORLD);
         if (getenv("APART") && getenv("WAIT")) MPI_Barrier(MPI_COMM_WORLD);
         if (rank == 0 && getenv("WAIT")) {
             printf("%d\n", getpid());
