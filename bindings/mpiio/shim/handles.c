@@ -88,14 +88,24 @@ static bool find_twin(uint64_t tally, struct route *route, uint64_t *job) {
     return twin;
 }
 
+static uint64_t own_job_name(void) {
+    return job_name(MPI_COMM_SELF);
+}
+
+void route_alone(const char *path, struct route *route) {
+    find_route(path, route);
+    /* A rank that lacks the settings has followed another's, and now opens that file by itself. */
+    if (route->kind == LEFT_TO_MPI) find_twin(tally_of(path), route, NULL);
+    /* The job may have it open by another path, or on other ranks. */
+    if (route->kind == LEFT_TO_MPI && path_is_open(path, own_job_name)) route->kind = ORDINARY;
+}
+
 struct route route_together(MPI_Comm comm, const char *path) {
     struct route route = {LEFT_TO_MPI, ""};
     if (!path || !is_intracommunicator(comm)) return route;
     int rank;
     PMPI_Comm_rank(comm, &rank);
-    if (rank == 0) find_route(path, &route);
-    /* A rank that lacks the settings has followed another's, and now opens that file by itself. */
-    if (rank == 0 && route.kind == LEFT_TO_MPI) find_twin(tally_of(path), &route, NULL);
+    if (rank == 0) route_alone(path, &route);
     PMPI_Bcast(&route, sizeof route, MPI_BYTE, 0, comm);
     return route;
 }

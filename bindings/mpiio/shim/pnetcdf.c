@@ -118,7 +118,7 @@ int ncmpi_inq_file_format(const char *path, int *format) {
     int is_running;
     PMPI_Initialized(&is_running);
     struct route route = {LEFT_TO_MPI, ""};
-    if (path && is_running) find_route(path, &route);
+    if (path && is_running) route_alone(path, &route);
     if (route.kind != STORED) {
         char draft[4096];
         if (route.kind == ORDINARY && path_of_draft(path, job_name(MPI_COMM_SELF), draft))

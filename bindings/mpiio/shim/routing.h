@@ -59,6 +59,8 @@ int path_after_sync(struct path_handle *handle, struct comm ranks);
 int path_end(struct path_handle *handle, struct comm ranks, enum ending ending,
              bool *has_committed, bool *has_written_in_place);
 int path_delete(const char *path, uint64_t job, bool *had_draft);
+/* Whether the job has a draft of the file. Its name is asked for only if some job has one. */
+bool path_is_open(const char *path, uint64_t job(void));
 /* Whether the job's bytes of the file are in a draft, and if so the path of that. */
 bool path_of_draft(const char *path, uint64_t job, char draft[4096]);
 

@@ -72,6 +72,8 @@ enum { PREFIX_LENGTH = sizeof SHEAF_PREFIX - 1 };
 const char *sheaf_name(const char *path);
 /* Collective. The first rank's route for the path. The others may lack its settings. */
 struct route route_together(MPI_Comm comm, const char *path);
+/* By this process's settings, or else as the job has the file open already. */
+void route_alone(const char *path, struct route *route);
 /* Null unless the handle is that of an open file which is stored or protected. */
 struct file *find_file(MPI_File handle);
 /* Closes the files that are still open, and commits those whose writes were all synced. */

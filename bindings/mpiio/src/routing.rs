@@ -259,6 +259,12 @@ unsafe extern "C" fn path_delete(path: *const c_char, job: u64, had_draft: &mut 
 }
 
 #[unsafe(no_mangle)]
+unsafe extern "C" fn path_is_open(path: *const c_char, job: extern "C" fn() -> u64) -> bool {
+    // SAFETY: the shim passes a terminated string.
+    unsafe { place_of(path) }.is_ok_and(|place| sheaf_paths::is_open_in(&place, || job()))
+}
+
+#[unsafe(no_mangle)]
 unsafe extern "C" fn path_of_draft(path: *const c_char, job: u64, draft: &mut [u8; 4096]) -> bool {
     // SAFETY: the shim passes a terminated string.
     let Ok(place) = (unsafe { place_of(path) }) else { return false };

@@ -37,7 +37,7 @@ pub use self::beginning::{Clobber, Request};
 pub use self::closing::{Ended, Ending, delete};
 pub use self::error::{Error, ErrorKind, Result};
 pub use self::handle::{Alarm, Handle};
-pub use self::opening::{MpiFile, Opened, draft_path, open};
+pub use self::opening::{MpiFile, Opened, draft_path, is_open_in, open};
 pub use self::place::Place;
 pub use self::record::Access;
 pub use self::rivals::leftovers;

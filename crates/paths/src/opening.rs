@@ -9,7 +9,7 @@ use sheaf_core::timeouts;
 
 use crate::beginning::{Clobber, Request, Survey, begin, find_obstacle};
 use crate::closing::{Ending, discard};
-use crate::error::{Error, ErrorKind, Result};
+use crate::error::{Error, ErrorKind, Result, insist};
 use crate::handle::Handle;
 use crate::place::{Note, Place, random};
 use crate::reading::Witness;
@@ -257,4 +257,10 @@ pub fn draft_path(place: &Place, job: u64) -> Option<PathBuf> {
     let mut record = Record::read(place, job).ok()?;
     let draft = record.current(place).ok()?.filter(|draft| draft.stage == Stage::Apart)?;
     Some(place.draft(draft.id).path())
+}
+
+/// Whether a job has a draft of the file. `job` gives its name, and is asked only if some job has one.
+pub fn is_open_in(place: &Place, job: impl FnOnce() -> u64) -> bool {
+    let notes = insist(|| place.notes()).unwrap_or_default();
+    notes.iter().any(|(_, note)| *note == Note::Record) && Record::may_exist(place, job())
 }
