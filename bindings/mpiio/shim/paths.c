@@ -25,6 +25,11 @@ bool shim_open_native(struct native_open *it, const char *draft, bool is_protect
     return it->code == MPI_SUCCESS;
 }
 
+/* The file itself has just been found missing, under the job's lock. */
+void shim_expect_draft(struct native_open *it) {
+    it->mode &= ~MPI_MODE_EXCL;
+}
+
 void shim_close_native(struct native_open *it) {
     NATIVE(File_close)(&it->handle);
 }

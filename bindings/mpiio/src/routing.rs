@@ -23,6 +23,7 @@ type Handle = Mutex<sheaf_paths::Handle>;
 
 unsafe extern "C" {
     fn shim_open_native(native: *mut c_void, draft: *const c_char, is_protected: bool) -> bool;
+    fn shim_expect_draft(native: *mut c_void);
     fn shim_close_native(native: *mut c_void);
 }
 
@@ -35,6 +36,11 @@ impl MpiFile for NativeOpen {
         let path = draft.as_deref().map_or(std::ptr::null(), CStr::as_ptr);
         // SAFETY: the record lasts for the whole of `path_open`, and the path is null or terminated.
         unsafe { shim_open_native(self.0, path, is_protected) }
+    }
+
+    fn expect_draft(&mut self) {
+        // SAFETY: as above.
+        unsafe { shim_expect_draft(self.0) }
     }
 
     fn close(&mut self) {

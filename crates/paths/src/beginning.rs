@@ -8,9 +8,9 @@ use sheaf_net::os::is_coherent;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::descriptors::{self, Descriptor};
-use crate::entry::Status;
+use crate::entry::{Entry, Status};
 use crate::error::insist;
-use crate::permissions::{can_take_owner, make_file_like};
+use crate::permissions::{Heritage, can_take_owner, make_file_like, mode_of_new_file};
 use crate::place::{Note, Place, random};
 use crate::record::{Draft, Stage};
 use crate::rivals;
@@ -125,6 +125,18 @@ fn room_beside(place: &Place) -> io::Result<u64> {
     Ok(if space.f_blocks == 0 { u64::MAX } else { space.f_bavail.saturating_mul(space.f_frsize) })
 }
 
+/// As a rule MPI makes a new file, in the directory of drafts. But that may be older than a change
+/// to the rights of the file's own directory, or be another user's. The draft is then made there.
+fn make_new_if_rights_differ(place: &Place, draft: u64) -> io::Result<()> {
+    let heritage = |dir: &Entry| insist(|| Heritage::of(dir));
+    if heritage(&place.dir)? == heritage(&place.incomplete_dir())? {
+        return Ok(());
+    }
+    let made = place.dir.join(format!(".sheaf-{draft:016x}"));
+    made.create(mode_of_new_file())?;
+    made.rename_to(&place.draft(draft)).inspect_err(|_| _ = made.remove())
+}
+
 /// Makes a draft with no handles yet. Gives `None` if MPI is going to refuse the open.
 pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Option<Draft>> {
     let old = place.file().status()?;
@@ -167,7 +179,7 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
             place.note(draft.id, Note::Blank).link_to(&entry)?;
             entry.remove()?;
         }
-        let Some(old) = kept else { return Ok(()) };
+        let Some(old) = kept else { return make_new_if_rights_differ(place, draft.id) };
         // A new inode is cheaper if the file is emptied, and leaves other programs the version that
         // they have open. But it must not be possible for the job to tell.
         // If others take the room for the copy, only a draft that is the file itself can carry on.

@@ -22,6 +22,9 @@ pub trait MpiFile {
     /// rank. If the file `is_protected`, its [`Handle`] sees to any deletion at the close.
     fn open(&mut self, draft: Option<&OsStr>, is_protected: bool) -> bool;
 
+    /// Says that the draft of a new file has been made already, which must not fail an exclusive open.
+    fn expect_draft(&mut self) {}
+
     /// Closes what was opened.
     fn close(&mut self);
 }
@@ -84,26 +87,36 @@ fn open_once(
     let mut opened = Opened::default();
     let mut plan = None;
     let mut readers_lock = None;
-    let [id, stage, is_new, has_created] = comm.lead(|| {
+    let [id, stage, is_new, has_created, is_made] = comm.lead(|| {
         let decision = decide(place, request, survey, has_raced)?;
         opened.leftovers = rivals::leftovers(place, request.job);
         let Plan { draft, is_new, .. } = match decision {
             Decision::Use(decided) => plan.insert(*decided),
             Decision::ReadUnder(locked) => {
                 readers_lock = Some(*locked);
-                return Ok([0; 4]);
+                return Ok([0; 5]);
             }
             Decision::LeaveToMpi(obstacle) => {
                 opened.obstacle = obstacle;
-                return carry_out(request.clobber, place).map(|()| [0; 4]);
+                return carry_out(request.clobber, place).map(|()| [0; 5]);
             }
         };
         opened.leftovers.retain(|path| *path != place.draft(draft.id).path());
-        Ok([draft.id, draft.stage as u64, (*is_new).into(), draft.is_unborn().into()])
+        let is_made = draft.is_unborn() && place.draft(draft.id).is_file();
+        Ok([
+            draft.id,
+            draft.stage as u64,
+            (*is_new).into(),
+            draft.is_unborn().into(),
+            is_made.into(),
+        ])
     })?;
 
     if id != 0 {
         let stage = Stage::ALL[stage as usize];
+        if is_made > 0 {
+            mpi.expect_draft();
+        }
         let is_open = !comm.any(!mpi.open(Some(&place.draft_for_mpi(id)), true));
         let entered = comm.lead(|| {
             let plan = plan.take().expect("the leader has a plan");

@@ -1,7 +1,7 @@
 //! Giving what Sheaf makes the rights of what it stands in for, and no more.
 
 use std::ffi::CStr;
-use std::fs::{File, Permissions};
+use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 
@@ -14,6 +14,7 @@ use crate::entry::{Entry, Status};
 /// The most that Linux allows for the value of an extended attribute, or for a list of their names.
 const LARGEST_ATTRIBUTE: usize = 64 << 10;
 const ACCESS_LIST: &CStr = c"system.posix_acl_access";
+const DEFAULT_LIST: &CStr = c"system.posix_acl_default";
 const STICKY: u32 = 0o1000;
 const SET_GROUP: u32 = 0o2000;
 const WRITABLE_BY_OTHERS: u32 = 0o022;
@@ -64,6 +65,36 @@ fn share(dir: &Entry, model: &Entry) -> io::Result<()> {
         copy_rights(&model.open_dir()?, &opened)?;
     }
     Ok(())
+}
+
+/// What a directory passes on to the files that are made in it.
+#[derive(PartialEq, Eq)]
+pub struct Heritage {
+    group: Option<u32>,
+    access_list: Vec<u8>,
+}
+
+impl Heritage {
+    pub fn of(dir: &Entry) -> io::Result<Self> {
+        let opened = dir.open_dir()?;
+        let found = Status::of(&opened)?;
+        let mut access_list = vec![0; LARGEST_ATTRIBUTE];
+        let length = match fgetxattr(&opened, DEFAULT_LIST, &mut access_list[..]) {
+            Err(Errno::NODATA | Errno::NOTSUP) => 0,
+            length => length?,
+        };
+        access_list.truncate(length);
+        Ok(Self { group: (found.mode & SET_GROUP != 0).then_some(found.group), access_list })
+    }
+}
+
+/// The mode that MPI asks for. It applies the umask itself, even where a directory's list overrides that.
+pub fn mode_of_new_file() -> u32 {
+    // The system call can only read the umask by changing it, under the program's other threads.
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let text = status.lines().find_map(|line| line.strip_prefix("Umask:"));
+    let umask = text.and_then(|text| u32::from_str_radix(text.trim(), 8).ok());
+    0o666 & !umask.unwrap_or(0)
 }
 
 fn is_member(group: u32) -> bool {
