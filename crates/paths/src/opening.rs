@@ -16,6 +16,8 @@ use crate::reading::Witness;
 use crate::record::{Draft, Locked, Record, Stage};
 use crate::rivals::{self, conflict};
 
+const OUT_OF_REACH: &str = "some ranks do not find its draft. They should all give the same path";
+
 /// MPI's own open and close of the file. Both are collective.
 pub trait MpiFile {
     /// Opens the `draft`, or else the path that the program gave. Says whether that succeeded on this
@@ -117,7 +119,10 @@ fn open_once(
         if is_made > 0 {
             mpi.expect_draft();
         }
-        let is_open = !comm.any(!mpi.open(Some(&place.draft_for_mpi(id)), true));
+        // A rank may have given another hard link of the file. OMPIO hangs if only some ranks' opens fail.
+        let is_missing = has_created == 0 && matches!(place.draft(id).status(), Ok(None));
+        let is_in_reach = !comm.any(is_missing);
+        let is_open = is_in_reach && !comm.any(!mpi.open(Some(&place.draft_for_mpi(id)), true));
         let entered = comm.lead(|| {
             let plan = plan.take().expect("the leader has a plan");
             plan.conclude(place, is_open)
@@ -149,10 +154,16 @@ fn open_once(
         // The file itself must not be opened in place of a draft that other handles are writing, or
         // that has lost to a rival.
         if is_new == 0 || entered.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict) {
-            return entered.map(|()| Some(opened));
+            entered?;
+            return if is_in_reach {
+                Ok(Some(opened))
+            } else {
+                comm.agree(Err(ErrorKind::Conflict.because(OUT_OF_REACH)))
+            };
         }
         let why = entered.err().and_then(|error| error.message);
-        opened.obstacle = Some(why.unwrap_or_else(|| "MPI cannot open a draft of it".into()));
+        let otherwise = if is_in_reach { "MPI cannot open a draft of it" } else { OUT_OF_REACH };
+        opened.obstacle = Some(why.unwrap_or_else(|| otherwise.into()));
         comm.lead(|| carry_out(request.clobber, place))?;
     }
     let witness = (!request.writes).then(|| Witness::before_open(comm, place));
