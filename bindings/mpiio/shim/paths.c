@@ -4,6 +4,7 @@
 
 #include <errno.h>
 #include <limits.h>
+#include <sys/stat.h>
 
 /* Only this many open files keep a descriptor for their syncs, and the others open one each time.
  * Otherwise a program could have only half as many files open as without this library. */
@@ -21,7 +22,9 @@ struct native_open {
 
 bool shim_open_native(struct native_open *it, const char *draft, bool is_protected) {
     int mode = is_protected ? it->mode & ~MPI_MODE_DELETE_ON_CLOSE : it->mode;
+    defer_handler(true);
     it->code = NATIVE(File_open)(it->comm, draft ? draft : it->path, mode, it->info, &it->handle);
+    defer_handler(false);
     return it->code == MPI_SUCCESS;
 }
 
@@ -46,6 +49,8 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
     struct comm ranks = ranks_of(comm);
     /* For NC_NOCLOBBER, PnetCDF only looks at the path, where a file that is open may not be yet. */
     int mode = file->mode | (next_creation == NEW ? MPI_MODE_EXCL : 0);
+    int is_written = is_written_by_mpi(path);
+    PMPI_Allreduce(MPI_IN_PLACE, &is_written, 1, MPI_INT, MPI_LOR, comm);
     struct path_request request = {
         .job = file->job,
         .is_whole_job = is_whole_job(comm),
@@ -53,6 +58,7 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         .creates = file->mode & MPI_MODE_CREATE,
         .is_exclusive = mode & MPI_MODE_CREATE && mode & MPI_MODE_EXCL,
         .deletes = file->mode & MPI_MODE_DELETE_ON_CLOSE,
+        .is_written_by_mpi = is_written,
         .clobber = clobber,
     };
     struct native_open native = {comm, path, mode, info, MPI_FILE_NULL, MPI_SUCCESS};
@@ -69,7 +75,10 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         kept_descriptors += file->keeps_descriptor;
         if (file->keeps_descriptor) path_keep_descriptor(file->path);
     }
-    return native.code;
+    struct stat found;
+    if (!file->path && request.writes && stat(path, &found) == 0)
+        file->watch = (struct watch){.device = found.st_dev, .inode = found.st_ino};
+    return call_deferred_handler(native.code);
 }
 
 int before_access(struct file *file, struct transfer transfer, const int64_t *size) {

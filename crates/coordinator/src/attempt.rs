@@ -7,7 +7,9 @@ use std::time::Duration;
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::folder::{FilePolicy, Format};
 use sheaf_core::image::{Manifest, Root};
-use sheaf_core::{AttemptId, Epoch, ObjectId, Report, ServerId, SheafError, Status, timeouts};
+use sheaf_core::{
+    AttemptId, Checkpoint, Epoch, ObjectId, Report, ServerId, SheafError, Status, timeouts,
+};
 
 use crate::context::Context;
 use crate::lease::Lease;
@@ -28,10 +30,16 @@ pub struct Attempt<'a> {
     pub is_open: bool,
     /// The policy in the catalog or, until the attempt is opened, that in the cluster file.
     pub policy: Policy,
+    /// The attempts that wrote what it may inherit. On servers, that is read before the commit.
+    pub inherits_from: BTreeSet<AttemptId>,
     /// The policy of its file, once it has been opened in a folder.
     pub file_policy: Option<FilePolicy>,
     /// In a folder, the directory of the checkpoint that its tasks read.
     pub source: String,
+    /// The checkpoint in `SHEAF_FROM` that its draft has been begun from, if it has.
+    pub begun_from: Option<(Checkpoint, AttemptId)>,
+    /// The checkpoint in `SHEAF_FROM` that its job has last read through a draft.
+    pub last_read: Option<(Checkpoint, AttemptId)>,
     /// In a folder, the directory in which its tasks write.
     pub target: String,
     /// Set if its checkpoint must have a copy of all that it inherits. Writers share no stripe of
@@ -63,8 +71,11 @@ impl<'a> Attempt<'a> {
             silence,
             is_open,
             policy,
+            inherits_from: BTreeSet::new(),
             file_policy: None,
             source: String::new(),
+            begun_from: None,
+            last_read: None,
             target: String::new(),
             copies_inherited: None,
             yielding,

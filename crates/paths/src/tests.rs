@@ -63,6 +63,7 @@ fn request(job: u64, is_whole_job: bool) -> Request {
         creates: true,
         is_exclusive: false,
         deletes: false,
+        is_written_by_mpi: false,
         clobber: Clobber::Nothing,
     }
 }

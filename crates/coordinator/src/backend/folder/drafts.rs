@@ -142,10 +142,17 @@ impl InFolder {
             return Ok((run, Try::Overtaken));
         }
         let newest = self.newest(owner, start.real).await?;
+        // An open that joins a draft, or empties the file, inherits nothing from `SHEAF_FROM`.
+        let joins = shared.as_ref().is_some_and(|shared| shared.record.draft.is_some());
+        let read = owner.last_read.filter(|_| !joins && !start.flags.truncate);
         let parent = match newest.exists() {
             true => newest.record.clone(),
-            false => Newest::of(self.parent_elsewhere(owner, start.real).await?).record,
+            false => {
+                Newest::of(self.read_or_newest_elsewhere(owner, start.real, read).await?).record
+            }
         };
+        let elsewhere = parent.checkpoints.last().filter(|_| !newest.exists());
+        owner.begun_from = elsewhere.map(|kept| (kept.number, kept.attempt));
         let damage = parent.newest().err();
         let start =
             DraftStart { held: parent.checkpoints.last(), damage: damage.as_ref(), ..*start };
@@ -397,6 +404,21 @@ impl Drafts for InFolder {
             None => Ok(()),
         };
         retrying(context, &leave).await
+    }
+
+    async fn end_new_draft(&self, context: &Context, draft: RunId) -> Result<bool, SheafError> {
+        let rule = |record: &mut File| {
+            if record.is_draft_of_new_file() {
+                *record = File::default();
+            }
+            Ok(())
+        };
+        let found = retrying(context, || self.folder.draft(draft)).await?;
+        let Some(found) = found.filter(|found| found.record.is_draft_of_new_file()) else {
+            return Ok(false);
+        };
+        retrying(context, || found.update(rule)).await?;
+        Ok(true)
     }
 
     /// The directory in which its ranks write has gone with it.
