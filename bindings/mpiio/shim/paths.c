@@ -46,6 +46,11 @@ bool shim_open_native(struct native_open *it, const char *draft, bool is_protect
     return it->code == MPI_SUCCESS;
 }
 
+/* The file itself has just been found missing, under the job's lock. */
+void shim_expect_draft(struct native_open *it) {
+    it->mode &= ~MPI_MODE_EXCL;
+}
+
 void shim_close_native(struct native_open *it) {
     NATIVE(File_close)(&it->handle);
 }
@@ -70,6 +75,7 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         .writes = !(file->mode & MPI_MODE_RDONLY),
         .creates = file->mode & MPI_MODE_CREATE,
         .is_exclusive = mode & MPI_MODE_CREATE && mode & MPI_MODE_EXCL,
+        .deletes = file->mode & MPI_MODE_DELETE_ON_CLOSE,
         .is_written_by_mpi = is_written,
         .clobber = clobber,
     };
@@ -152,15 +158,16 @@ static enum ending ending_of(const struct file *file, bool is_one_of_several) {
 
 /* Follows begin_collective. */
 static int end_path(struct file *file, enum ending ending) {
-    bool has_committed = false;
+    bool has_committed = false, is_in_place = false;
     end_watch(&file->watch);
     path_free_alarm(file->watch.alarm);
     /* A program that has not waited for a nonblocking write may have closed the file under it. */
     path_after(file->path, false, file->watch.has_failed || file->watch.running > 0);
-    int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed));
+    int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed, &is_in_place));
     file->path = NULL;
     kept_descriptors -= file->keeps_descriptor;
-    if (has_committed && file->ranks.rank == 0) count_file(file->tally, COMMITTED);
+    if (has_committed) count_file(file->tally, COMMITTED);
+    if (is_in_place) count_file(file->tally, WRITTEN_IN_PLACE);
     end_collective(file);
     drop_comm(file);
     return class;
@@ -193,7 +200,8 @@ int close_path(struct file *file, bool is_one_of_several) {
 /* MPI's own I/O may have shut down by now. It is not needed, since only a file that is synced counts. */
 int finalize_path(struct file *file) {
     begin_collective(file);
-    return end_path(file, ending_of(file, true));
+    /* A reader that was never closed must not delete what has been saved under its name since. */
+    return end_path(file, file->mode & MPI_MODE_RDONLY ? WITH_OTHERS : ending_of(file, true));
 }
 
 int delete_path(const char *path, MPI_Info info) {

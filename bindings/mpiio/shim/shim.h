@@ -79,6 +79,8 @@ enum { PREFIX_LENGTH = sizeof SHEAF_PREFIX - 1 };
 const char *sheaf_name(const char *path);
 /* Collective. The first rank's route for the path. The others may lack its settings. */
 struct route route_together(MPI_Comm comm, const char *path);
+/* By this process's settings, or else as the job has the file open already. */
+void route_alone(const char *path, struct route *route);
 /* Null unless the handle is that of an open file which is stored or protected. */
 struct file *find_file(MPI_File handle);
 /* Whether this process writes the file at `path` through a handle that has been left to MPI. */
@@ -143,7 +145,7 @@ bool speaks_for_job(void);
 
 /* summary.c */
 extern _Atomic bool has_matched;
-enum fate { COMMITTED, WRITTEN_BY_MPI, FATES };
+enum fate { COMMITTED, WRITTEN_BY_MPI, WRITTEN_IN_PLACE, FATES };
 uint64_t tally_of(const char *path);
 void count_file(uint64_t tally, enum fate fate);
 void print_summary(void);
