@@ -12,6 +12,8 @@
 //! - If all three disks are of one incarnation, the two longest logs start. While at most one disk
 //!   is old or blank, the longest has all that was committed. With two members present it may not,
 //!   if one of their disks is old. The servers then find the catalog outdated.
+//! - A member whose disk keeps etcd from running comes last, as if it were absent. Otherwise it would
+//!   be chosen again each time that it is restarted, and the other two would never start.
 
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +43,8 @@ pub struct MemberDisk {
     /// The incarnation in which its log last changed, and each that it has started in since. The
     /// disk is a state of them all, so a start that came to nothing keeps no two disks apart.
     pub incarnations: Vec<u64>,
+    /// Whether etcd failed when it last ran on it, or it takes no writes.
+    pub is_faulty: bool,
 }
 
 impl MemberDisk {
@@ -70,7 +74,10 @@ pub fn best_pair(disks: &[&MemberDisk]) -> Option<Pair> {
     let pairs = disks.iter().flat_map(|ahead| disks.iter().map(move |behind| (ahead, behind)));
     pairs
         .filter(|(ahead, behind)| ahead.rank() > behind.rank() && ahead.may_start_with(behind))
-        .max_by_key(|(ahead, behind)| (ahead.rank(), behind.rank()))
+        .max_by_key(|(ahead, behind)| {
+            let is_sound = !ahead.is_faulty && !behind.is_faulty;
+            (is_sound, ahead.rank(), behind.rank())
+        })
         .map(|(ahead, behind)| Pair { ahead: ahead.member, behind: behind.member })
 }
 
@@ -80,13 +87,21 @@ mod tests {
 
     fn disk(member: u16, index: u64, incarnations: &[u64]) -> MemberDisk {
         let position = RaftPosition::Logged { term: 2, index };
-        MemberDisk { member, position, incarnations: incarnations.to_vec() }
+        MemberDisk { member, position, incarnations: incarnations.to_vec(), is_faulty: false }
     }
 
     #[test]
     fn the_member_that_is_furthest_behind_stays_out() {
         let disks = [&disk(0, 30, &[7]), &disk(1, 10, &[7]), &disk(2, 20, &[7])];
         assert_eq!(best_pair(&disks), Some(Pair { ahead: 0, behind: 2 }));
+    }
+
+    #[test]
+    fn a_faulty_member_starts_only_if_no_other_pair_can() {
+        let faulty = MemberDisk { is_faulty: true, ..disk(0, 30, &[7]) };
+        let disks = [&faulty, &disk(1, 10, &[7]), &disk(2, 20, &[7])];
+        assert_eq!(best_pair(&disks), Some(Pair { ahead: 2, behind: 1 }));
+        assert_eq!(best_pair(&disks[..2]), Some(Pair { ahead: 0, behind: 1 }));
     }
 
     #[test]

@@ -5,6 +5,8 @@
 //! etcd/           etcd's own data
 //! etcd/founder    the member was formatted, and may start a new cluster if it has no log
 //! etcd/last-start the incarnation in which etcd last ran, and how far its log went before
+//! etcd/failed     etcd ended with an error when it last ran
+//! probe           written before each start, to see whether the disk takes writes
 //! discarded/      the etcd/ that was last given up, kept for a person to rescue
 //! ```
 
@@ -21,6 +23,8 @@ use sheaf_core::etcd_start::{MemberDisk, RaftPosition};
 use crate::member_folder::{MemberFolder, replace_file, sync};
 
 const LAST_START: &str = "last-start";
+const FAILED: &str = "failed";
+const PROBE: &str = "probe";
 
 /// How far a log that went to `before` goes with one more `segment`.
 pub fn position_after(before: RaftPosition, segment: &[u8]) -> RaftPosition {
@@ -72,7 +76,14 @@ impl<'a> EtcdData<'a> {
         if position != last_start.position {
             last_start.incarnations = Vec::from_iter(last_start.incarnations.pop());
         }
-        Ok(MemberDisk { member, position, incarnations: last_start.incarnations })
+        let is_faulty = self.path.join(FAILED).try_exists()?
+            || replace_file(&self.folder.path, PROBE, PROBE.as_bytes()).is_err();
+        Ok(MemberDisk { member, position, incarnations: last_start.incarnations, is_faulty })
+    }
+
+    /// Records that etcd has ended with an error. That counts until it is next started.
+    pub fn record_failure(&self) -> io::Result<()> {
+        File::create(self.path.join(FAILED)).map(drop)
     }
 
     /// Records that etcd is about to run in `incarnation`, before it can change the log of `disk`.
@@ -83,6 +94,8 @@ impl<'a> EtcdData<'a> {
         }
         incarnations.push(incarnation);
         self.create()?;
+        // A mark that stays only makes the others prefer each other.
+        fs::remove_file(self.path.join(FAILED)).ok();
         replace_file(&self.path, LAST_START, &encode(&LastStart { position, incarnations }))
     }
 

@@ -79,6 +79,11 @@ pub async fn run(
             Ending::Stranded { has_served: true } => timeouts::ETCD_FIRST_LEADER,
             Ending::Stranded { has_served: false } => patience.saturating_mul(2),
             Ending::Exited(status) => {
+                // One that was killed has no code, and says nothing against its disk.
+                if status.code().is_some_and(|code| code != 0) {
+                    // A disk that cannot take this mark is found out at the next start.
+                    launch.data.record_failure().ok();
+                }
                 return Err(Status::Unavailable.because(format!("etcd has ended, with {status}")));
             }
         };
