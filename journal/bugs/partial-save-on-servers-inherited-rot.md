@@ -8,4 +8,4 @@
 
 **Test.** `servers/partly_rotted_disk_still_confirms`.
 
-**Cost.** A partial save reads all that it inherits, with its parity, on the servers' own disks and once for each save. It waits for the slowest of them. No byte of that crosses the network.
+**Cost.** A partial save reads all that it inherits, with its parity, on the servers' own disks and once for each save. It waits for the slowest of them. No byte of that crosses the network. On one busy machine with six servers, a save of 4 KiB over 512 MiB took 0.25 s in place of 0.09 s (medians of five; the former is a debug build). It grows with the file.
