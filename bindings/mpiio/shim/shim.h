@@ -18,17 +18,20 @@
 /* A draft whose writes are watched: see failed_writes.c. */
 struct watch {
     uint64_t device, inode;
-    /* How many writes have fallen short, and have not been carried on. */
-    _Atomic int failures;
+    _Atomic bool has_failed;
+    struct path_alarm *alarm;
+    /* MPI's descriptor, once that has had a nonblocking write, and how many of those have not ended. */
+    _Atomic int descriptor, running;
     struct watch *next;
 };
 
 struct file {
     MPI_File handle;
-    /* A stored file has the first, and an ordinary path the second. Both are null once
-     * MPI_Finalize has closed the file, with `final_class` as the result. */
+    /* A stored file has the first, and an ordinary path the second. Both are null if it is left to
+     * MPI, or once MPI_Finalize has closed the file, with `final_class` as the result. */
     struct core_file *core;
     struct path_handle *path;
+    bool is_left_to_mpi;
     int final_class;
     /* Whether MPI_Finalize has told the job's other opens of the file that it has begun. */
     bool has_announced_end;
@@ -40,7 +43,11 @@ struct file {
     struct route route;
     /* The job's name, or zero. */
     uint64_t job;
+    /* Whether it counts as an open without that name. An ordinary path is then left to MPI. */
+    bool is_nameless;
+    /* An ordinary path that is left to MPI has only the device and the inode, and only if it writes. */
     struct watch watch;
+    bool keeps_descriptor;
     /* Whether it was opened by ncmpi_create or ncmpi_open, and is no second handle of PnetCDF's. */
     bool is_main_handle;
     /* Whether PnetCDF has been kept from emptying the ordinary file before this open. */
@@ -71,6 +78,8 @@ const char *sheaf_name(const char *path);
 struct route route_together(MPI_Comm comm, const char *path);
 /* Null unless the handle is that of an open file which is stored or protected. */
 struct file *find_file(MPI_File handle);
+/* Whether this process writes the file at `path` through a handle that has been left to MPI. */
+bool is_written_by_mpi(const char *path);
 /* Closes the files that are still open, and commits those whose writes were all synced. */
 void finalize_files(void);
 /* A duplicate, on which an error ends the job. */
@@ -92,7 +101,16 @@ int delete_path(const char *path, MPI_Info info);
 /* Around a call of MPI's on an ordinary path. If the first fails, that call must not be made. */
 int before_access(struct file *file, struct transfer transfer, const int64_t *size);
 int after_change(struct file *file, int code);
+/* Follows after_change, for an independent nonblocking write of `count` of `type`. */
+int after_start(struct file *file, int code, MPI_Count count, MPI_Datatype type,
+                const MPI_Request *request);
 
+/* failed_writes.c */
+
+/* The draft that this thread is having MPI change, or null. */
+extern _Thread_local struct watch *being_changed;
+/* How much this thread has written during that change. */
+extern _Thread_local uint64_t bytes_written;
 void start_watch(struct watch *watch);
 void end_watch(struct watch *watch);
 
@@ -104,10 +122,12 @@ void enter_job(void);
 uint64_t job_name(MPI_Comm comm);
 /* A random name that this process keeps. */
 uint64_t process_name(void);
+/* An open adds one before it asks for that name, and takes it off when it has one, fails or is closed. */
+void count_nameless_open(int change);
 /* Whether `comm` has every rank of MPI_COMM_WORLD. */
 bool is_whole_job(MPI_Comm comm);
-/* Collective over such a `comm`. From then on the job has a name, and is known to have this library
- * on every rank. */
+/* Collective over such a `comm`. From then on the job is known to have this library on every rank.
+ * It also has a name, unless an open is counted that has none. */
 void meet_whole_job(MPI_Comm comm);
 bool has_met_whole_job(void);
 /* In a job that has not met, true for the rank that chose its name, or else for rank zero. */
@@ -125,10 +145,15 @@ void print_summary(void);
 /* Opens a stand-in, which has the default error handler for files. Gives MPI_FILE_NULL if it cannot
  * be made. */
 MPI_File open_stand_in(void);
+/* The stand-in may be null only if `class` is an error. */
 int conclude_and_close(MPI_File stand_in, int class);
 /* For an error that has no open file: calls the default handler for files, or the given one. */
 int fail_without_file(int class);
 int fail_with_handler(MPI_Errhandler handler, int class);
+/* While this is wanted, a handler of the program's that MPI calls on this thread is only noted. The
+ * second function calls it, if `code` is an error, and gives the code that the program is to get. */
+void defer_handler(bool is_wanted);
+int call_deferred_handler(int code);
 /* MPI's class for what a function of core.h returned. */
 int mpi_class(int outcome);
 /* Has the error handler called, if `class` is an error, and gives it back. */
@@ -165,6 +190,9 @@ extern _Thread_local enum pnetcdf_call { NO_CALL, OPENING, CLOSING } pnetcdf_cal
 extern _Thread_local const char *being_created;
 /* If PnetCDF is about to create this path, leaves `clobber` to its open, and returns true. */
 bool defer_clobber_in_create(const char *path, enum clobber clobber);
+/* For a PnetCDF that reads a file's format by itself. False if the local file will do. Otherwise
+ * `descriptor` is the result of its open. */
+bool open_for_format(const char *path, int *descriptor);
 /* What PnetCDF has just been kept from doing to this path. Asking clears that record. */
 enum clobber take_deferred_clobber(const char *path);
 
@@ -202,12 +230,16 @@ enum clobber take_deferred_clobber(const char *path);
 #define TAKE_OVER(name, parameters, arguments, action)                                            \
     TAKE_OVER_BOTH(name, parameters, arguments, action, NATIVE(File_##name) arguments)
 
-/* For a function that reads the file or `writes` it. `size` is null unless it sets the size. */
+/* Has MPI read an ordinary path, or else it `writes`. `size` is null unless it sets the size. */
+#define ACCESS_PATH(name, arguments, writes, together, size)                                      \
+    (before_access(file, (struct transfer){writes, together}, size)                               \
+         ?: (writes ? after_change(file, NATIVE(File_##name) arguments)                           \
+                    : NATIVE(File_##name) arguments))
+
+/* For a function that reads or changes the file. */
 #define TAKE_OVER_ACCESS(name, parameters, arguments, action, writes, together, size)             \
     TAKE_OVER_BOTH(name, parameters, arguments, action,                                           \
-                   before_access(file, (struct transfer){writes, together}, size)                 \
-                       ?: (writes ? after_change(file, NATIVE(File_##name) arguments)             \
-                                  : NATIVE(File_##name) arguments))
+                   ACCESS_PATH(name, arguments, writes, together, size))
 
 /* MPI 4 has a second function wherever there is a count, for counts past an int. */
 #if MPI_VERSION >= 4

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::draft::{DraftStart, JobDraft, OpenFlags};
 use sheaf_core::records::Purpose;
-use sheaf_core::{AttemptId, Epoch, FileName, RunId, SheafError};
+use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, RunId, SheafError, Status};
 use sheaf_net::{InjectedBug, JoinHandle};
 
 #[cfg(doc)]
@@ -29,12 +29,41 @@ pub struct Draft {
     policy: Policy,
     file: FileName,
     last_epoch: Epoch,
+    unconfirmed: Option<Departure>,
     /// The attempts that wrote what the draft had when it was opened.
     inherits_from: BTreeSet<AttemptId>,
     _lease: JoinHandle<Result<(), SheafError>>,
 }
 
+/// That a member leaves its draft. Until the store knows, the job's other opens take the member for
+/// one that is in use: they join its draft, commit what it has left there, and wait for it to end.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Departure {
+    /// The run that stands for the member.
+    pub owner: RunId,
+    /// Its draft.
+    pub draft: RunId,
+    /// Whether the other members lose the draft too.
+    pub discards: bool,
+}
+
 impl StoreClient {
+    /// Tells the store of a `departure`. Any process may do this, and may repeat it.
+    pub async fn depart(&self, departure: Departure) -> Result<(), SheafError> {
+        let Departure { owner, draft, discards } = departure;
+        self.context.backend.leave_draft(&self.context, owner, draft, discards).await
+    }
+
+    /// As [`Self::remove`], for a `job` to which the file may exist only as its draft.
+    pub async fn remove_in(&self, job: JobDraft, file: &FileName) -> Result<(), SheafError> {
+        // The draft comes first. Otherwise it could be committed between the two, and stay.
+        let had_draft = self.context.backend.end_new_draft(&self.context, job.id).await?;
+        match self.remove(file).await {
+            Err(missing) if missing.status == Status::NotCommitted && had_draft => Ok(()),
+            removed => removed,
+        }
+    }
+
     /// Begins a draft of the next checkpoint of `file`, which no other open shares.
     pub async fn draft(&self, file: &FileName, flags: OpenFlags) -> Result<Draft, SheafError> {
         Ok(self.draft_in(None, file, flags).await?.0)
@@ -48,7 +77,20 @@ impl StoreClient {
         file: &FileName,
         flags: OpenFlags,
     ) -> Result<(Draft, DraftTicket), SheafError> {
+        self.draft_after_reading(None, job, file, flags).await
+    }
+
+    /// As [`Self::draft_in`], for a job that may have `last_read` a checkpoint in `SHEAF_FROM`. If
+    /// the file has none in the store, a new draft begins from that.
+    pub async fn draft_after_reading(
+        &self,
+        last_read: Option<(Checkpoint, AttemptId)>,
+        job: Option<JobDraft>,
+        file: &FileName,
+        flags: OpenFlags,
+    ) -> Result<(Draft, DraftTicket), SheafError> {
         let (mut attempt, holds) = self.begin_attempt(file, Purpose::Draft).await?;
+        attempt.last_read = last_read;
         let id = attempt.id;
         let client = self.clone();
         let lease = self.context.host.task(async move { client.keep_lease(id).await });
@@ -67,12 +109,15 @@ impl StoreClient {
             policy: attempt.policy,
             file: file.clone(),
             last_epoch: attempt.last_epoch,
+            unconfirmed: None,
             inherits_from: revision.checkpoint.root.attempts.clone(),
             _lease: lease,
         };
+        let begun_from =
+            attempt.begun_from.filter(|(_, saver)| *saver == revision.checkpoint.attempt);
         let shared_domains = draft.policy.roster.shared_domains();
-        let ticket =
-            DraftTicket { owner: id, parity: draft.policy.parity, shared_domains, revision };
+        let parity = draft.policy.parity;
+        let ticket = DraftTicket { owner: id, parity, shared_domains, revision, begun_from };
         Ok((draft, ticket))
     }
 }
@@ -107,16 +152,22 @@ impl Draft {
     }
 
     /// Ends the draft, also for its other members.
-    pub async fn discard(self) {
+    pub async fn discard(mut self) {
         self.leave(true).await;
         self.clear_up().await
     }
 
     /// Stops being a member of the draft. A member that may have left only some of its writes there
     /// `discards` the draft for the other members too.
-    pub async fn leave(&self, discards: bool) {
-        let context = &self.client.context;
-        context.backend.leave_draft(context, self.id.run, self.draft, discards).await;
+    pub async fn leave(&mut self, discards: bool) {
+        let departure = Departure { owner: self.id.run, draft: self.draft, discards };
+        self.unconfirmed = self.client.depart(departure).await.err().map(|_| departure);
+    }
+
+    /// The open's departure, if it has left and the store may not know. The caller must then
+    /// [repeat](StoreClient::depart) that before its job uses the file again.
+    pub fn unconfirmed_departure(&self) -> Option<Departure> {
+        self.unconfirmed
     }
 
     /// Ends the attempt of an open that has left, and frees what it no longer needs. If the store

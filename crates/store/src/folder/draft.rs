@@ -58,7 +58,7 @@ impl Folder {
     /// The draft of this name, unless there is none or it has ended.
     pub async fn draft(&self, draft: RunId) -> Result<Option<StoredDraft>, SheafError> {
         let home = home_of(draft);
-        let names = self.list(&home).await?;
+        let names = self.list_unless_gone(&home).await?.unwrap_or_default();
         let Some(ticket) = names.iter().find_map(|name| Ticket::parse(name)) else {
             return Ok(None);
         };
@@ -71,6 +71,28 @@ impl Folder {
             unread.move_to_trash().await?;
         }
         Ok(found)
+    }
+
+    /// The names in a draft's directory, or nothing if that has gone.
+    async fn list_unless_gone(&self, dir: &str) -> Result<Option<Vec<String>>, SheafError> {
+        match self.list_if_present(dir).await? {
+            // The first look may have been wrong, or another open may have made it just now.
+            None if self.exists(dir).await? => match self.list_if_present(dir).await? {
+                None => self.check_gone(dir).await.map(|()| None),
+                names => Ok(names),
+            },
+            names => Ok(names),
+        }
+    }
+
+    /// Fails, with an error that may pass, if a second look finds what has seemed absent. A draft that
+    /// seems to have ended is thrown away, and its job's readers get the previous checkpoint.
+    async fn check_gone(&self, path: &str) -> Result<(), SheafError> {
+        if self.exists(path).await? {
+            let shown = self.files.show(path);
+            return Err(Status::Unavailable.because(format!("{shown} is there, but was not found")));
+        }
+        Ok(())
     }
 
     /// As [`Self::draft`]. If there is none, `owner` makes a directory for one to begin in.
@@ -227,14 +249,16 @@ impl StoredDraft {
 
     /// The same draft as it is now, unless it has ended.
     pub async fn read_again(&self) -> Result<Option<Self>, SheafError> {
-        let Some(names) = self.folder.list_if_present(&self.records()).await? else {
+        let Some(names) = self.folder.list_unless_gone(&self.records()).await? else {
             return Ok(None);
         };
         let Some(number) = names.iter().filter_map(|name| name.parse::<u64>().ok()).max() else {
             return Ok(Some(self.clone()).filter(|draft| draft.number == 0));
         };
         let path = format!("{}/{number}", self.records());
-        let Some(bytes) = self.folder.read(&path).await? else { return Ok(None) };
+        let Some(bytes) = self.folder.read(&path).await? else {
+            return self.folder.check_gone(&path).await.map(|()| None);
+        };
         let now = self.with_record(number, &bytes)?;
         Ok(Some(now).filter(|draft| draft.record.draft.is_some()))
     }
@@ -349,12 +373,14 @@ impl StoredDraft {
     }
 
     /// Removes the objects that the revision at `old` needed, and this one does not. No later one can
-    /// need them, unless they are a member's: its ranks may add a segment a second time.
+    /// need them, unless they hold a member's segments, which its ranks may add again after an error.
     pub async fn free_replaced(&self, old: &Root) -> Result<(), SheafError> {
         let Some(newest) = self.record.checkpoints.last() else { return Ok(()) };
         let members = BTreeSet::from_iter(self.record.members());
         let mut replaced = self.folder.objects_of(old).await?;
-        replaced.retain(|object| !members.contains(&object.attempt.run));
+        // Each manifest lists all the segments, so to keep them would take quadratic space.
+        let is_manifest = |object: &ObjectId| old.parts.iter().any(|part| part.object == *object);
+        replaced.retain(|object| is_manifest(object) || !members.contains(&object.attempt.run));
         if replaced.is_empty() {
             return Ok(());
         }
@@ -397,7 +423,8 @@ impl StoredDraft {
         let name = format!("{:016x}", member.0).into_bytes();
         let claimed = self.folder.files.write_unsynced(&self.claim_path(base), name).await;
         let is_taken = claimed.is_err_and(|error| error.kind() == ErrorKind::AlreadyExists);
-        !is_taken || self.copier(base).await == Ok(Some(member))
+        // A claim that cannot be read may be its own, from an earlier try.
+        !is_taken || self.copier(base).await.unwrap_or(Some(member)) == Some(member)
     }
 
     fn claim_path(&self, base: Checkpoint) -> String {
@@ -410,8 +437,13 @@ impl StoredDraft {
     }
 
     /// Waits until the draft has a later base than `base`, or has ended, or the member that has
-    /// [claimed](Self::claim_copy) the copy has shown no life for a whole `lease`.
-    pub async fn wait_for_copy(&self, base: Checkpoint, lease: Duration) -> Result<(), SheafError> {
+    /// [claimed](Self::claim_copy) the copy has shown no life for a whole `lease`. It is `waiter` that waits.
+    pub async fn wait_for_copy(
+        &self,
+        waiter: RunId,
+        base: Checkpoint,
+        lease: Duration,
+    ) -> Result<(), SheafError> {
         let Folder { host, .. } = &self.folder;
         let mut backoff = Backoff::up_to(timeouts::FOLDER_SWAP_PAUSE);
         let mut signs = Vec::new();
@@ -421,7 +453,8 @@ impl StoredDraft {
             let record = self.read_again().await?.and_then(|now| now.record.draft);
             let Some(record) = record.filter(|record| record.base.number <= base) else { break };
             let Some(copier) = self.copier(base).await? else { continue };
-            if record.members.iter().all(|member| member.owner != copier) {
+            // The waiter shows life for as long as it waits, so it would wait for itself for ever.
+            if copier == waiter || record.members.iter().all(|member| member.owner != copier) {
                 break;
             }
             let latest = self.folder.last_signs(copier).await?;
