@@ -1,11 +1,11 @@
 # A flipped bit in a key of one etcd member hid a file
 
-**Showed.** Commands that asked that member were told that the file was never saved. Maintenance that asked it would free the file's objects.
+**Showed.** An export never returned. By the code, one that asked that member could also be told that the file was never saved, and maintenance that asked it would free the file's objects.
 
 **Cause.** A record's checksum says nothing if the record is not found.
 
-**Fix.** The head has a digest of all the records of files. Every read of them all is checked against it. Before a catalog that has started from its disks is verified, each member is read. If one lacks a record, the catalog is marked as outdated, and `sheaf recover` rebuilds it. A key that rots while its member runs is hidden only after that member's next start.
+**Fix.** The head has a digest of all the records of files. Every read of them all is checked against it. Before a catalog that has started from its disks is verified, each member is read. So it is before any swap on a file until then, which the members could otherwise judge differently. If one lacks a record, the catalog is marked as outdated, and `sheaf recover` rebuilds it. A key that rots while its member runs is hidden only after that member's next start.
 
 **Test.** `servers/flipped_key_in_etcd_hides_a_file`.
 
-**Cost.** After a cold start of etcd, each server that verifies it reads all files from each member, and waits 2 s for a member that is silent. Not measured.
+**Cost.** After a cold start of etcd, each server that verifies it, and each call that comes before that, reads all files from each member, and waits 2 s for a member that is silent. Not measured.

@@ -15,13 +15,16 @@ def export(cluster):
     """Each command asks a member that it chooses at random."""
     out = SCRATCH / "out"
     out.unlink(missing_ok=True)
-    done = cluster.sheaf("export", "field", out)
+    try:
+        done = cluster.sheaf("export", "field", out)
+    except subprocess.TimeoutExpired:
+        return "no end"
     if done.returncode == 0:
         return "right" if out.read_bytes() == image(SIZE, 1) else "wrong"
     return "refused" if "sheaf recover" in done.stderr or "does not answer" in done.stderr else done.stderr.strip()
 
 
-def answers_after(spoiled_key):
+def answer_after(spoiled_key):
     with Cluster(4, 0, "etcd") as cluster:
         with Job(cluster) as job:
             require(job.save(layout(deal(SIZE, 8192, 4), SIZE), "field", 1).status == OK, "the save failed")
@@ -36,13 +39,16 @@ def answers_after(spoiled_key):
         database.write_bytes(stored.replace(b"items/files/field", spoiled_key))
 
         cluster.sheaf("up", cluster.dir)
-        answers = set()
         for _ in range(20):
-            answers.add(answer := export(cluster))
+            answer = export(cluster)
             if answer == "refused":
                 cluster.sheaf("recover")
-        return answers - {"refused"} | {export(cluster)}
+            elif answer != "right":
+                return answer
+        return export(cluster)
 
 
-answers = answers_after(b"items/files/fielf") | answers_after(b"items/filds/field")
-verdict(answers == {"right"}, f"exports gave: {sorted(answers)}")
+for key in b"items/files/fielf", b"items/filds/field":
+    if (answer := answer_after(key)) != "right":
+        verdict(False, f"with the key {key.decode()} in one member, an export gave: {answer}")
+verdict(True, "every export was right, or asked for a recovery")

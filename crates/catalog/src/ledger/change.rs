@@ -10,7 +10,7 @@ use sheaf_net::Backoff;
 
 use super::transaction::Transaction;
 use super::{Ledger, damage};
-use crate::keys::Key;
+use crate::keys::{FILES, Key};
 use crate::{CatalogError, Selector};
 
 /// A state of the catalog that the servers must confirm before a rule's result is used.
@@ -102,7 +102,17 @@ impl Ledger {
                 self.append(&mut transaction, &mut head, entry);
                 guarded.push(Key::head().into());
             }
+            let is_verified = head.verified == Some(transaction.incarnation);
             let swap = transaction.into_swap(&guarded);
+            // Each member judges a swap by its own records. One that has lost the record of a file
+            // would judge otherwise than the others, and differ from them for ever.
+            if !is_verified
+                && !swap.write.is_empty()
+                && swap.expect.iter().any(|(key, _)| key.starts_with(FILES))
+                && let Some(why) = self.find_lost_record().await?
+            {
+                return Err(CatalogError::Outdated(why));
+            }
             if swap.write.is_empty() || self.catalog.swap(&swap).await? {
                 return Ok((result, needs.map(|needs| Unconfirmed { head, written, needs })));
             }
