@@ -1,6 +1,6 @@
 # A flipped bit in a key of one etcd member hid a file
 
-**Showed.** An export never returned. By the code, one that asked that member could also be told that the file was never saved, and maintenance that asked it would free the file's objects.
+**Showed.** An export that asked that member said that the file had no checkpoint, and another never returned. By the code, maintenance that asked it would free the file's objects.
 
 **Cause.** A record's checksum says nothing if the record is not found.
 
