@@ -8,6 +8,7 @@
 through its checksums, and only the copy is kept. The checksum in the mark has gone. A writer refuses a file that has a second name.
 
 **Test.** `flat_late_write_changes_users_file`, `flat_large_image_refused_after_late_write`, and `a_file_that_has_another_name_is_not_written`. The simulator fails on any write to a sealed image.
+The copy also finds the bytes that the deliberate bug `UnsharedErrors` loses, so that bug now shows as a failed save, and no longer as a wrong one.
 
 **Cost.** One more rename in every flat save. A save that replaces a writer is copied by one process, and needs room for two images, so it may get `SHEAF_NO_SPACE` where it used to succeed. Not measured.
 A snapshot by `cp -al` under a running save can fail that save.

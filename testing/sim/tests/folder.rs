@@ -58,7 +58,8 @@ fn every_injected_bug_is_caught_by_the_promise_that_it_breaks() {
     for bug in InjectedBug::IN_FOLDER {
         let (scenarios, promise): (&[_], _) = match bug {
             InjectedBug::UnsyncedRename => (&[Flat], Promise::Durable),
-            InjectedBug::UnsharedErrors => (&[Flat], Promise::NoMixing),
+            // The copy that follows a failed write finds the lost bytes, and so the save fails.
+            InjectedBug::UnsharedErrors => (&[Flat], Promise::Progress),
             InjectedBug::StaleListing => (&[Segments, Flat], Promise::Progress),
             InjectedBug::NoAbort => (&[Segments, Flat], Promise::SameOutcome),
             InjectedBug::NoTurn => (&[Flat], Promise::NoMixing),
