@@ -238,6 +238,8 @@ impl Change {
             return Ok(true);
         }
         if commit == Commit::Found && !self.may_finish().await? {
+            // If this user may not replace the file either, the turn is left to one who may.
+            self.check_replace().await?;
             return Ok(false);
         }
         // A list beside a file of the user's is left alone too.

@@ -6,17 +6,22 @@ use sheaf_core::folder::{Format, flat_image};
 use sheaf_core::image::{Blob, Index};
 use sheaf_core::{ByteRange, ObjectId, Status};
 
+use crate::folder::image::unsealed_path;
 use crate::testing::{OBJECTS, TempFolder, attempt, content, extents, object, put_window};
 
 #[test]
 fn any_span_of_a_window_reads_back_in_both_formats() {
     let temp = TempFolder::new();
     temp.run(async {
-        fs::write(temp.path_of(flat_image(attempt(1))), [0; 1000]).unwrap();
+        let unsealed = temp.path(&unsealed_path(OBJECTS, attempt(1)));
+        fs::write(&unsealed, [0; 1000]).unwrap();
         for (serial, format) in [(0, Format::Segments), (1, Format::Flat)] {
             let (writer, reader) = (temp.writer(object(serial), format), temp.reader());
             put_window(&*writer, 1, extents(&[(0, 7)])).await;
             let entry = put_window(&*writer, 1, extents(&[(10, 100), (300, 1), (500, 99)])).await;
+            if format == Format::Flat {
+                fs::rename(&unsealed, temp.path_of(flat_image(attempt(1)))).unwrap();
+            }
             let expected = content(1, &entry.extents);
             for (start, end) in [(0, 200), (0, 1), (63, 65), (64, 128), (99, 102), (199, 200)] {
                 let span = ByteRange::new(start, end);
