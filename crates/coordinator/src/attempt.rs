@@ -26,6 +26,8 @@ pub struct Attempt<'a> {
     pub yielding: Option<&'a AtomicBool>,
     /// Whether the catalog has opened the attempt.
     pub is_open: bool,
+    /// Whether it is a load that only finds its checkpoint, for a later call to read.
+    pub only_finds: bool,
     /// The policy in the catalog or, until the attempt is opened, that in the cluster file.
     pub policy: Policy,
     /// The policy of its file, once it has been opened in a folder.
@@ -62,6 +64,7 @@ impl<'a> Attempt<'a> {
             id,
             silence,
             is_open,
+            only_finds: false,
             policy,
             file_policy: None,
             source: String::new(),

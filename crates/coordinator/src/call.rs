@@ -108,7 +108,8 @@ impl<'a> RunningCall<'a> {
                 let base = base.map(|base| base.attempt);
                 Ok(self.attempt.commit_checkpoint(&file, base, root, arrays).await)
             }
-            Intent::Load { file, number, saved_by } => {
+            Intent::Load { file, number, saved_by, only_finds } => {
+                self.attempt.only_finds = only_finds;
                 let mut hold = self.hold(&file, number, saved_by).await?;
                 let load = hold
                     .with_checkpoint(self, |call, kept| call.load(summary.clone(), kept).boxed());

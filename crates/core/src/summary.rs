@@ -42,6 +42,9 @@ pub enum Intent {
         number: Option<Checkpoint>,
         /// The attempt that saved the checkpoint, if only that very checkpoint may be read.
         saved_by: Option<AttemptId>,
+        /// Whether the call only finds the checkpoint, for a later one to read. That does not count
+        /// as a read in `SHEAF_FROM`, since the later call may fail or never come.
+        only_finds: bool,
     },
 }
 

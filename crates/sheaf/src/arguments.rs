@@ -42,6 +42,13 @@ pub enum CallArguments<'a> {
         /// A digest of the names of the replicated arrays, on which the ranks must agree too.
         replicated: Digest,
     },
+    /// Find a checkpoint, and read none of it.
+    Find {
+        /// The file.
+        file: &'a str,
+        /// The checkpoint, or the newest.
+        number: Option<Checkpoint>,
+    },
     /// Read this very checkpoint.
     LoadPinned(&'a Pinned),
     /// Save to a draft, or read from one. The library has made the arguments itself.
@@ -74,13 +81,15 @@ impl CallArguments<'_> {
                     (FileName::new(file)?, arrays.file_size(), arrays.clone());
                 Ok(Intent::Save { file, number, size, inherit: true, arrays, replicated })
             }
-            Self::Load { file, number } => {
-                Ok(Intent::Load { file: FileName::new(file)?, number, saved_by: None })
+            Self::Load { file, number } | Self::Find { file, number } => {
+                let only_finds = matches!(self, Self::Find { .. });
+                Ok(Intent::Load { file: FileName::new(file)?, number, saved_by: None, only_finds })
             }
             Self::LoadPinned(Pinned { file, number, saved_by, .. }) => Ok(Intent::Load {
                 file: FileName::new(file)?,
                 number: Some(*number),
                 saved_by: *saved_by,
+                only_finds: false,
             }),
             Self::Draft(intent) => Ok(intent.clone()),
         }
@@ -130,7 +139,10 @@ mod tests {
         let sent = Pinned { file: "f".into(), number, size: 8, arrays, saved_by }.to_bytes();
         let intent = CallArguments::LoadPinned(&Pinned::from_bytes(&sent).unwrap()).check();
         let file = FileName::new("f").unwrap();
-        assert_eq!(intent, Ok(Intent::Load { file, number: Some(number), saved_by }));
+        assert_eq!(
+            intent,
+            Ok(Intent::Load { file, number: Some(number), saved_by, only_finds: false })
+        );
         assert_eq!(Pinned::from_bytes(&sent[..3]).unwrap_err().status, Status::Invalid);
     }
 }

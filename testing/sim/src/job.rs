@@ -388,7 +388,7 @@ fn intent_on_draft(plan: &Plan) -> Option<Intent> {
             let (size, arrays) = (plan.file.size(plan.size), Default::default());
             Intent::Save { file, number, size, inherit, arrays, replicated: Digest::default() }
         }
-        Verb::Load(number) => Intent::Load { file, number, saved_by: None },
+        Verb::Load(number) => Intent::Load { file, number, saved_by: None, only_finds: false },
     })
 }
 

@@ -199,7 +199,12 @@ impl Session {
         batch: &SpanBatch,
         memory: Arc<dyn RankMemory>,
     ) -> Outcome {
-        let intent = Intent::Load { file: FileName::of_draft(draft), number: None, saved_by: None };
+        let intent = Intent::Load {
+            file: FileName::of_draft(draft),
+            number: None,
+            saved_by: None,
+            only_finds: false,
+        };
         self.call(member, &intent, batch, memory)
     }
 

@@ -59,7 +59,9 @@ impl Job {
         file: &str,
         checkpoint: Option<Checkpoint>,
     ) -> Result<Pinned, SheafError> {
-        let report = self.read_all(file, checkpoint, &[], &mut [])?;
+        let arguments = CallArguments::Find { file, number: checkpoint };
+        // SAFETY: there are no pieces, so no memory is touched.
+        let report = unsafe { self.call(arguments, &[], [0_u8; 0].as_mut_ptr(), 0) }?;
         let (number, size, saved_by) = (report.checkpoint, report.file_size, report.saved_by);
         Ok(Pinned { file: file.to_owned(), number, size, arrays: report.arrays, saved_by })
     }

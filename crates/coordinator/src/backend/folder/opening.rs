@@ -55,7 +55,9 @@ impl InFolder {
     ) -> Result<KeptCheckpoint, SheafError> {
         let elsewhere = self.folder.checkpoints_to_start_from(file).await?;
         let kept = attempt.retrying(|| elsewhere.open(number)).await?;
-        self.state.lock().reading_elsewhere = Some((file.clone(), (kept.number, kept.attempt)));
+        if !attempt.only_finds {
+            self.state.lock().reading_elsewhere = Some((file.clone(), (kept.number, kept.attempt)));
+        }
         Ok(kept)
     }
 
