@@ -25,8 +25,24 @@ impl<P: AsRef<Path>> From<P> for Location {
 }
 
 /// A variable of this process's environment. An empty one counts as not set.
+///
+/// Bytes that are not UTF-8 are replaced, so that such a value is refused and not ignored.
 pub fn environment(name: &str) -> Option<String> {
-    std::env::var(name).ok().filter(|value| !value.is_empty())
+    let value = std::env::var_os(name).filter(|value| !value.is_empty())?;
+    Some(value.to_string_lossy().into_owned())
+}
+
+/// The path in the variable `name`, if that is set.
+fn path_variable(
+    variable: &dyn Fn(&str) -> Option<String>,
+    name: &str,
+) -> Result<Option<PathBuf>, SheafError> {
+    match variable(name) {
+        Some(path) if path.contains(char::REPLACEMENT_CHARACTER) => Err(Status::Invalid.because(
+            format!("{name}={path} is not UTF-8: name it through a symbolic link whose path is"),
+        )),
+        path => Ok(path.map(PathBuf::from)),
+    }
 }
 
 /// Parses the variable `name`, if it is set.
@@ -42,9 +58,11 @@ impl Location {
     /// The location that the variables name. Exactly one of the two must be set.
     pub fn from_variables(variable: &dyn Fn(&str) -> Option<String>) -> Result<Self, SheafError> {
         let advice = "set SHEAF_STORE to a shared folder, or SHEAF_CLUSTER to a cluster file";
-        match (variable("SHEAF_STORE"), variable("SHEAF_CLUSTER")) {
-            (Some(folder), None) => Self::folder(folder.into(), variable),
-            (None, Some(cluster_file)) => Self::cluster(cluster_file.into(), variable),
+        let folder = path_variable(variable, "SHEAF_STORE")?;
+        let cluster_file = path_variable(variable, "SHEAF_CLUSTER")?;
+        match (folder, cluster_file) {
+            (Some(folder), None) => Self::folder(folder, variable),
+            (None, Some(cluster_file)) => Self::cluster(cluster_file, variable),
             (None, None) => Err(Status::Invalid.because(format!("nowhere to save: {advice}"))),
             (Some(_), Some(_)) => Err(Status::Invalid.because(format!("{advice}, but not both"))),
         }
@@ -79,7 +97,7 @@ impl Location {
     ) -> Result<Self, SheafError> {
         let format = parse_variable(variable, "SHEAF_FORMAT")?.unwrap_or_default();
         let keep = parse_variable(variable, "SHEAF_KEEP")?;
-        let from = variable("SHEAF_FROM").map(PathBuf::from);
+        let from = path_variable(variable, "SHEAF_FROM")?;
         Ok(Self::Folder(path, FolderOptions { format, keep, ..Default::default() }, from))
     }
 
