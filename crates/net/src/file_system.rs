@@ -104,6 +104,11 @@ pub trait FileSystem: Send + Sync {
     /// Fails as a rename of one of Sheaf's own files onto `path` would, or the sync of its
     /// directory. It changes nothing.
     async fn check_replace(&self, path: &str) -> io::Result<()>;
+    /// The turn of `file` in a store above or below this one, as a user would write it, if a change
+    /// has that. Such a store knows the same file by another name.
+    async fn turn_elsewhere(&self, _file: &str) -> io::Result<Option<String>> {
+        Ok(None)
+    }
     /// Gives a file a second name, which must be new.
     async fn link(&self, from: &str, to: &str) -> io::Result<()>;
     /// Moves a name atomically. A file replaces any file at `to`. A directory replaces only an

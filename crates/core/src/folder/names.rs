@@ -80,6 +80,11 @@ pub fn work_dir(file: &FileName) -> String {
     format!("{FILES_DIR}/{}", Digest::of_bytes(file.as_str().as_bytes()))
 }
 
+/// The directory that holds the change which has the turn of `file`.
+pub fn turn_dir(file: &FileName) -> String {
+    format!("{}/turn", work_dir(file))
+}
+
 /// The directory of a run's outcomes.
 pub fn run_dir(run: RunId) -> String {
     format!("{RUNS_DIR}/{:016x}", run.0)

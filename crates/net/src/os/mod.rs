@@ -21,6 +21,7 @@ mod listener;
 mod location;
 mod marks;
 mod mount_check;
+mod nested_stores;
 mod no_journal;
 mod private_file;
 mod reader;

@@ -331,7 +331,22 @@ impl Change {
             }
         }
         folder.host.step(Step::TurnTaken).await;
-        Ok(())
+        self.check_no_turn_elsewhere().await
+    }
+
+    /// Fails while the file is being changed through a store above or below this one. That change
+    /// cannot be ended from here, so this one can only be tried again.
+    async fn check_no_turn_elsewhere(&self) -> Result<(), SheafError> {
+        let file = self.checkpoints.file.as_str();
+        let found = self.folder.files.turn_elsewhere(file).await;
+        let Some(turn) = found.map_err(self.folder.cannot("look for changes to", file))? else {
+            return Ok(());
+        };
+        Err(Status::Unavailable.because(format!(
+            "another job is changing {} through another SHEAF_STORE. Use one store for a file. If \
+             that job has ended, delete {turn}",
+            self.folder.files.show(file)
+        )))
     }
 
     /// Brings another's change to its end, and frees the turn if it has that.

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::{join, try_join, try_join3};
 use parking_lot::Mutex;
 use sheaf_core::folder::{
-    Condition, DESCRIPTION, Description, Expiry, FolderOptions, Format, Found, Ticket, work_dir,
+    Condition, DESCRIPTION, Description, Expiry, FolderOptions, Format, Found, Ticket, turn_dir,
 };
 use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, ObjectId, Outcome, SheafError, Status};
 use sheaf_format::folder::to_file;
@@ -107,7 +107,7 @@ impl Folder {
         file: &FileName,
         newest: AttemptId,
     ) -> Result<(), SheafError> {
-        let holders = self.list(&format!("{}/turn", work_dir(file))).await?;
+        let holders = self.list(&turn_dir(file)).await?;
         let mut holders = holders.iter().filter_map(|name| Ticket::parse(name));
         match holders.find(|ticket| ticket.attempt == newest) {
             Some(ticket) => self.change(file, ticket)?.overtake().await,

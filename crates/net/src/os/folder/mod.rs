@@ -21,7 +21,7 @@ use super::flush::flushing;
 use super::mount_check::MountCheck;
 use super::no_journal::sync_removal;
 use super::write_turn::{Turn, wait_for_turn};
-use super::{descriptor_limit, guest, marks, private_file, replace};
+use super::{descriptor_limit, guest, marks, nested_stores, private_file, replace};
 use crate::{
     Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, SharedWrites, parent_dir, within_from,
 };
@@ -259,6 +259,13 @@ impl FileSystem for OsFolder {
 
     async fn check_replace(&self, path: &str) -> io::Result<()> {
         self.change(path, replace::check).await
+    }
+
+    async fn turn_elsewhere(&self, file: &str) -> io::Result<Option<String>> {
+        let cache = self.cache.clone();
+        let root = self.root.clone();
+        let find = move |_: &Dir, file: &str| nested_stores::taken_turn(&cache, &root, file);
+        Ok(self.look(file, find).await?.map(|turn| turn.display().to_string()))
     }
 
     async fn link(&self, from: &str, to: &str) -> io::Result<()> {
