@@ -186,7 +186,7 @@ impl Folder {
         ticket: Ticket,
         why: &Verdict,
     ) -> Result<(), SheafError> {
-        if !self.exists(&format!("{work}/{PREPARED}{ticket}")).await? {
+        if !self.is_prepared_in(work, ticket).await? {
             return Ok(());
         }
         let is_lost = matches!(why, Verdict::Lost(_));
@@ -203,6 +203,15 @@ impl Folder {
             Err(error) if error.status == Status::NoSpace => Ok(()),
             recorded => recorded,
         }
+    }
+
+    /// Whether a change has neither committed nor been aborted.
+    pub(super) async fn is_prepared_in(
+        &self,
+        work: &str,
+        ticket: Ticket,
+    ) -> Result<bool, SheafError> {
+        self.exists(&format!("{work}/{PREPARED}{ticket}")).await
     }
 
     /// Whether the directory of a change is in the trash. If it is not, it may have been deleted.

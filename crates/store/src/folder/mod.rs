@@ -13,7 +13,7 @@
 //! | a flat checkpoint becomes an ordinary file | [`flat`] |
 //! | a file of the user's is told from Sheaf's own | [`ownership`] |
 //! | the opens of a job write one file together | [`draft`] |
-//! | what dead jobs have left is freed | [`sweep`] |
+//! | what dead jobs have left is freed | [`sweep`], [`overdue`] |
 //!
 //! A file system cannot refuse a writer that has been replaced, so such a writer is made harmless:
 //!
@@ -34,6 +34,7 @@ mod flat;
 mod inherited;
 mod job_files;
 mod objects;
+mod overdue;
 mod ownership;
 mod reader;
 mod remove;

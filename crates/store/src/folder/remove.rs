@@ -68,7 +68,7 @@ impl Folder {
     }
 
     /// Does `work` as a change to `file` that belongs to no job.
-    async fn change_alone<F: Future<Output = Result<(), SheafError>>>(
+    pub(super) async fn change_alone<F: Future<Output = Result<(), SheafError>>>(
         &self,
         file: &FileName,
         work: impl FnOnce(Change) -> F,

@@ -67,13 +67,7 @@ impl Folder {
         options: FolderOptions,
     ) -> Result<Save, SheafError> {
         let change = self.begin_change(file, attempt).await?;
-        Ok(Save {
-            change,
-            base: base.map(Found::identity),
-            options,
-            progress: Mutex::default(),
-            inherited: Mutex::default(),
-        })
+        Ok(Save::of(change, base.map(Found::identity), options))
     }
 
     /// Fails if a save of the flat `file` could not replace what is at its path. Writes nothing.
@@ -86,13 +80,7 @@ impl Folder {
         let newest =
             async || change.checkpoints.newest().await.map(|it| it.as_ref().map(Found::identity));
         let base = newest().await?;
-        let save = Save {
-            change: change.clone(),
-            base,
-            options,
-            progress: Mutex::default(),
-            inherited: Mutex::default(),
-        };
+        let save = Save::of(change.clone(), base, options);
         match save.check_target().await {
             // A commit in between explains the file, and the caller has no base to lose yet.
             Err(_) if newest().await? != base => Ok(()),
@@ -117,6 +105,14 @@ impl Folder {
 }
 
 impl Save {
+    pub(super) fn of(
+        change: Change,
+        base: Option<(Checkpoint, Option<AttemptId>)>,
+        options: FolderOptions,
+    ) -> Self {
+        Self { change, base, options, progress: Mutex::default(), inherited: Mutex::default() }
+    }
+
     /// The directory in which its objects are written.
     pub fn dir(&self) -> String {
         self.change.dir()
@@ -297,7 +293,10 @@ impl Save {
     }
 
     /// The checkpoints that expire under the one that has this `description`.
-    async fn expiring(&self, description: &Description) -> Result<Vec<Checkpoint>, SheafError> {
+    pub(super) async fn expiring(
+        &self,
+        description: &Description,
+    ) -> Result<Vec<Checkpoint>, SheafError> {
         let checkpoints = &self.change.checkpoints;
         let mut older = checkpoints.numbers().await?;
         older.retain(|number| *number < description.checkpoint.number);
@@ -338,7 +337,10 @@ impl Save {
         Ok(expiring.map(|(number, _)| number).collect())
     }
 
-    async fn expire(&self, numbers: Result<Vec<Checkpoint>, SheafError>) -> Result<(), SheafError> {
+    pub(super) async fn expire(
+        &self,
+        numbers: Result<Vec<Checkpoint>, SheafError>,
+    ) -> Result<(), SheafError> {
         for number in numbers?.into_iter().rev() {
             self.change.folder.host.step(Step::Expiring).await;
             match self.change.remove_checkpoint(number).await {

@@ -1,0 +1,103 @@
+//! Letting checkpoints expire that a commit has left behind.
+//!
+//! A commit removes them in its turn. But its job may die first, or another may end that turn. The
+//! next commit would make up for that, unless the folder has no room for it.
+
+use sheaf_core::folder::{
+    Condition, Description, FILES_DIR, FolderOptions, Format, flat_image, object_path,
+};
+use sheaf_core::{Checkpoint, FileName, SheafError, Status};
+
+use super::change::Change;
+use super::{Folder, Save};
+
+impl Folder {
+    /// Does what the last commit of each file has left undone, for a job with these `options`.
+    pub async fn expire_overdue(&self, options: FolderOptions) {
+        let folder = self.clone();
+        // In the background, since a change that is dropped halfway would keep its turn.
+        self.in_background(async move {
+            // One file's trouble must not keep the room of the others from being freed.
+            for name in folder.list(FILES_DIR).await? {
+                folder.end_decided_turn(&format!("{FILES_DIR}/{name}")).await.ok();
+            }
+            for file in folder.file_names().await? {
+                if let Err(why) = folder.expire_overdue_of(&file, options).await {
+                    tracing::info!("old checkpoints of {file} are left to its next save: {why}");
+                }
+            }
+            Ok(())
+        });
+        self.finish_chores().await;
+    }
+
+    /// What a holder has removed stays in its turn, and takes room until that ends.
+    async fn end_decided_turn(&self, work: &str) -> Result<(), SheafError> {
+        let Some(holder) = self.holder_in(work).await? else { return Ok(()) };
+        if self.is_prepared_in(work, holder).await? {
+            return Ok(());
+        }
+        let why = Status::NoSpace.because("the folder was full, and another job ended this save");
+        self.overtake_in(work, holder, why).await
+    }
+
+    async fn expire_overdue_of(
+        &self,
+        file: &FileName,
+        options: FolderOptions,
+    ) -> Result<(), SheafError> {
+        if self.no_change(file)?.overdue(options).await?.is_empty() {
+            return Ok(());
+        }
+        let expire = async |change: Change| {
+            change.take_turn(|| change.check_holder_is_decided()).await?;
+            let overdue = change.overdue(options).await?;
+            // A power cut must not take the newest back, and leave the others removed.
+            self.sync_dir(&change.checkpoints.dir).await?;
+            change.checkpoints.sync_old_names().await?;
+            Save::of(change, None, options).expire(Ok(overdue)).await
+        };
+        self.change_alone(file, expire).await
+    }
+}
+
+impl Change {
+    /// No save is aborted only to make room for another.
+    async fn check_holder_is_decided(&self) -> Result<(), SheafError> {
+        match self.folder.holder_in(self.work()).await? {
+            Some(holder) if self.folder.is_prepared_in(self.work(), holder).await? => {
+                Err(Status::Conflict.because("another job is changing the file"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The checkpoints that should have expired under the newest.
+    async fn overdue(&self, options: FolderOptions) -> Result<Vec<Checkpoint>, SheafError> {
+        let Some(newest) = self.checkpoints.newest().await? else { return Ok(Vec::new()) };
+        let mut newest = newest.description?;
+        let remembered = newest.policy.after(self.checkpoints.policy(options).await?);
+        newest.policy = options.policy_for(&self.checkpoints.file, Some(remembered));
+        let mut overdue = Save::of(self.clone(), None, options).expiring(&newest).await?;
+        // The others were copied in, and a save that may yet fail must not take them.
+        overdue.retain(|number| newest.follows(*number));
+        if !overdue.is_empty() && !self.is_in_order(&newest).await? {
+            overdue.clear();
+        }
+        Ok(overdue)
+    }
+
+    /// Whether the `newest` checkpoint is as its commit has left it: whole, and published if it is flat.
+    async fn is_in_order(&self, newest: &Description) -> Result<bool, SheafError> {
+        let kept = &newest.checkpoint;
+        if !matches!(self.checkpoints.condition(kept.number).await?, Condition::Whole(_)) {
+            return Ok(false);
+        }
+        if newest.policy.format != Format::Flat {
+            return Ok(true);
+        }
+        let image = object_path(&kept.root.dir, flat_image(kept.attempt));
+        let is_published = self.folder.files.is_same_file(self.checkpoints.file.as_str(), &image);
+        Ok(is_published.await.unwrap_or(false))
+    }
+}
