@@ -117,8 +117,9 @@ impl Folder {
         match file {
             Some(file) => {
                 let change = self.change(&file, holder)?;
-                change.fail(Verdict::Decided(Err(why))).await?;
-                change.end_turn().await
+                let failure = Verdict::Decided(Err(why));
+                self.explain_abort_in(work, holder, &failure).await?;
+                change.end(failure).await
             }
             // No rank can be waiting for the result of a change that is not announced.
             None => {
@@ -362,7 +363,20 @@ impl Change {
     pub(super) async fn overtake(&self) -> Result<(), SheafError> {
         let file = &self.checkpoints.file;
         let conflict = Status::Conflict.because(format!("another job changed {file} first"));
-        self.settle(Verdict::Decided(Err(conflict))).await?;
+        self.end(Verdict::Decided(Err(conflict))).await
+    }
+
+    /// As [`Self::settle`] and [`Self::end_turn`], for a caller that need not know the outcome.
+    async fn end(&self, failure: Verdict) -> Result<(), SheafError> {
+        let success = self.abort_or_complete().await?;
+        // A record that a dead job has left is not read, or damage to it would stop every later save.
+        if !self.folder.has_result(self.ticket).await? {
+            let verdict = match success {
+                Some(success) => success,
+                None => self.folder.reason_unless_damaged(self.ticket).await?.unwrap_or(failure),
+            };
+            self.folder.record_result(self.ticket, verdict).await?;
+        }
         self.end_turn().await
     }
 
@@ -413,17 +427,21 @@ impl Change {
     /// reason. Ranks that have lost their coordinator do this, and so do rivals and the coordinator
     /// itself. Any number may at once.
     async fn settle(&self, failure: Verdict) -> Result<Verdict, SheafError> {
-        // Only after the abort does the absence of its checkpoint mean that there will be none.
-        self.abort().await?;
-        let verdict = match self.committed().await? {
-            Some((success, format)) => {
-                let report = success.clone().into_outcome().ok();
-                self.complete(format, report.map(|it| it.checkpoint)).await?;
-                success
-            }
+        let verdict = match self.abort_or_complete().await? {
+            Some(success) => success,
             None => self.folder.reason_of(self.ticket).await?.unwrap_or(failure),
         };
         self.folder.record_result(self.ticket, verdict).await
+    }
+
+    /// Makes sure that it has either committed for good, or never will. Gives its success, if any.
+    async fn abort_or_complete(&self) -> Result<Option<Verdict>, SheafError> {
+        // Only after the abort does the absence of its checkpoint mean that there will be none.
+        self.abort().await?;
+        let Some((success, format)) = self.committed().await? else { return Ok(None) };
+        let report = success.clone().into_outcome().ok();
+        self.complete(format, report.map(|it| it.checkpoint)).await?;
+        Ok(Some(success))
     }
 
     /// Does all that must be done between a commit's rename and the first rank's success. `found` is

@@ -315,6 +315,20 @@ impl Folder {
         self.read_slot(&reason_path(ticket)).await
     }
 
+    /// As [`Self::reason_of`]. Losing the reason changes only the error of a save that has failed.
+    pub(super) async fn reason_unless_damaged(
+        &self,
+        ticket: Ticket,
+    ) -> Result<Option<Verdict>, SheafError> {
+        let bytes = self.read(&reason_path(ticket)).await?;
+        Ok(bytes.and_then(|bytes| decode(&bytes).ok()))
+    }
+
+    /// Whether a save has a result, readable or not.
+    pub(super) async fn has_result(&self, ticket: Ticket) -> Result<bool, SheafError> {
+        self.exists(&result_path(ticket)).await
+    }
+
     /// Leaves that failure, unless another has been left.
     pub(super) async fn record_reason(
         &self,
