@@ -5,9 +5,9 @@ use sheaf_core::{AttemptId, Outcome, RunId, SheafError};
 use crate::Context;
 
 impl Context {
-    /// Records a run whose ranks need no help in finding each other. This tries once.
-    pub async fn start_run(&self, job: &str, run: RunId) -> Result<(), SheafError> {
-        self.backend.start_run(self, job, run).await
+    /// Records a run of so many `ranks`, which need no help in finding each other. This tries once.
+    pub async fn start_run(&self, job: &str, run: RunId, ranks: u32) -> Result<(), SheafError> {
+        self.backend.start_run(self, job, run, ranks == 1).await
     }
 
     /// Gives the joining of a run its `outcome`, unless it has one, and returns the one that it has.

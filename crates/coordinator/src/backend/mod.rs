@@ -51,8 +51,15 @@ pub type Progress<'a> = &'a mut (dyn FnMut(u64, u64) + Send);
 /// A method that gives no error waits until it has an answer, and logs why.
 #[async_trait]
 pub trait Backend: Drafts {
-    /// Records a run whose ranks need no help in finding each other. This tries once.
-    async fn start_run(&self, context: &Context, job: &str, run: RunId) -> Result<(), SheafError>;
+    /// Records a run whose ranks need no help in finding each other. This tries once. The run
+    /// `is_alone` if it has only this process.
+    async fn start_run(
+        &self,
+        context: &Context,
+        job: &str,
+        run: RunId,
+        is_alone: bool,
+    ) -> Result<(), SheafError>;
 
     /// Forgets a run, as far as that is possible now. None of its ranks may ask for an outcome again.
     async fn forget_run(&self, context: &Context, job: &str, run: RunId);

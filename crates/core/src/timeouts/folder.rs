@@ -12,6 +12,10 @@ pub const FOLDER_RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How often a process that waits in that way logs why.
 pub const FOLDER_WAIT_LOG: Duration = Duration::from_secs(10);
 
+/// How long a read that has succeeded waits for room to record that, before it fails instead. That is
+/// enough to empty the trash.
+pub const FOLDER_ROOM_FOR_SUCCESS: Duration = Duration::from_secs(10);
+
 /// A save is suspected after so long a silence of its run, and is aborted after as long again. A job
 /// whose file system client hangs should get as much time as one whose ranks are late.
 pub const FOLDER_SAVE_SILENCE: Duration = Duration::from_secs(600);

@@ -375,7 +375,7 @@ impl Change {
                 Some(success) => success,
                 None => self.folder.reason_unless_damaged(self.ticket).await?.unwrap_or(failure),
             };
-            self.folder.record_result(self.ticket, verdict).await?;
+            self.record(verdict).await?;
         }
         self.end_turn().await
     }
@@ -431,7 +431,20 @@ impl Change {
             Some(success) => success,
             None => self.folder.reason_of(self.ticket).await?.unwrap_or(failure),
         };
-        self.folder.record_result(self.ticket, verdict).await
+        self.record(verdict).await
+    }
+
+    /// Records its result, unless it has one, and gives the one that it has.
+    async fn record(&self, verdict: Verdict) -> Result<Verdict, SheafError> {
+        let is_success = matches!(verdict, Verdict::Decided(Ok(_)));
+        match self.folder.record_result(self.ticket, verdict.clone()).await {
+            // It wrote that record before it committed.
+            Err(error) if error.status == Status::NoSpace && is_success => {
+                let claim = format!("{}/{SUCCESS}", self.dir_in_turn());
+                self.folder.record_linked(self.ticket, verdict, claim).await.map_err(|_| error)
+            }
+            recorded => recorded,
+        }
     }
 
     /// Makes sure that it has either committed for good, or never will. Gives its success, if any.

@@ -9,7 +9,7 @@
 //! | a checkpoint is built, and committed by one rename | [`save`] |
 //! | what it inherits is checked | [`inherited`] |
 //! | one process at a time changes a file, although any may die or pause | [`change`] |
-//! | all ranks get one outcome | [`runs`] |
+//! | all ranks get one outcome | [`runs`], [`spare`] |
 //! | a flat checkpoint becomes an ordinary file | [`flat`] |
 //! | a file of the user's is told from Sheaf's own | [`ownership`] |
 //! | the opens of a job write one file together | [`draft`] |
@@ -41,15 +41,18 @@ mod remove;
 mod reserve;
 mod runs;
 mod save;
+mod spare;
 mod sweep;
 #[cfg(test)]
 mod tests;
 mod writer;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use sheaf_core::folder::OLD_CATALOG_DIR;
-use sheaf_core::{SheafError, Status};
+use sheaf_core::{RunId, SheafError, Status};
 use sheaf_net::{FileSystem, Host, Watched, folder_error};
 use tokio::sync::Semaphore;
 
@@ -68,6 +71,8 @@ pub struct Folder {
     chores: Arc<Watched<usize>>,
     /// How many more files its readers may keep open for good.
     keepable: Arc<Semaphore>,
+    /// The runs that consist of this process alone.
+    lone_runs: Arc<Mutex<BTreeSet<RunId>>>,
 }
 
 impl Folder {
@@ -76,7 +81,14 @@ impl Folder {
         let files = host.file_system()?;
         // The rest is left for the files that are opened as they are needed.
         let keepable = Arc::new(Semaphore::new(files.most_open_files() / 2));
-        Some(Self { host: host.clone(), files, stripe, chores: Arc::default(), keepable })
+        Some(Self {
+            host: host.clone(),
+            files,
+            stripe,
+            chores: Arc::default(),
+            keepable,
+            lone_runs: Arc::default(),
+        })
     }
 
     /// Refuses a folder that is missing, or that this version would misread.

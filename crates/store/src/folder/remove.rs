@@ -76,7 +76,7 @@ impl Folder {
         let attempt = AttemptId { run: RunId(self.host.random()), call: Call(1) };
         // A run of its own keeps other jobs from taking the change for a dead one's.
         let begin = async || {
-            self.start_run(attempt.run).await.ok();
+            self.start_run(attempt.run, true).await.ok();
             self.begin_change(file, attempt).await
         };
         let carry_out = async {

@@ -14,6 +14,7 @@
 //! | `CALL.NONCE` | the result of a save |
 //! | `CALL.NONCE.why` | why a save was aborted, if no rival was the cause |
 //! | `CALL.stop` | that a save to a draft must begin no further try at revising it |
+//! | `spare-*` | [failures](super::spare) that can fill a slot when there is no room |
 //! | `lost` | why the run is lost. It is only a hint |
 //! | `alive-DATE-NONCE` | the run's last sign of life |
 //! | `suspected-DATE-TODAY` | that somebody has found that date old |
@@ -22,6 +23,7 @@
 
 use std::io::ErrorKind;
 
+use futures::future::join;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{decode, encode};
@@ -31,6 +33,7 @@ use sheaf_core::{AttemptId, Call, FileName, Outcome, RunId, SheafError, Status, 
 use sheaf_net::{Backoff, Step};
 
 use super::afresh::may_be_stale;
+use super::spare::Spare;
 use super::{Folder, StoredDraft};
 
 const LOST: &str = "lost";
@@ -70,6 +73,17 @@ pub enum Slot {
     Revising(RunId, u64),
 }
 
+impl From<Verdict> for Slot {
+    fn from(verdict: Verdict) -> Self {
+        Self::Ended(verdict)
+    }
+}
+
+/// What some kind of slot holds.
+pub(super) trait Record: Clone + Serialize + DeserializeOwned + From<Verdict> {}
+impl Record for Slot {}
+impl Record for Verdict {}
+
 /// A record that is synced under a private name, and can be linked to a slot.
 #[derive(Clone)]
 pub struct Proposal<T> {
@@ -108,8 +122,8 @@ fn is_private(name: &str) -> bool {
 }
 
 impl Folder {
-    /// Makes the directory of a new run.
-    pub async fn start_run(&self, run: RunId) -> Result<(), SheafError> {
+    /// Makes the directory of a new run. It `is_alone` if no other process will ask for its outcomes.
+    pub async fn start_run(&self, run: RunId, is_alone: bool) -> Result<(), SheafError> {
         let dir = run_dir(run);
         let start = async || {
             self.make_own_dir(&dir).await?;
@@ -133,7 +147,14 @@ impl Folder {
                 Ok(()) => Ok(()),
             }
         };
-        let started = self.with_room_to_start(&start).await;
+        let mut started = self.with_room_to_start(&start).await;
+        if started.is_ok() && is_alone {
+            self.lone_runs.lock().insert(run);
+        } else if started.is_ok() {
+            let write = |spare| self.with_room_to_start(move || self.write_spare(run, spare));
+            let (no_room, lost) = join(write(Spare::NoRoom), write(Spare::Lost)).await;
+            started = no_room.and(lost);
+        }
         if started.is_err() {
             self.files.remove_tree(&dir).await.ok();
         }
@@ -148,6 +169,7 @@ impl Folder {
 
     /// Removes the directory of a run. None of its ranks may ask for an outcome again.
     pub async fn forget_run(&self, run: RunId) -> Result<(), SheafError> {
+        self.lone_runs.lock().remove(&run);
         self.remove_tree(&run_dir(run)).await
     }
 
@@ -224,21 +246,38 @@ impl Folder {
     }
 
     async fn end_call(&self, id: AttemptId, verdict: Verdict) -> Verdict {
-        let try_once =
-            async || match self.fill(&slot_path(id), Slot::Ended(verdict.clone())).await? {
-                None => Ok(Verdict::forgotten()),
-                Some(Slot::Ended(verdict)) => Ok(verdict),
-                Some(Slot::Saving(file, nonce)) => {
-                    let ticket = Ticket { attempt: id, nonce };
-                    if let Some(verdict) = self.result_of(ticket).await? {
-                        return Ok(verdict);
-                    }
-                    self.change(&file, ticket)?.fail(verdict.clone()).await
-                }
-                Some(Slot::Revising(draft, since)) => {
-                    self.settle_revision(id, draft, since, verdict.clone()).await
-                }
+        let began = self.host.now();
+        let fill = async || {
+            let path = slot_path(id);
+            let error = match self.fill(&path, Slot::Ended(verdict.clone())).await {
+                Err(error) => error,
+                filled => return filled,
             };
+            // A loss must be recorded all the same, since that is what stops the coordinator.
+            if matches!(verdict, Verdict::Decided(_)) && self.needs_no_record(id.run, &error) {
+                return Ok(Some(Slot::Ended(verdict.clone())));
+            }
+            // The slot is free, so no save has been announced. A read is worth a short wait for room.
+            let is_success = matches!(verdict, Verdict::Decided(Ok(_)));
+            if is_success && self.host.now() < began + timeouts::FOLDER_ROOM_FOR_SUCCESS {
+                return Err(error);
+            }
+            self.fill_with_spare(&path, id.run, &verdict, error).await
+        };
+        let try_once = async || match fill().await? {
+            None => Ok(Verdict::forgotten()),
+            Some(Slot::Ended(verdict)) => Ok(verdict),
+            Some(Slot::Saving(file, nonce)) => {
+                let ticket = Ticket { attempt: id, nonce };
+                if let Some(verdict) = self.result_of(ticket).await? {
+                    return Ok(verdict);
+                }
+                self.change(&file, ticket)?.fail(verdict.clone()).await
+            }
+            Some(Slot::Revising(draft, since)) => {
+                self.settle_revision(id, draft, since, verdict.clone()).await
+            }
+        };
         self.persist(&try_once).await
     }
 
@@ -278,7 +317,9 @@ impl Folder {
             if let Some(recorded) = self.result_of(ticket).await? {
                 return Ok(recorded);
             }
-            self.fill(&stop_path(id), true).await?;
+            if let Err(error) = self.fill(&stop_path(id), verdict.clone()).await {
+                self.fill_with_spare::<Verdict>(&stop_path(id), id.run, &verdict, error).await?;
+            }
             if let Some(report) = self.last_word_on(id, draft, since).await? {
                 verdict = Verdict::Decided(Ok(report));
             }
@@ -344,9 +385,48 @@ impl Folder {
         ticket: Ticket,
         verdict: Verdict,
     ) -> Result<Verdict, SheafError> {
-        let recorded = self.fill(&result_path(ticket), verdict.clone()).await?;
+        let (path, run) = (result_path(ticket), ticket.attempt.run);
+        let recorded = match self.fill(&path, verdict.clone()).await {
+            Ok(recorded) => recorded,
+            Err(error) if self.needs_no_record(run, &error) => None,
+            // A save that has committed must never be told that it has failed.
+            Err(error) if matches!(verdict, Verdict::Decided(Ok(_))) => return Err(error),
+            Err(error) => self.fill_with_spare(&path, run, &verdict, error).await?,
+        };
         // Without a directory nobody can have been told anything else.
         Ok(recorded.unwrap_or(verdict))
+    }
+
+    /// As [`Self::record_result`], for a `verdict` that the synced file at `path` holds already.
+    pub(super) async fn record_linked(
+        &self,
+        ticket: Ticket,
+        verdict: Verdict,
+        path: String,
+    ) -> Result<Verdict, SheafError> {
+        self.record_proposed(ticket, &Proposal { record: verdict, private: path }).await
+    }
+
+    /// Whether `run` can do without a record that has met `error`, since it has nobody to agree with.
+    fn needs_no_record(&self, run: RunId, error: &SheafError) -> bool {
+        let cannot_pass = matches!(error.status, Status::NoSpace | Status::Denied);
+        cannot_pass && self.lone_runs.lock().contains(&run)
+    }
+
+    /// Fills a slot with a failure that takes no room, if `verdict` has met `error` for lack of that.
+    async fn fill_with_spare<T: Record>(
+        &self,
+        path: &str,
+        run: RunId,
+        verdict: &Verdict,
+        error: SheafError,
+    ) -> Result<Option<T>, SheafError> {
+        if error.status != Status::NoSpace {
+            return Err(error);
+        }
+        let spare = Spare::instead_of(verdict);
+        let proposal = Proposal { record: spare.verdict().into(), private: spare.path(run) };
+        self.link_first(path, &proposal).await.map_err(|_| error)
     }
 
     /// Prepares [`Self::record_proposed`], which then has nothing to sync.
@@ -370,10 +450,7 @@ impl Folder {
 
     /// Puts `record` in the slot at `path` if that is free, and gives what the slot then holds.
     /// Gives nothing if the run has no directory.
-    async fn fill<T>(&self, path: &str, record: T) -> Result<Option<T>, SheafError>
-    where
-        T: Clone + Serialize + DeserializeOwned,
-    {
+    async fn fill<T: Record>(&self, path: &str, record: T) -> Result<Option<T>, SheafError> {
         // Thousands of ranks may ask for one outcome at once, and then only the first few write.
         if let Some(found) = self.read_slot(path).await? {
             return Ok(Some(found));
@@ -406,7 +483,7 @@ impl Folder {
         Ok(private.map(|private| Proposal { record, private }))
     }
 
-    async fn link_first<T: Clone + DeserializeOwned>(
+    async fn link_first<T: Record>(
         &self,
         path: &str,
         proposal: &Proposal<T>,
@@ -426,15 +503,16 @@ impl Folder {
         }
     }
 
-    pub(super) async fn read_slot<T: DeserializeOwned>(
-        &self,
-        path: &str,
-    ) -> Result<Option<T>, SheafError> {
+    pub(super) async fn read_slot<T: Record>(&self, path: &str) -> Result<Option<T>, SheafError> {
         // For a moment after a file is linked, Gluster can show its new name as empty.
         let unreadable = |_| {
             Status::Unavailable.because(format!("{} cannot be read yet", self.files.show(path)))
         };
-        self.read(path).await?.map(|bytes| decode(&bytes).map_err(unreadable)).transpose()
+        let Some(bytes) = self.read(path).await? else { return Ok(None) };
+        match Spare::parse(&bytes) {
+            Some(spare) => Ok(Some(spare.verdict().into())),
+            None => decode(&bytes).map(Some).map_err(unreadable),
+        }
     }
 
     /// Every rank has returned from the call before `id`, but a node may still pass its outcome on.

@@ -91,7 +91,9 @@ impl FaultLog {
 
     /// A call may wait for its nodes and their clients. One that may be refused has longer.
     pub(super) fn time_allowed_in_folder(&self, span: Span) -> Duration {
-        let is_wait = |fault: &LoggedFault| span.is_near(fault.site);
+        // A file system that is full still answers.
+        let is_wait =
+            |fault: &LoggedFault| span.is_near(fault.site) && fault.effect != Effect::Full;
         let waiting = self.total(span.call_began, is_wait);
         let may_fail = [Status::PeerLost, Status::Unavailable, Status::NoSpace];
         let may_fail = may_fail.into_iter().any(|status| self.excuse_in_folder(status, span));

@@ -121,12 +121,18 @@ pub async fn retrying<T, F: Future<Output = Result<T, SheafError>>>(
 
 #[async_trait]
 impl Backend for InFolder {
-    async fn start_run(&self, context: &Context, _job: &str, run: RunId) -> Result<(), SheafError> {
+    async fn start_run(
+        &self,
+        context: &Context,
+        _job: &str,
+        run: RunId,
+        is_alone: bool,
+    ) -> Result<(), SheafError> {
         if context.cluster.folder.is_some_and(|options| options.only_looks) {
             self.only_look(run);
             return Ok(());
         }
-        let started = self.folder.start_run(run).await;
+        let started = self.folder.start_run(run, is_alone).await;
         let mut state = self.state.lock();
         match &started {
             Ok(()) => {
@@ -189,7 +195,7 @@ impl Backend for InFolder {
         }
         retrying(context, || self.folder.check()).await?;
         if !matches!(purpose, Purpose::Load(_)) {
-            retrying(context, || self.start_run(context, "", run)).await?;
+            retrying(context, || self.start_run(context, "", run, true)).await?;
         }
         attempt.open(file, purpose).await
     }

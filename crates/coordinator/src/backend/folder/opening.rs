@@ -75,7 +75,7 @@ impl InFolder {
         match self.why_unrecorded(run) {
             // There may be room by now.
             Some(why) if why.status == Status::NoSpace => {
-                self.start_run(attempt.context, "", run).await
+                self.start_run(attempt.context, "", run, true).await
             }
             Some(why) => Err(why),
             None => Ok(()),

@@ -22,7 +22,13 @@ pub struct OnServers;
 
 #[async_trait]
 impl Backend for OnServers {
-    async fn start_run(&self, context: &Context, job: &str, run: RunId) -> Result<(), SheafError> {
+    async fn start_run(
+        &self,
+        context: &Context,
+        job: &str,
+        run: RunId,
+        _is_alone: bool,
+    ) -> Result<(), SheafError> {
         Ok(context.ledger.start_run(job, run, None).await.map(drop)?)
     }
 

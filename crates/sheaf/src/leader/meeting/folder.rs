@@ -190,7 +190,7 @@ async fn record_run(root: &Leader, run: RunId) -> Result<(), SheafError> {
     loop {
         // The last try is one that began late: an earlier one may have hung for all that time.
         let is_last = host.now() > deadline;
-        match root.context.start_run(&root.settings.job, run).await {
+        match root.context.start_run(&root.settings.job, run, root.settings.size).await {
             Err(error) if error.status == Status::Unavailable && !is_last => {}
             result => return result,
         }

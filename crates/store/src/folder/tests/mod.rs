@@ -54,7 +54,7 @@ impl TempFolder {
     async fn prepare_with(&self, number: u64, format: Format, arrays: Contents) -> Prepared {
         let folder = &self.folder;
         let id = AttemptId { run: RunId(folder.host.random()), call: Call(1) };
-        folder.start_run(id.run).await.unwrap();
+        folder.start_run(id.run, false).await.unwrap();
         let base = folder.checkpoints(&file()).unwrap().newest().await.unwrap();
         let options = sheaf_core::folder::FolderOptions { format, ..Default::default() };
         let save = folder.begin_save(id, &file(), base.as_ref(), options).await.unwrap();

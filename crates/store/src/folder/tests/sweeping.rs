@@ -111,7 +111,7 @@ fn a_run_can_start_after_the_empty_directories_of_a_new_folder_were_tidied_away(
     temp.run(async {
         temp.folder.make_own_dir(OWN_DIR).await.unwrap();
         fs::remove_dir(temp.path(OWN_DIR)).unwrap();
-        temp.folder.start_run(RunId(1)).await.unwrap();
+        temp.folder.start_run(RunId(1), false).await.unwrap();
     });
 }
 
