@@ -173,6 +173,11 @@ pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
+/// Whether `error` is one by which file systems report that they have lost some of a file.
+pub fn may_be_bad_medium(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EIO | libc::EUCLEAN | libc::EBADMSG))
+}
+
 /// What a caller is told when Sheaf could not `verb` the file that is shown as `path`.
 pub fn file_error(verb: &str, path: &str, error: &io::Error) -> SheafError {
     use io::ErrorKind::*;

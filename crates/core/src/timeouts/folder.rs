@@ -16,6 +16,10 @@ pub const FOLDER_WAIT_LOG: Duration = Duration::from_secs(10);
 /// enough to empty the trash.
 pub const FOLDER_ROOM_FOR_SUCCESS: Duration = Duration::from_secs(10);
 
+/// For how long the read of a description must fail as on a bad disk before it counts as damaged. It is
+/// the longest outage that a job is promised to survive.
+pub const FOLDER_LASTING_ERROR: Duration = Duration::from_secs(20);
+
 /// A save is suspected after so long a silence of its run, and is aborted after as long again. A job
 /// whose file system client hangs should get as much time as one whose ranks are late.
 pub const FOLDER_SAVE_SILENCE: Duration = Duration::from_secs(600);

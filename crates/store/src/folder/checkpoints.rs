@@ -28,6 +28,10 @@ fn is_damage(error: &SheafError) -> bool {
     matches!(error.status, Status::Corrupt | Status::Invalid)
 }
 
+fn objects_named_in(error: &SheafError) -> impl Iterator<Item = ObjectId> {
+    error.message.split(['/', ' ', ':']).filter_map(parse_object)
+}
+
 impl Folder {
     /// The checkpoints of `file`.
     pub fn checkpoints(&self, file: &FileName) -> Result<Checkpoints, SheafError> {
@@ -110,7 +114,7 @@ impl Checkpoints {
         let path = format!("{dir}/{DESCRIPTION}");
         let shown = self.folder.files.show(&path);
         let missing = || Status::Corrupt.because(format!("{shown} is missing"));
-        let bytes = self.folder.read(&path).await?.ok_or_else(missing)?;
+        let bytes = self.folder.read_stored(&path).await?.ok_or_else(missing)?;
         let unusable = |why: String| Status::Corrupt.because(format!("{shown}: {why}"));
         let decoded = from_file::<Description>(&bytes).map_err(|why| unusable(why.to_string()))?;
         let mut description = decoded.check_number(number).map_err(|why| unusable(why.message))?;
@@ -371,6 +375,29 @@ impl Checkpoints {
         Ok(Status::Corrupt.because(error.message + &advice))
     }
 
+    /// The cause of an `error` that has lasted for as long as an outage may, in reading `checkpoint`.
+    /// That is damage if it names an object which its medium has lost.
+    pub async fn cause_of_lasting(
+        &self,
+        checkpoint: &KeptCheckpoint,
+        error: SheafError,
+    ) -> SheafError {
+        let named = objects_named_in(&error).next();
+        let Some(object) = named.filter(|_| error.status == Status::Unavailable) else {
+            return error;
+        };
+        // If the description cannot be read either, the whole file system may be out of order.
+        if !self
+            .get(checkpoint.number)
+            .await
+            .is_ok_and(|it| it.is_some_and(|it| it.description.is_ok()))
+        {
+            return error;
+        }
+        let path = object_path(&checkpoint.root.dir, object);
+        self.folder.find_bad_medium(&path).await.unwrap_or(error)
+    }
+
     /// Names the newest checkpoint that has all its files, and shares none that `damage` is about.
     async fn advice(&self, damaged: Checkpoint, damage: &SheafError) -> Result<String, SheafError> {
         let file = &self.file;
@@ -380,8 +407,8 @@ impl Checkpoints {
             else {
                 continue;
             };
-            let names = damage.message.split(['/', ' ', ':']).filter_map(parse_object);
-            let shares_it = names.into_iter().any(|object| other.objects.contains_key(&object));
+            let shares_it =
+                objects_named_in(damage).any(|object| other.objects.contains_key(&object));
             if !shares_it && matches!(self.condition(number).await?, Condition::Whole(_)) {
                 return Ok(format!(
                     ". The newest that is whole is checkpoint {number}: `sheaf verify {file}` checks \

@@ -27,6 +27,7 @@
 
 mod afresh;
 mod arrays;
+mod bad_medium;
 mod change;
 mod checkpoints;
 mod draft;
@@ -73,6 +74,8 @@ pub struct Folder {
     keepable: Arc<Semaphore>,
     /// The runs that consist of this process alone.
     lone_runs: Arc<Mutex<BTreeSet<RunId>>>,
+    /// The paths whose reads have kept failing as on a bad medium.
+    bad_files: Arc<Mutex<BTreeSet<String>>>,
 }
 
 impl Folder {
@@ -88,6 +91,7 @@ impl Folder {
             chores: Arc::default(),
             keepable,
             lone_runs: Arc::default(),
+            bad_files: Arc::default(),
         })
     }
 

@@ -310,11 +310,11 @@ impl Save {
             }
             _ => match checkpoints.condition(number).await {
                 // What cannot be read neither expires, nor counts as one of those that are kept.
-                Err(why) if why.status == Status::Denied => {
+                Err(why) => {
                     self.warn_cannot_expire(number, &why);
                     Ok((number, Condition::Unknown))
                 }
-                condition => Ok((number, condition?)),
+                Ok(condition) => Ok((number, condition)),
             },
         };
         let conditions = for_all(older.iter().rev().enumerate(), inspect).await?;
@@ -355,6 +355,9 @@ impl Save {
     fn warn_cannot_expire(&self, number: Checkpoint, why: &SheafError) {
         let Change { folder, checkpoints, .. } = &self.change;
         let file = &checkpoints.file;
+        if why.status != Status::Denied {
+            return tracing::warn!("checkpoint {number} of {file} cannot expire now: {why}");
+        }
         let dir = folder.files.show(&checkpoints.dir_of(number));
         tracing::warn!(
             "checkpoint {number} of {file} cannot expire until this user may read and write {dir}: {why}"

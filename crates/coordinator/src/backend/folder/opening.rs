@@ -158,6 +158,7 @@ impl InFolder {
                 None => self.folder.checkpoints(file)?,
             };
             let identity = (held.number, Some(held.attempt));
+            let error = checkpoints.cause_of_lasting(held, error).await;
             let explained = retrying(context, || checkpoints.explain(identity, &error)).await;
             // A save whose base has gone has a conflict. This look comes last, since the base may
             // have gone only just now.

@@ -1,0 +1,63 @@
+//! Telling a file that its medium has lost from a file system that is out of order for a while.
+//!
+//! A bad sector, a failed checksum of ZFS and a lost target of Lustre all give `EIO`, but so does a
+//! client that has been evicted. The error is damage if it lasts, while the file's directory answers.
+
+use std::io;
+
+use sheaf_core::{ByteRange, SheafError, Status, timeouts};
+use sheaf_net::{Backoff, Buffer, FileKind, OpenMode, may_be_bad_medium, parent_dir};
+
+use super::Folder;
+use super::afresh::unless_absent;
+
+impl Folder {
+    /// As [`Self::read`], for a file of a checkpoint. An error that lasts is [`Status::Corrupt`].
+    pub(super) async fn read_stored(&self, path: &str) -> Result<Option<Vec<u8>>, SheafError> {
+        self.refresh(parent_dir(path)).await?;
+        let deadline = self.host.now() + timeouts::FOLDER_LASTING_ERROR;
+        let mut backoff = Backoff::up_to(timeouts::FOLDER_RETRY_PAUSE);
+        loop {
+            let error = match unless_absent(self.files.read_whole(path).await) {
+                Err(error) if may_be_bad_medium(&error) => error,
+                Err(error) => return Err(self.files.error("read", path)(error)),
+                Ok(bytes) => {
+                    self.bad_files.lock().remove(path);
+                    return Ok(bytes);
+                }
+            };
+            self.list(parent_dir(path)).await?;
+            // One call reads a description many times, and must wait only once.
+            if self.host.now() >= deadline || self.bad_files.lock().contains(path) {
+                self.bad_files.lock().insert(path.to_owned());
+                return Err(self.bad_medium(path, &error));
+            }
+            backoff.wait(&self.host).await;
+        }
+    }
+
+    /// The damage to the file at `path`, if reading it still fails as on a bad medium. The caller has
+    /// been trying to read it for as long as an outage may last.
+    pub(super) async fn find_bad_medium(&self, path: &str) -> Option<SheafError> {
+        let error = self.read_all_of(path).await.err().filter(may_be_bad_medium)?;
+        Some(self.bad_medium(path, &error))
+    }
+
+    async fn read_all_of(&self, path: &str) -> io::Result<()> {
+        let FileKind::File(length) = self.files.kind(path).await? else { return Ok(()) };
+        let file = self.files.open(path, OpenMode::Read).await?;
+        let mut start = file.skip_holes(0).await?;
+        while start < length {
+            let range = ByteRange::new(start, length.min(start + self.stripe));
+            file.read([range].into_iter().collect(), Buffer::new(range.len() as usize)?).await?;
+            start = file.skip_holes(range.end).await?;
+        }
+        Ok(())
+    }
+
+    fn bad_medium(&self, path: &str, error: &io::Error) -> SheafError {
+        let shown = self.files.show(path);
+        Status::Corrupt
+            .because(format!("{shown} cannot be read, although its directory can: {error}"))
+    }
+}
