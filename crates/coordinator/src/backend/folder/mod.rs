@@ -378,7 +378,14 @@ impl Backend for InFolder {
         let names = retrying(context, || self.folder.file_names()).await?;
         let with_record = async |name: FileName| {
             let checkpoints = self.folder.checkpoints(&name)?;
-            let record = retrying(context, || checkpoints.record()).await?;
+            let record = match retrying(context, || checkpoints.record()).await {
+                // A file that is closed to this user must not hide the others.
+                Err(why) if why.status == Status::Denied => {
+                    tracing::warn!("{name} is left out: {why}");
+                    File::default()
+                }
+                record => record?,
+            };
             Ok::<_, SheafError>((name, record))
         };
         let records = Vec::from_iter(names.into_iter().map(with_record));
