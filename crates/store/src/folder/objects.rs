@@ -129,6 +129,29 @@ impl Folder {
         for_all(spread(objects), link).await.map(drop)
     }
 
+    /// As [`Self::link_objects`], but an empty file takes the place of each that `from` has lost.
+    pub async fn link_what_is_left(
+        &self,
+        from: &str,
+        to: &str,
+        objects: impl Iterator<Item = ObjectId>,
+    ) -> Result<(), SheafError> {
+        let link = async |object| {
+            match self.link_object(from, to, object).await {
+                Err(error) if error.status == Status::Corrupt => {}
+                linked => return linked,
+            }
+            self.make_way_for(to, object).await?;
+            let path = object_path(to, object);
+            match self.files.write_new(&path, Vec::new()).await {
+                // An earlier try has made it.
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+                written => written.map_err(self.cannot("write", &path)),
+            }
+        };
+        for_all(spread(objects), link).await.map(drop)
+    }
+
     async fn link_object(&self, from: &str, to: &str, object: ObjectId) -> Result<(), SheafError> {
         let (source, target) = (object_path(from, object), object_path(to, object));
         let mut linked = self.files.link(&source, &target).await;

@@ -187,9 +187,33 @@ impl InFolder {
             let copy = owner.flatten(&first.root, source, first.size, Format::Segments).await?;
             first.root = self.store_manifest(owner, &copy, None).await?;
         } else if let Err(why) = self.inherit(start.real, start.held, &first.root, draft).await {
-            return Ok(Try::Unlinked(why));
+            let writes = start.job.is_none_or(|job| job.writes);
+            let is_base = |held: &&KeptCheckpoint| held.root == first.root;
+            let damaged = start.held.filter(is_base).filter(|_| why.status == Status::Corrupt);
+            let Some(damaged) = damaged.filter(|_| writes) else { return Ok(Try::Unlinked(why)) };
+            if let Err(why) = self.inherit_what_is_left(start.real, damaged, draft, why).await {
+                return Ok(Try::Unlinked(why));
+            }
         }
         swap(owner, draft, &record).await
+    }
+
+    /// Gives `draft` what the `damaged` checkpoint still has, since a writer may be about to empty the
+    /// file. What is lost then looks cut short, so only a read or a close that needs it fails.
+    async fn inherit_what_is_left(
+        &self,
+        file: &FileName,
+        damaged: &KeptCheckpoint,
+        draft: &StoredDraft,
+        damage: SheafError,
+    ) -> Result<(), SheafError> {
+        let root = &damaged.root;
+        let objects = match self.folder.objects_of(root).await {
+            Err(error) if error.status == Status::Corrupt => return Err(damage),
+            objects => objects?,
+        };
+        self.folder.link_what_is_left(&root.dir, draft.dir(), objects.into_iter()).await?;
+        self.folder.checkpoints(file)?.make_durable().await
     }
 
     /// Links the objects at `root` into `draft`. They are those of the `newest` checkpoint of `file`,

@@ -1,0 +1,14 @@
+# One purged file blocked every later rewrite through MPI-IO
+
+**Showed.** A data file of the newest checkpoint was purged. Every open for writing then failed, also one that went on to empty the file, as HDF5 does.
+
+**Cause.** An open links all that its draft inherits, before it can know what will be needed.
+
+**Fix.** For a writer, an empty file takes the place of each that is lost. That looks like a file which was cut short: a read of it gives `SHEAF_CORRUPT`, and so does a close that would inherit it.
+
+**Test.** `stored/damaged_checkpoint_blocks_every_rewrite`.
+
+**Cost.** A job that only updates such a file learns of the damage at its first read or at its close, and no longer at the open.
+
+**Still open.** If the checkpoint has lost its manifest or its description, an open for writing is still refused, with the advice to go back:
+`stored/lost_description_blocks_every_rewrite`. That needs a draft which knows its size and none of its bytes, and has not been tried.
