@@ -198,7 +198,10 @@ impl Model {
     /// In a folder, a draft's first record names its base, which must have been the newest checkpoint
     /// in some state from number `since` on.
     fn notice_draft_in_folder(&mut self, file: &str, owner: RunId, since: usize) -> Verdict {
-        let named = self.folder.drafts[&owner][0].draft.as_ref().expect("it has begun").base;
+        // A sweep may have ended the draft while its owner was paused, which then began it again.
+        let mut lives = self.folder.drafts[&owner].rsplit(|record| record.draft.is_none());
+        let first = lives.find_map(|records| records.first()?.draft.as_ref());
+        let named = first.expect("it has begun").base;
         let newest = |state| self.folder.parent(owner, file, state);
         let states = &self.files[file];
         let is_base = |number: &usize| match states[*number].kept.last() {
@@ -218,6 +221,23 @@ impl Model {
         let draft = Draft { attempt, file, first_state, base, is_truncated: false, due: None };
         self.drafts.insert(owner, draft);
         Ok(())
+    }
+
+    /// Whether `call` has revised a draft in a folder, which was then discarded with the only record
+    /// of that. Its `error` is then true, since no checkpoint has its bytes or ever will.
+    pub(super) fn was_discarded(
+        &self,
+        world: &World,
+        call: &super::Call,
+        error: &SheafError,
+    ) -> bool {
+        let draft = call.plan.file.key().draft_owner().and_then(|owner| self.drafts.get(&owner));
+        let is_uncommitted =
+            |draft: &Draft| draft.due.is_none() && !self.committed.contains(&draft.attempt);
+        world.cluster.folder.is_some()
+            && error.status == Status::Conflict
+            && draft.is_some_and(is_uncommitted)
+            && self.states_during(call).iter().any(|state| state.is_gone)
     }
 
     pub(super) fn commit_draft(
