@@ -1,9 +1,11 @@
-/* Routing each open, and the list of the files that are open and Sheaf's. */
+/* Routing each open, and the list of the files that are open and Sheaf's, or that a later open must heed. */
 #include "shim.h"
 
+#include <limits.h>
 #include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 
 /* The oldest first, so that ranks list the files that they share in the same order. */
 static struct file *files;
@@ -55,24 +57,77 @@ MPI_Comm private_copy(MPI_Comm comm) {
     return comm;
 }
 
-MPI_Comm shared_copy(MPI_Comm comm) {
-    int size, threads, likeness = MPI_UNEQUAL;
+/* MPICH has 2,048 communicators, and takes one for each file itself. */
+#ifdef MPICH
+enum { MOST_FILES_WITH_COPIES = 64 };
+#else
+enum { MOST_FILES_WITH_COPIES = INT_MAX };
+#endif
+
+static int count_files(void) {
+    int count = 0;
+    pthread_rwlock_rdlock(&files_lock);
+    for (struct file *it = files; it; it = it->next) count++;
+    pthread_rwlock_unlock(&files_lock);
+    return count;
+}
+
+/* Null if no copy can be spared. */
+static MPI_Comm shared_copy(MPI_Comm comm) {
+    enum { THREADS, FILES, COUNT };
+    int size, most[COUNT] = {[FILES] = count_files()};
     PMPI_Comm_size(comm, &size);
     if (size == 1) return MPI_COMM_SELF;
+    PMPI_Query_thread(&most[THREADS]);
+    PMPI_Allreduce(MPI_IN_PLACE, most, COUNT, MPI_INT, MPI_MAX, comm);
     /* Threads could make calls on two files at once, and in different orders on different ranks. */
-    PMPI_Query_thread(&threads);
-    PMPI_Allreduce(MPI_IN_PLACE, &threads, 1, MPI_INT, MPI_MAX, comm);
-    for (struct file *it = files; threads != MPI_THREAD_MULTIPLE && it; it = it->next) {
-        if (it->path) PMPI_Comm_compare(comm, it->comm, &likeness);
+    if (most[THREADS] == MPI_THREAD_MULTIPLE) {
+        bool are_too_many = most[FILES] >= MOST_FILES_WITH_COPIES && is_within_job(comm);
+        return are_too_many ? MPI_COMM_NULL : private_copy(comm);
+    }
+    for (struct file *it = files; it; it = it->next) {
+        int likeness = MPI_UNEQUAL;
+        if (it->path && !it->tag) PMPI_Comm_compare(comm, it->comm, &likeness);
         if (likeness == MPI_CONGRUENT) return it->comm;
     }
     return private_copy(comm);
 }
 
-void drop_shared_copy(struct file *file) {
+void take_comm(struct file *file, MPI_Comm comm) {
+    file->comm = shared_copy(comm);
+    if (file->comm != MPI_COMM_NULL) {
+        file->ranks.handle = MPI_Comm_c2f(file->comm);
+        return;
+    }
+    /* Two handles on one draft need different tags, so the draft's number will not do. */
+    static _Atomic uint64_t tags_drawn;
+    int *largest, is_known;
+    PMPI_Comm_get_attr(MPI_COMM_WORLD, MPI_TAG_UB, &largest, &is_known);
+    file->tag = 1 + (process_name() + tags_drawn++) % *largest;
+    PMPI_Bcast(&file->tag, 1, MPI_INT, 0, comm);
+    PMPI_Comm_group(comm, &file->group);
+}
+
+void begin_collective(struct file *file) {
+    if (!file->tag) return;
+    PMPI_Comm_create_group(MPI_COMM_WORLD, file->group, file->tag, &file->comm);
+    PMPI_Comm_set_errhandler(file->comm, MPI_ERRORS_ARE_FATAL);
+    file->ranks.handle = MPI_Comm_c2f(file->comm);
+}
+
+void end_collective(struct file *file) {
+    if (file->tag) PMPI_Comm_free(&file->comm);
+}
+
+void drop_comm(struct file *file) {
+    if (file->tag) {
+        PMPI_Group_free(&file->group);
+        return;
+    }
     bool is_in_use = file->comm == MPI_COMM_SELF;
     pthread_rwlock_rdlock(&files_lock);
-    for (struct file *it = files; it; it = it->next) is_in_use |= it->path && it->comm == file->comm;
+    for (struct file *it = files; it; it = it->next)
+        is_in_use |= it->path && !it->tag && it->comm == file->comm;
     pthread_rwlock_unlock(&files_lock);
     if (!is_in_use) PMPI_Comm_free(&file->comm);
 }
@@ -88,14 +143,35 @@ static bool find_twin(uint64_t tally, struct route *route, uint64_t *job) {
     return twin;
 }
 
+bool is_written_by_mpi(const char *path) {
+    struct stat found;
+    bool is_written = false;
+    pthread_rwlock_rdlock(&files_lock);
+    for (struct file *it = files; it && !is_written; it = it->next)
+        is_written = it->is_left_to_mpi && it->watch.inode && stat(path, &found) == 0 &&
+                     found.st_dev == it->watch.device && found.st_ino == it->watch.inode;
+    pthread_rwlock_unlock(&files_lock);
+    return is_written;
+}
+
+static uint64_t own_job_name(void) {
+    return job_name(MPI_COMM_SELF);
+}
+
+void route_alone(const char *path, struct route *route) {
+    find_route(path, route);
+    /* A rank that lacks the settings has followed another's, and now opens that file by itself. */
+    if (route->kind == LEFT_TO_MPI) find_twin(tally_of(path), route, NULL);
+    /* The job may have it open by another path, or on other ranks. */
+    if (route->kind == LEFT_TO_MPI && path_is_open(path, own_job_name)) route->kind = ORDINARY;
+}
+
 struct route route_together(MPI_Comm comm, const char *path) {
     struct route route = {LEFT_TO_MPI, ""};
     if (!path || !is_intracommunicator(comm)) return route;
     int rank;
     PMPI_Comm_rank(comm, &rank);
-    if (rank == 0) find_route(path, &route);
-    /* A rank that lacks the settings has followed another's, and now opens that file by itself. */
-    if (rank == 0 && route.kind == LEFT_TO_MPI) find_twin(tally_of(path), &route, NULL);
+    if (rank == 0) route_alone(path, &route);
     PMPI_Bcast(&route, sizeof route, MPI_BYTE, 0, comm);
     return route;
 }
@@ -111,7 +187,12 @@ static int open_by_route(struct file *file, MPI_Comm comm, const char *path, MPI
     /* After MPI_Comm_spawn, the ranks of a file need not be those of one job. */
     find_twin(file->tally, NULL, &file->job);
     PMPI_Allreduce(MPI_IN_PLACE, &file->job, 1, MPI_INT64_T, MPI_MAX, comm);
+    count_nameless_open(+1);
     if (!file->job) file->job = job_name(comm);
+    /* A reader of an ordinary path holds the file's inode, which a later draft keeps. */
+    bool needs_name = file->route.kind == STORED || !(file->mode & MPI_MODE_RDONLY);
+    file->is_nameless = !file->job && needs_name;
+    if (!file->is_nameless) count_nameless_open(-1);
     PMPI_Allreduce(MPI_IN_PLACE, &clobber, 1, MPI_INT, MPI_MAX, comm);
     /* With the prefix each rank gives its own name, so that a difference is noticed. */
     if (file->route.kind == STORED)
@@ -134,16 +215,20 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
     opened.is_main_handle = pnetcdf_call == OPENING;
     int code = open_by_route(&opened, comm, path, info);
     *handle = opened.handle;
-    if (code != MPI_SUCCESS) return code;
+    if (code != MPI_SUCCESS) {
+        if (opened.is_nameless) count_nameless_open(-1);
+        return code;
+    }
 
-    if (is_open(&opened)) {
+    opened.is_left_to_mpi = !is_open(&opened);
+    if (!opened.is_left_to_mpi || opened.is_nameless || opened.watch.inode) {
         struct file *file = allocate(1, sizeof *file);
         *file = opened;
         if (file->watch.alarm) start_watch(&file->watch);
         set_link(file->handle, &file);
-    } else if (rank == 0 && !(mode & MPI_MODE_RDONLY)) {
-        count_file(opened.tally, WRITTEN_BY_MPI);
     }
+    if (opened.is_left_to_mpi && rank == 0 && !(mode & MPI_MODE_RDONLY))
+        count_file(opened.tally, WRITTEN_BY_MPI);
     if (opened.is_to_be_emptied && (code = PMPI_File_set_size(*handle, 0)) != MPI_SUCCESS)
         PMPI_File_close(handle);
     return code;
@@ -163,9 +248,11 @@ EXPORT(File_close, (MPI_File *handle)) {
     bool is_second_handle = !file->is_main_handle && file->ranks.size == 1;
     bool is_one_of_several = pnetcdf_call == CLOSING && is_second_handle && find_twin(file->tally, NULL, NULL);
     /* An exit handler may come after MPI_Finalize, when any call to MPI would abort. */
-    int class = file->core   ? close_stored(file, is_one_of_several)
-                : file->path ? close_path(file, is_one_of_several)
-                             : file->final_class;
+    int class = file->core             ? close_stored(file, is_one_of_several)
+                : file->path           ? close_path(file, is_one_of_several)
+                : file->is_left_to_mpi ? NATIVE(File_close)(handle)
+                                       : file->final_class;
+    if (file->is_nameless) count_nameless_open(-1);
     free(file);
     *handle = MPI_FILE_NULL;
     return class;
@@ -202,20 +289,31 @@ EXPORT(File_delete, (const char *path, MPI_Info info)) {
     if (route.kind == REFUSED) return fail_without_file(MPI_ERR_BAD_FILE);
     if (defer_clobber_in_create(path, REMOVE)) return MPI_SUCCESS;
     if (route.kind == ORDINARY) return delete_path(path, info);
-    int class = mpi_class(core_delete(route.name));
+    uint64_t job = 0;
+    find_twin(tally_of(path), NULL, &job);
+    if (!job) job = job_name(MPI_COMM_SELF);
+    int class = mpi_class(core_delete(route.name, job ?: process_name()));
     return class == MPI_SUCCESS ? class : fail_without_file(class);
 }
 
-/* MPI promises that one rank sees another's writes only after a sync. HDF5 makes do with a
- * barrier, as a POSIX file system lets it, so no write may still be pending after one. */
-EXPORT(Barrier, (MPI_Comm comm)) {
+static void publish_at_barrier(MPI_Comm comm, bool is_over) {
     pthread_rwlock_rdlock(&files_lock);
     for (struct file *file = files; file && comm != MPI_COMM_NULL; file = file->next) {
         if (!file->core || file->mode & MPI_MODE_RDONLY) continue;
         int likeness;
         PMPI_Comm_compare(comm, file->comm, &likeness);
-        core_before_barrier(file->core, file->has_collective_barriers && likeness != MPI_UNEQUAL);
+        bool together = file->has_collective_barriers && likeness != MPI_UNEQUAL;
+        if (!(together && is_over)) core_publish(file->core, together);
     }
     pthread_rwlock_unlock(&files_lock);
-    return NATIVE(Barrier)(comm);
+}
+
+/* MPI promises that one rank sees another's writes only after a sync. HDF5 makes do with a
+ * barrier, as a POSIX file system lets it, so no write may still be pending after one. */
+EXPORT(Barrier, (MPI_Comm comm)) {
+    publish_at_barrier(comm, false);
+    int code = NATIVE(Barrier)(comm);
+    /* Another thread may have looked at the draft meanwhile, before the last rank had published. */
+    publish_at_barrier(comm, true);
+    return code;
 }

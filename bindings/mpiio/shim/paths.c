@@ -4,6 +4,8 @@
 
 #include <errno.h>
 #include <limits.h>
+#include <string.h>
+#include <sys/stat.h>
 
 /* Only this many open files keep a descriptor for their syncs, and the others open one each time.
  * Otherwise a program could have only half as many files open as without this library. */
@@ -17,12 +19,36 @@ struct native_open {
     MPI_Info info;
     MPI_File handle;
     int code;
+    bool is_too_long;
 };
+
+/* OMPIO copies a path into a buffer of this size, and adds to it. The program's own path does not
+ * show that a draft's is safe, since it may be a short link to a long one. */
+#ifdef OPEN_MPI
+enum { LONGEST_PATH = 255, ROOM_FOR_MPI = 32 };
+
+static bool is_too_long(const struct native_open *it, const char *draft) {
+    int overruns = strlen(it->path) < LONGEST_PATH && strlen(draft) + ROOM_FOR_MPI > LONGEST_PATH;
+    PMPI_Allreduce(MPI_IN_PLACE, &overruns, 1, MPI_INT, MPI_LOR, it->comm);
+    return overruns;
+}
+#else
+#define is_too_long(it, draft) false
+#endif
 
 bool shim_open_native(struct native_open *it, const char *draft, bool is_protected) {
     int mode = is_protected ? it->mode & ~MPI_MODE_DELETE_ON_CLOSE : it->mode;
+    it->is_too_long = draft && is_too_long(it, draft);
+    if (it->is_too_long) return false;
+    defer_handler(true);
     it->code = NATIVE(File_open)(it->comm, draft ? draft : it->path, mode, it->info, &it->handle);
+    defer_handler(false);
     return it->code == MPI_SUCCESS;
+}
+
+/* The file itself has just been found missing, under the job's lock. */
+void shim_expect_draft(struct native_open *it) {
+    it->mode &= ~MPI_MODE_EXCL;
 }
 
 void shim_close_native(struct native_open *it) {
@@ -41,21 +67,26 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
     struct comm ranks = ranks_of(comm);
     /* For NC_NOCLOBBER, PnetCDF only looks at the path, where a file that is open may not be yet. */
     int mode = file->mode | (next_creation == NEW ? MPI_MODE_EXCL : 0);
+    int is_written = is_written_by_mpi(path);
+    PMPI_Allreduce(MPI_IN_PLACE, &is_written, 1, MPI_INT, MPI_LOR, comm);
     struct path_request request = {
         .job = file->job,
         .is_whole_job = is_whole_job(comm),
         .writes = !(file->mode & MPI_MODE_RDONLY),
         .creates = file->mode & MPI_MODE_CREATE,
         .is_exclusive = mode & MPI_MODE_CREATE && mode & MPI_MODE_EXCL,
+        .deletes = file->mode & MPI_MODE_DELETE_ON_CLOSE,
+        .is_written_by_mpi = is_written,
         .clobber = clobber,
     };
-    struct native_open native = {comm, path, mode, info, MPI_FILE_NULL, MPI_SUCCESS};
+    struct native_open native = {comm, path, mode, info, MPI_FILE_NULL, MPI_SUCCESS, false};
     int class = mpi_class(path_open(ranks, path, request, &native, &file->path));
     if (class != MPI_SUCCESS) return fail_without_file(class);
+    /* The job has a draft by a shorter path, so the file could not be left to MPI. */
+    if (native.is_too_long) return fail_without_file(MPI_ERR_BAD_FILE);
     file->handle = native.handle;
     if (file->path) {
-        file->comm = shared_copy(comm);
-        file->ranks = ranks_of(file->comm);
+        take_comm(file, comm);
         path_identify(file->path, &file->watch.device, &file->watch.inode);
         file->watch.descriptor = -1;
         if (request.writes) file->watch.alarm = path_make_alarm(file->path);
@@ -63,12 +94,17 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         kept_descriptors += file->keeps_descriptor;
         if (file->keeps_descriptor) path_keep_descriptor(file->path);
     }
-    return native.code;
+    struct stat found;
+    if (!file->path && request.writes && stat(path, &found) == 0)
+        file->watch = (struct watch){.device = found.st_dev, .inode = found.st_ino};
+    return call_deferred_handler(native.code);
 }
 
 int before_access(struct file *file, struct transfer transfer, const int64_t *size) {
     const struct comm *ranks = transfer.together ? &file->ranks : NULL;
+    if (ranks) begin_collective(file);
     int class = mpi_class(path_before(file->path, ranks, transfer.writes, size));
+    if (ranks) end_collective(file);
     being_changed = transfer.writes && class == MPI_SUCCESS ? &file->watch : NULL;
     bytes_written = 0;
     errno = 0;
@@ -109,7 +145,9 @@ int sync_path(struct file *file) {
     bool must_sync = code == MPI_SUCCESS && !(file->mode & MPI_MODE_RDONLY);
     int synced = must_sync ? path_sync(file->path) : 0;
     /* A rank whose own sync has failed takes part too, since the others wait for it. */
+    begin_collective(file);
     int kept = path_after_sync(file->path, file->ranks);
+    end_collective(file);
     return code == MPI_SUCCESS ? conclude(file->handle, mpi_class(synced ?: kept)) : code;
 }
 
@@ -118,17 +156,20 @@ static enum ending ending_of(const struct file *file, bool is_one_of_several) {
     return is_one_of_several ? WITH_OTHERS : COMMIT;
 }
 
+/* Follows begin_collective. */
 static int end_path(struct file *file, enum ending ending) {
-    bool has_committed = false;
+    bool has_committed = false, is_in_place = false;
     end_watch(&file->watch);
     path_free_alarm(file->watch.alarm);
     /* A program that has not waited for a nonblocking write may have closed the file under it. */
     path_after(file->path, false, file->watch.has_failed || file->watch.running > 0);
-    int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed));
+    int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed, &is_in_place));
     file->path = NULL;
     kept_descriptors -= file->keeps_descriptor;
-    if (has_committed && file->ranks.rank == 0) count_file(file->tally, COMMITTED);
-    drop_shared_copy(file);
+    if (has_committed) count_file(file->tally, COMMITTED);
+    if (is_in_place) count_file(file->tally, WRITTEN_IN_PLACE);
+    end_collective(file);
+    drop_comm(file);
     return class;
 }
 
@@ -139,6 +180,7 @@ int close_path(struct file *file, bool is_one_of_several) {
     PMPI_File_set_errhandler(file->handle, MPI_ERRORS_RETURN);
 
     enum ending ending = ending_of(file, is_one_of_several);
+    begin_collective(file);
     bool needs_sync = path_needs_sync(file->path, file->ranks, ending);
     /* On Lustre a close takes the error of a failed write-back, and OMPIO drops that. */
     if (needs_sync) path_sync(file->path);
@@ -157,7 +199,9 @@ int close_path(struct file *file, bool is_one_of_several) {
 
 /* MPI's own I/O may have shut down by now. It is not needed, since only a file that is synced counts. */
 int finalize_path(struct file *file) {
-    return end_path(file, ending_of(file, true));
+    begin_collective(file);
+    /* A reader that was never closed must not delete what has been saved under its name since. */
+    return end_path(file, file->mode & MPI_MODE_RDONLY ? WITH_OTHERS : ending_of(file, true));
 }
 
 int delete_path(const char *path, MPI_Info info) {

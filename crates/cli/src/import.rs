@@ -3,9 +3,8 @@
 //! A checkpoint is one call, so all the file's data must be in one buffer. That buffer is made of
 //! mappings, whose pages are let go of as the call proceeds. Holes are neither read nor stored.
 
-use std::fs::{File, Metadata};
+use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
@@ -14,9 +13,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use nix::unistd::{Whence, lseek};
 use sheaf::Piece;
+use sheaf_core::folder::Stamp;
 use sheaf_core::{Checkpoint, FileName};
 use sheaf_local::options::LocationOption;
+use sheaf_net::os::stamp_of;
 
+use crate::array_list;
 use crate::export::Copied;
 use crate::output::Output;
 use crate::show;
@@ -31,6 +33,8 @@ const RELEASE_EVERY: Duration = Duration::from_millis(20);
 /// The checkpoint has exactly that file's bytes: its holes read as zeros and take no space, and
 /// nothing is inherited. If IN is not a file here and FILE is, they are taken the other way round,
 /// so the arguments of an export also undo it.
+///
+/// If there is an IN.sheaf.json, the checkpoint has the named arrays that it lists.
 ///
 /// In a folder, importing DIR/FILE as FILE adopts it: flat saves may replace it from then on.
 #[derive(clap::Args)]
@@ -56,19 +60,26 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         let (input, name) = self.direction()?;
+        // This comes before the file is opened, so that any change from then on shows.
+        let stamps = [stamp_of(input), input.canonicalize().and_then(|real| stamp_of(&real))];
         let image =
             Image::open(input).with_context(|| format!("cannot read {}", input.display()))?;
+        let arrays = array_list::arrays_of(input, image.size)?;
         let client = self.location.connect()?;
         let checkpoint = Checkpoint(match self.checkpoint {
             Some(number) => number,
             None => client.file(&name)?.highest_number().0.saturating_add(1),
         });
         // Only the very file that is imported may be replaced, since then none of its bytes are lost.
-        let adopts = is_same_file(input, &client.site.path.join(name.as_str()));
+        let target = client.site.path.join(name.as_str());
+        let adopts = stamp_among(stamps.into_iter().flatten(), &target);
         let mut job = client.join_alone(|options| options.adopts = adopts)?;
         let spinner = show::spinner("Importing");
-        let report = image.lend(|data| {
-            job.replace_all(name.as_str(), checkpoint, image.size, &image.pieces, data)
+        let report = image.lend(|data| match &arrays {
+            Some(arrays) => {
+                job.replace_arrays(name.as_str(), checkpoint, arrays, &image.pieces, data)
+            }
+            None => job.replace_all(name.as_str(), checkpoint, image.size, &image.pieces, data),
         });
         job.leave();
         drop(spinner);
@@ -86,10 +97,10 @@ impl Args {
     }
 }
 
-fn is_same_file(one: &Path, other: &Path) -> bool {
-    let identity = |found: Metadata| (found.dev(), found.ino());
-    let one = one.metadata().map(identity).ok();
-    one.is_some() && one == other.symlink_metadata().map(identity).ok()
+/// The one of the `stamps` that is of `target`, which may be a symbolic link.
+fn stamp_among(mut stamps: impl Iterator<Item = Stamp>, target: &Path) -> Option<Stamp> {
+    let target = stamp_of(target).ok()?;
+    stamps.find(|stamp| stamp.is_same_version(target))
 }
 
 /// The data of a file, back to back.

@@ -13,6 +13,9 @@
 //!   caught up with a verified catalog, and until then its copy counts for less in a verification.
 //! - Recovery copies one server's records back into the catalog, in a new generation. A server
 //!   gives up its own history only for a later generation that is verified.
+//! - A server that has objects and no copy is never new. No empty catalog is verified against it.
+//!   If more servers are like it than parity covers, nothing shows that a catalog is the newest, so
+//!   they set their objects aside before they follow one.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -20,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{at_most, checked};
 use crate::roster::Roster;
+use crate::tally::Tally;
 use crate::{AttemptId, Cluster};
 
 /// How many of the newest changes the log, and every [`History`], keeps at least.
@@ -125,6 +129,8 @@ pub struct Head {
     pub verified: Option<u64>,
     /// A random number that each recovery draws, or zero before the first.
     pub recovery: u64,
+    /// That of all the records of files. A catalog from an earlier build lacks it at first.
+    pub tally: Option<Tally>,
     /// Absent until the first server has started.
     pub policy: Option<Policy>,
     /// Why the catalog must not be used until it is recovered, if that is so.

@@ -151,6 +151,8 @@ pub struct OpenFlags {
     pub exclusive: bool,
     /// The draft starts empty, whatever the file holds.
     pub truncate: bool,
+    /// The application has named the file by its path, so no other file may be there.
+    pub by_path: bool,
 }
 
 /// What an attempt knows when it starts a draft.
@@ -357,6 +359,12 @@ impl File {
             record.base = base;
             record.committed = revision;
         }
+    }
+
+    /// Whether this is a draft of a file that has no checkpoint. Removing a file outdates any other
+    /// draft, but such a one must be ended, or the job's next open would join it.
+    pub fn is_draft_of_new_file(&self) -> bool {
+        self.draft.as_ref().is_some_and(|record| record.base == DraftBase::default())
     }
 
     /// Takes `owner` out of a draft's members. The draft ends if it has none left, or if a member

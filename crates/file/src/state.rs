@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use sheaf::drafts::{FileName, RunId};
 use sheaf::{RankMemory, SheafError, Status};
 use sheaf_core::draft::Stage;
@@ -21,6 +21,23 @@ use sheaf_core::comm::{Comm, Failure};
 
 /// The state as handles and threads share it. The lock is held for the whole of a call.
 pub type SharedState = Arc<Mutex<FileState>>;
+
+/// Collective. Locks `state` for a call of all the ranks of `comm`. Every such call must lock it so.
+///
+/// Then no thread holds the lock while it waits for a rank to enter a call, and all ranks give it to
+/// their threads in one order. So whoever waits for the lock will get it.
+pub fn lock_together(state: &SharedState, comm: Comm) -> MutexGuard<'_, FileState> {
+    if comm.size == 1 {
+        return state.lock();
+    }
+    let is_first_rank = state.lock().draft.is_first_rank();
+    // A rank that has yet to come may be waiting for another call, which needs the lock here.
+    comm.barrier();
+    // One rank decides which call is next. Otherwise each of two could win on a different rank.
+    let early = is_first_rank.then(|| state.lock());
+    comm.barrier();
+    early.unwrap_or_else(|| state.lock())
+}
 
 /// What a close is to do with the changes that were made through its handle.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -120,13 +137,13 @@ impl FileState {
         result.inspect_err(|error| _ = self.loss.get_or_insert_with(|| error.clone()))
     }
 
-    /// Ends the open if it can never commit, and says whether it has. Otherwise one handle that is
-    /// never closed would make all the job's later opens of the file stale, or fail them.
+    /// Says whether the open can never commit, and then ends it if `comm` has all its ranks. Otherwise
+    /// one handle that is never closed would make all the job's later opens of the file stale, or fail them.
     ///
     /// # Errors
-    /// The open's own, if it can never commit and `comm` is only one of its ranks. That may be
-    /// PnetCDF's second handle, which as an open of its own would commit a part of the file.
-    pub(crate) fn end_if_doomed(&mut self, comm: Comm) -> Result<bool> {
+    /// The open's own, if it can never commit and `comm` is one rank whose new handle, with
+    /// these `options`, may be PnetCDF's second. As an open of its own, that would commit a part of the file.
+    pub(crate) fn end_if_doomed(&mut self, comm: Comm, options: OpenOptions) -> Result<bool> {
         let why = match comm.agree(self.check()) {
             Err(loss) => loss,
             Ok(()) => match self.draft.check_current(comm) {
@@ -137,7 +154,9 @@ impl FileState {
             },
         };
         if !self.draft.is_whole(comm) {
-            return Err(why);
+            // PnetCDF's handles may create a file only if the first has made or emptied it.
+            let is_unrelated = options.flags.create && !self.handles.has_uncommitted();
+            return if is_unrelated { Ok(true) } else { Err(why) };
         }
         self.give_up(comm, why);
         Ok(true)

@@ -9,6 +9,7 @@ use sheaf::drafts::{
 use sheaf::drafts::{RunId, Segment, Session, decode, encode};
 use sheaf::{Rank, RankMemory, Status};
 use sheaf_core::draft::{DraftRecord, Stage};
+use sheaf_core::retry::may_pass;
 
 use crate::Result;
 use crate::access::AccessRuns;
@@ -43,6 +44,8 @@ pub struct PublishStatus {
 pub struct StoredBytes {
     pub session: &'static Session,
     id: RunId,
+    /// Whether this is the open's rank zero.
+    pub is_first_rank: bool,
     /// How many ranks the open has.
     ranks: u32,
     access: DraftAccess,
@@ -64,6 +67,7 @@ impl StoredBytes {
         Self {
             session,
             id: ticket.owner.run,
+            is_first_rank: comm.rank == 0,
             ranks: comm.size,
             appender: Appender::new(session, access.clone()),
             access,
@@ -351,6 +355,14 @@ impl StoredBytes {
                 return Err(error);
             }
             self.adopt(newest);
+            // Such an error has taken all the time that servers are waited for. With that time
+            // again for each revision, repairs could keep a hopeless read going for minutes.
+            if may_pass(&error) {
+                self.session.wait(self.access.update());
+                let access = self.access.without_retries();
+                let reader = DirectReader::open(self.session, &access, &self.revision.checkpoint)?;
+                return work(reader.as_ref());
+            }
         }
     }
 

@@ -2,20 +2,20 @@
 //!
 //! Invariants:
 //! - A close that succeeds has seen the handle's changes synced, and at the file's name.
+//! - A close that fails leaves the previous file at that name, or says that it could not.
 //! - A draft that lacks a write is never committed. It stays in sight, like a dead job's.
 
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::{fs, io};
 
+use rustix::fs::OFlags;
 use sheaf_core::comm::Comm;
 
 use crate::copy::{Copy, copy_share};
+use crate::entry::{Status, Version};
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
-use crate::place::{Note, Place, Version, remove, sync_dir};
+use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Locked, Record, Stage};
-use crate::rivals::{self, conflict};
+use crate::rivals::{self, Overtaken, conflict, is_base};
 
 /// How a handle ends.
 #[repr(C)]
@@ -30,6 +30,21 @@ pub enum Ending {
     Delete,
 }
 
+/// Why a file is no longer protected once it has been committed.
+pub const IN_PLACE: &str =
+    "the job has closed one of its handles on it, and another now writes in place";
+
+/// What the end of a handle has done. Only the leader knows.
+#[derive(Debug, Default)]
+pub struct Ended {
+    /// Whether it has replaced the file.
+    pub has_committed: bool,
+    /// Whether the handle has changed a file that was not protected.
+    pub has_written_in_place: bool,
+    /// Why it was not, unless the user has been told.
+    pub obstacle: Option<String>,
+}
+
 /// What all the ranks of a handle have done to the draft.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Changes {
@@ -39,37 +54,50 @@ pub enum Changes {
     Flawed(ErrorKind, &'static str),
 }
 
-/// Takes a handle out of the `job`'s draft `id`. Says whether that has replaced the file.
-pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes) -> Result<bool> {
-    let leave = || {
+/// Takes a handle out of the `job`'s draft `id`.
+pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes) -> Result<Ended> {
+    let mut ended = Ended::default();
+    let mut leave = || {
         let mut locked = Locked::take(place, job)?;
         let is_flawed = matches!(changes, Changes::Flawed(..));
         let own = [locked.record.ids(), vec![job]].concat();
         let Some(draft) = locked.record.draft(id) else {
             // Another job's commit has removed the record, and has spared a draft with no bytes.
-            if Version::at(&place.note(id, Note::Spent))?.is_some() {
+            if place.note(id, Note::Spent).version()?.is_some() {
                 place.remove_draft(id);
             }
-            remove(&place.note(id, Note::Flawed))?;
+            place.note(id, Note::Flawed).remove()?;
             return if changes == Changes::None { Ok(false) } else { Err(conflict()) };
         };
         draft.handles -= 1;
+        if draft.stage == Stage::InPlace && changes != Changes::None {
+            // The handle may have made all its changes before another committed them.
+            let has_changed = || place.version().is_ok_and(|found| found != draft.base);
+            if !draft.is_unprotected && has_changed() {
+                draft.is_unprotected = true;
+                ended.obstacle = Some(IN_PLACE.into());
+            }
+            ended.has_written_in_place = draft.is_unprotected;
+        }
         let outcome = settle(place, draft, ending, changes, &own);
         // A close that has failed must not be made good, in part, by another handle's.
         draft.is_spoiled |= outcome.is_err();
         let is_worth_keeping = draft.stage == Stage::Apart && draft.is_spoiled;
         if draft.handles == 0 && !is_worth_keeping {
+            place.note(id, Note::StandIn).remove().ok();
             place.remove_draft(id);
         }
         let is_left_to_others = draft.stage == Stage::Apart && changes != Changes::None;
         let outcome = match (&place.link, ending) {
-            (Some(link), Ending::Delete) => remove(link).map_err(Error::from).and(outcome),
+            (Some(link), Ending::Delete) => {
+                insist(|| if_present(fs::remove_file(link))).map_err(Error::from).and(outcome)
+            }
             _ => outcome,
         };
         let saved = locked.save();
         // The record says it now.
         if is_flawed && saved.is_ok() {
-            remove(&place.note(id, Note::Flawed)).ok();
+            place.note(id, Note::Flawed).remove().ok();
         }
         match saved {
             Err(error) if is_left_to_others => outcome.and(Err(error.into())),
@@ -77,10 +105,10 @@ pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes)
             _ => outcome,
         }
     };
-    leave().map_err(|error| {
+    leave().map(|has_committed| Ended { has_committed, ..ended }).map_err(|error| {
         let draft = place.draft(id);
         let advice =
-            draft.is_file().then(|| format!(". What was written is in {}", draft.display()));
+            draft.is_file().then(|| format!(". What was written is in {}", draft.path().display()));
         error.explained(|why| format!("cannot commit {place}: {why}{}", advice.unwrap_or_default()))
     })
 }
@@ -97,52 +125,115 @@ fn settle(
         (Stage::Removed, _) => Ok(false),
         _ if ending == Ending::Delete && place.link.is_none() => {
             discard(place, draft)?;
-            remove(&place.file)?;
+            place.file().remove()?;
             Ok(false)
         }
         // The bytes are where they would be without Sheaf, and MPI has reported any failure.
         (Stage::InPlace, _) if ending == Ending::WithOthers => Ok(false),
         (_, Changes::Flawed(kind, why)) => Err(kind.because(why)),
-        (Stage::InPlace, Changes::Synced) => match place.version()? {
-            Some(found) if found.inode != draft.inode => Err(conflict()),
-            _ => Ok(false),
-        },
+        (Stage::InPlace, Changes::Synced) => {
+            rivals::confirm(place, draft.id, draft.inode)?.clear(place, own);
+            Ok(false)
+        }
         (Stage::Apart, _) if ending == Ending::WithOthers && draft.handles > 0 => {
             draft.has_orphaned_changes = has_changes;
             Ok(false)
         }
         (Stage::Apart, _) if has_changes => commit(place, draft, own).map(|()| true),
+        (Stage::Apart, _) if draft.has_stand_in && draft.handles == 0 && !draft.is_spoiled => {
+            give_back(place, draft, own)
+        }
         _ => Ok(false),
     }
 }
 
+/// Ends a draft that is the file's own inode, and that MPI has not changed. Descriptors and hard
+/// links need it to have the name again. Says whether that was a commit.
+fn give_back(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<bool> {
+    let entry = place.draft(draft.id);
+    let versions = entry.version()?.zip(draft.base);
+    if versions.is_some_and(|(found, stand_in)| !found.looks_like(stand_in)) {
+        // A descriptor has written.
+        return commit(place, draft, own).map(|()| true);
+    }
+    match rivals::replace(place, draft.id, &entry, draft.inode, |found| found == draft.base) {
+        Ok(_) => place.dir.sync_dir()?,
+        // Whatever has happened to the file meanwhile, this job has nothing to add to it.
+        Err(error) if error.kind == ErrorKind::Conflict => {}
+        Err(error) => return Err(error),
+    }
+    Ok(false)
+}
+
 /// Gives the draft the file's name. `own` has the numbers of the job and of its drafts.
 fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
-    if draft.is_spoiled || Version::at(&place.note(draft.id, Note::Flawed))?.is_some() {
+    if draft.is_spoiled || place.note(draft.id, Note::Flawed).version()?.is_some() {
         return Err(ErrorKind::Io.because("another of this job's handles on it has failed"));
     }
-    let path = place.draft(draft.id);
+    let entry = place.draft(draft.id);
     let gone = || conflict().explained(|why| format!("its draft is gone, or {why}"));
     // While this is open, no other file can get the number of its inode.
-    let opened = insist(|| if_present(open_to_sync(&path)))?.ok_or_else(gone)?;
-    if opened.metadata()?.ino() != draft.inode {
-        return Err(gone());
-    }
+    let open = |access| entry.open_inode(draft.inode, access);
+    let opened = open(OFlags::RDONLY).or_else(|_| open(OFlags::WRONLY))?.ok_or_else(gone)?;
     // A handle that has changed nothing has not synced, and may be committing for others.
     opened.sync_all()?;
-    let is_expected = |found: Option<Version>| found.is_none() || found == draft.base;
-    rivals::replace(place, draft.id, &path, is_expected)?.clear(place, own);
-    draft.stage = Stage::InPlace;
-    // Until the new name is durable, the draft's may be the only one that a loss of power leaves.
-    sync_dir(place.dir())?;
+    let committed = Status::of(&opened)?.version;
+    let previous = place.note(draft.id, Note::Previous);
+    let kept =
+        insist(|| previous.remove().and_then(|()| if_present(place.file().link_to(&previous))));
+    let published = publish(place, draft, kept.map(|kept| kept.is_some()));
+    // ceph-fuse loses sight of the other names of a file that is renamed over.
+    place.hidden_dir().find_lost_names();
+    previous.remove().ok();
+    published?.clear(place, own);
+    draft.base = Some(committed);
     if draft.handles > 0 {
         place.note_in_place(draft.id);
     }
     Ok(())
 }
 
-fn open_to_sync(path: &Path) -> io::Result<File> {
-    File::open(path).or_else(|_| File::options().write(true).open(path))
+/// Gives the draft the file's name durably, or else takes it back. `has_previous` says whether there
+/// was a file, unless that could not be given its second name.
+fn publish(place: &Place, draft: &mut Draft, has_previous: io::Result<bool>) -> Result<Overtaken> {
+    let is_expected =
+        |found: Option<Version>| found.is_none_or(|found| is_base(place, found, draft.base));
+    let entry = place.draft(draft.id);
+    let overtaken = rivals::replace(place, draft.id, &entry, draft.inode, is_expected)?;
+    // Until the new name is durable, the draft's may be the only one that a loss of power leaves.
+    let Err(error) = place.dir.sync_dir().map_err(Error::from) else {
+        draft.stage = Stage::InPlace;
+        return Ok(overtaken);
+    };
+    if has_previous.is_ok_and(|has_previous| take_back(place, draft, has_previous).is_ok()) {
+        place.dir.sync_dir().ok();
+        return Err(error);
+    }
+    draft.stage = Stage::InPlace;
+    let advice = "The previous file could not be put back, and a loss of power may leave either";
+    Err(error.explained(|why| format!("{why}. {advice}")))
+}
+
+fn take_back(place: &Place, draft: &Draft, has_previous: bool) -> Result<()> {
+    let previous = place.note(draft.id, Note::Previous);
+    let is_draft = |found: Option<Version>| found.is_some_and(|it| it.inode == draft.inode);
+    if has_previous {
+        place.hidden_dir().find_lost_names();
+        let inode = previous.version()?.ok_or_else(conflict)?.inode;
+        rivals::replace(place, draft.id, &previous, inode, is_draft)?;
+        place.incomplete_dir().find_lost_names();
+        return Ok(());
+    }
+    if !is_draft(place.version()?) {
+        return Err(conflict());
+    }
+    // A rival may commit just now. Unlike a removal, a rename can then be undone.
+    insist(|| if_present(place.file().rename_to(&previous)))?;
+    if !is_draft(previous.version()?) {
+        insist(|| previous.link_to(&place.file()))?;
+        return Err(conflict());
+    }
+    Ok(())
 }
 
 /// Takes its name away from a `draft`, whose file is about to be removed. The caller has the lock.
@@ -150,10 +241,11 @@ pub fn discard(place: &Place, draft: &mut Draft) -> Result<()> {
     // Its handles can still read, and soon there is no file to copy.
     if draft.stage == Stage::Hollow && draft.handles > 0 {
         let copy = Copy::begin(place, draft, Access::Read)?;
-        copy_share(Comm::ALONE, place, draft.id, Stage::Hollow, copy.left)?;
+        copy_share(Comm::ALONE, place, draft.id, Stage::Hollow, copy.work)?;
         copy.finish(place, draft)?;
     }
     draft.stage = Stage::Removed;
+    place.note(draft.id, Note::StandIn).remove().ok();
     place.remove_draft(draft.id);
     Ok(())
 }
@@ -173,8 +265,20 @@ pub fn delete(place: &Place, job: u64) -> Result<bool> {
         let Some(draft) = locked.record.current(place)? else { return Ok(false) };
         discard(place, draft)?;
         locked.save()?;
-        remove(&place.file)?;
+        place.file().remove()?;
         Ok(true)
     };
     delete().map_err(|error| error.explained(|why| format!("cannot delete {place}: {why}")))
+}
+
+/// Removes the program's path at the close of a reader that has no draft. The job may have begun one since.
+pub fn delete_after_reading(place: &Place, job: u64) -> Result<()> {
+    if !delete(place, job)? {
+        // MPI does not report it either if it cannot delete a file at the close.
+        match &place.link {
+            Some(link) => fs::remove_file(link).ok(),
+            None => place.file().remove().ok(),
+        };
+    }
+    Ok(())
 }

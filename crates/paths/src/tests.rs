@@ -4,12 +4,13 @@
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::thread;
 
 use sheaf_core::comm::Comm;
 
+use crate::place::Note;
 use crate::{Access, Clobber, Ending, ErrorKind, Handle, MpiFile, Place, Request, Result};
 
 struct Descriptor {
@@ -30,6 +31,43 @@ impl MpiFile for Descriptor {
     }
 }
 
+/// Plays MPI for a reader. The name leads to a copy for just as long as each of its first opens takes.
+struct Overtaken {
+    mpi: Descriptor,
+    times: u32,
+}
+
+impl MpiFile for Overtaken {
+    fn open(&mut self, draft: Option<&OsStr>, is_protected: bool) -> bool {
+        if self.times == 0 {
+            return self.mpi.open(draft, is_protected);
+        }
+        self.times -= 1;
+        let mut rival = Open::new(&self.mpi.path, 2, false).unwrap();
+        rival.write(0, b"a").unwrap();
+        let is_open = self.mpi.open(draft, is_protected);
+        rival.end(Ending::Commit).unwrap();
+        is_open
+    }
+
+    fn close(&mut self) {
+        self.mpi.close();
+    }
+}
+
+fn request(job: u64, is_whole_job: bool) -> Request {
+    Request {
+        job,
+        is_whole_job,
+        writes: true,
+        creates: true,
+        is_exclusive: false,
+        deletes: false,
+        is_written_by_mpi: false,
+        clobber: Clobber::Nothing,
+    }
+}
+
 /// One process's open of a file, by itself. Dropping it is a crash.
 struct Open {
     file: File,
@@ -39,14 +77,7 @@ struct Open {
 impl Open {
     fn new(path: &Path, job: u64, is_whole_job: bool) -> Result<Self> {
         let place = Place::of(path.as_os_str().as_bytes()).unwrap();
-        let request = Request {
-            job,
-            is_whole_job,
-            writes: true,
-            creates: true,
-            is_exclusive: false,
-            clobber: Clobber::Nothing,
-        };
+        let request = request(job, is_whole_job);
         let mut mpi = Descriptor { path: path.into(), file: None };
         let opened = crate::open(Comm::ALONE, &place, request, &mut mpi)?;
         let handle = opened.handle.expect("nothing here is a reason to leave a file to MPI");
@@ -60,7 +91,7 @@ impl Open {
 
     fn end(mut self, ending: Ending) -> Result<bool> {
         self.handle.sync()?;
-        self.handle.end(Comm::ALONE, ending)
+        Ok(self.handle.end(Comm::ALONE, ending)?.has_committed)
     }
 }
 
@@ -164,4 +195,110 @@ fn a_resize_that_mpi_refuses_commits_no_file_that_lacks_its_tail() {
     open.handle.after(true, false);
     assert!(open.end(Ending::Commit).is_err());
     assert_eq!(text(&path), "before");
+}
+
+#[test]
+fn no_name_that_is_swapped_after_the_open_leads_to_a_private_file() {
+    type Swap = fn(&Path, &Path);
+    let by_link: Swap = |private, name| symlink(private, name).unwrap();
+    let by_rename: Swap = |private, name| fs::hard_link(private, name).unwrap();
+    for swap in [by_link, by_rename] {
+        for victim in 0..5 {
+            let (dir, path) = file_with("public");
+            let private = dir.path().join("private");
+            fs::write(&private, "secret").unwrap();
+            let mut open = Open::new(&path, 1, true).unwrap();
+            let place = open.handle.place().clone();
+            let id = open.handle.draft();
+            let names = [
+                place.file(),
+                place.draft(id),
+                place.note(id, Note::Flawed),
+                place.note(1, Note::NewRecord),
+                place.note(1, Note::Record),
+            ];
+            names[victim].remove().unwrap();
+            swap(&private, &names[victim].path());
+
+            open.write(0, b"x").ok();
+            open.handle.after(false, true);
+            let mut drafted = [0; 6];
+            open.file.read_exact_at(&mut drafted, 0).unwrap();
+            assert!(open.end(Ending::Commit).is_err());
+            assert_eq!(text(&private), "secret");
+            assert!(!drafted.ends_with(b"ecret"));
+        }
+    }
+}
+
+#[test]
+fn nothing_is_made_through_a_link_in_place_of_the_directory_of_drafts() {
+    let (dir, path) = file_with("before");
+    let mut open = Open::new(&path, 1, true).unwrap();
+    let drafts = dir.path().join("sheaf-incomplete");
+    fs::rename(&drafts, dir.path().join("aside")).unwrap();
+    symlink("aside", &drafts).unwrap();
+    assert!(open.write(0, b"x").is_err());
+    assert_eq!(text(&path), "before");
+}
+
+#[test]
+fn a_record_that_others_could_have_written_is_not_believed() {
+    let (_dir, path) = file_with("before");
+    let mut open = Open::new(&path, 1, true).unwrap();
+    let record = open.handle.place().note(1, Note::Record).path();
+    fs::set_permissions(record, fs::Permissions::from_mode(0o666)).unwrap();
+    assert!(open.write(0, b"x").is_err());
+}
+
+#[test]
+fn a_reader_never_keeps_a_copy_that_had_the_name_only_during_its_open() {
+    for (times, succeeds) in [(1, true), (10, true), (u32::MAX, false)] {
+        let (_dir, path) = file_with("before");
+        let place = Place::of(path.as_os_str().as_bytes()).unwrap();
+        let request = Request { writes: false, ..request(1, false) };
+        let mut reader = Overtaken { mpi: Descriptor { path: path.clone(), file: None }, times };
+        assert_eq!(crate::open(Comm::ALONE, &place, request, &mut reader).is_ok(), succeeds);
+
+        fs::write(&path, "latest").unwrap();
+        let read = reader.mpi.file.map(|file| std::io::read_to_string(file).unwrap());
+        assert_eq!(read.as_deref(), succeeds.then_some("latest"));
+    }
+}
+
+#[test]
+fn the_first_to_close_wins_over_jobs_that_have_only_put_copies_in_place() {
+    for writes_first in [true, false] {
+        let (dir, path) = file_with("before");
+        let mut winner = Open::new(&path, 1, true).unwrap();
+        if writes_first {
+            winner.write(0, b"a").unwrap();
+        }
+        let mut rivals = Vec::new();
+        for job in [2, 3] {
+            let mut rival = Open::new(&path, job, false).unwrap();
+            rival.write(1, b"x").unwrap();
+            rivals.push(rival);
+        }
+        winner.write(0, b"a").unwrap();
+        winner.end(Ending::Commit).unwrap();
+        assert!(rivals.into_iter().all(|rival| rival.end(Ending::Commit).is_err()));
+        assert_eq!(text(&path), "aefore");
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+    }
+}
+
+#[test]
+fn a_descriptor_changes_only_the_draft_and_keeps_its_file_although_mpi_changes_nothing() {
+    for (is_whole_job, written) in [(true, "aa"), (false, "aa"), (true, "")] {
+        let (dir, path) = file_with("before");
+        let descriptor = File::options().write(true).open(&path).unwrap();
+        let open = Open::new(&path, 1, is_whole_job).unwrap();
+        descriptor.write_all_at(written.as_bytes(), 6).unwrap();
+        assert_eq!(text(&path), "before");
+        open.end(Ending::Commit).unwrap();
+        descriptor.write_all_at(b"B", 0).unwrap();
+        assert_eq!(text(&path), format!("Before{written}"));
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+    }
 }

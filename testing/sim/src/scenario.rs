@@ -33,11 +33,17 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
         }
         return;
     }
+    if scenario == Scenario::FlatUser {
+        return crate::folder::flat_user::play(&world, &host).await;
+    }
     if scenario == Scenario::LateRestart {
         return crate::folder::late_restart::play(&world).await;
     }
     if scenario == Scenario::PurgedClose {
         return crate::folder::troubled_closes::purge_links(&world).await;
+    }
+    if scenario == Scenario::PurgedBase {
+        return crate::folder::troubled_closes::purge_base(&world).await;
     }
     if scenario == Scenario::RetriedClose {
         return crate::folder::troubled_closes::write_late(&world).await;
@@ -80,6 +86,8 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::LostChanges => return lost_changes::play(world, host).await,
         Scenario::Unverified => return unverified::play(world, host).await,
         Scenario::TooFew => return too_few::play(world, host).await,
+        Scenario::SlowFirstTry => return too_few::stall_first_try(world).await,
+        Scenario::DeadAndCrawling => return too_few::crawl(world).await,
         Scenario::Crawling => return crawling::play(world).await,
         Scenario::Closes => return crate::closes::play(world, host).await,
         Scenario::NoCatalog => return no_catalog::play(world).await,

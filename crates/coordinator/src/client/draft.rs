@@ -8,10 +8,12 @@
 //! ends like any save: it makes the draft's manifest durable, and commits it if the draft's base
 //! is still the newest. If the lease lapses instead, the real file has never been touched.
 
+use std::collections::BTreeSet;
+
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::draft::{DraftStart, JobDraft, OpenFlags};
 use sheaf_core::records::Purpose;
-use sheaf_core::{AttemptId, Epoch, FileName, RunId, SheafError};
+use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, RunId, SheafError, Status};
 use sheaf_net::{InjectedBug, JoinHandle};
 
 #[cfg(doc)]
@@ -28,6 +30,8 @@ pub struct Draft {
     file: FileName,
     last_epoch: Epoch,
     unconfirmed: Option<Departure>,
+    /// The attempts that wrote what the draft had when it was opened.
+    inherits_from: BTreeSet<AttemptId>,
     _lease: JoinHandle<Result<(), SheafError>>,
 }
 
@@ -50,6 +54,16 @@ impl StoreClient {
         self.context.backend.leave_draft(&self.context, owner, draft, discards).await
     }
 
+    /// As [`Self::remove`], for a `job` to which the file may exist only as its draft.
+    pub async fn remove_in(&self, job: JobDraft, file: &FileName) -> Result<(), SheafError> {
+        // The draft comes first. Otherwise it could be committed between the two, and stay.
+        let had_draft = self.context.backend.end_new_draft(&self.context, job.id).await?;
+        match self.remove(file).await {
+            Err(missing) if missing.status == Status::NotCommitted && had_draft => Ok(()),
+            removed => removed,
+        }
+    }
+
     /// Begins a draft of the next checkpoint of `file`, which no other open shares.
     pub async fn draft(&self, file: &FileName, flags: OpenFlags) -> Result<Draft, SheafError> {
         Ok(self.draft_in(None, file, flags).await?.0)
@@ -63,7 +77,20 @@ impl StoreClient {
         file: &FileName,
         flags: OpenFlags,
     ) -> Result<(Draft, DraftTicket), SheafError> {
+        self.draft_after_reading(None, job, file, flags).await
+    }
+
+    /// As [`Self::draft_in`], for a job that may have `last_read` a checkpoint in `SHEAF_FROM`. If
+    /// the file has none in the store, a new draft begins from that.
+    pub async fn draft_after_reading(
+        &self,
+        last_read: Option<(Checkpoint, AttemptId)>,
+        job: Option<JobDraft>,
+        file: &FileName,
+        flags: OpenFlags,
+    ) -> Result<(Draft, DraftTicket), SheafError> {
         let (mut attempt, holds) = self.begin_attempt(file, Purpose::Draft).await?;
+        attempt.last_read = last_read;
         let id = attempt.id;
         let client = self.clone();
         let lease = self.context.host.task(async move { client.keep_lease(id).await });
@@ -83,9 +110,14 @@ impl StoreClient {
             file: file.clone(),
             last_epoch: attempt.last_epoch,
             unconfirmed: None,
+            inherits_from: revision.checkpoint.root.attempts.clone(),
             _lease: lease,
         };
-        let ticket = DraftTicket { owner: id, parity: draft.policy.parity, revision };
+        let begun_from =
+            attempt.begun_from.filter(|(_, saver)| *saver == revision.checkpoint.attempt);
+        let shared_domains = draft.policy.roster.shared_domains();
+        let parity = draft.policy.parity;
+        let ticket = DraftTicket { owner: id, parity, shared_domains, revision, begun_from };
         Ok((draft, ticket))
     }
 }
@@ -111,6 +143,7 @@ impl Draft {
         let mut attempt = self.client.resume_attempt(self.id);
         attempt.policy = self.policy.clone();
         attempt.last_epoch = self.last_epoch;
+        attempt.inherits_from = self.inherits_from.clone();
         attempt.report.bytes = declared;
         let backend = &self.client.context.backend;
         let outcome = backend.commit_draft(attempt, &self.file, self.draft).await;

@@ -20,6 +20,7 @@ use sheaf_core::image::{Entry, Manifest, Part, Root, Segment};
 use sheaf_core::layers::layers_of;
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::retry::may_pass;
+use sheaf_core::roster::Roster;
 use sheaf_core::{AttemptId, ByteRange, Call, Checkpoint, Epoch, FileName, SheafError, timeouts};
 use sheaf_core::{ObjectId, Rank, RunId, Status};
 use sheaf_net::Backoff;
@@ -35,8 +36,12 @@ pub struct DraftTicket {
     pub owner: AttemptId,
     /// The parity that the catalog asks for.
     pub parity: u8,
+    /// The servers that can fail together, as the catalog has them.
+    pub shared_domains: Roster,
     /// The draft when it was opened.
     pub revision: Revision,
+    /// The checkpoint in `SHEAF_FROM` of which that revision is a copy, if it is.
+    pub begun_from: Option<(Checkpoint, AttemptId)>,
 }
 
 /// One rank's access to a draft. Clones share their numbering of objects.
@@ -46,10 +51,12 @@ pub struct DraftAccess {
     owner: AttemptId,
     draft: RunId,
     parity: u8,
+    shared_domains: Arc<Roster>,
     /// In a folder, the directory that has all the objects of the draft.
     dir: String,
     epoch: Epoch,
     serials: Arc<AtomicU32>,
+    may_retry: bool,
 }
 
 /// A change to a draft. Its fields are applied in the order in which they are listed.
@@ -92,8 +99,10 @@ impl StoreClient {
             draft: ticket.revision.draft,
             dir,
             parity: ticket.parity,
+            shared_domains: Arc::new(ticket.shared_domains.clone()),
             epoch,
             serials: Arc::default(),
+            may_retry: true,
         }
     }
 }
@@ -104,8 +113,17 @@ impl DraftAccess {
         self.client = self.client.up_to_date().await;
     }
 
+    /// The same access, for a call that has used up its time. Each step is tried once.
+    pub fn without_retries(&self) -> Self {
+        Self { may_retry: false, ..self.clone() }
+    }
+
     fn attempt(&self) -> Attempt<'_> {
-        self.client.resume_attempt(self.owner)
+        let attempt = self.client.resume_attempt(self.owner);
+        if !self.may_retry {
+            attempt.retry.refuse(None);
+        }
+        attempt
     }
 
     /// A reader of the draft's segments.
@@ -122,8 +140,12 @@ impl DraftAccess {
     pub fn writer(&self) -> Arc<dyn SegmentWriter> {
         let (context, serial) = (&self.client.context, self.serials.fetch_add(1, Relaxed));
         let object = ObjectId { attempt: self.owner, epoch: self.epoch, serial };
-        let options =
-            WriteOptions { dir: self.dir.clone(), parity: self.parity, ..Default::default() };
+        let options = WriteOptions {
+            dir: self.dir.clone(),
+            parity: self.parity,
+            shared_domains: Roster::clone(&self.shared_domains),
+            ..Default::default()
+        };
         context.storage.writer(object, options)
     }
 
