@@ -28,6 +28,8 @@ pub struct Attempt<'a> {
     pub yielding: Option<&'a AtomicBool>,
     /// Whether the catalog has opened the attempt.
     pub is_open: bool,
+    /// Whether it is a load that only finds its checkpoint, for a later call to read.
+    pub only_finds: bool,
     /// The policy in the catalog or, until the attempt is opened, that in the cluster file.
     pub policy: Policy,
     /// The attempts that wrote what it may inherit. On servers, that is read before the commit.
@@ -70,6 +72,7 @@ impl<'a> Attempt<'a> {
             id,
             silence,
             is_open,
+            only_finds: false,
             policy,
             inherits_from: BTreeSet::new(),
             file_policy: None,

@@ -77,7 +77,7 @@ impl Folder {
     }
 
     /// Does `work` as a change to `file` that belongs to no job.
-    async fn change_alone<F: Future<Output = Result<(), SheafError>>>(
+    pub(super) async fn change_alone<F: Future<Output = Result<(), SheafError>>>(
         &self,
         file: &FileName,
         work: impl FnOnce(Change) -> F,
@@ -85,7 +85,7 @@ impl Folder {
         let attempt = AttemptId { run: RunId(self.host.random()), call: Call(1) };
         // A run of its own keeps other jobs from taking the change for a dead one's.
         let begin = async || {
-            self.start_run(attempt.run).await.ok();
+            self.start_run(attempt.run, true).await.ok();
             self.begin_change(file, attempt).await
         };
         let carry_out = async {

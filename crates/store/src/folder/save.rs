@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::{join, try_join, try_join3};
 use parking_lot::Mutex;
 use sheaf_core::folder::{
-    Condition, DESCRIPTION, Description, Expiry, FolderOptions, Format, Found, Ticket, work_dir,
+    Condition, DESCRIPTION, Description, Expiry, FolderOptions, Format, Found, Ticket, turn_dir,
 };
 use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, ObjectId, Outcome, SheafError, Status};
 use sheaf_format::folder::to_file;
@@ -71,13 +71,7 @@ impl Folder {
     ) -> Result<Save, SheafError> {
         let change = self.begin_change(file, attempt).await?;
         *change.vetted.lock() = options.adopts;
-        Ok(Save {
-            change,
-            base: base.map(Found::identity),
-            options,
-            progress: Mutex::default(),
-            inherited: Mutex::default(),
-        })
+        Ok(Save::of(change, base.map(Found::identity), options))
     }
 
     /// Fails if a save of the flat `file` could not replace what is at its path. Writes nothing.
@@ -90,13 +84,7 @@ impl Folder {
         let newest =
             async || change.checkpoints.newest().await.map(|it| it.as_ref().map(Found::identity));
         let base = newest().await?;
-        let save = Save {
-            change: change.clone(),
-            base,
-            options,
-            progress: Mutex::default(),
-            inherited: Mutex::default(),
-        };
+        let save = Save::of(change.clone(), base, options);
         match save.check_target().await {
             // A commit in between explains the file, and the caller has no base to lose yet.
             Err(_) if newest().await? != base => Ok(()),
@@ -111,7 +99,7 @@ impl Folder {
         file: &FileName,
         newest: AttemptId,
     ) -> Result<(), SheafError> {
-        let holders = self.list(&format!("{}/turn", work_dir(file))).await?;
+        let holders = self.list(&turn_dir(file)).await?;
         let mut holders = holders.iter().filter_map(|name| Ticket::parse(name));
         match holders.find(|ticket| ticket.attempt == newest) {
             Some(ticket) => self.change(file, ticket)?.overtake().await,
@@ -121,6 +109,14 @@ impl Folder {
 }
 
 impl Save {
+    pub(super) fn of(
+        change: Change,
+        base: Option<(Checkpoint, Option<AttemptId>)>,
+        options: FolderOptions,
+    ) -> Self {
+        Self { change, base, options, progress: Mutex::default(), inherited: Mutex::default() }
+    }
+
     /// The directory in which its objects are written.
     pub fn dir(&self) -> String {
         self.change.dir()
@@ -302,7 +298,10 @@ impl Save {
     }
 
     /// The checkpoints that expire under the one that has this `description`.
-    async fn expiring(&self, description: &Description) -> Result<Vec<Checkpoint>, SheafError> {
+    pub(super) async fn expiring(
+        &self,
+        description: &Description,
+    ) -> Result<Vec<Checkpoint>, SheafError> {
         let checkpoints = &self.change.checkpoints;
         let mut older = checkpoints.numbers().await?;
         older.retain(|number| *number < description.checkpoint.number);
@@ -316,11 +315,11 @@ impl Save {
             }
             _ => match checkpoints.condition(number).await {
                 // What cannot be read neither expires, nor counts as one of those that are kept.
-                Err(why) if why.status == Status::Denied => {
+                Err(why) => {
                     self.warn_cannot_expire(number, &why);
                     Ok((number, Condition::Unknown))
                 }
-                condition => Ok((number, condition?)),
+                Ok(condition) => Ok((number, condition)),
             },
         };
         let conditions = for_all(older.iter().rev().enumerate(), inspect).await?;
@@ -343,7 +342,10 @@ impl Save {
         Ok(expiring.map(|(number, _)| number).collect())
     }
 
-    async fn expire(&self, numbers: Result<Vec<Checkpoint>, SheafError>) -> Result<(), SheafError> {
+    pub(super) async fn expire(
+        &self,
+        numbers: Result<Vec<Checkpoint>, SheafError>,
+    ) -> Result<(), SheafError> {
         for number in numbers?.into_iter().rev() {
             self.change.folder.host.step(Step::Expiring).await;
             match self.change.remove_checkpoint(number).await {
@@ -358,6 +360,9 @@ impl Save {
     fn warn_cannot_expire(&self, number: Checkpoint, why: &SheafError) {
         let Change { folder, checkpoints, .. } = &self.change;
         let file = &checkpoints.file;
+        if why.status != Status::Denied {
+            return tracing::warn!("checkpoint {number} of {file} cannot expire now: {why}");
+        }
         let dir = folder.files.show(&checkpoints.dir_of(number));
         tracing::warn!(
             "checkpoint {number} of {file} cannot expire until this user may read and write {dir}: {why}"

@@ -121,12 +121,18 @@ pub async fn retrying<T, F: Future<Output = Result<T, SheafError>>>(
 
 #[async_trait]
 impl Backend for InFolder {
-    async fn start_run(&self, context: &Context, _job: &str, run: RunId) -> Result<(), SheafError> {
+    async fn start_run(
+        &self,
+        context: &Context,
+        _job: &str,
+        run: RunId,
+        is_alone: bool,
+    ) -> Result<(), SheafError> {
         if context.cluster.folder.is_some_and(|options| options.only_looks) {
             self.only_look(run);
             return Ok(());
         }
-        let started = self.folder.start_run(run).await;
+        let started = self.folder.start_run(run, is_alone).await;
         let mut state = self.state.lock();
         match &started {
             Ok(()) => {
@@ -189,7 +195,7 @@ impl Backend for InFolder {
         }
         retrying(context, || self.folder.check()).await?;
         if !matches!(purpose, Purpose::Load(_)) {
-            retrying(context, || self.start_run(context, "", run)).await?;
+            retrying(context, || self.start_run(context, "", run, true)).await?;
         }
         attempt.open(file, purpose).await
     }
@@ -351,6 +357,9 @@ impl Backend for InFolder {
         if may_wait {
             let lease = timeouts::lease(timeouts::silence_without_job(&context.cluster));
             self.folder.evict_silent(attempt.run, lease).await?;
+            // This comes second, since a dead job may have had the turn.
+            self.folder.expire_overdue(context.cluster.folder.unwrap_or_default()).await;
+            self.folder.empty_all_trash().await?;
         }
         Ok(())
     }
@@ -369,7 +378,14 @@ impl Backend for InFolder {
         let names = retrying(context, || self.folder.file_names()).await?;
         let with_record = async |name: FileName| {
             let checkpoints = self.folder.checkpoints(&name)?;
-            let record = retrying(context, || checkpoints.record()).await?;
+            let record = match retrying(context, || checkpoints.record()).await {
+                // A file that is closed to this user must not hide the others.
+                Err(why) if why.status == Status::Denied => {
+                    tracing::warn!("{name} is left out: {why}");
+                    File::default()
+                }
+                record => record?,
+            };
             Ok::<_, SheafError>((name, record))
         };
         let records = Vec::from_iter(names.into_iter().map(with_record));

@@ -55,7 +55,9 @@ impl InFolder {
     ) -> Result<KeptCheckpoint, SheafError> {
         let elsewhere = self.folder.checkpoints_to_start_from(file).await?;
         let kept = attempt.retrying(|| elsewhere.open(number)).await?;
-        self.state.lock().reading_elsewhere = Some((file.clone(), (kept.number, kept.attempt)));
+        if !attempt.only_finds {
+            self.state.lock().reading_elsewhere = Some((file.clone(), (kept.number, kept.attempt)));
+        }
         Ok(kept)
     }
 
@@ -73,7 +75,7 @@ impl InFolder {
         match self.why_unrecorded(run) {
             // There may be room by now.
             Some(why) if why.status == Status::NoSpace => {
-                self.start_run(attempt.context, "", run).await
+                self.start_run(attempt.context, "", run, true).await
             }
             Some(why) => Err(why),
             None => Ok(()),
@@ -166,6 +168,7 @@ impl InFolder {
                 None => self.folder.checkpoints(file)?,
             };
             let identity = (held.number, Some(held.attempt));
+            let error = checkpoints.cause_of_lasting(held, error).await;
             let explained = retrying(context, || checkpoints.explain(identity, &error)).await;
             // A save whose base has gone has a conflict. This look comes last, since the base may
             // have gone only just now.
