@@ -113,8 +113,8 @@ TAKE_OVER(get_byte_offset, (MPI_File handle, MPI_Offset offset, MPI_Offset *byte
 
 TAKE_OVER(get_size, (MPI_File handle, MPI_Offset *size), (handle, size),
           mpi_class(core_size(file->core, (int64_t *)size)))
-TAKE_OVER_ACCESS(set_size, (MPI_File handle, MPI_Offset size), (handle, size),
-                 mpi_class(core_resize(file->core, size, false)), true, true, &(int64_t){size})
+TAKE_OVER_BOTH(set_size, (MPI_File handle, MPI_Offset size), (handle, size),
+               mpi_class(core_resize(file->core, size, false)), resize_path(file, size))
 TAKE_OVER_ACCESS(preallocate, (MPI_File handle, MPI_Offset size), (handle, size),
                  mpi_class(core_resize(file->core, size, true)), true, true, NULL)
 

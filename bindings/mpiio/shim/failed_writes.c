@@ -11,7 +11,6 @@
 #include <aio.h>
 #include <errno.h>
 #include <pthread.h>
-#include <stdatomic.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -66,7 +65,8 @@ static bool is_draft(int descriptor) {
 /* The job's other handles are told at once. No call on this one may follow a nonblocking write, and
  * one of them may be closed first. */
 static void spoil(struct watch *watch, int descriptor __attribute__((unused))) {
-    if (!atomic_exchange(&watch->has_failed, true)) path_raise_alarm(watch->alarm);
+    watch->has_failed = true;
+    path_raise_alarm(watch->alarm);
 }
 
 /* After a call that has failed with errno, pauses and says whether to make it again. */

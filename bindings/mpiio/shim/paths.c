@@ -4,6 +4,7 @@
 
 #include <errno.h>
 #include <limits.h>
+#include <stdatomic.h>
 #include <string.h>
 #include <sys/stat.h>
 
@@ -129,6 +130,18 @@ int after_start(struct file *file, int code, MPI_Count count, MPI_Datatype type,
     int has_ended = false;
     NATIVE(Request_get_status)(*request, &has_ended, MPI_STATUS_IGNORE);
     path_after(file->path, false, has_ended);
+    return code;
+}
+
+int resize_path(struct file *file, MPI_Offset size) {
+    /* The handle keeps the earlier failures, so the watch shows only those of this call. */
+    path_after(file->path, false, atomic_exchange(&file->watch.has_failed, false));
+    int code = ACCESS_PATH(set_size, (file->handle, size), true, true, &(int64_t){size});
+    bool is_made = code == MPI_SUCCESS && !file->watch.has_failed;
+    bool writes = !(file->mode & MPI_MODE_RDONLY);
+    begin_collective(file);
+    path_after_resize(file->path, file->ranks, size == 0 && is_made && writes);
+    end_collective(file);
     return code;
 }
 

@@ -45,6 +45,7 @@ void path_identify(struct path_handle *handle, uint64_t *device, uint64_t *inode
 int path_before(struct path_handle *handle, const struct comm *ranks, bool writes,
                 const int64_t *size);
 void path_after(struct path_handle *handle, bool was_refused, bool has_failed);
+void path_after_resize(struct path_handle *handle, struct comm ranks, bool is_empty);
 bool path_needs_sync(struct path_handle *handle, struct comm ranks, enum ending ending);
 /* An alarm tells the job's other handles that the draft lacks a write. Unlike the handle, it may be
  * used in the middle of any call. */

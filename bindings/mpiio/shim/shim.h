@@ -102,6 +102,7 @@ int close_stored(struct file *file, bool is_one_of_several);
 int close_path(struct file *file, bool is_one_of_several);
 int finalize_stored(struct file *file);
 int finalize_path(struct file *file);
+int resize_path(struct file *file, MPI_Offset size);
 int sync_path(struct file *file);
 int delete_path(const char *path, MPI_Info info);
 /* Around a call of MPI's on an ordinary path. If the first fails, that call must not be made. */

@@ -200,6 +200,11 @@ extern "C" fn path_after(handle: &Handle, was_refused: bool, has_failed: bool) {
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn path_after_resize(handle: &Handle, comm: MpiComm, is_empty: bool) {
+    handle.lock().after_resize(comm.into(), is_empty);
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn path_needs_sync(handle: &Handle, comm: MpiComm, ending: Ending) -> bool {
     handle.lock().needs_sync(comm.into(), ending)
 }

@@ -144,6 +144,17 @@ impl Handle {
         }
     }
 
+    /// Follows a resize. A draft that `is_empty` now lacks no write, so a save that has failed can be
+    /// made again. Other handles that have lost a write still fail their own closes.
+    pub fn after_resize(&mut self, comm: Comm, is_empty: bool) {
+        if comm.any(!is_empty) {
+            return;
+        }
+        // No rank returns before this, or the note of its next failure could be removed.
+        comm.lead(|| Ok::<_, Error>(remove(&self.place.note(self.draft, Note::Flawed))?)).ok();
+        self.loss = None;
+    }
+
     /// For a caller that learns of a failed write while this handle is busy.
     pub fn alarm(&self) -> Alarm {
         Alarm { place: self.place.clone(), draft: self.draft }
@@ -151,9 +162,8 @@ impl Handle {
 
     /// Tells the job's other handles at once, since one of them may be closed first.
     fn note_loss(&mut self, kind: ErrorKind) {
-        if self.loss.is_none() {
-            self.alarm().raise();
-        }
+        // Each time, since another handle may have emptied the draft after the last.
+        self.alarm().raise();
         self.loss = Some(kind);
     }
 

@@ -158,6 +158,25 @@ fn no_handle_commits_a_draft_in_which_anothers_write_has_failed() {
 }
 
 #[test]
+fn emptying_a_draft_makes_up_for_earlier_failures_and_for_no_later_one() {
+    for fails_again in [false, true] {
+        let (_dir, path) = file_with("before");
+        let mut leaked = Open::new(&path, 1, false).unwrap();
+        let mut second = Open::new(&path, 1, false).unwrap();
+        leaked.write(0, b"a").unwrap();
+        leaked.handle.after(false, true);
+        second.handle.before(Some(Comm::ALONE), Access::Resize(0)).unwrap();
+        second.file.set_len(0).unwrap();
+        second.handle.after_resize(Comm::ALONE, true);
+        second.write(0, b"b").unwrap();
+        leaked.handle.after(false, fails_again);
+        assert_eq!(second.end(Ending::Commit).is_err(), fails_again);
+        assert_eq!(text(&path), if fails_again { "before" } else { "b" });
+        assert!(leaked.end(Ending::Commit).is_err());
+    }
+}
+
+#[test]
 fn a_resize_that_mpi_refuses_commits_no_file_that_lacks_its_tail() {
     let (_dir, path) = file_with("before");
     let mut open = Open::new(&path, 1, true).unwrap();
