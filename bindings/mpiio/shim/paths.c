@@ -5,6 +5,7 @@
 #include <errno.h>
 #include <limits.h>
 #include <stdatomic.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
 
@@ -90,8 +91,10 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         if (file->keeps_descriptor) path_keep_descriptor(file->path);
     }
     struct stat found;
-    if (!file->path && request.writes && stat(path, &found) == 0)
+    if (!file->path && request.writes && native.code == MPI_SUCCESS && stat(path, &found) == 0) {
         file->watch = (struct watch){.device = found.st_dev, .inode = found.st_ino};
+        file->real_path = realpath(path, NULL);
+    }
     return call_deferred_handler(native.code);
 }
 
@@ -201,6 +204,39 @@ int close_path(struct file *file, bool is_one_of_several) {
     if (class != MPI_SUCCESS) class = fail_with_handler(handler, class);
     PMPI_Errhandler_free(&handler);
     return class;
+}
+
+/* Whether other ranks have made a draft of the inode that this handle writes, and a copy has its name. */
+static bool has_become_draft(const struct file *file) {
+    char draft[4096];
+    struct stat found;
+    if (!file->real_path || !file->job || file->mode & MPI_MODE_DELETE_ON_CLOSE) return false;
+    return path_of_draft(file->real_path, file->job, draft) && stat(draft, &found) == 0 &&
+           found.st_dev == file->watch.device && found.st_ino == file->watch.inode;
+}
+
+/* Joins that draft as a handle that has written, and closes it. */
+static int commit_draft(const struct file *file, MPI_Errhandler handler) {
+    struct file joined = {.mode = MPI_MODE_WRONLY, .job = file->job, .tally = file->tally};
+    joined.ranks.size = 1;
+    int code = open_path(&joined, MPI_COMM_SELF, file->real_path, MPI_INFO_NULL, NO_CLOBBER);
+    if (code != MPI_SUCCESS) return code;
+    free(joined.real_path);
+    if (!joined.path) return NATIVE(File_close)(&joined.handle);
+    /* If this fails, so does the close. */
+    path_before(joined.path, NULL, true, NULL);
+    PMPI_File_set_errhandler(joined.handle, handler);
+    return close_path(&joined, false);
+}
+
+int close_left_to_mpi(struct file *file) {
+    MPI_Errhandler handler;
+    PMPI_File_get_errhandler(file->handle, &handler);
+    int code = NATIVE(File_close)(&file->handle);
+    if (code == MPI_SUCCESS && has_become_draft(file)) code = commit_draft(file, handler);
+    PMPI_Errhandler_free(&handler);
+    free(file->real_path);
+    return code;
 }
 
 /* MPI's own I/O may have shut down by now. It is not needed, since only a file that is synced counts. */

@@ -50,6 +50,8 @@ struct file {
     bool is_nameless;
     /* An ordinary path that is left to MPI has only the device and the inode, and only if it writes. */
     struct watch watch;
+    /* Only such a file has this. */
+    char *real_path;
     bool keeps_descriptor;
     /* Whether it was opened by ncmpi_create or ncmpi_open, and is no second handle of PnetCDF's. */
     bool is_main_handle;
@@ -100,6 +102,7 @@ int open_stored(struct file *file, MPI_Comm comm, const char *name, MPI_Info inf
 int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info, enum clobber);
 int close_stored(struct file *file, bool is_one_of_several);
 int close_path(struct file *file, bool is_one_of_several);
+int close_left_to_mpi(struct file *file);
 int finalize_stored(struct file *file);
 int finalize_path(struct file *file);
 int resize_path(struct file *file, MPI_Offset size);
