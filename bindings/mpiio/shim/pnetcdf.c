@@ -131,7 +131,7 @@ static struct route route_of_query(const char *path) {
     PMPI_Initialized(&has_begun);
     PMPI_Finalized(&has_ended);
     struct route route = {LEFT_TO_MPI, ""};
-    if (path && has_begun && !has_ended) find_route(path, &route);
+    if (path && has_begun && !has_ended) route_alone(path, &route);
     return route;
 }
 
