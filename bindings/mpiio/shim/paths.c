@@ -4,6 +4,9 @@
 
 #include <errno.h>
 #include <limits.h>
+#include <stdatomic.h>
+#include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
 
 /* Only this many open files keep a descriptor for their syncs, and the others open one each time.
@@ -18,14 +21,36 @@ struct native_open {
     MPI_Info info;
     MPI_File handle;
     int code;
+    bool is_too_long;
 };
+
+/* OMPIO copies a path into a buffer of this size, and adds to it. The program's own path does not
+ * show that a draft's is safe, since it may be a short link to a long one. */
+#ifdef OPEN_MPI
+enum { LONGEST_PATH = 255, ROOM_FOR_MPI = 32 };
+
+static bool is_too_long(const struct native_open *it, const char *draft) {
+    int overruns = strlen(it->path) < LONGEST_PATH && strlen(draft) + ROOM_FOR_MPI > LONGEST_PATH;
+    PMPI_Allreduce(MPI_IN_PLACE, &overruns, 1, MPI_INT, MPI_LOR, it->comm);
+    return overruns;
+}
+#else
+#define is_too_long(it, draft) false
+#endif
 
 bool shim_open_native(struct native_open *it, const char *draft, bool is_protected) {
     int mode = is_protected ? it->mode & ~MPI_MODE_DELETE_ON_CLOSE : it->mode;
+    it->is_too_long = draft && is_too_long(it, draft);
+    if (it->is_too_long) return false;
     defer_handler(true);
     it->code = NATIVE(File_open)(it->comm, draft ? draft : it->path, mode, it->info, &it->handle);
     defer_handler(false);
     return it->code == MPI_SUCCESS;
+}
+
+/* The file itself has just been found missing, under the job's lock. */
+void shim_expect_draft(struct native_open *it) {
+    it->mode &= ~MPI_MODE_EXCL;
 }
 
 void shim_close_native(struct native_open *it) {
@@ -52,16 +77,18 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         .writes = !(file->mode & MPI_MODE_RDONLY),
         .creates = file->mode & MPI_MODE_CREATE,
         .is_exclusive = mode & MPI_MODE_CREATE && mode & MPI_MODE_EXCL,
+        .deletes = file->mode & MPI_MODE_DELETE_ON_CLOSE,
         .is_written_by_mpi = is_written,
         .clobber = clobber,
     };
-    struct native_open native = {comm, path, mode, info, MPI_FILE_NULL, MPI_SUCCESS};
+    struct native_open native = {comm, path, mode, info, MPI_FILE_NULL, MPI_SUCCESS, false};
     int class = mpi_class(path_open(ranks, path, request, &native, &file->path));
     if (class != MPI_SUCCESS) return fail_without_file(class);
+    /* The job has a draft by a shorter path, so the file could not be left to MPI. */
+    if (native.is_too_long) return fail_without_file(MPI_ERR_BAD_FILE);
     file->handle = native.handle;
     if (file->path) {
-        file->comm = shared_copy(comm);
-        file->ranks = ranks_of(file->comm);
+        take_comm(file, comm);
         path_identify(file->path, &file->watch.device, &file->watch.inode);
         file->watch.descriptor = -1;
         if (request.writes) file->watch.alarm = path_make_alarm(file->path);
@@ -70,14 +97,18 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         if (file->keeps_descriptor) path_keep_descriptor(file->path);
     }
     struct stat found;
-    if (!file->path && request.writes && stat(path, &found) == 0)
+    if (!file->path && request.writes && native.code == MPI_SUCCESS && stat(path, &found) == 0) {
         file->watch = (struct watch){.device = found.st_dev, .inode = found.st_ino};
+        file->real_path = realpath(path, NULL);
+    }
     return call_deferred_handler(native.code);
 }
 
 int before_access(struct file *file, struct transfer transfer, const int64_t *size) {
     const struct comm *ranks = transfer.together ? &file->ranks : NULL;
+    if (ranks) begin_collective(file);
     int class = mpi_class(path_before(file->path, ranks, transfer.writes, size));
+    if (ranks) end_collective(file);
     being_changed = transfer.writes && class == MPI_SUCCESS ? &file->watch : NULL;
     bytes_written = 0;
     errno = 0;
@@ -111,6 +142,18 @@ int after_start(struct file *file, int code, MPI_Count count, MPI_Datatype type,
     return code;
 }
 
+int resize_path(struct file *file, MPI_Offset size) {
+    /* The handle keeps the earlier failures, so the watch shows only those of this call. */
+    path_after(file->path, false, atomic_exchange(&file->watch.has_failed, false));
+    int code = ACCESS_PATH(set_size, (file->handle, size), true, true, &(int64_t){size});
+    bool is_made = code == MPI_SUCCESS && !file->watch.has_failed;
+    bool writes = !(file->mode & MPI_MODE_RDONLY);
+    begin_collective(file);
+    path_after_resize(file->path, file->ranks, size == 0 && is_made && writes);
+    end_collective(file);
+    return code;
+}
+
 int sync_path(struct file *file) {
     errno = 0;
     int code = after_change(file, NATIVE(File_sync)(file->handle));
@@ -118,7 +161,9 @@ int sync_path(struct file *file) {
     bool must_sync = code == MPI_SUCCESS && !(file->mode & MPI_MODE_RDONLY);
     int synced = must_sync ? path_sync(file->path) : 0;
     /* A rank whose own sync has failed takes part too, since the others wait for it. */
+    begin_collective(file);
     int kept = path_after_sync(file->path, file->ranks);
+    end_collective(file);
     return code == MPI_SUCCESS ? conclude(file->handle, mpi_class(synced ?: kept)) : code;
 }
 
@@ -127,17 +172,20 @@ static enum ending ending_of(const struct file *file, bool is_one_of_several) {
     return is_one_of_several ? WITH_OTHERS : COMMIT;
 }
 
+/* Follows begin_collective. */
 static int end_path(struct file *file, enum ending ending) {
-    bool has_committed = false;
+    bool has_committed = false, is_in_place = false;
     end_watch(&file->watch);
     path_free_alarm(file->watch.alarm);
     /* A program that has not waited for a nonblocking write may have closed the file under it. */
     path_after(file->path, false, file->watch.has_failed || file->watch.running > 0);
-    int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed));
+    int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed, &is_in_place));
     file->path = NULL;
     kept_descriptors -= file->keeps_descriptor;
-    if (has_committed && file->ranks.rank == 0) count_file(file->tally, COMMITTED);
-    drop_shared_copy(file);
+    if (has_committed) count_file(file->tally, COMMITTED);
+    if (is_in_place) count_file(file->tally, WRITTEN_IN_PLACE);
+    end_collective(file);
+    drop_comm(file);
     return class;
 }
 
@@ -148,6 +196,7 @@ int close_path(struct file *file, bool is_one_of_several) {
     PMPI_File_set_errhandler(file->handle, MPI_ERRORS_RETURN);
 
     enum ending ending = ending_of(file, is_one_of_several);
+    begin_collective(file);
     bool needs_sync = path_needs_sync(file->path, file->ranks, ending);
     /* On Lustre a close takes the error of a failed write-back, and OMPIO drops that. */
     if (needs_sync) path_sync(file->path);
@@ -164,9 +213,44 @@ int close_path(struct file *file, bool is_one_of_several) {
     return class;
 }
 
+/* Whether other ranks have made a draft of the inode that this handle writes, and a copy has its name. */
+static bool has_become_draft(const struct file *file) {
+    char draft[4096];
+    struct stat found;
+    if (!file->real_path || !file->job || file->mode & MPI_MODE_DELETE_ON_CLOSE) return false;
+    return path_of_draft(file->real_path, file->job, draft) && stat(draft, &found) == 0 &&
+           found.st_dev == file->watch.device && found.st_ino == file->watch.inode;
+}
+
+/* Joins that draft as a handle that has written, and closes it. */
+static int commit_draft(const struct file *file, MPI_Errhandler handler) {
+    struct file joined = {.mode = MPI_MODE_WRONLY, .job = file->job, .tally = file->tally};
+    joined.ranks.size = 1;
+    int code = open_path(&joined, MPI_COMM_SELF, file->real_path, MPI_INFO_NULL, NO_CLOBBER);
+    if (code != MPI_SUCCESS) return code;
+    free(joined.real_path);
+    if (!joined.path) return NATIVE(File_close)(&joined.handle);
+    /* If this fails, so does the close. */
+    path_before(joined.path, NULL, true, NULL);
+    PMPI_File_set_errhandler(joined.handle, handler);
+    return close_path(&joined, false);
+}
+
+int close_left_to_mpi(struct file *file) {
+    MPI_Errhandler handler;
+    PMPI_File_get_errhandler(file->handle, &handler);
+    int code = NATIVE(File_close)(&file->handle);
+    if (code == MPI_SUCCESS && has_become_draft(file)) code = commit_draft(file, handler);
+    PMPI_Errhandler_free(&handler);
+    free(file->real_path);
+    return code;
+}
+
 /* MPI's own I/O may have shut down by now. It is not needed, since only a file that is synced counts. */
 int finalize_path(struct file *file) {
-    return end_path(file, ending_of(file, true));
+    begin_collective(file);
+    /* A reader that was never closed must not delete what has been saved under its name since. */
+    return end_path(file, file->mode & MPI_MODE_RDONLY ? WITH_OTHERS : ending_of(file, true));
 }
 
 int delete_path(const char *path, MPI_Info info) {

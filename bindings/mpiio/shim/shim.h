@@ -37,6 +37,9 @@ struct file {
     bool has_announced_end;
     MPI_Comm comm;
     struct comm ranks;
+    /* What makes `comm` anew. The tag is zero if that is kept. */
+    MPI_Group group;
+    int tag;
     int mode;
     /* The hash of the path that the program gave, and where that has led. */
     uint64_t tally;
@@ -47,6 +50,8 @@ struct file {
     bool is_nameless;
     /* An ordinary path that is left to MPI has only the device and the inode, and only if it writes. */
     struct watch watch;
+    /* Only such a file has this. */
+    char *real_path;
     bool keeps_descriptor;
     /* Whether it was opened by ncmpi_create or ncmpi_open, and is no second handle of PnetCDF's. */
     bool is_main_handle;
@@ -76,6 +81,8 @@ enum { PREFIX_LENGTH = sizeof SHEAF_PREFIX - 1 };
 const char *sheaf_name(const char *path);
 /* Collective. The first rank's route for the path. The others may lack its settings. */
 struct route route_together(MPI_Comm comm, const char *path);
+/* By this process's settings, or else as the job has the file open already. */
+void route_alone(const char *path, struct route *route);
 /* Null unless the handle is that of an open file which is stored or protected. */
 struct file *find_file(MPI_File handle);
 /* Whether this process writes the file at `path` through a handle that has been left to MPI. */
@@ -84,18 +91,23 @@ bool is_written_by_mpi(const char *path);
 void finalize_files(void);
 /* A duplicate, on which an error ends the job. */
 MPI_Comm private_copy(MPI_Comm comm);
-/* The same, but it may be one that an ordinary path of the same ranks has, since an MPI has only so
- * many communicators. The second function frees it, unless another file still has it. */
-MPI_Comm shared_copy(MPI_Comm comm);
-void drop_shared_copy(struct file *file);
+/* Gives an ordinary path a communicator of the ranks of `comm`, and takes it away. An MPI has only so
+ * many. So it may be another file's too, or be made anew for each collective step. */
+void take_comm(struct file *file, MPI_Comm comm);
+void drop_comm(struct file *file);
+/* Around each use of an ordinary path's `ranks`. */
+void begin_collective(struct file *file);
+void end_collective(struct file *file);
 
 /* stored.c and paths.c. An open sets the file's handle if it succeeds. */
 int open_stored(struct file *file, MPI_Comm comm, const char *name, MPI_Info info, enum clobber);
 int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info, enum clobber);
 int close_stored(struct file *file, bool is_one_of_several);
 int close_path(struct file *file, bool is_one_of_several);
+int close_left_to_mpi(struct file *file);
 int finalize_stored(struct file *file);
 int finalize_path(struct file *file);
+int resize_path(struct file *file, MPI_Offset size);
 int sync_path(struct file *file);
 int delete_path(const char *path, MPI_Info info);
 /* Around a call of MPI's on an ordinary path. If the first fails, that call must not be made. */
@@ -126,8 +138,10 @@ uint64_t process_name(void);
 void count_nameless_open(int change);
 /* Whether `comm` has every rank of MPI_COMM_WORLD. */
 bool is_whole_job(MPI_Comm comm);
-/* Collective over such a `comm`. From then on the job is known to have this library on every rank.
- * It also has a name, unless an open is counted that has none. */
+/* Whether all the ranks of `comm` were started together, and none by MPI_Comm_spawn. */
+bool is_within_job(MPI_Comm comm);
+/* Collective over a `comm` that is the whole job. From then on the job is known to have this library
+ * on every rank. It also has a name, unless an open is counted that has none. */
 void meet_whole_job(MPI_Comm comm);
 bool has_met_whole_job(void);
 /* In a job that has not met, true for the rank that chose its name, or else for rank zero. */
@@ -135,7 +149,7 @@ bool speaks_for_job(void);
 
 /* summary.c */
 extern _Atomic bool has_matched;
-enum fate { COMMITTED, WRITTEN_BY_MPI, FATES };
+enum fate { COMMITTED, WRITTEN_BY_MPI, WRITTEN_IN_PLACE, FATES };
 uint64_t tally_of(const char *path);
 void count_file(uint64_t tally, enum fate fate);
 void print_summary(void);

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::ffi::{CStr, CString, OsStr, c_char, c_int, c_void};
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::LazyLock;
 
 use parking_lot::Mutex;
@@ -23,6 +23,7 @@ type Handle = Mutex<sheaf_paths::Handle>;
 
 unsafe extern "C" {
     fn shim_open_native(native: *mut c_void, draft: *const c_char, is_protected: bool) -> bool;
+    fn shim_expect_draft(native: *mut c_void);
     fn shim_close_native(native: *mut c_void);
 }
 
@@ -35,6 +36,11 @@ impl MpiFile for NativeOpen {
         let path = draft.as_deref().map_or(std::ptr::null(), CStr::as_ptr);
         // SAFETY: the record lasts for the whole of `path_open`, and the path is null or terminated.
         unsafe { shim_open_native(self.0, path, is_protected) }
+    }
+
+    fn expect_draft(&mut self) {
+        // SAFETY: as above.
+        unsafe { shim_expect_draft(self.0) }
     }
 
     fn close(&mut self) {
@@ -58,6 +64,15 @@ fn say_once(notice: String) {
     static SAID: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
     if SAID.lock().insert(xxhash_rust::xxh3::xxh3_64(notice.as_bytes())) {
         std::io::stderr().write_all(format!("sheaf: {notice}\n").as_bytes()).ok();
+    }
+}
+
+fn name_leftovers(place: &Place, leftovers: Vec<PathBuf>) {
+    for leftover in leftovers {
+        let leftover = leftover.display();
+        say_once(format!(
+            "a job has not closed {place}. What it wrote, if anything, is in {leftover}"
+        ));
     }
 }
 
@@ -148,12 +163,7 @@ unsafe extern "C" fn path_open(
         };
         let opened =
             sheaf_paths::open(comm.into(), &place, request, &mut native).map_err(translate)?;
-        for leftover in opened.leftovers {
-            let leftover = leftover.display();
-            say_once(format!(
-                "a job has not closed {place}. What it wrote, if anything, is in {leftover}"
-            ));
-        }
+        name_leftovers(&place, opened.leftovers);
         say_unprotected(&place, opened.obstacle);
         *handle = opened.handle.map(|handle| Box::new(handle.into()));
         Ok(())
@@ -168,8 +178,7 @@ extern "C" fn path_draft(handle: &Handle) -> u64 {
 #[unsafe(no_mangle)]
 extern "C" fn path_identify(handle: &Handle, device: &mut u64, inode: &mut u64) {
     if let Some(found) = handle.lock().identify() {
-        *device = found.dev();
-        *inode = found.ino();
+        (*device, *inode) = found;
     }
 }
 
@@ -197,6 +206,11 @@ extern "C" fn path_before(
 #[unsafe(no_mangle)]
 extern "C" fn path_after(handle: &Handle, was_refused: bool, has_failed: bool) {
     handle.lock().after(was_refused, has_failed);
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn path_after_resize(handle: &Handle, comm: MpiComm, is_empty: bool) {
+    handle.lock().after_resize(comm.into(), is_empty);
 }
 
 #[unsafe(no_mangle)]
@@ -238,9 +252,15 @@ extern "C" fn path_end(
     comm: MpiComm,
     ending: Ending,
     has_committed: &mut bool,
+    has_written_in_place: &mut bool,
 ) -> c_int {
     guarded(|| {
-        *has_committed = handle.into_inner().end(comm.into(), ending).map_err(translate)?;
+        let handle = handle.into_inner();
+        let place = handle.place().clone();
+        let ended = handle.end(comm.into(), ending).map_err(translate)?;
+        say_unprotected(&place, ended.obstacle);
+        *has_committed = ended.has_committed;
+        *has_written_in_place = ended.has_written_in_place;
         Ok(())
     })
 }
@@ -257,9 +277,19 @@ unsafe extern "C" fn path_delete(path: *const c_char, job: u64, had_draft: &mut 
 }
 
 #[unsafe(no_mangle)]
+unsafe extern "C" fn path_is_open(path: *const c_char, job: extern "C" fn() -> u64) -> bool {
+    // SAFETY: the shim passes a terminated string.
+    unsafe { place_of(path) }.is_ok_and(|place| sheaf_paths::is_open_in(&place, || job()))
+}
+
+#[unsafe(no_mangle)]
 unsafe extern "C" fn path_of_draft(path: *const c_char, job: u64, draft: &mut [u8; 4096]) -> bool {
     // SAFETY: the shim passes a terminated string.
-    let place = unsafe { place_of(path) }.ok();
-    let found = place.and_then(|place| sheaf_paths::draft_path(&place, job));
+    let Ok(place) = (unsafe { place_of(path) }) else { return false };
+    let found = sheaf_paths::draft_path(&place, job);
+    // PnetCDF then gives up before MPI's open, which would name them.
+    if found.is_none() && place.is_missing() {
+        name_leftovers(&place, sheaf_paths::leftovers(&place, job));
+    }
     found.inspect(|found| copy_out(found.as_os_str().as_bytes(), draft)).is_some()
 }

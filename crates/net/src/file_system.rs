@@ -112,6 +112,11 @@ pub trait FileSystem: Send + Sync {
     /// Fails as a rename of one of Sheaf's own files onto `path` would, or the sync of its
     /// directory. It changes nothing.
     async fn check_replace(&self, path: &str) -> io::Result<()>;
+    /// The turn of `file` in a store above or below this one, as a user would write it, if a change
+    /// has that. Such a store knows the same file by another name.
+    async fn turn_elsewhere(&self, _file: &str) -> io::Result<Option<String>> {
+        Ok(None)
+    }
     /// Gives a file a second name, which must be new.
     async fn link(&self, from: &str, to: &str) -> io::Result<()>;
     /// Moves a name atomically. A file replaces any file at `to`. A directory replaces only an
@@ -174,6 +179,11 @@ pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 /// Whether `error` says that the file system, or the user's quota, is full.
 pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// Whether `error` is one by which file systems report that they have lost some of a file.
+pub fn may_be_bad_medium(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EIO | libc::EUCLEAN | libc::EBADMSG))
 }
 
 /// What a caller is told when Sheaf could not `verb` the file that is shown as `path`.

@@ -2,19 +2,23 @@
 //!
 //! Invariant: MPI changes a draft only once that is apart from the file, or has been committed.
 
-use std::fs::{self, File, Metadata};
+use std::fs::File;
 use std::io;
-use std::os::unix::fs::OpenOptionsExt;
 
 use rustix::fs::OFlags;
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use sheaf_core::comm::Comm;
 
-use crate::closing::{self, Changes, Ending};
-use crate::copy::{Copy, copy_share};
+use crate::closing::{self, Changes, Ended, Ending, IN_PLACE};
+use crate::copy::{Copy, Work, copy_share};
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
-use crate::place::{Note, Place, Version, remove};
-use crate::record::{Access, Locked, Record, Stage, Wait};
+use crate::place::{Note, Place};
+use crate::record::{Access, Draft, Locked, Record, Stage, Wait};
 use crate::rivals::{self, conflict};
+
+/// How many handles this process has ended. Any of those may have committed a draft that others share.
+static ENDS: AtomicU64 = AtomicU64::new(0);
 
 /// One rank's part in an open. The methods that take ranks of `comm` are collective over those of the open.
 #[derive(Debug)]
@@ -22,6 +26,8 @@ pub struct Handle {
     place: Place,
     job: u64,
     draft: u64,
+    /// False for a reader of the file itself, which is here only to delete that at the close.
+    has_draft: bool,
     writes: bool,
     /// The draft has reached this stage, at least.
     stage: Stage,
@@ -36,6 +42,8 @@ pub struct Handle {
     /// Whether the draft has been left without the file's tail, for a resize that is yet to be made.
     has_cut_early: bool,
     is_kept_for_user: bool,
+    /// What [`ENDS`] was when this rank last looked whether the draft had been committed.
+    ends_at_last_look: Option<u64>,
     /// Why the file has had to be left unprotected, until the caller takes it.
     pub obstacle: Option<String>,
 }
@@ -49,7 +57,7 @@ pub struct Alarm {
 impl Alarm {
     /// The record is not used for this, because the disk may be too full to write it.
     pub fn raise(&self) {
-        insist(|| File::create(self.place.note(self.draft, Note::Flawed))).ok();
+        self.place.make_note(self.draft, Note::Flawed).ok();
     }
 }
 
@@ -59,6 +67,7 @@ impl Handle {
             place: place.clone(),
             job,
             draft,
+            has_draft: true,
             writes,
             stage,
             agreed_stage: stage,
@@ -68,8 +77,14 @@ impl Handle {
             loss: None,
             has_cut_early: false,
             is_kept_for_user: false,
+            ends_at_last_look: None,
             obstacle: None,
         }
+    }
+
+    /// `number` stands in for the draft's, and is the same on all ranks.
+    pub(crate) fn without_draft(place: &Place, job: u64, number: u64) -> Self {
+        Self { has_draft: false, ..Self::new(place, job, number, false, Stage::Removed) }
     }
 
     pub(crate) fn note_change(&mut self) {
@@ -82,12 +97,12 @@ impl Handle {
         &self.place
     }
 
-    /// The draft as this node sees it. A caller that cannot know that cannot watch for failed writes,
-    /// so the close of a handle that writes then fails.
-    pub fn identify(&mut self) -> Option<Metadata> {
-        let found = insist(|| fs::metadata(self.place.draft(self.draft)));
-        self.after(false, found.is_err());
-        found.ok()
+    /// The draft's device and inode, as this node sees them. A caller that cannot know those cannot
+    /// watch for failed writes, so the close of a handle that writes then fails.
+    pub fn identify(&mut self) -> Option<(u64, u64)> {
+        let found = self.place.draft(self.draft).status().ok().flatten();
+        self.after(false, found.is_none());
+        found.map(|found| (found.device, found.version.inode))
     }
 
     /// A number that all the job's handles on this draft have, and no others.
@@ -104,7 +119,7 @@ impl Handle {
         let mut access = if self.writes { access } else { Access::Read };
         if let (Access::Resize(size), Some(comm)) = (access, comm) {
             let has_size = || {
-                let found = Version::at(&self.place.draft(self.draft));
+                let found = self.place.draft(self.draft).version();
                 found.is_ok_and(|found| found.is_some_and(|found| found.size == size))
             };
             let differs = comm.rank == 0 && !has_size();
@@ -132,7 +147,30 @@ impl Handle {
         if changes && let Err(error) = &ready {
             self.note_loss(error.kind);
         }
+        if changes && ready.is_ok() && comm.is_none_or(|comm| comm.rank == 0) {
+            self.look_for_commit().ok();
+        }
         ready.map_err(|error| error.explained(|why| format!("cannot use {}: {why}", self.place)))
+    }
+
+    /// Has the user told before a change in place, since the job may not live to close the file. To
+    /// look before every write would cost too much, so another process's commit may show only at the close.
+    fn look_for_commit(&mut self) -> Result<()> {
+        let ends = Some(ENDS.load(Ordering::Relaxed));
+        if std::mem::replace(&mut self.ends_at_last_look, ends) == ends {
+            return Ok(());
+        }
+        let is_news = |draft: &&mut Draft| draft.stage == Stage::InPlace && !draft.is_unprotected;
+        if Record::read(&self.place, self.job)?.draft(self.draft).filter(is_news).is_none() {
+            return Ok(());
+        }
+        let mut locked = Locked::take(&self.place, self.job)?;
+        if let Some(draft) = locked.record.draft(self.draft).filter(is_news) {
+            draft.is_unprotected = true;
+            self.obstacle = Some(IN_PLACE.into());
+            locked.save()?;
+        }
+        Ok(())
     }
 
     /// Notes how MPI's change or sync has ended. One that was `refused`, as for a bad argument, has
@@ -144,6 +182,17 @@ impl Handle {
         }
     }
 
+    /// Follows a resize. A draft that `is_empty` now lacks no write, so a save that has failed can be
+    /// made again. Other handles that have lost a write still fail their own closes.
+    pub fn after_resize(&mut self, comm: Comm, is_empty: bool) {
+        if comm.any(!is_empty) {
+            return;
+        }
+        // No rank returns before this, or the note of its next failure could be removed.
+        comm.lead(|| Ok::<_, Error>(self.place.note(self.draft, Note::Flawed).remove()?)).ok();
+        self.loss = None;
+    }
+
     /// For a caller that learns of a failed write while this handle is busy.
     pub fn alarm(&self) -> Alarm {
         Alarm { place: self.place.clone(), draft: self.draft }
@@ -151,10 +200,16 @@ impl Handle {
 
     /// Tells the job's other handles at once, since one of them may be closed first.
     fn note_loss(&mut self, kind: ErrorKind) {
-        if self.loss.is_none() {
-            self.alarm().raise();
-        }
+        // Each time, since another handle may have emptied the draft after the last.
+        self.alarm().raise();
         self.loss = Some(kind);
+    }
+
+    /// Keeps the previous version whole from now on, whoever changes the draft.
+    pub(crate) fn separate_at_once(&mut self, comm: Comm) -> Result<()> {
+        self.separate(comm, Access::Write)?;
+        self.agreed_stage = self.stage;
+        Ok(())
     }
 
     /// Copies the file, so that the draft and the file are apart, unless another process has done so.
@@ -164,33 +219,35 @@ impl Handle {
         let place = &self.place.clone();
         let mut locked = None;
         let mut copy = Err(conflict());
-        let [stage, length] = comm.lead(|| -> Result<_> {
+        let [stage, length, source_inode, target_inode] = comm.lead(|| -> Result<_> {
             let mut held = match self.lock_unless_ready(access)? {
                 Ok(held) => held,
-                Err(stage) => return Ok([stage as u64, 0]),
+                Err(stage) => return Ok([stage as u64, 0, 0, 0]),
             };
             let draft = held.record.draft(self.draft).ok_or_else(conflict)?;
             let stage = draft.stage;
             if stage.allows(access) {
-                return Ok([stage as u64, 0]);
+                return Ok([stage as u64, 0, 0, 0]);
             }
             copy = Copy::begin(place, draft, access);
             locked = Some(held);
-            Ok([stage as u64, copy.as_ref().map_or(0, |copy| copy.left)])
+            let work = copy.as_ref().map(|copy| copy.work).unwrap_or_default();
+            Ok([stage as u64, work.length, work.source_inode, work.target_inode])
         })?;
         self.stage = Stage::ALL[stage as usize];
         if self.stage.allows(access) {
             return Ok(());
         }
 
-        let copied = comm.agree(copy_share(comm, place, self.draft, self.stage, length));
+        let work = Work { length, source_inode, target_inode };
+        let copied = comm.agree(copy_share(comm, place, self.draft, self.stage, work));
         self.has_cut_early = self.stage == Stage::Hollow && matches!(access, Access::Resize(_));
         let [stage] = comm.lead(|| {
             let mut locked = locked.take().expect("the leader has the lock");
             let draft = locked.record.draft(self.draft).expect("it was there under this lock");
             let finished = copy.and_then(|copy| copied.and_then(|()| copy.finish(place, draft)));
             if draft.stage == Stage::Linked {
-                remove(&place.note(draft.id, Note::Copy)).ok();
+                place.note(draft.id, Note::Copy).remove().ok();
             }
             draft.stage = match finished {
                 Ok(()) => Stage::Apart,
@@ -198,6 +255,7 @@ impl Handle {
                 // The draft is the file's own inode, so the program can go on as without Sheaf.
                 Err(error) if error.kind != ErrorKind::Conflict && place.holds(draft.inode)? => {
                     self.obstacle = error.message.or_else(|| Some("a rank cannot copy it".into()));
+                    draft.is_unprotected = true;
                     Stage::InPlace
                 }
                 Err(_) if place.version()?.is_none() => Stage::Removed,
@@ -226,7 +284,7 @@ impl Handle {
                 Some(stage) if stage.allows(access) => return Ok(Err(stage)),
                 _ => {}
             }
-            match Locked::try_take(&self.place, self.job)? {
+            match Locked::try_take(&self.place, self.job, &mut wait)? {
                 Some(locked) => return Ok(Ok(locked)),
                 None => wait.pause()?,
             }
@@ -248,12 +306,10 @@ impl Handle {
     }
 
     fn open_descriptor(&self) -> io::Result<File> {
-        let path = self.place.draft(self.draft);
-        // Whoever may write the folder can put a link or a pipe in the draft's place.
-        let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
-        let open =
-            |reads: bool| File::options().read(reads).write(!reads).custom_flags(flags).open(&path);
-        insist(|| open(true).or_else(|_| open(false)))
+        let draft = self.place.draft(self.draft);
+        // Whoever may write the folder can put a pipe in the draft's place.
+        let open = |access: OFlags| draft.open_as(access | OFlags::NONBLOCK);
+        insist(|| open(OFlags::RDONLY).or_else(|_| open(OFlags::WRONLY)))
     }
 
     /// Syncs what this rank has changed. MPI's sync cannot be trusted with that: MPICH's skips a rank
@@ -301,11 +357,17 @@ impl Handle {
         Ok(())
     }
 
-    /// Ends the open, once it has been synced for the last time. Says whether that has replaced the file.
+    /// Ends the open, once it has been synced for the last time.
     ///
     /// # Errors
     /// If a change through this handle is not at the file's name, or may not outlast a loss of power.
-    pub fn end(self, comm: Comm, ending: Ending) -> Result<bool> {
+    pub fn end(self, comm: Comm, ending: Ending) -> Result<Ended> {
+        if !self.has_draft {
+            if ending == Ending::Delete {
+                comm.lead(|| closing::delete_after_reading(&self.place, self.job))?;
+            }
+            return Ok(Ended::default());
+        }
         let [has_changed, is_unsynced] = comm.any_each([self.has_changed, self.is_unsynced]);
         let loss = comm.agree(self.loss.map_or(Ok(()), |kind| Err(kind.because(""))));
         let changes = if let Err(Error { kind, .. }) = loss {
@@ -318,7 +380,9 @@ impl Handle {
             Changes::None
         };
         let leave = || closing::leave(&self.place, self.job, self.draft, ending, changes);
-        let has_replaced = comm.lead(|| leave().map(u8::from))?;
-        Ok(has_replaced > 0)
+        let mut ended = Ended::default();
+        comm.lead(|| leave().map(|found| ended = found))?;
+        ENDS.fetch_add(1, Ordering::Relaxed);
+        Ok(ended)
     }
 }

@@ -6,19 +6,25 @@
 //!   never broken, and no other job ever waits for it.
 //! - A draft is in the record for as long as any handle is open on it.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, symlink};
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::thread;
 use std::time::Duration;
 
+use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::timeouts;
+use sheaf_net::os::block_signals;
 
+use crate::entry::{Status, Version};
 use crate::error::{if_present, insist};
 use crate::flush::Flusher;
-use crate::place::{Note, Place, Version, random, remove};
+use crate::place::{Note, Place, random};
+
+/// A record says which inodes may be copied and written, so only the job's user may change it.
+const RECORD_MODE: u32 = 0o644;
 
 /// What MPI is about to do.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -37,7 +43,8 @@ pub enum Stage {
     /// The draft is a new inode, and one hole. The file must be copied into it before any access.
     Hollow,
     /// The draft is a second name of the file's own inode, which keeps descriptors and hard links
-    /// working. A copy must take the file's name before any change.
+    /// working. A copy must take the file's name before any change, and at once if a descriptor can
+    /// make one.
     Linked,
     /// The draft and the file are apart, and a commit will rename one onto the other.
     Apart,
@@ -67,14 +74,18 @@ pub struct Draft {
     pub id: u64,
     pub inode: u64,
     pub stage: Stage,
-    /// What a commit expects to replace.
+    /// What a commit expects to replace. After the commit, what that has left.
     pub base: Option<Version>,
     /// How many opens have it.
     pub handles: u32,
+    /// Whether it is the file's own inode, whose name a copy has taken.
+    pub has_stand_in: bool,
     /// Whether a handle has ended, and has left its changes for another to commit.
     pub has_orphaned_changes: bool,
     /// Whether it must never be committed, because it lacks writes.
     pub is_spoiled: bool,
+    /// Whether the user has been told that it is written in place.
+    pub is_unprotected: bool,
 }
 
 impl Draft {
@@ -93,7 +104,7 @@ pub struct Record {
 
 impl Record {
     pub fn read(place: &Place, job: u64) -> io::Result<Self> {
-        let bytes = match insist(|| if_present(fs::read(place.note(job, Note::Record)))) {
+        let bytes = match insist(|| if_present(read_own_record(place, job))) {
             // The job cannot have made a record in such a place.
             Err(error) if is_unusable_place(&error) => None,
             read => read?,
@@ -128,6 +139,28 @@ impl Record {
     }
 }
 
+fn read_own_record(place: &Place, job: u64) -> io::Result<Vec<u8>> {
+    let mut file = place.note(job, Note::Record).open()?;
+    if !is_own(place, Status::of(&file)?)? {
+        return Err(io::Error::other("another user has replaced the job's record of the file"));
+    }
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// Whether a `record` is this user's, and nobody else can have written it.
+fn is_own(place: &Place, record: Status) -> io::Result<bool> {
+    if record.owner == geteuid().as_raw() && record.mode & 0o777 & !RECORD_MODE == 0 {
+        return Ok(true);
+    }
+    // Some file systems give all new files another owner or mode, as NFS does to root's.
+    let sample = place.note(random(), Note::NewRecord);
+    let made = sample.create(RECORD_MODE).and_then(Status::of);
+    sample.remove().ok();
+    made.map(|made| (made.owner, made.mode) == (record.owner, record.mode))
+}
+
 fn is_unusable_place(error: &io::Error) -> bool {
     use ErrorKind::{InvalidFilename, NotADirectory, PermissionDenied};
     matches!(error.kind(), InvalidFilename | NotADirectory | PermissionDenied)
@@ -147,7 +180,7 @@ impl Locked {
     pub fn take(place: &Place, job: u64) -> io::Result<Self> {
         let mut wait = Wait::beside(place);
         loop {
-            match Self::try_take(place, job)? {
+            match Self::try_take(place, job, &mut wait)? {
                 Some(locked) => return Ok(locked),
                 None => wait.pause()?,
             }
@@ -155,10 +188,11 @@ impl Locked {
     }
 
     /// `None` if it may work a moment later.
-    pub fn try_take(place: &Place, job: u64) -> io::Result<Option<Self>> {
+    pub fn try_take(place: &Place, job: u64, wait: &mut Wait) -> io::Result<Option<Self>> {
         let lock = place.note(job, Note::Lock);
         // Ranks that wait must only look: a try to change the directory holds up the lock's holder.
-        if fs::read_link(&lock).is_ok() {
+        if let Ok(holder) = lock.read_link() {
+            wait.note_holder(holder);
             return Ok(None);
         }
         let token = PathBuf::from(format!("{:016x}", random()));
@@ -167,16 +201,14 @@ impl Locked {
             // The directories go whenever they are empty, by another close or by the user's hand.
             let made = place.make_dirs().and_then(|()| {
                 flusher = Flusher::start(&place.hidden_dir());
-                symlink(&token, &lock)
+                lock.create_symlink(&token)
             });
             match made {
                 Ok(()) => Ok(true),
                 // A request that was sent twice reports a failure although it has made the link.
-                Err(_) if fs::read_link(&lock).is_ok_and(|found| found == token) => Ok(true),
+                Err(_) if lock.read_link().is_ok_and(|found| found == token) => Ok(true),
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
-                Err(error) if error.kind() == ErrorKind::NotFound && place.dir().is_dir() => {
-                    Ok(false)
-                }
+                Err(error) if error.kind() == ErrorKind::NotFound && place.has_dir() => Ok(false),
                 Err(error) => Err(error),
             }
         };
@@ -191,34 +223,44 @@ impl Locked {
 
     /// A rival's commit removes the lock along with a dead job's.
     pub fn is_held(&self) -> bool {
-        fs::read_link(self.place.note(self.job, Note::Lock)).is_ok_and(|found| found == self.token)
+        self.place.note(self.job, Note::Lock).read_link().is_ok_and(|found| found == self.token)
     }
 
     /// Stores the record. It is not synced, since it means nothing once the job is dead.
     pub fn save(&mut self) -> io::Result<()> {
         self.record.drafts.retain(|draft| draft.handles > 0);
-        let path = self.place.note(self.job, Note::Record);
+        let stored = self.place.note(self.job, Note::Record);
         if self.record.drafts.is_empty() {
-            return remove(&path);
+            return stored.remove();
         }
         let new = self.place.note(self.job, Note::NewRecord);
         let write = || {
-            File::create(&new)?.write_all_at(&encode(&self.record), 0)?;
-            fs::rename(&new, &path)
+            new.create(RECORD_MODE)?.write_all_at(&encode(&self.record), 0)?;
+            new.rename_to(&stored)
         };
-        insist(write).inspect_err(|_| _ = remove(&new))
+        insist(|| write().inspect_err(|_| _ = new.remove()))
     }
 }
 
 impl Drop for Locked {
     fn drop(&mut self) {
-        let lock = self.place.note(self.job, Note::Lock);
+        let place = self.place.clone();
+        let lock = place.note(self.job, Note::Lock);
+        let token = std::mem::take(&mut self.token);
         // After a removal that only seemed to fail, the lock may be another process's already.
-        let unlock = || match if_present(fs::read_link(&lock))? {
-            Some(found) if found == self.token => fs::remove_file(&lock),
+        let unlock = move || match if_present(lock.read_link())? {
+            Some(found) if found == token => lock.unlink(),
             _ => Ok(()),
         };
-        insist(unlock).ok();
+        if insist(&unlock).is_err() {
+            // Nobody else may break the lock, and this call must not wait for a fault to end.
+            let keep_trying = move || {
+                block_signals();
+                let mut wait = Wait::beside(&place);
+                while wait.pause().is_ok() && unlock().is_err() {}
+            };
+            thread::Builder::new().spawn(keep_trying).ok();
+        }
         if self.record.drafts.is_empty() {
             self.place.remove_empty_dirs();
         }
@@ -229,24 +271,37 @@ impl Drop for Locked {
 pub struct Wait<'a> {
     place: &'a Place,
     waited: Duration,
+    /// The token that the lock had at the last look.
+    holder: PathBuf,
+    /// The part of the wait that has been spent on that holder.
+    held_for: Duration,
 }
 
 impl<'a> Wait<'a> {
     pub fn beside(place: &'a Place) -> Self {
-        Self { place, waited: Duration::ZERO }
+        Self { place, waited: Duration::ZERO, holder: PathBuf::new(), held_for: Duration::ZERO }
+    }
+
+    /// The time limit is for one holder. A queue of thousands of ranks may take longer.
+    fn note_holder(&mut self, token: PathBuf) {
+        if token != self.holder {
+            self.holder = token;
+            self.held_for = Duration::ZERO;
+        }
     }
 
     pub fn pause(&mut self) -> io::Result<()> {
         let size = || self.place.version().ok().flatten().map_or(0, |version| version.size);
-        if self.waited > timeouts::path_lock(0) && self.waited > timeouts::path_lock(size()) {
+        if self.held_for > timeouts::path_lock(0) && self.held_for > timeouts::path_lock(size()) {
             let why = "another process of this job has not released its lock on the file";
             return Err(io::Error::new(ErrorKind::TimedOut, why));
         }
         // At random, so that thousands of waiting ranks do not all ask at once.
         let longest = (self.waited / 4).clamp(Duration::from_micros(200), timeouts::PATH_POLL);
         let pause = longest.mul_f64(random() as f64 / u64::MAX as f64);
-        std::thread::sleep(pause);
+        thread::sleep(pause);
         self.waited += pause;
+        self.held_for += pause;
         Ok(())
     }
 }

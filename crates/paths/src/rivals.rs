@@ -7,16 +7,19 @@
 //!   rename fails however long its job was paused, or its own check finds the other's file.
 //! - A commit also removes other jobs' `.copy` names before it renames. Those may be of this very inode,
 //!   from before it was changed, and the check of the inode would let them take its place.
+//! - A close that has written in place does the same, except that it has nothing to rename.
 //! - A draft of another job is removed only by whoever has removed its `.unsynced` or `.spent` note, and only after
-//!   a commit that the draft would conflict with.
+//!   a commit that the draft would conflict with. One in which no job has written also goes if room is short.
 
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
 
 use sheaf_core::timeouts;
 
-use crate::error::{Error, ErrorKind, Result, if_present};
-use crate::place::{Note, Place, Version, remove, sync_dir};
+use crate::entry::{Entry, Version};
+use crate::error::{Error, ErrorKind, Result, if_present, insist};
+use crate::place::{Note, Place};
 use crate::record::{Record, Wait};
 
 pub fn conflict() -> Error {
@@ -24,38 +27,65 @@ pub fn conflict() -> Error {
         .because("another job or program has replaced or changed it since it was opened")
 }
 
+/// Tells rivals that the inode `copy`, which is about to take the file's name, has the bytes of `original`.
+pub fn note_stand_in(place: &Place, draft: u64, copy: u64, original: u64) {
+    let text = format!("{copy} {original}");
+    // Without it, a rival only loses although nobody has closed the file.
+    place.note(draft, Note::StandIn).create_symlink(text.as_ref()).ok();
+}
+
+/// Whether `found` is the `base`, or a copy that another job has put in its place. The size and the
+/// time alone do not show that, since a file system's clock may count in seconds.
+pub fn is_base(place: &Place, found: Version, base: Option<Version>) -> bool {
+    let Some(base) = base.filter(|base| base.looks_like(found)) else { return false };
+    if found == base {
+        return true;
+    }
+    let read = |(number, note)| -> Option<(u64, u64)> {
+        let text = (note == Note::StandIn).then(|| place.note(number, note).read_link())?.ok()?;
+        let (copy, original) = text.to_str()?.split_once(' ')?;
+        copy.parse().ok().zip(original.parse().ok())
+    };
+    let notes = place.notes().unwrap_or_default();
+    let mut originals: BTreeMap<_, _> = notes.into_iter().filter_map(read).collect();
+    // Each job that has died in turn has left a copy of the copy.
+    let mut inode = found.inode;
+    while let Some(original) = originals.remove(&inode) {
+        if original == base.inode {
+            return true;
+        }
+        inode = original;
+    }
+    false
+}
+
 /// The names in the hidden directory, as they were just before a replacement.
 pub struct Overtaken(Vec<(u64, Note)>);
 
-/// Gives the file's name to the inode at `source`, if what has that name `is_expected`. The caller
+/// Gives the file's name to the `inode` at `source`, if what has that name `is_expected`. The caller
 /// then syncs the directory.
 pub fn replace(
     place: &Place,
     draft: u64,
-    source: &Path,
+    source: &Entry,
+    inode: u64,
     is_expected: impl Fn(Option<Version>) -> bool,
 ) -> Result<Overtaken> {
     let next = place.note(draft, Note::Next);
-    let inode = Version::at(source)?.ok_or_else(conflict)?.inode;
     let try_once = || -> Result<Overtaken> {
-        remove(&next)?;
-        if_present(fs::hard_link(source, &next))?.ok_or_else(conflict)?;
+        next.remove()?;
+        if_present(source.link_to(&next))?.ok_or_else(conflict)?;
+        if next.version()?.is_some_and(|linked| linked.inode != inode) {
+            return Err(conflict());
+        }
         let notes = place.notes()?;
         let check = || if is_expected(place.version()?) { Ok(()) } else { Err(conflict()) };
         // A job that has lost already must not stop others.
         check()?;
-        let is_commit = source == place.draft(draft);
-        for (rival, note) in notes.iter().copied().filter(|(id, _)| *id != draft) {
-            if note == Note::Next || (note == Note::Copy && is_commit) {
-                // In this order, since the rival makes its `.next` as a link to its `.copy`.
-                if is_commit {
-                    remove(&place.note(rival, Note::Copy))?;
-                }
-                remove(&place.note(rival, Note::Next))?;
-            }
-        }
+        let is_commit = source.path() == place.draft(draft).path();
+        stop_rivals(place, draft, &notes, is_commit)?;
         check()?;
-        match fs::rename(&next, &place.file) {
+        match next.rename_to(&place.file()) {
             // A request that was sent twice reports a failure although it has renamed.
             Err(error) if !place.holds(inode)? => Err(error.into()),
             _ => Ok(Overtaken(notes)),
@@ -71,7 +101,37 @@ pub fn replace(
         wait.pause()?;
         outcome = try_once();
     }
-    outcome.inspect_err(|_| _ = remove(&next))
+    outcome.inspect_err(|_| _ = next.remove())
+}
+
+/// Makes sure that the `inode`, which has been changed in place, has the file's name, and that no
+/// version from before that change can take its place.
+pub fn confirm(place: &Place, draft: u64, inode: u64) -> Result<Overtaken> {
+    let check = || match place.version()? {
+        Some(found) if found.inode != inode => Err(conflict()),
+        _ => Ok(()),
+    };
+    let notes = insist(|| place.notes())?;
+    // A job that has lost already must not stop others.
+    check()?;
+    stop_rivals(place, draft, &notes, true)?;
+    check()?;
+    Ok(Overtaken(notes))
+}
+
+/// Makes the renames that others are about to make fail. If this job `has_changed` the file, their
+/// copies of it are out of date too.
+fn stop_rivals(place: &Place, draft: u64, notes: &[(u64, Note)], has_changed: bool) -> Result<()> {
+    for (rival, note) in notes.iter().copied().filter(|(id, _)| *id != draft) {
+        if note == Note::Next || (note == Note::Copy && has_changed) {
+            // In this order, since the rival makes its `.next` as a link to its `.copy`.
+            if has_changed {
+                place.note(rival, Note::Copy).remove()?;
+            }
+            place.note(rival, Note::Next).remove()?;
+        }
+    }
+    Ok(())
 }
 
 impl Overtaken {
@@ -79,23 +139,44 @@ impl Overtaken {
     /// the numbers of the committing job and of its open drafts.
     pub fn clear(self, place: &Place, own: &[u64]) {
         for (number, note) in self.0.into_iter().filter(|(number, _)| !own.contains(number)) {
-            let path = place.note(number, note);
+            let entry = place.note(number, note);
             match note {
                 // Its job may be in MPI's open, which can hang if only some ranks find the draft.
                 Note::Blank => _ = place.change_note(number, Note::Blank, Note::Spent),
                 // If the draft's job is alive and syncs just now, only one of us gets the note.
                 Note::Unsynced | Note::Spent => {
-                    if fs::remove_file(path).is_ok() {
-                        remove(&place.draft(number)).ok();
+                    if entry.unlink().is_ok() {
+                        place.draft(number).remove().ok();
                     }
                 }
-                Note::Synced if !matches!(Version::at(&place.draft(number)), Ok(None)) => {}
+                Note::Synced if !matches!(place.draft(number).version(), Ok(None)) => {}
                 // These were removed before the rename. One that is there again is a later try's.
                 Note::Next => {}
-                _ => _ = remove(&path),
+                _ => _ = entry.remove(),
             }
         }
     }
+}
+
+/// Removes other jobs' copies of the file, which take room although nothing names them to the user.
+/// They hold nothing that a job wrote. If such a job is alive, it loses as it would to a commit.
+pub fn free_room(place: &Place, job: u64) -> io::Result<()> {
+    let own = Record::read(place, job)?.ids();
+    for (number, note) in place.notes()?.into_iter().filter(|(number, _)| !own.contains(number)) {
+        match note {
+            Note::Copy | Note::Next | Note::Previous => place.note(number, note).remove()?,
+            Note::Blank | Note::Spent => {
+                let draft = place.draft(number);
+                let takes_room = draft.status()?.is_some_and(|it| it.room > 0 && it.links == 1);
+                // If the draft's job is alive and about to write, only one of us gets the note.
+                if takes_room && place.change_note(number, Note::Blank, Note::Spent)? {
+                    draft.remove()?;
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 /// Makes sure that only the user removes `draft`, and that it outlasts a loss of power.
@@ -104,9 +185,9 @@ pub fn keep_for_user(place: &Place, draft: u64) -> Result<()> {
         return Err(conflict());
     }
     // Without this, a loss of power could bring the note `.unsynced` back.
-    sync_dir(&place.hidden_dir())?;
-    sync_dir(&place.incomplete_dir())?;
-    Ok(sync_dir(place.dir())?)
+    place.hidden_dir().sync_dir()?;
+    place.incomplete_dir().sync_dir()?;
+    Ok(place.dir.sync_dir()?)
 }
 
 /// The drafts of the file that the `job` does not have open.
@@ -118,5 +199,6 @@ pub fn leftovers(place: &Place, job: u64) -> Vec<PathBuf> {
     }
     let own = Record::read(place, job).unwrap_or_default().ids();
     let others = notes.into_iter().filter(|(draft, _)| !own.contains(draft));
-    others.map(|(draft, _)| place.draft(draft)).filter(|path| path.is_file()).collect()
+    let drafts = others.map(|(draft, _)| place.draft(draft));
+    drafts.filter(Entry::is_file).map(|draft| draft.path()).collect()
 }

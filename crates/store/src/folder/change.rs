@@ -118,8 +118,9 @@ impl Folder {
         match file {
             Some(file) => {
                 let change = self.change(&file, holder)?;
-                change.fail(Verdict::Decided(Err(why))).await?;
-                change.end_turn().await
+                let failure = Verdict::Decided(Err(why));
+                self.explain_abort_in(work, holder, &failure).await?;
+                change.end(failure).await
             }
             // No rank can be waiting for the result of a change that is not announced.
             None => {
@@ -187,7 +188,7 @@ impl Folder {
         ticket: Ticket,
         why: &Verdict,
     ) -> Result<(), SheafError> {
-        if !self.exists(&format!("{work}/{PREPARED}{ticket}")).await? {
+        if !self.is_prepared_in(work, ticket).await? {
             return Ok(());
         }
         let is_lost = matches!(why, Verdict::Lost(_));
@@ -204,6 +205,15 @@ impl Folder {
             Err(error) if error.status == Status::NoSpace => Ok(()),
             recorded => recorded,
         }
+    }
+
+    /// Whether a change has neither committed nor been aborted.
+    pub(super) async fn is_prepared_in(
+        &self,
+        work: &str,
+        ticket: Ticket,
+    ) -> Result<bool, SheafError> {
+        self.exists(&format!("{work}/{PREPARED}{ticket}")).await
     }
 
     /// Whether the directory of a change is in the trash. If it is not, it may have been deleted.
@@ -336,14 +346,42 @@ impl Change {
             }
         }
         folder.host.step(Step::TurnTaken).await;
-        Ok(())
+        self.check_no_turn_elsewhere().await
+    }
+
+    /// Fails while the file is being changed through a store above or below this one. That change
+    /// cannot be ended from here, so this one can only be tried again.
+    async fn check_no_turn_elsewhere(&self) -> Result<(), SheafError> {
+        let file = self.checkpoints.file.as_str();
+        let found = self.folder.files.turn_elsewhere(file).await;
+        let Some(turn) = found.map_err(self.folder.cannot("look for changes to", file))? else {
+            return Ok(());
+        };
+        Err(Status::Unavailable.because(format!(
+            "another job is changing {} through another SHEAF_STORE. Use one store for a file. If \
+             that job has ended, delete {turn}",
+            self.folder.files.show(file)
+        )))
     }
 
     /// Brings another's change to its end, and frees the turn if it has that.
     pub(super) async fn overtake(&self) -> Result<(), SheafError> {
         let file = &self.checkpoints.file;
         let conflict = Status::Conflict.because(format!("another job changed {file} first"));
-        self.settle(Verdict::Decided(Err(conflict))).await?;
+        self.end(Verdict::Decided(Err(conflict))).await
+    }
+
+    /// As [`Self::settle`] and [`Self::end_turn`], for a caller that need not know the outcome.
+    async fn end(&self, failure: Verdict) -> Result<(), SheafError> {
+        let success = self.abort_or_complete().await?;
+        // A record that a dead job has left is not read, or damage to it would stop every later save.
+        if !self.folder.has_result(self.ticket).await? {
+            let verdict = match success {
+                Some(success) => success,
+                None => self.folder.reason_unless_damaged(self.ticket).await?.unwrap_or(failure),
+            };
+            self.record(verdict).await?;
+        }
         self.end_turn().await
     }
 
@@ -394,17 +432,34 @@ impl Change {
     /// reason. Ranks that have lost their coordinator do this, and so do rivals and the coordinator
     /// itself. Any number may at once.
     async fn settle(&self, failure: Verdict) -> Result<Verdict, SheafError> {
-        // Only after the abort does the absence of its checkpoint mean that there will be none.
-        self.abort().await?;
-        let verdict = match self.committed().await? {
-            Some((success, format)) => {
-                let report = success.clone().into_outcome()?;
-                self.complete(format, report.checkpoint, Commit::Found).await?;
-                success
-            }
+        let verdict = match self.abort_or_complete().await? {
+            Some(success) => success,
             None => self.folder.reason_of(self.ticket).await?.unwrap_or(failure),
         };
-        self.folder.record_result(self.ticket, verdict).await
+        self.record(verdict).await
+    }
+
+    /// Records its result, unless it has one, and gives the one that it has.
+    async fn record(&self, verdict: Verdict) -> Result<Verdict, SheafError> {
+        let is_success = matches!(verdict, Verdict::Decided(Ok(_)));
+        match self.folder.record_result(self.ticket, verdict.clone()).await {
+            // It wrote that record before it committed.
+            Err(error) if error.status == Status::NoSpace && is_success => {
+                let claim = format!("{}/{SUCCESS}", self.dir_in_turn());
+                self.folder.record_linked(self.ticket, verdict, claim).await.map_err(|_| error)
+            }
+            recorded => recorded,
+        }
+    }
+
+    /// Makes sure that it has either committed for good, or never will. Gives its success, if any.
+    async fn abort_or_complete(&self) -> Result<Option<Verdict>, SheafError> {
+        // Only after the abort does the absence of its checkpoint mean that there will be none.
+        self.abort().await?;
+        let Some((success, format)) = self.committed().await? else { return Ok(None) };
+        let report = success.clone().into_outcome()?;
+        self.complete(format, report.checkpoint, Commit::Found).await?;
+        Ok(Some(success))
     }
 
     /// Does all that must be done between the rename that has committed `number` and the first rank's

@@ -15,7 +15,7 @@ const BASE: Checkpoint = Checkpoint(0);
 const HOUR: Duration = Duration::from_secs(3600);
 
 async fn begin_draft(temp: &TempFolder) -> StoredDraft {
-    temp.folder.start_run(MEMBER).await.unwrap();
+    temp.folder.start_run(MEMBER, true).await.unwrap();
     let draft = temp.folder.make_draft(RunId(100), attempt(1)).await.unwrap();
     let members = vec![DraftMember { owner: MEMBER, overlay: 0, stage: Stage::InUse }];
     let record = DraftRecord { members, ..DraftRecord::default() };
