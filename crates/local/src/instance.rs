@@ -7,6 +7,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -46,12 +47,30 @@ impl Instance {
         Some(parse_stat(record.strip_suffix(&fs::read_to_string(BOOT_ID).ok()?)?)?.0)
     }
 
+    /// As [`Self::recorded`], for a pid file in the cluster's folder `dir`. A copy of a folder has the
+    /// pid files of the original, and another user's may name anything.
+    pub(crate) fn started_in(dir: &Path, pid_file: &Path) -> Option<Self> {
+        let instance = Self::recorded(pid_file)?;
+        // Each process works in its cluster's folder.
+        let found = (fs::metadata(format!("/proc/{}/cwd", instance.pid)), fs::metadata(dir));
+        let is_elsewhere = match found {
+            // One whose folder has been removed, and put back from a copy, still holds its ports.
+            (Ok(home), Ok(dir)) => {
+                home.nlink() > 0 && (home.dev(), home.ino()) != (dir.dev(), dir.ino())
+            }
+            _ => false,
+        };
+        (!is_elsewhere).then_some(instance)
+    }
+
     /// A function that records its caller. It allocates nothing, so it may follow a `fork`.
     pub(crate) fn recorder(
         pid_file: &Path,
     ) -> io::Result<impl FnMut() -> io::Result<()> + Send + Sync + use<>> {
         // Overwritten in place, so that a process can be started again on a full disk.
-        let mut record = File::options().create(true).write(true).truncate(false).open(pid_file)?;
+        let mut options = File::options();
+        options.create(true).write(true).truncate(false).custom_flags(libc::O_NOFOLLOW);
+        let mut record = options.mode(0o644).open(pid_file)?;
         let boot = fs::read(BOOT_ID)?;
         Ok(move || {
             let mut stat = [0; 2048];

@@ -17,7 +17,7 @@ use nix::errno::Errno;
 use nix::sys::statfs::{EXT4_SUPER_MAGIC, FsType, XFS_SUPER_MAGIC, fstatfs};
 use nix::sys::uio::pwritev;
 use parking_lot::Mutex;
-use rustix::fs::{OFlags, StatxFlags};
+use rustix::fs::{Mode, OFlags, StatxFlags};
 use sheaf_core::ByteRange;
 use sheaf_core::codec::checksum;
 use sheaf_core::extents::Extents;
@@ -55,10 +55,10 @@ pub struct FileIo {
 }
 
 /// Creates a file that many nodes will write. Lustre's default may be to put it on one target.
-fn create_shared_in(dir: &Dir, path: &str) -> io::Result<()> {
+pub(super) fn create_shared_in(dir: &Dir, path: &str, mode: Mode) -> io::Result<()> {
     let is_lustre = fstatfs(dir).is_ok_and(|found| found.filesystem_type() == LUSTRE);
     create_striped(is_lustre, |flags| {
-        dir.create(path, OFlags::from_bits_retain(flags.cast_unsigned()), FILE_MODE)
+        dir.create(path, OFlags::from_bits_retain(flags.cast_unsigned()), mode)
     })
 }
 
@@ -109,7 +109,7 @@ fn bytes_in(run: &[ByteRange]) -> usize {
 impl FileIo {
     pub fn open(dir: &Dir, path: &str, mode: OpenMode) -> io::Result<Self> {
         if mode == OpenMode::CreateShared {
-            create_shared_in(dir, path)?;
+            create_shared_in(dir, path, FILE_MODE)?;
         }
         let file_system = fstatfs(dir).ok().map(|found| found.filesystem_type());
         let reads_back = mode != OpenMode::Read && file_system == Some(LUSTRE);

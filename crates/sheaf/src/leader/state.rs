@@ -22,6 +22,8 @@ pub struct Leader {
     pub(super) node: Node,
     /// Where other leaders reach this one.
     pub(super) tree_address: String,
+    /// What is wrong with its settings. It joins all the same, so that every rank gets this error.
+    pub(super) mistake: Option<SheafError>,
     /// Where leaders find the root.
     pub(super) meeting: Box<dyn Meeting>,
     /// Limits the bytes that are passing through the leader at a time.
@@ -48,6 +50,8 @@ pub(super) struct LeaderState {
     pub arrivals: Option<Arrivals>,
     /// Why joining must fail, if this leader has had to turn ranks or nodes away for good.
     pub shut_out: Option<String>,
+    /// Whether the listener for ranks has been closed, as it is once joining has ended.
+    pub has_freed_name: bool,
 }
 
 enum ChildLink {

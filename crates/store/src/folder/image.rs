@@ -19,7 +19,7 @@ use sheaf_core::extents::Extents;
 use sheaf_core::folder::{Stamp, flat_image, object_path};
 use sheaf_core::image::Manifest;
 use sheaf_core::{AttemptId, ByteRange, SheafError, timeouts};
-use sheaf_net::{Budget, Buffer, OpenMode};
+use sheaf_net::{Budget, Buffer};
 
 use super::Save;
 use super::writer::as_write_error;
@@ -57,7 +57,7 @@ impl Save {
             self.check_target().await?;
             let image = self.unsealed_image();
             let write = async {
-                let file = folder.files.open(&image, OpenMode::CreateShared).await?;
+                let file = folder.files.create_like(&image, self.change.target()).await?;
                 // This comes first, since what is read from now on is not what will be committed.
                 let stamp = folder.files.stamp(&image).await?;
                 file.set_length(size).await?;
@@ -145,7 +145,7 @@ impl Save {
 
     async fn copy_to(&self, path: &str, source: &Image, size: u64) -> Result<(), SheafError> {
         let folder = &self.change.folder;
-        let created = folder.files.open(path, OpenMode::CreateShared).await;
+        let created = folder.files.create_like(path, self.change.target()).await;
         let file = &created.map_err(folder.cannot("create", path))?;
         file.set_length(size).await.map_err(folder.cannot("write", path))?;
         let copy = |extents: Extents| async move {
