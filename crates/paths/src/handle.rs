@@ -189,7 +189,7 @@ impl Handle {
             return;
         }
         // No rank returns before this, or the note of its next failure could be removed.
-        comm.lead(|| Ok::<_, Error>(remove(&self.place.note(self.draft, Note::Flawed))?)).ok();
+        comm.lead(|| self.place.note(self.draft, Note::Flawed).remove().map_err(Error::from)).ok();
         self.loss = None;
     }
 
