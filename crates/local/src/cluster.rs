@@ -46,10 +46,12 @@ impl LocalCluster {
     /// The cluster in `dir`. If there is none, it is first made as `describe` says, but not started.
     pub fn open_or_make(dir: &Path, describe: impl FnOnce() -> Result<Cluster>) -> Result<Self> {
         own_folder::make(dir)?;
+        let is_new = || !dir.join(CLUSTER_FILE).exists();
+        // This comes before the lock's file is made, so that a refusal leaves the folder empty.
+        let described = is_new().then(describe).transpose()?;
+        described.iter().try_for_each(require_programs)?;
         let _lock = lock(dir)?;
-        if !dir.join(CLUSTER_FILE).exists() {
-            let cluster = describe()?;
-            require_programs(&cluster)?;
+        if let Some(cluster) = described.filter(|_| is_new()) {
             write_site(dir, &cluster, |site| {
                 let mut members = site.cluster.catalog.members.iter();
                 Ok(members.try_for_each(|member| sheaf_catalog::format(site, member.id))?)
