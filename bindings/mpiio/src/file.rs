@@ -54,7 +54,7 @@ impl File {
         })?;
 
         let Mode { writes, create, exclusive, truncate, job, .. } = mode;
-        let by_path = crate::routing::is_stored_by_name(&name);
+        let by_path = crate::routes::is_stored_by_name(&name);
         let flags = OpenFlags { create, exclusive, truncate, by_path };
         let options = OpenOptions { writes, flags, job };
         match OpenFile::open(comm, name, options) {

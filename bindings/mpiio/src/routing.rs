@@ -11,13 +11,12 @@ use std::sync::LazyLock;
 
 use parking_lot::Mutex;
 use sheaf_file::Comm;
-use sheaf_paths::{Access, Alarm, Ending, ErrorKind, MpiFile, Place, Request, Route, Routes};
+use sheaf_paths::{Access, Alarm, Ending, ErrorKind, MpiFile, Place, Request, Route};
 
 use crate::error::{Class, Error, Result};
 use crate::ffi::guarded;
 use crate::mpi::MpiComm;
-
-static ROUTES: LazyLock<Routes> = LazyLock::new(Routes::from_env);
+use crate::routes::ROUTES;
 
 type Handle = Mutex<sheaf_paths::Handle>;
 
@@ -111,11 +110,6 @@ struct FoundRoute {
     kind: RouteKind,
     /// A name that does not fit is too long for the store anyway.
     name: [u8; sheaf_core::FileName::MAX_LENGTH + 8],
-}
-
-/// Whether `SHEAF_FILES` leads a path to the stored `file`.
-pub fn is_stored_by_name(file: &sheaf_core::FileName) -> bool {
-    ROUTES.is_stored_by_name(file.as_str().rsplit('/').next().unwrap_or_default())
 }
 
 #[unsafe(no_mangle)]
