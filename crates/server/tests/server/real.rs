@@ -167,6 +167,8 @@ fn markers_make_the_disk_fail() {
     let machine = Machine::new();
     let mark = |name: &str| fs::write(machine.dir.join(name), "").unwrap();
     machine.live(async |server| {
+        // A job's attempt is opened only once servers have verified the catalog. This rig's is not.
+        server.copy_a_change().await.unwrap();
         server.store(0, &[9]).await;
         mark("fault.full");
         assert_eq!(server.put(1, 0, 9).await, Err(ServerError::NoSpace));
