@@ -119,3 +119,4 @@ Older entries use words that the code has since dropped:
 | [plain-write](plain-write.md) | Saves on 80 machines, against a plain write of the same bytes |
 | [scale](scale.md) | 8,192 ranks on one machine, and 100,000 in a simulation |
 | [full-size](full-size.md) | 4 TB from 512 nodes, with 0.2 |
+| [cost-of-fixes](cost-of-fixes.md) | Full saves, partial saves and MPI-IO, before and after the fixes of bugs |
