@@ -38,6 +38,8 @@ pub struct Args {
     /// The folder as each of this machine's nodes sees it, if each has a mount of its own
     #[arg(long, value_name = "DIRS", value_delimiter = ',', conflicts_with = "cluster")]
     mounts: Vec<PathBuf>,
+    // Gives figures that a program can parse. It is off because people read tables more easily.
+    // Turn it on in scripts. Nothing was measured, and it has no journal entry.
     /// Print a line of JSON for each method
     #[arg(long)]
     pub(crate) json: bool,
@@ -91,15 +93,26 @@ pub struct Args {
     /// The file to save. It is REMOVED first, and left behind afterwards
     #[arg(long, default_value = "sheaf-bench", help_heading = HOW)]
     pub(crate) file: String,
+    // Needs room for only one checkpoint. It is off because a real job keeps two. Turn it on for a
+    // small disk, or one that slows as it fills. Its gain alone was not measured. See
+    // journal/speed.md.
     /// Remove the file between saves, for small disks
     #[arg(long, help_heading = HOW)]
     pub(crate) remove_between: bool,
+    // Checks every save's bytes. It is off because it keeps the library from reusing a layout, as a
+    // real job would. Turn it on to look for wrong bytes. Nothing was measured, and it has no
+    // journal entry.
     /// Restart from every checkpoint, not only from the last
     #[arg(long, help_heading = HOW)]
     pub(crate) check_each: bool,
+    // Times the restart that needs no exchange: 0.91 to 1.14 times `plain`. It is off because a
+    // restart on another grid is the harder case. Turn it on if your jobs keep their grid. See
+    // journal/plain-write.md.
     /// Have each rank read back the pieces that it saved, and not another tiling of the file
     #[arg(long, help_heading = HOW)]
     same_grid: bool,
+    // Times a later job of another size. It is off because it needs an earlier run's file. Turn it
+    // on after such a run. It gains no speed, and has no journal entry.
     /// Only restart, with any number of ranks, from what a run with the same pattern left behind
     #[arg(long, conflicts_with_all = ["method", "fault"], help_heading = HOW)]
     pub(crate) read_only: bool,

@@ -6,6 +6,10 @@
 #include <stdlib.h>
 #include <string.h>
 
+/* Gives a file a larger buffer of its own: twice the size halves the number of saves in a stream
+ * of small independent writes. The gain in time was not measured. It is off because 2 MiB a rank
+ * already outgrew the 4 MB that a rank may take. Set it for such a stream, if the nodes have
+ * memory to spare. See journal/mpiio.md. */
 static const char BUFFER_HINT[] = "sheaf_buffer_size";
 
 TAKE_OVER_BOTH(sync, (MPI_File handle), (handle), mpi_class(core_sync(file->core)), sync_path(file))

@@ -278,6 +278,10 @@ static void meet_without_board(void) {
  * reason for a collective call. */
 void enter_job(void) {
     if (is_whole_job(MPI_COMM_SELF)) return meet_whole_job(MPI_COMM_WORLD);
+    /* The setting names the job without a name service, so that files which only some ranks open
+     * are protected too. It gains no speed, and its cost was not measured. It is off because in
+     * a coupled run only some ranks may load the layer. Turn it on if all do, and the launcher
+     * has no name service or a shared one. See journal/job-names.md. */
     bool is_everywhere = strcmp(getenv("SHEAF_EVERY_RANK") ?: "", "1") == 0;
     if (is_everywhere || !HAS_PRIVATE_BOARD) is_board_usable = at_board(claim_place);
     if (!is_everywhere) return;

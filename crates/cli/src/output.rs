@@ -9,6 +9,8 @@ use crate::show;
 
 #[derive(clap::Args)]
 pub struct Output {
+    // Gives output that a program can parse. It is off because people read tables more easily. Turn
+    // it on in scripts. Nothing was measured, and it has no journal entry.
     /// Print one JSON object
     #[arg(long)]
     json: bool,

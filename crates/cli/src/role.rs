@@ -27,6 +27,9 @@ pub struct Args {
     /// Its number in the cluster file [default: that of the one on this host]
     #[arg(long, value_name = "N")]
     id: Option<u16>,
+    // Lets a collector watch a role. Nothing was measured. It is off because it opens one more
+    // port, which the site must choose. Turn it on if you run Prometheus. It has no journal entry
+    // of its own: see docs/watching.md.
     /// Serve Prometheus metrics there, over HTTPS, to those who have the cluster's key
     #[arg(long, env = "SHEAF_METRICS", value_name = "HOST:PORT")]
     metrics: Option<String>,
@@ -55,6 +58,9 @@ impl Args {
 pub struct CatalogArgs {
     #[command(flatten)]
     member: Args,
+    // Lets a member start without a folder, and has nothing to measure. It is off because a member
+    // that has lost its disk must not pass for a new one. Turn it on only as the help says. See
+    // journal/catalog.md.
     /// First make its folder: for a new cluster, or before `sheaf recover`. Never for one of three
     #[arg(long)]
     format: bool,

@@ -25,6 +25,11 @@ pub struct Cluster {
     /// The costs that storage servers add to their real ones.
     pub model: Model,
     /// Whether bulk data is encrypted. Everything else always is.
+    ///
+    /// It keeps someone on the wire from reading or changing a checkpoint's bytes. It is off
+    /// because one link then moved 2.0 GB/s against 3.3, for 0.91 processor seconds a GB against
+    /// 0.49. Turn it on, on every machine, if others can watch or rewrite the network's packets.
+    /// See journal/transport.md.
     pub encrypt: bool,
     /// The ports on which node leaders may listen. By default the system chooses.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -96,6 +101,10 @@ pub enum Model {
     #[default]
     None,
     /// A disk-based parallel file system.
+    ///
+    /// It shows how a load would fare on such disks, and keeps to the assumed costs within 1%. It
+    /// is off because all that it does is add delay. Turn it on only for a benchmark. See
+    /// journal/storage-server.md.
     Pfs,
 }
 
@@ -117,6 +126,10 @@ pub enum CatalogKind {
     #[default]
     Embedded,
     /// An etcd cluster.
+    ///
+    /// Calls go on when one of its three members is lost, after at most 3.0 s in our runs. It is
+    /// off because it needs etcd and three members, and a swap took 1.6 ms against 0.43. Turn it on
+    /// if saves must not wait for the catalog's machine. See journal/catalog.md.
     Etcd,
 }
 
@@ -149,6 +162,10 @@ pub struct ServerConfig {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub failure_domain: Option<String>,
     /// A retired server takes no new stripes, and repair moves those that it has.
+    ///
+    /// That lets a server leave or join with no loss of redundancy, and no gain in speed was
+    /// measured. It is off because such a server adds no room. Turn it on before you remove a
+    /// server, and while you add one. See docs/deploy.md, and journal/review-2.md for the trial.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub retired: bool,
 }

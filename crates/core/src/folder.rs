@@ -27,6 +27,11 @@ pub enum Format {
     #[default]
     Segments,
     /// One ordinary file, with every byte at its offset.
+    ///
+    /// Any program can then read the newest checkpoint, with no export. It is off because a first
+    /// save of Cirrus-9 made 180 MB/s against 1,576 on CephFS, and 2,398 against 2,851 on a local
+    /// disk, and a partial save writes the whole file. Turn it on with `SHEAF_FORMAT=flat` if other
+    /// programs must open the file. See journal/folder-speed.md.
     Flat,
 }
 

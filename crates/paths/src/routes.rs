@@ -33,8 +33,18 @@ pub enum Route {
 #[derive(Default)]
 pub struct Routes {
     /// Of `SHEAF_FILES`.
+    ///
+    /// Matching files go to the store: on CephFS, IOR took 0.21 to 0.40 of plain MPI's time. It is
+    /// off because such a file is no longer at its path, and E3SM-IO's F case took up to 4.13 times
+    /// as long. Set it for a program that cannot pass the prefix `sheaf:`. See
+    /// journal/mpiio-against-romio.md.
     names: Vec<Pattern>,
     /// Of `SHEAF_PATHS`. These are absolute.
+    ///
+    /// Matching files stay whole until a close succeeds. It is off because it needs room for two
+    /// versions, and a program that reopens its file for each record took 2.5 to over 15 times as
+    /// long. IOR took 0.99 to 1.11 times. Set it for files that must survive a crash. See
+    /// journal/ordinary-paths.md and journal/mpiio-against-romio.md.
     paths: Vec<Pattern>,
     /// `SHEAF_STORE`.
     store: Option<PathBuf>,

@@ -88,7 +88,10 @@ impl Settings {
             "SHEAF_JOB" => Some("alone".into()),
             "SHEAF_RANK" => Some("0".into()),
             "SHEAF_SIZE" => Some("1".into()),
-            // MPI-IO frees its slots of shared memory after each call, and making them is slow.
+            // Shared windows spare copies: outside MPI-IO a save took 1.00 processor seconds a GB
+            // against 2.34. Their gain through MPI-IO was not measured. They are off here because
+            // MPI-IO frees its slots after each call, and a slot takes 6 ms to make. Turn them on
+            // if each collective call moves much data. See journal/shared-windows.md.
             "SHEAF_SHARED_WINDOWS" => environment(name).or(Some("false".into())),
             _ => environment(name),
         })

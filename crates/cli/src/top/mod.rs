@@ -34,6 +34,8 @@ pub struct Args {
     /// The time over which rates are taken, and between two views
     #[arg(long, value_name = "TIME", default_value = "1s", value_parser = humantime::parse_duration)]
     interval: Duration,
+    // Gives a view that can be kept. It is off because the command is for watching. Turn it on in a
+    // script or for a report. Nothing was measured, and it has no journal entry.
     /// Print one view
     #[arg(long)]
     once: bool,

@@ -17,13 +17,24 @@ use crate::NodeId;
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Domains {
     /// One contiguous domain for each aggregator, as in classic two-phase I/O.
+    ///
+    /// No gain was measured, and it is off because 32 GB took 6.9 s against 6.5 to 6.7. Turn it on
+    /// only to compare with the classic method. See journal/domains.md.
     Contiguous,
     /// Whichever of the next two suits the call.
     #[default]
     Local,
     /// Each cell is a range of the file, and goes to the node that holds most of it.
+    ///
+    /// Forcing it speeds up a restart on another grid: 3.5 s against 3.9 with pieces of 1 KiB. It
+    /// is not forced because the save then took 3.0 s against 1.4. Force it if a checkpoint is read
+    /// on other grids far more often than it is saved. See journal/gathering.md.
     Exchange,
     /// Each cell has the bytes of one node, unless the pieces are tiny or the save inherits.
+    ///
+    /// Forcing it also gathers saves of less than a group a node. It is not forced because those
+    /// gain little, and their restart takes nearly twice as long. Force it to measure that on your
+    /// own load. See journal/gathering.md.
     Gather,
 }
 

@@ -2,6 +2,9 @@
 //!
 //! `SHEAF_INJECTED_BUG` lists bugs to inject, separated by commas. `SHEAF_TRAPS` names a folder, in which a file
 //! `<pid>.<Step>` that says `kill` or `stop` is a trap. A trap springs once.
+//!
+//! They stop a process at an exact step, and show that the checks catch a bug. They gain no speed,
+//! and are off because they break a job on purpose. Set them only in a test. See journal/chaos.md.
 
 use std::path::Path;
 use std::sync::LazyLock;

@@ -42,9 +42,14 @@ pub struct Plan {
     /// The size of the largest checkpoint
     #[arg(long, value_name = "MB", default_value_t = 12, value_parser = clap::value_parser!(u64).range(1..))]
     pub megabytes: u64,
+    // Lets a campaign run where namespaces are not allowed, and only then should it be turned on.
+    // It is off because it leaves out every cut. Nothing was measured. See journal/chaos.md.
     /// Use no namespaces, and so cut nobody off
     #[arg(long)]
     pub no_partitions: bool,
+    // Spends a whole campaign on the cuts that a job must just survive. It is off because it leaves
+    // out all other faults. Turn it on after a change to the silence limit. Nothing was measured.
+    // See journal/chaos.md.
     /// After the drills, do nothing but cut the jobs' nodes off for just under the silence limit
     #[arg(long, conflicts_with = "no_partitions")]
     pub only_rank_cuts: bool,

@@ -40,6 +40,9 @@ pub struct Allowances {
     /// How far the machines' clocks may differ
     #[arg(long, value_name = "MS", default_value_t = 100)]
     skew: u32,
+    // This and the next spare a record from false alarms. They are off because each excuses
+    // failures. Turn one on only if the record was made under such faults. Nothing was measured.
+    // See journal/chaos.md.
     /// Ranks were paused or cut off, so a run may be lost although none died
     #[arg(long)]
     silent_ranks: bool,
