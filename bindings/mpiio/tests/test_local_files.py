@@ -29,7 +29,7 @@ class LocalFiles(Rig):
             ("abort", "NC_NOERR", {}),
             ("noclobber", "NC_NOERR", {"out": [1]}),
         ]:
-            self.assertEqual(self.pnetcdf(client, "sheaf:out", step), [status])
+            self.assertEqual(self.pnetcdf(client, "sheaf:out", step), [status], step)
             self.assertEqual(self.local.read_text(), PRECIOUS, step)
             self.assertEqual(self.checkpoints(), kept)
 
