@@ -74,3 +74,21 @@ Also, `refusing.md` says that 2 of 500 seeds never end, and `seeds.rs` requires 
 | `damage_is_never_read` empties the directory | as strict | Promise 10: "A directory that is wholly gone counts as removed", which has its own test. The assertions are the same |
 | Two tests of hangs block on `description` | as strict | They block a call that the command needs, as before, and the assertions are the same |
 | The renamed test in `clients.rs` | as strict | The load is the same. It requires that checkpoint 1 has gone, where it required that of an entry in the log |
+
+## The simulator
+
+Someone who wrote none of the changes to `testing/sim` since f2a3dec compared them with the contract. Three were made stricter.
+
+| change | verdict | why |
+| --- | --- | --- |
+| A draft that begins again after a sweep is judged by the first record of its last life | as strict | That is the draft which its owner is given. Its base must still have been the newest |
+| A save that gets `SHEAF_CONFLICT` may wait for a quorum, if the catalog restarted after its commit was sent | as strict | Promise 7: ranks wait "for a quorum of servers when the call may have committed". It has 30 s once the quorum is back |
+| A save to a draft may get `SHEAF_CONFLICT` although it revised the draft, if that was discarded under it | as strict | Promise 2: nothing of it becomes visible. The status must still follow from the request, and a later commit of the draft still fails the seed |
+| Up to four jobs may finish a sweep | as strict | The contract names no number of jobs. Another runs only if the last was cut short, and nothing may be left in the end |
+| An open may get `SHEAF_CONFLICT` if a lost write ended its job's draft during a close | was weaker | It excused every open of the round, whatever became of that close. Now another close must have succeeded during the open, or be in progress |
+| `sheaf rm` may remove only what was committed before its first change | stricter | It could remove whatever was committed before it ended |
+| `sheaf rm` may get `SHEAF_CONFLICT` | was weaker | Any change of the file excused it, its own removals too. Now a checkpoint must have been committed meanwhile, or the one to go back to must have gone |
+| No write may reach an image that is marked as sealed | was weaker in one case | A write to a `DIR/FILE` without a mark was no longer looked at. Now it fails the seed too |
+| `UnsharedErrors` must break `Progress`, and not `NoMixing` | as strict | The copy of the image now finds the lost bytes, so the save fails with no fault to excuse that. The comparison of the bytes is unchanged |
+| `holds` runs all seeds, and has a list of expected failures | as strict | The seeds and their number are the same. A listed seed must break the very promise that it is listed for |
+| `seeds.py` has lost seed 230099 of `jobs` | as strict | That bug is [open](bugs/crawling-server-draws-out-a-save.md), and has a script of its own that shows it in many seeds. The other 16 seeds and the verdict are the same |

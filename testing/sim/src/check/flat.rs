@@ -202,10 +202,12 @@ impl FlatFiles {
         names.iter().for_each(|name| self.changed(world, name, actor));
     }
 
-    /// Judges a write to `inode`. None may reach an image that has been sealed, which its mark shows.
+    /// Judges a write to `inode`. None may reach a flat file, or an image whose mark shows it sealed.
     pub fn check_edit(&self, world: &World, inode: Inode) {
-        let node = &world.folder.tree.lock().nodes[inode];
-        if !node.mark.is_empty() {
+        let names = Vec::from_iter(self.0.lock().keys().cloned());
+        let tree = world.folder.tree.lock();
+        let node = &tree.nodes[inode];
+        if !node.mark.is_empty() || names.iter().any(|name| tree.find(name) == Some(inode)) {
             world.violate(Promise::Fenced, format!("{} is written after its sealing", node.origin));
         } else if attempt_of(node).is_some_and(|it| world.history.commit_of(it).is_some()) {
             world.count("writes after their commit");

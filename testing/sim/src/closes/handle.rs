@@ -47,10 +47,11 @@ impl Handle {
             let program = Program { round: round.clone(), host, role, began, may_conflict };
             async move {
                 program.host.sleep(delay).await;
-                let result = program.run(tell_opened).await;
-                tell_ending
-                    .send(result.as_ref().inspect_err(|why| program.judge(why)).is_ok())
-                    .ok();
+                let due = program.due();
+                let closed = due.closed.len();
+                let result = program.run(due, tell_opened).await;
+                let judge = |why: &&SheafError| program.judge(why, closed);
+                tell_ending.send(result.as_ref().inspect_err(judge).is_ok()).ok();
                 if let Ok(Some(_still_open)) = result {
                     std::future::pending().await
                 }
@@ -97,11 +98,14 @@ impl Drop for InClose<'_> {
 
 impl Program {
     /// Gives the draft if it is to stay open.
-    async fn run(&self, tell_opened: oneshot::Sender<()>) -> Result<Option<Draft>, SheafError> {
+    async fn run(
+        &self,
+        due: Due,
+        tell_opened: oneshot::Sender<()>,
+    ) -> Result<Option<Draft>, SheafError> {
         let Round { world, may_write, .. } = &*self.round;
         let client = StoreClient::new(&self.host, world.cluster.clone(), world.ledger(&self.host));
         let job = JobDraft { id: self.round.job, writes: self.role != Role::Reader };
-        let due = self.due();
         let flags = OpenFlags { create: job.writes, ..OpenFlags::default() };
         let opened = client.draft_in(Some(job), &file_name(), flags).await;
         tracing::info!("{:?} of job {} opens: {:?}", self.role, job.id, opened.as_ref().map(drop));
@@ -256,12 +260,14 @@ impl Program {
         result.and(checked)
     }
 
-    fn judge(&self, error: &SheafError) {
-        let Round { world, is_calm, .. } = &*self.round;
+    /// Judges the `error` of an open that began when so many writes had been `closed`.
+    fn judge(&self, error: &SheafError, closed: usize) {
+        let Round { world, record, job, is_calm, .. } = &*self.round;
         tracing::info!("{:?} fails: {error:?}", self.role);
         let is_excused = match error.status {
             Status::Conflict => {
-                self.may_conflict || self.round.has_close_of_ended_draft.load(Relaxed)
+                let has_rival = record.closed().len() > closed || record.is_closing(*job);
+                self.may_conflict || has_rival && self.round.has_close_of_ended_draft.load(Relaxed)
             }
             // An open that fails ends the draft for the others.
             Status::PeerLost => self.may_have_failed(),

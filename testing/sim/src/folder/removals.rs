@@ -88,14 +88,17 @@ pub async fn remove(world: &Arc<World>, file: &File) -> Vec<Arc<Image>> {
     };
     let follows = |status| {
         let states = history.kept_since(&file.name, since);
+        let lacks =
+            |kept: &[Arc<Image>], image: &Image| kept.iter().all(|it| it.attempt != image.attempt);
+        let has_gone = |image: &Image| states.iter().any(|kept| lacks(kept, image));
+        let has_commit = states.iter().flatten().any(|image| lacks(&states[0], image));
         match (&target, status) {
             (None, Status::NotCommitted) => history.was_ever_empty(&file.name, since),
-            (Some(target), Status::NotCommitted | Status::Expired) => {
-                states.iter().any(|kept| kept.iter().all(|it| it.attempt != target.attempt))
-            }
+            (Some(target), Status::NotCommitted | Status::Expired) => has_gone(target),
             (Some(target), Status::Corrupt) => history.damage(target.attempt) != Damage::None,
             (Some(_), Status::Conflict) if world.folder.users_files.is_shared(&file.name) => true,
-            (_, Status::Conflict) => states.len() > 1,
+            // What the command has removed itself is no conflict.
+            (_, Status::Conflict) => has_commit || target.as_deref().is_some_and(has_gone),
             _ => false,
         }
     };
