@@ -125,6 +125,8 @@ pub enum Scenario {
     PurgedBase,
     /// The close of a flat file writes twice, and the first write lands after the commit.
     RetriedClose,
+    /// A flat save loses the right to replace its file just after its commit, and a restart finds its turn.
+    ClosedAfterCommit,
 }
 
 /// What users may rely on. The numbers are those in `docs/guarantees.md`.
@@ -226,6 +228,7 @@ pub fn simulate(
         | Scenario::FlatCloses
         | Scenario::FlatUser
         | Scenario::LateRestart
+        | Scenario::ClosedAfterCommit
         | Scenario::RetriedClose => cluster = folder::draw_cluster(&rng, Format::Flat),
         Scenario::Wide => world::widen(&mut cluster, &rng),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&rng),

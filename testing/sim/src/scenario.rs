@@ -45,6 +45,9 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
     if scenario == Scenario::PurgedBase {
         return crate::folder::troubled_closes::purge_base(&world).await;
     }
+    if scenario == Scenario::ClosedAfterCommit {
+        return crate::folder::closed_after_commit::play(&world).await;
+    }
     if scenario == Scenario::RetriedClose {
         return crate::folder::troubled_closes::write_late(&world).await;
     }

@@ -102,6 +102,12 @@ fn a_late_write_of_a_close_does_not_make_a_flat_file_a_strangers() {
 }
 
 #[test]
+fn a_save_that_has_lost_the_right_to_replace_its_flat_file_does_not_succeed_without_that() {
+    let listed = "folders opened again under a restart, commits finished by a restart, status Ok";
+    common::holds(Scenario::ClosedAfterCommit, 200, listed);
+}
+
+#[test]
 fn a_seed_replays_exactly_on_another_thread() {
     let run = || Vec::from_iter((0..20).map(|seed| simulate(Flat, seed, None, None)));
     assert_eq!(std::thread::spawn(run).join().unwrap(), run());

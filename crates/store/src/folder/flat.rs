@@ -240,7 +240,10 @@ impl Change {
         if commit == Commit::Found && !self.may_finish().await? {
             // If this user may not replace the file either, the turn is left to one who may.
             self.check_replace().await?;
-            return Ok(false);
+            // The right may have come back between those two looks, and the holder's with it.
+            if !self.may_finish().await? {
+                return Ok(false);
+            }
         }
         // A list beside a file of the user's is left alone too.
         if staged.iter().any(|name| name == IMAGE) && !self.owns_target().await? {

@@ -14,7 +14,7 @@ use crate::pattern::{File, Plan, Verb};
 use crate::world::{Actor, Caching, Process, Trigger, World};
 
 /// Longer than a save waits for the turn, and shorter than a rank may be silent.
-const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+pub const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 
 pub async fn play(world: &Arc<World>) {
     world.start_folder(Caching::default());
@@ -46,7 +46,7 @@ pub async fn play(world: &Arc<World>) {
     world.folder.flat_files.check_settled(world, &file.name);
 }
 
-async fn pause_at(world: &World, step: Step) -> Arc<Process> {
+pub async fn pause_at(world: &World, step: Step) -> Arc<Process> {
     let process = world.triggers.wait_for(Trigger::Step(step), 0).await.expect("a job takes steps");
     world.fault_log.add(process.site, Effect::Paused, world.now(), LONGEST_PAUSE);
     process.pause();

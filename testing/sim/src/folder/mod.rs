@@ -4,6 +4,7 @@
 //! folder what they may do then.
 
 mod after_faults;
+pub mod closed_after_commit;
 mod commands;
 mod faults;
 pub mod flat_user;
