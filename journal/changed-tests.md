@@ -92,3 +92,6 @@ Someone who wrote none of the changes to `testing/sim` since f2a3dec compared th
 | `UnsharedErrors` must break `Progress`, and not `NoMixing` | as strict | The copy of the image now finds the lost bytes, so the save fails with no fault to excuse that. The comparison of the bytes is unchanged |
 | `holds` runs all seeds, and has a list of expected failures | as strict | The seeds and their number are the same. A listed seed must break the very promise that it is listed for |
 | `seeds.py` has lost seed 230099 of `jobs` | as strict | That bug is [open](bugs/crawling-server-draws-out-a-save.md), and has a script of its own that shows it in many seeds. The other 16 seeds and the verdict are the same |
+
+The same reader changed `catches`, and nobody else has checked that. It stopped once eight seeds had broken any promise, so its verdict depended on the number of cores and on their load.
+`NoReplication` first breaks `Recoverable` in seed 63, after 42 seeds that break others. It now goes on through the same range until a seed breaks the promise that is named.

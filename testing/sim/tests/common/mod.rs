@@ -47,10 +47,13 @@ pub fn holds(scenario: Scenario, seeds: u64, listed: &str) {
 
 /// Some seed must break `promise` with the bug, do so again when replayed, and pass without the bug.
 pub fn catches(scenario: Scenario, seeds: u64, bug: InjectedBug, promise: Promise) {
-    let caught = sweep(scenario, 0..seeds, Some(bug), 8).violations;
-    let found = caught.iter().find(|(_, violation)| violation.promise == promise);
-    let (seed, violation) = found.unwrap_or_else(|| panic!("{bug:?} gave only {caught:?}"));
+    // Whole batches, so that which seeds are run depends neither on the cores nor on their load.
+    const BATCH: u64 = 64;
+    let batch = |from: u64| sweep(scenario, from..seeds.min(from + BATCH), Some(bug), usize::MAX);
+    let mut caught = (0..seeds).step_by(BATCH as usize).flat_map(|from| batch(from).violations);
+    let found = caught.find(|(_, violation)| violation.promise == promise);
+    let (seed, violation) = found.unwrap_or_else(|| panic!("{bug:?} never breaks {promise:?}"));
     println!("{bug:?}, {scenario:?}: seed {seed}: {violation}");
-    assert_eq!(simulate(scenario, *seed, Some(bug), None).violation.as_ref(), Some(violation));
-    assert_eq!(simulate(scenario, *seed, None, None).violation, None);
+    assert_eq!(simulate(scenario, seed, Some(bug), None).violation, Some(violation));
+    assert_eq!(simulate(scenario, seed, None, None).violation, None);
 }
