@@ -448,7 +448,7 @@ class Settings(Writers):
         writer = ["APART=1", "WAIT=1", "SYNC=1", "ONLY=0", self.client, "state", "x", 0, 8]
         dead = self.start(*launch, "-n", 1, "env", layer, *writer, ":", "-n", 1, "env", *writer)
         os.kill(int(dead.stdout.readline()), signal.SIGKILL)
-        self.assertIn("SHEAF_EVERY_RANK", dead.communicate(timeout=TIMEOUT)[1], "the first job")
+        self.assertRegex(dead.communicate(timeout=TIMEOUT)[1], "state is left to MPI.*SHEAF_EVERY_RANK", "the first job")
         for rank in [1, 0]:
             # No bytes of the dead job can appear in a file that has been removed since.
             self.file.unlink(missing_ok=True)
