@@ -93,5 +93,36 @@ Someone who wrote none of the changes to `testing/sim` since f2a3dec compared th
 | `holds` runs all seeds, and has a list of expected failures | as strict | The seeds and their number are the same. A listed seed must break the very promise that it is listed for |
 | `seeds.py` has lost seed 230099 of `jobs` | as strict | That bug is [open](bugs/crawling-server-draws-out-a-save.md), and has a script of its own that shows it in many seeds. The other 16 seeds and the verdict are the same |
 
-The same reader changed `catches`, and nobody else has checked that. It stopped once eight seeds had broken any promise, so its verdict depended on the number of cores and on their load.
+The same reader changed `catches`, which is judged below. It stopped once eight seeds had broken any promise, so its verdict depended on the number of cores and on their load.
 `NoReplication` first breaks `Recoverable` in seed 63, after 42 seeds that break others. It now goes on through the same range until a seed breaks the promise that is named.
+
+## Tests that the fixes of bugs changed
+
+Someone who wrote none of these changes compared each test with its state at f2a3dec, and each regression script with the one that first showed its bug.
+The five scripts that the tables judge were run: each shows its bug at f2a3dec, and holds at 08556598. The Rust tests were only read.
+Nine other files of the scripts differ only in where they find a module, or in that they are skipped without root. `trip.c` has one more verb.
+
+### Made strict again
+
+| test | what was lost | now |
+| --- | --- | --- |
+| `killed_copy_takes_room_unseen` | Its first form asks that 7 MiB be saved beside 4 on a disk of 10, and still fails. It fails in the same way with no killed job, on both builds: that is [the open bug](bugs/paths-no-room-for-two-versions.md), which has its own script. The new form allows a refusal there, but looked only at rank 0's close | Both ranks must be refused, and the job must end |
+| `close_succeeds_after_a_read_lost_the_writes` | Its collective write became an independent one, since a collective write now meets the fault itself, and the first form says "missed" | Both kinds. After a failed write, the close must fail |
+| `damaged_checkpoint_blocks_every_rewrite`; `damage_is_never_read` and `cut_short` in `testing/e2e` | They delete a flat `DIR/FILE` that they have cut, since it [looks edited](bugs/flat-users-file.md). So nothing was asked while it is there. The script's first form still fails: that rewrite succeeded at f2a3dec, and is now refused | The script first requires `SHEAF_CORRUPT` from a read, damage from `verify`, a refusal on all ranks that names `sheaf import`, and an unchanged file |
+| The shared name server, in `test_paths.py` | The first job on such a server was protected, and is now [left to MPI](bugs/shared-name-server.md), so the old test fails. Promise 13 allows that with a notice. The old assertion remains for jobs with `SHEAF_EVERY_RANK=1` | The notice must say that the file is left to MPI |
+
+### As strict, or stricter
+
+| test | verdict | why |
+| --- | --- | --- |
+| `second_path_of_a_file_reads_old_bytes`, `new_file_gets_old_rights` | stricter | They gain cases and lose none. Their first forms hold |
+| `trap.c`, `failed_open.c`, `test_path_crashes.py` | as strict | They follow the layer to the calls that take a directory. Rank 0's update is trapped at 47 steps, where it was 42, or 57 and 51 if the file keeps its inode |
+| `path_writer.c` | as strict | A barrier fixes an order that was a race. The other order is a case of `file_written_in_place_counts_as_protected` |
+| `a_mistake_comes_late` | stricter | Ranks waited for a collective call before rank 0 could start it, which MPI forbids, and had different outcomes. Now all must get the same error (promise 2). The file must still be unchanged. It fails at f2a3dec |
+| `abort_together` | as strict | Without Sheaf, one of two ranks got `NC_ENOENT` in each of 100 aborts. One rank must still succeed, and the file must be gone. Other errors now count on every rank |
+| `rot`, and `test_damage_is_not_inherited` | as strict | The same bytes change, and the time is put back, as with real rot. Edits have tests of their own |
+| Going back, in `records.rs` | as strict | A removal that a save has overtaken is refused, where it took that save along. The status is still exact, and the record must be unchanged |
+| The fuzz target `records` | as strict | A mangled value gets a right checksum, and so reaches the same rules as before. The checksum has a test of every bit |
+| `catches` | as strict in what it claims | It passes more runs than it did, since the named promise need not be among the first eight breaches. But that number only ended the search. The range, the promise, the replay and the run without the bug are the same |
+| `markers_make_the_disk_fail`, `many_opens.c`, `a_piece_over_four_gibibytes`, and tests that follow a changed signature | as strict | They gain a step of set-up, a mode or a lock. The assertions are the same |
+| Tests of deferred writes, of calls made alone, and of a mark's sum | gone with their code | The model in `open_file/tests.rs` still compares every byte, and scripts check the outcomes from outside |
