@@ -4,13 +4,13 @@ from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from content import CONFLICT, CORRUPT, EXPIRED, INVALID, JUNK, NOT_COMMITTED, OK, PEER_LOST, STATUSES, UNAVAILABLE
+from content import CONFLICT, CORRUPT, EXPIRED, INVALID, JUNK, NO_SPACE, NOT_COMMITTED, OK, PEER_LOST, STATUSES, UNAVAILABLE
 from history import LOOKS, REMOVALS, SAVES, History
 from record import GRACE, TOTAL, Record, covered, crowded, events_of, touches
 
 MB = 10**6
 HELD_UP = 20  # seconds, for a call that has only other jobs' trouble to put up with
-ROWS = [*range(1, 15), *range(16, 27), 28, 29, 30, 31, 34, 36, 37, 38, 40, 42, 47, 48, 49, 50, 53, 55, 56, 57, 58, 67, *range(71, 77)]
+ROWS = [*range(1, 15), *range(16, 27), 28, 29, 30, 31, 33, 34, 36, 37, 38, 40, 41, 42, 47, 48, 49, 50, 53, 55, 56, 57, 58, *range(64, 68), *range(71, 77)]
 
 
 class Judge:
@@ -65,16 +65,19 @@ class Judge:
             return rows
         for fault in record.faults:
             if save.confirmed <= fault.start <= call.start:
-                rows |= {"power": {1}, "lost": {29}, "empty": {30}, "old": {30}, "delete-own": {38}, "tidy": {38}, "retire": {31}}.get(fault.kind, set())
+                rows |= {"power": {1}, "full": {33}, "lost": {29}, "empty": {30}, "old": {30}, "delete-own": {38}, "tidy": {38}, "retire": {31}}.get(fault.kind, set())
             if fault.role == "aggregator" and fault.kind != "kill" and fault.start <= save.last and save.start <= fault.end <= call.last:
                 rows.add(14)
         out = [fault for fault in record.by_role["server"] if fault.start <= call.start and call.last <= fault.end]
         if out and len({fault.number for fault in out if fault.start > save.start}) == self.world["parity"]:
-            rows.add(3 if any(fault.start < save.start for fault in out) else 2)
+            rotted = [fault for fault in record.by_role["server"] if fault.kind == "silent-rot" and call.last <= fault.span[1]]
+            rows.add(3 if any(fault.start < save.start for fault in out + rotted) else 2)
             if any(fault.kind in ("empty", "old", "rot") and save.confirmed < fault.start and fault.span[1] < call.start for fault in record.by_role["server"]):
                 rows.add(75)
         if save.mode in ("snapshot", "lend"):
             rows.add(67)
+        if call.file == "named":
+            rows |= {65} | ({64, 66} if call.is_load else set())
         if save.size == 1 << 60:
             rows.add(28)
         if save.mpi:
@@ -142,9 +145,15 @@ class Judge:
         if touches(self.record.own_outages(call) + self.record.no_catalog, call.start, call.last) and rows == [4]:
             rows.append(7)
         self.hold(rows, call, len(outcomes) == 1, f"ended as {sorted((rank, STATUSES[one['status']], one['number'], one['error'][:120]) for rank, one in call.answers.items())}")
-        self.hold([11], call, not any(answer["touched"] for answer in call.answers.values()), "found its buffer changed since the last call")
+        is_untouched = not any(answer["touched"] for answer in call.answers.values())
+        if call.is_load and call.status == INVALID:
+            self.hold([11, 64], call, is_untouched, "found its buffer changed since the last call, or by this load of a wrong shape")
+        else:
+            self.hold([11], call, is_untouched, "found its buffer changed since the last call")
         if call.bad:
-            self.hold([5], call, call.statuses == {INVALID} or OK not in call.statuses and call.status in (CONFLICT, PEER_LOST, UNAVAILABLE),
+            # A folder that refuses a new file may be unable to record any other outcome.
+            others = (CONFLICT, PEER_LOST, UNAVAILABLE) + (NO_SPACE,) * touches(self.record.flaky + self.record.full, call.start, call.last)
+            self.hold([5], call, call.statuses == {INVALID} or OK not in call.statuses and call.status in others,
                       f"with a bad {call.bad} gave {seen(call)}")
         elif call.verb in ("save", "join") and call.status == INVALID:
             self.hold([13], call, False, f"gave {seen(call)}")
@@ -164,6 +173,8 @@ class Judge:
             return True
         # A server that gave back nothing all through the save is not one of its losses.
         losses = [fault for fault in record.by_role["server"] if fault.start > save.start or fault.kind not in TOTAL]
+        # Nor is rot that was there before the save, which has read all that it inherits.
+        losses = [fault for fault in losses if fault.kind != "silent-rot" or fault.end > (save.write or save).start]
         return touches(crowded(losses, self.world["parity"] + 1), call.start, call.last)
 
     def troubles(self, call):
@@ -175,14 +186,16 @@ class Judge:
             elif fault.role == "catalog" and touches(record.no_catalog, call.start, call.last) or fault.role == "network":
                 rows.add(24)
             elif fault.role in ("server", "aggregator", "catalog"):
-                rows.add({"empty": 30, "old": 30, "rot": 2}.get(fault.kind, 19))
+                rows.add({"empty": 30, "old": 30, "rot": 2, "silent-rot": 2}.get(fault.kind, 19))
             elif fault.role in ("folder", "cluster"):
-                rows.add({"retire": 31, "jitter": 22}.get(fault.kind, 38))
+                rows.add({"retire": 31, "jitter": 22, "flaky": 13}.get(fault.kind, 38))
+            elif fault.role == "disk":
+                rows.add(33)
         return rows - {23} if len(rows) > 1 else rows
 
     def judge_refusal(self, call):
         record, status = self.record, max(call.statuses, default=None)
-        if status is None or call.verb in ("leave", "probe", "copy", "cat") or call.bad:
+        if status is None or call.verb in ("leave", "probe", "copy", "cat") or call.bad or status == CORRUPT and call.event.get("over_damage"):
             return
         # What goes wrong with an open file shows at its close.
         start = (call.write or call).start
@@ -196,6 +209,11 @@ class Judge:
             return
         if (call.verb == "join" or not call.job or call.mpi) and touches(record.store_away, start, call.last):
             return
+        if status in (UNAVAILABLE, NO_SPACE) and touches(record.flaky, start, call.last):
+            return
+        # MPI has no status for lack of room that tells it from other errors here.
+        if call.verb in SAVES + ("write",) and (status == NO_SPACE or call.mpi) and touches(record.full, start, call.last):
+            return self.hold([33], call)
         if call.verb in ("write", "close") and self.histories[call.file].has_rival(call):
             return
         refused = status not in (OK, INVALID, NOT_COMMITTED, EXPIRED, CONFLICT) or (call.verb, status) == ("read", CONFLICT)
@@ -267,6 +285,10 @@ class Judge:
             self.hold([40], event, spared, f"{what}: {before} became {after}")
             self.hold([73], event, not event["verified"] or before == after, f"verify passed after {what}")
             self.hold([42], event, not event["changed"], f"looking changed the folder after {what}")
+        for event in self.record.events["inherit"]:
+            holds = event["is_whole"] if event["status"] == OK else event["status"] in (CORRUPT, CONFLICT) and event["is_all_there"]
+            self.hold([41], event, holds, f"after {event['how']} {event['victim']} a partial save gave {STATUSES[event['status']]}; "
+                      f"it reads whole: {event['is_whole']}; the older ones are all there: {event['is_all_there']}")
         for event in self.record.events["foreign"]:
             self.hold([36], event, event["survived"] and event["status"] == CONFLICT,
                       f"with keep {event['keep']}, a file that was {event['how']} survived: {event['survived']}; the save: {STATUSES[event['status']]}")
