@@ -14,3 +14,7 @@ MPI still opens the draft by name. A member can redirect that open beforehand, a
 and three tests in `crates/paths/src/tests.rs`.
 
 **Cost.** One descriptor for each folder in which a process has a protected file open, and up to two more system calls for each name that is used. Not measured.
+
+**Attacked.** A member could still redirect MPI's open after he had been shut out of the folder: see [the folder of drafts that stayed open](paths-drafts-stayed-open-to-a-group.md).
+Reading found two more leads, which were not tried. A forged `.standin` could get a private file of the same size and time copied into a draft, and
+a stranger's record under the name zero could fail the opens of a job that has no name.

@@ -11,3 +11,7 @@ A second try holds the job's lock, so its own writers cannot overtake it again. 
 **Test.** `paths/reader_is_left_with_a_stale_copy`, `paths/ranks_that_open_a_path_together_read_two_versions`, and `a_reader_never_keeps_a_copy_that_had_the_name_only_during_its_open`.
 
 **Cost.** Each rank of a reader's open makes two more `stat` calls, lists its descriptors twice, and takes part in two more reductions. Not measured.
+
+**Attacked.** The check itself had a bug: it looked by the absolute path. If the user could not search a folder above the working one, it never found the file,
+and every open for reading failed with `MPI_ERR_FILE_IN_USE`. It now looks by the program's own path, as does the deletion at a reader's close (`paths/reader_fails_below_a_closed_folder`).
+Some 180 random programs, with readers, writers, links, descriptors and deletions under three MPI-IOs, gave the same results as under MPI alone.

@@ -156,6 +156,13 @@ fn give_back(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<bool> {
         // A descriptor has written.
         return commit(place, draft, own).map(|()| true);
     }
+    // A rival's commit over the original must not part its links, or change its owner.
+    if let (Ok(Some(original)), Ok(Some(found))) = (entry.status(), place.file().status())
+        && (original.links, original.owner) == (1, found.owner)
+        && Some(found.version) == draft.base
+    {
+        rivals::note_return(place, own, draft.inode, found.version.inode);
+    }
     match rivals::replace(place, draft.id, &entry, draft.inode, |found| found == draft.base) {
         Ok(_) => place.dir.sync_dir()?,
         // Whatever has happened to the file meanwhile, this job has nothing to add to it.
@@ -274,11 +281,12 @@ pub fn delete(place: &Place, job: u64) -> Result<bool> {
 /// Removes the program's path at the close of a reader that has no draft. The job may have begun one since.
 pub fn delete_after_reading(place: &Place, job: u64) -> Result<()> {
     if !delete(place, job)? {
-        // MPI does not report it either if it cannot delete a file at the close.
-        match &place.link {
-            Some(link) => fs::remove_file(link).ok(),
-            None => place.file().remove().ok(),
+        let removed = match &place.link {
+            Some(link) => if_present(fs::remove_file(link)).map(drop),
+            None => place.file().remove(),
         };
+        // MPI uses the program's own path, and does not report a failure either.
+        removed.or_else(|_| fs::remove_file(&place.given)).ok();
     }
     Ok(())
 }

@@ -35,11 +35,15 @@ pub fn make_dir_like(dir: &Entry, model: &Entry) -> io::Result<()> {
             Ok(Some(found)) => found,
             _ => return Err(error),
         };
-        // In a sticky directory nobody else may replace the file. The owner of this one could.
-        let is_trusted = !is_sticky || [geteuid().as_raw(), wanted.owner].contains(&found.owner);
+        // If nobody else may replace the file, nobody else may own this one.
+        let is_trusted = rights_of_others(&wanted) != 0
+            || [0, geteuid().as_raw(), wanted.owner].contains(&found.owner);
         if !(found.is_dir() && is_trusted) {
             let why = format!("{} is another user's, or is no directory", dir.path().display());
             return Err(io::Error::new(ErrorKind::PermissionDenied, why));
+        }
+        if is_more_open(&found, &wanted) {
+            return close_to_others(dir, &wanted);
         }
         if !awaits_its_rights(&found) {
             return Ok(());
@@ -50,6 +54,36 @@ pub fn make_dir_like(dir: &Entry, model: &Entry) -> io::Result<()> {
         share(dir, model).ok();
     }
     Ok(())
+}
+
+/// The bits of a directory's mode that let others replace its owner's files.
+fn rights_of_others(dir: &Status) -> u32 {
+    if dir.mode & STICKY == 0 { dir.mode & WRITABLE_BY_OTHERS } else { 0 }
+}
+
+/// Whether some may change `dir` who may not replace a file in `model`. So it is if `dir` is older
+/// than a `chmod` or a `chgrp` of `model`. They could plant a link for MPI's open to follow.
+fn is_more_open(dir: &Status, model: &Status) -> bool {
+    let allowed = match rights_of_others(model) {
+        WRITABLE_BY_OTHERS => WRITABLE_BY_OTHERS,
+        rights if dir.group == model.group => rights,
+        _ => 0,
+    };
+    dir.mode & WRITABLE_BY_OTHERS & !allowed != 0
+}
+
+/// Only takes rights away, since somebody may have given this name to a private directory.
+fn close_to_others(dir: &Entry, model: &Status) -> io::Result<()> {
+    let opened = dir.open_dir()?;
+    let found = Status::of(&opened)?;
+    if !is_more_open(&found, model) {
+        return Ok(());
+    }
+    let mode = found.mode & !(WRITABLE_BY_OTHERS | STICKY);
+    opened.set_permissions(Permissions::from_mode(mode)).map_err(|error| {
+        let why = format!("others may change {}, which cannot be undone", dir.path().display());
+        io::Error::new(error.kind(), format!("{why}: {error}"))
+    })
 }
 
 /// The sticky bit means nothing on a directory that only its owner may change. So it can mark one

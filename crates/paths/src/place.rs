@@ -74,6 +74,9 @@ const SUFFIXES: [(Note, &str); 12] = [
 pub struct Place {
     /// Absolute, since the program may change its directory. The last component is no link.
     pub(crate) path: PathBuf,
+    /// The program's own path, without a prefix. It may work where `path` does not: a user need not
+    /// be allowed to search the directories above the working one.
+    pub(crate) given: PathBuf,
     /// The directory that has the file.
     pub(crate) dir: Entry,
     /// The program's own path, if that is a symbolic link.
@@ -103,7 +106,7 @@ impl Place {
                     let path = std::path::absolute(&target).ok()?;
                     let link = std::path::absolute(given).ok().filter(|given| *given != path);
                     let dir = Entry::top(path.parent()?);
-                    return Some(Self { path, dir, link, dir_for_mpi });
+                    return Some(Self { path, given: given.to_owned(), dir, link, dir_for_mpi });
                 }
             }
         }

@@ -4,10 +4,14 @@
 //! or would never see what their own job writes next, as they do without Sheaf. So every such open
 //! is checked afterwards.
 
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
 use sheaf_core::comm::Comm;
 
 use crate::beginning::Request;
 use crate::descriptors;
+use crate::error::{if_present, insist};
 use crate::place::Place;
 use crate::record::{Locked, Record};
 
@@ -47,8 +51,9 @@ impl Witness {
     }
 }
 
+/// It looks where MPI does. By any other path it could miss the file on every try.
 fn inode_of(place: &Place) -> Option<u64> {
-    Some(place.version().ok()??.inode)
+    Some(insist(|| if_present(fs::metadata(&place.given))).ok()??.ino())
 }
 
 fn descriptors_of(place: &Place) -> Vec<descriptors::Descriptor> {

@@ -30,8 +30,21 @@ pub fn conflict() -> Error {
 /// Tells rivals that the inode `copy`, which is about to take the file's name, has the bytes of `original`.
 pub fn note_stand_in(place: &Place, draft: u64, copy: u64, original: u64) {
     let text = format!("{copy} {original}");
+    let note = place.note(draft, Note::StandIn);
     // Without it, a rival only loses although nobody has closed the file.
-    place.note(draft, Note::StandIn).create_symlink(text.as_ref()).ok();
+    note.remove().and_then(|()| note.create_symlink(text.as_ref())).ok();
+}
+
+/// Tells rivals that may have begun on a `stand_in` that its `original` is coming back unchanged.
+/// The note is made in each rival's name, so that it goes with that rival's draft.
+pub fn note_return(place: &Place, own: &[u64], original: u64, stand_in: u64) {
+    let text = format!("{original} {stand_in}");
+    for (rival, note) in place.notes().unwrap_or_default() {
+        if matches!(note, Note::Blank | Note::Unsynced | Note::Synced) && !own.contains(&rival) {
+            // This fails if the rival has a stand-in of its own, which is then all that it expects.
+            place.note(rival, Note::StandIn).create_symlink(text.as_ref()).ok();
+        }
+    }
 }
 
 /// Whether `found` is the `base`, or a copy that another job has put in its place. The size and the
