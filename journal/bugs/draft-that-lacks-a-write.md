@@ -13,3 +13,7 @@ spoils the draft if it ends before its bytes have reached the file system. So do
 `write_that_mpi_drops_is_committed` and `close_under_a_running_write_commits`.
 
 **Cost.** Two `fstat` for each nonblocking write. Not measured. A write that keeps giving `EAGAIN` now fails after ten seconds.
+
+**Attacked.** Under all three MPI-IOs, seven forms of write each met a failed write, lock, read and `aio_write`, and the nonblocking ones wrote 2.2 and 4.4 GB.
+One case committed a draft that lacked a write: [a failed read under MPICH's `MPI_File_iwrite_all`](write-dropped-after-a-failed-read.md). It is fixed.
+Some cases hung or aborted in MPI, and left the previous file.

@@ -20,6 +20,7 @@ enum { PAUSE_MICROSECONDS = 1000, MOST_PAUSES = 10000 };
 
 _Thread_local struct watch *being_changed;
 _Thread_local uint64_t bytes_written;
+_Thread_local bool is_in_read;
 
 static struct watch *_Atomic watches;
 static pthread_rwlock_t watches_lock = PTHREAD_RWLOCK_INITIALIZER;
@@ -164,6 +165,22 @@ WATCH_CHANGE(fsync, (int file), (file))
 WATCH_CHANGE(fdatasync, (int file), (file))
 WATCH_CHANGE(ftruncate, (int file, off_t size), (file, size))
 WATCH_CHANGE(ftruncate64, (int file, off64_t size), (file, size))
+
+/* To write pieces with gaps, MPI first reads the gaps. If that fails it drops the write, and
+ * MPICH's MPI_File_iwrite_all does not tell. That call may read in any later wait, so every failure
+ * counts unless the program itself is reading.
+ *
+ * MPI calls pread. This library's copy calls pread64, and copes with its own failures. */
+ssize_t watched_pread(int file, void *bytes, size_t size, off_t at) __asm__("pread");
+ssize_t watched_pread(int file, void *bytes, size_t size, off_t at) {
+    for (int pauses = 0;;) {
+        ssize_t length = NEXT(pread)(file, bytes, size, at);
+        if (length >= 0 || is_in_read || !is_draft(file)) return length;
+        if (is_worth_repeating(&pauses)) continue;
+        visit_watches(file, spoil);
+        return length;
+    }
+}
 
 /* Nonblocking writes. */
 

@@ -110,9 +110,15 @@ int before_access(struct file *file, struct transfer transfer, const int64_t *si
     int class = mpi_class(path_before(file->path, ranks, transfer.writes, size));
     if (ranks) end_collective(file);
     being_changed = transfer.writes && class == MPI_SUCCESS ? &file->watch : NULL;
+    is_in_read = !transfer.writes && class == MPI_SUCCESS;
     bytes_written = 0;
     errno = 0;
     return conclude(file->handle, class);
+}
+
+int after_read(int code) {
+    is_in_read = false;
+    return code;
 }
 
 /* MPI's error class does not say whether a write was made in part: ROMIO gives MPI_ERR_IO for some bad

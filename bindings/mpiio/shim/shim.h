@@ -113,6 +113,7 @@ int delete_path(const char *path, MPI_Info info);
 /* Around a call of MPI's on an ordinary path. If the first fails, that call must not be made. */
 int before_access(struct file *file, struct transfer transfer, const int64_t *size);
 int after_change(struct file *file, int code);
+int after_read(int code);
 /* Follows after_change, for an independent nonblocking write of `count` of `type`. */
 int after_start(struct file *file, int code, MPI_Count count, MPI_Datatype type,
                 const MPI_Request *request);
@@ -123,6 +124,8 @@ int after_start(struct file *file, int code, MPI_Count count, MPI_Datatype type,
 extern _Thread_local struct watch *being_changed;
 /* How much this thread has written during that change. */
 extern _Thread_local uint64_t bytes_written;
+/* Whether this thread is in one of the program's reads, whose failure loses nothing. */
+extern _Thread_local bool is_in_read;
 void start_watch(struct watch *watch);
 void end_watch(struct watch *watch);
 
@@ -248,7 +251,7 @@ enum clobber take_deferred_clobber(const char *path);
 #define ACCESS_PATH(name, arguments, writes, together, size)                                      \
     (before_access(file, (struct transfer){writes, together}, size)                               \
          ?: (writes ? after_change(file, NATIVE(File_##name) arguments)                           \
-                    : NATIVE(File_##name) arguments))
+                    : after_read(NATIVE(File_##name) arguments)))
 
 /* For a function that reads or changes the file. */
 #define TAKE_OVER_ACCESS(name, parameters, arguments, action, writes, together, size)             \
