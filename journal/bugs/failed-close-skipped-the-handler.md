@@ -4,8 +4,9 @@
 
 **Cause.** MPI calls a handler only for an open file, so Sheaf opens a temporary one. If it could not, it only returned the error. Failed opens and deletes did the same.
 
-**Fix.** `/tmp` and `/dev/shm` are tried too. If there is still no such file, and the handler is not `MPI_ERRORS_RETURN`, the job is ended with a message.
+**Fix.** `/tmp` and `/dev/shm` are tried too. If there is still no such file, Sheaf calls the program's handler function itself. For a fatal handler it ends the job, with a message.
 
-**Test.** `testing/regressions/paths/failed_close_skips_the_fatal_handler`, and `test_a_fatal_error_handler_ends_the_job_even_without_descriptors`.
+**Test.** `testing/regressions/paths/failed_close_skips_the_fatal_handler`, `own_error_handler_is_not_called`, and `test_a_fatal_error_handler_ends_the_job_even_without_descriptors`.
 
-**Cost.** A program whose own handler would have carried on is ended, if it has an error and can open no temporary file either.
+**Cost.** Sheaf knows only the newest handler of each of a program's first eight functions, and none that Open MPI's Fortran has made.
+Any other counts as fatal, if there is an error and no temporary file can be opened either.

@@ -101,10 +101,21 @@ MPI_File open_stand_in(void) {
     return handle;
 }
 
+/* The program's first few handler functions, and the handler that was last made of each. */
+enum { RELAYS = 8 };
+static MPI_File_errhandler_function *_Atomic handlers[RELAYS];
+static _Atomic MPI_Errhandler made_of[RELAYS];
+
 /* MPI can call a handler only for an open file. A program that has one may check no result, and must
  * not go on as if its file were saved. */
 static int fail_without_stand_in(MPI_Errhandler handler, int class) {
     if (handler == MPI_ERRORS_RETURN) return class;
+    for (int i = 0; i < RELAYS; i++) {
+        if (made_of[i] != handler) continue;
+        int changed = class;
+        handlers[i](&(MPI_File){MPI_FILE_NULL}, &changed);
+        return HANDLER_CHANGES_CODE ? changed : class;
+    }
     fprintf(stderr, "sheaf: ending the job, since its error handler for files cannot be called\n");
     PMPI_Abort(MPI_COMM_WORLD, class);
     return class;
@@ -139,9 +150,6 @@ int fail_with_handler(MPI_Errhandler handler, int class) {
  * back the code that a handler has changed. And a handler may throw or jump, which must not happen
  * in the middle of the opening of a draft. */
 
-enum { RELAYS = 8 };
-static MPI_File_errhandler_function *_Atomic handlers[RELAYS];
-
 static _Thread_local bool is_deferring;
 static _Thread_local MPI_File_errhandler_function *deferred_handler;
 
@@ -171,13 +179,24 @@ static void relay(int index, MPI_File *handle, int *code) {
 
 RELAY(0) RELAY(1) RELAY(2) RELAY(3) RELAY(4) RELAY(5) RELAY(6) RELAY(7)
 
+/* Makes a handler of the function with this index, which is RELAYS if it has no relay. */
+static int make_handler(MPI_File_errhandler_function *function, int index, MPI_Errhandler *handler) {
+    int code = NATIVE(File_create_errhandler)(function, handler);
+    for (int i = 0; code == MPI_SUCCESS && i < RELAYS; i++) {
+        if (i == index) made_of[i] = *handler;
+        /* MPI gives a handler the value of one that has been freed. */
+        else if (made_of[i] == *handler) made_of[i] = MPI_ERRHANDLER_NULL;
+    }
+    return code;
+}
+
 EXPORT(File_create_errhandler, (MPI_File_errhandler_function *function, MPI_Errhandler *handler)) {
     static MPI_File_errhandler_function *const relays[RELAYS] = {
         relay_0, relay_1, relay_2, relay_3, relay_4, relay_5, relay_6, relay_7};
     for (int i = 0; function && i < RELAYS; i++) {
         MPI_File_errhandler_function *found = NULL;
         if (atomic_compare_exchange_strong(&handlers[i], &found, function) || found == function)
-            return NATIVE(File_create_errhandler)(relays[i], handler);
+            return make_handler(relays[i], i, handler);
     }
-    return NATIVE(File_create_errhandler)(function, handler);
+    return make_handler(function, RELAYS, handler);
 }
