@@ -11,3 +11,6 @@
 
 **Cost.** With the setting, `MPI_Init` takes about 20 ms more for each doubling of the ranks (an estimate), and needs a shared name server to answer.
 Open MPI without a name service was not tried. A receive with `MPI_ANY_TAG` there might take a message of the meeting, in a job that then ends.
+
+**Still open.** Without a name service, a rank that stalls for 20 s at the end of `MPI_Init` cannot be told from one that lacks the setting, so a right job is ended
+before it begins (`late_rank_ends_a_job_without_a_name_service`). This fix brought that. Waiting on would hang the wrong job, and the old bug gave wrong sums.

@@ -1,0 +1,12 @@
+# A dead name server aborts MPI_Init (open)
+
+**Showed.** An MPICH job whose `-nameserver` has died is aborted in `MPI_Init`, although it runs without the layer.
+
+**Cause.** Each rank asks the name service there, and `mpiexec` ends the job if it cannot reach the server. A rank is given no error, and cannot tell beforehand that there is such a server.
+
+**Fix.** None. Asking only at the first open by some ranks would spare the jobs that open files together. It would also drop the marks that [guard against a dead job's name](../job-names.md#the-election),
+and that open, or `MPI_Finalize` in a job that opens nothing, would still abort. It has not been tried.
+
+**Test.** `testing/regressions/paths/dead_name_server_aborts_mpi_init`, which is expected to fail.
+
+**Cost.** None.
