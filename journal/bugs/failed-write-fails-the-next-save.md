@@ -5,10 +5,11 @@
 **Cause.** It joined the first save's draft, which was marked as lacking a write for good.
 
 **Fix.** A resize to nothing takes the mark away, since it would have erased that write. Giving each later open a new draft would have shown it old bytes in place of the job's own.
+At first that let a program which emptied the file only to free its room commit an empty file over the good one. So such a draft must have bytes again by the close.
 
-**Test.** `testing/regressions/paths/leaked_handle_fails_the_next_save`, and `emptying_a_draft_makes_up_for_earlier_failures_and_for_no_later_one`.
+**Test.** `testing/regressions/paths/leaked_handle_fails_the_next_save`, `emptied_draft_replaces_the_good_file`, and `emptying_a_draft_makes_up_for_earlier_failures_and_for_no_later_one`.
 
-**Cost.** One more reduction for each resize, and a removal and a broadcast for one to nothing. Not measured.
+**Cost.** One more reduction for each resize, and a look at the mark for one to nothing. Not measured.
 
 **Still open.** If the program repeats the write and does not empty the file, the close fails and the previous file stays (`close_fails_after_a_repeated_write`).
 The system calls cannot show that a write was made good: ROMIO writes a gap's old bytes back when it sieves, and gives up a call at its first error without trying the rest.

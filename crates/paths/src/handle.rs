@@ -39,6 +39,8 @@ pub struct Handle {
     descriptor: Option<File>,
     /// Why a change has failed, if one has.
     loss: Option<ErrorKind>,
+    /// Whether this handle has emptied a draft that lacked a write.
+    has_excused_loss: bool,
     /// Whether the draft has been left without the file's tail, for a resize that is yet to be made.
     has_cut_early: bool,
     is_kept_for_user: bool,
@@ -75,6 +77,7 @@ impl Handle {
             is_unsynced: false,
             descriptor: None,
             loss: None,
+            has_excused_loss: false,
             has_cut_early: false,
             is_kept_for_user: false,
             ends_at_last_look: None,
@@ -185,11 +188,15 @@ impl Handle {
     /// Follows a resize. A draft that `is_empty` now lacks no write, so a save that has failed can be
     /// made again. Other handles that have lost a write still fail their own closes.
     pub fn after_resize(&mut self, comm: Comm, is_empty: bool) {
-        if comm.any(!is_empty) {
+        let flawed = self.place.note(self.draft, Note::Flawed);
+        let is_noted = is_empty && comm.rank == 0 && !matches!(flawed.version(), Ok(None));
+        let [has_bytes, has_lost] = comm.any_each([!is_empty, is_noted || self.loss.is_some()]);
+        if has_bytes || !has_lost {
             return;
         }
+        self.has_excused_loss = true;
         // No rank returns before this, or the note of its next failure could be removed.
-        comm.lead(|| self.place.note(self.draft, Note::Flawed).remove().map_err(Error::from)).ok();
+        comm.lead(|| flawed.remove().map_err(Error::from)).ok();
         self.loss = None;
     }
 
@@ -357,6 +364,12 @@ impl Handle {
         Ok(())
     }
 
+    /// Whether the program has emptied the draft after a failure only to free its room. That is no save.
+    fn is_given_up(&self) -> bool {
+        let found = || self.place.draft(self.draft).version().ok().flatten();
+        self.has_excused_loss && found().is_none_or(|found| found.size == 0)
+    }
+
     /// Ends the open, once it has been synced for the last time.
     ///
     /// # Errors
@@ -372,6 +385,8 @@ impl Handle {
         let loss = comm.agree(self.loss.map_or(Ok(()), |kind| Err(kind.because(""))));
         let changes = if let Err(Error { kind, .. }) = loss {
             Changes::Flawed(kind, "a write or a sync has failed")
+        } else if comm.rank == 0 && self.is_given_up() {
+            Changes::Flawed(ErrorKind::Io, "a write has failed, and it was then left empty")
         } else if is_unsynced {
             Changes::Flawed(ErrorKind::Io, "it was still open at MPI_Finalize, and was not synced")
         } else if has_changed {
