@@ -2,6 +2,8 @@
 
 **Showed.** One read of the draft gave `EIO` under `MPI_File_iwrite_all` with a view that has gaps. The write, the wait and the close all succeeded, and the file lacked the write.
 
+**Found by.** A review of the fix.
+
 **Cause.** ROMIO reads the gaps before it writes, and gives up if that fails. MPICH drops the error of that call. Sheaf watched only writes, resizes and syncs.
 
 **Fix.** `pread` is watched too. One that fails on a draft spoils it, unless the thread is in one of the program's own MPI reads.
