@@ -109,7 +109,7 @@ pub fn find_obstacle(place: &Place, request: Request, survey: Survey) -> Option<
     if !place.has_usable_draft_path() {
         return Some("the path of a draft would be too long for MPI, or have a colon".into());
     }
-    if let Err(error) = place.dir.open_dir() {
+    if let Err(error) = insist(|| place.dir.open_dir()) {
         return Some(format!("its directory cannot be opened in order to sync it: {error}"));
     }
     if request.job == 0 {

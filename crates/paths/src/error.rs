@@ -79,3 +79,20 @@ pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 pub(crate) fn insist<T>(mut call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     call().or_else(|_| call()).or_else(|_| call())
 }
+
+/// False if the error comes of how the directory, the file system or the user's rights are.
+pub(crate) fn may_pass(error: &io::Error) -> bool {
+    use io::ErrorKind::*;
+    let lasting = [
+        CrossesDevices,
+        InvalidFilename,
+        NotADirectory,
+        PermissionDenied,
+        QuotaExceeded,
+        ReadOnlyFilesystem,
+        StorageFull,
+        TooManyLinks,
+        Unsupported,
+    ];
+    !lasting.contains(&error.kind())
+}

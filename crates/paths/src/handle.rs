@@ -3,12 +3,12 @@
 //! Invariant: MPI changes a draft only once that is apart from the file, or has been committed.
 
 use std::fs::File;
-use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{io, thread};
 
 use rustix::fs::OFlags;
-use std::sync::atomic::{AtomicU64, Ordering};
-
 use sheaf_core::comm::Comm;
+use sheaf_core::timeouts;
 
 use crate::closing::{self, Changes, Ended, Ending, IN_PLACE};
 use crate::copy::{Copy, Work, copy_share};
@@ -221,6 +221,18 @@ impl Handle {
 
     /// Copies the file, so that the draft and the file are apart, unless another process has done so.
     fn separate(&mut self, comm: Comm, access: Access) -> Result<()> {
+        for pause in timeouts::PATH_FAULT_PAUSES {
+            self.try_to_separate(comm, access, true)?;
+            if self.stage.allows(access) {
+                return Ok(());
+            }
+            thread::sleep(pause);
+        }
+        self.try_to_separate(comm, access, false)
+    }
+
+    /// If it `may_repeat`, a fault leaves a linked draft as it was.
+    fn try_to_separate(&mut self, comm: Comm, access: Access, may_repeat: bool) -> Result<()> {
         // A rank that is still in an independent call may need the lock before it can come here.
         comm.barrier();
         let place = &self.place.clone();
@@ -261,6 +273,9 @@ impl Handle {
                 Err(error) if draft.stage == Stage::Hollow => return Err(error),
                 // The draft is the file's own inode, so the program can go on as without Sheaf.
                 Err(error) if error.kind != ErrorKind::Conflict && place.holds(draft.inode)? => {
+                    if may_repeat && error.kind == ErrorKind::Io {
+                        return Ok([Stage::Linked as u64]);
+                    }
                     self.obstacle = error.message.or_else(|| Some("a rank cannot copy it".into()));
                     draft.is_unprotected = true;
                     Stage::InPlace

@@ -1,15 +1,15 @@
 //! Beginning the job's draft of a file, joining it, or leaving the file to MPI.
 
 use std::ffi::OsStr;
-use std::io;
 use std::path::PathBuf;
+use std::{io, thread};
 
 use sheaf_core::comm::Comm;
 use sheaf_core::timeouts;
 
 use crate::beginning::{Clobber, Request, Survey, begin, find_obstacle};
 use crate::closing::{Ending, discard};
-use crate::error::{Error, ErrorKind, Result, insist};
+use crate::error::{Error, ErrorKind, Result, insist, may_pass};
 use crate::handle::Handle;
 use crate::place::{Note, Place, random};
 use crate::reading::Witness;
@@ -49,8 +49,28 @@ enum Decision {
     Use(Box<Plan>),
     /// With the reason, if a writer should be told that it is not protected.
     LeaveToMpi(Option<String>),
+    /// The file system has failed in a way that may pass, which is no reason to write in place.
+    TryAgain,
     /// A reader opens the file itself. The job's lock keeps its writers from replacing that meanwhile.
     ReadUnder(Box<Locked>),
+}
+
+/// What has gone wrong in an open's earlier tries. It is the same on all ranks.
+#[derive(Default)]
+struct Setbacks {
+    has_raced: bool,
+    faults: usize,
+}
+
+impl Setbacks {
+    fn allows_a_fault(&self) -> bool {
+        self.faults < timeouts::PATH_FAULT_PAUSES.len()
+    }
+
+    fn pause_after_fault(&mut self) {
+        thread::sleep(timeouts::PATH_FAULT_PAUSES[self.faults]);
+        self.faults += 1;
+    }
 }
 
 /// The lock is held until MPI has opened the draft, since another open of the job could otherwise
@@ -68,39 +88,42 @@ struct Plan {
 /// Or if other jobs replace the file during every try to open it.
 pub fn open(comm: Comm, place: &Place, request: Request, mpi: &mut dyn MpiFile) -> Result<Opened> {
     let explain = |error: Error| error.explained(|why| format!("cannot open {place}: {why}"));
-    for tries in 0..timeouts::PATH_READ_TRIES {
-        let has_raced = tries > 0;
-        if let Some(opened) = open_once(comm, place, request, has_raced, mpi).map_err(explain)? {
+    let mut setbacks = Setbacks::default();
+    for _ in 0..timeouts::PATH_READ_TRIES {
+        let outcome = open_once(comm, place, request, &mut setbacks, mpi);
+        if let Some(opened) = outcome.map_err(explain)? {
             return Ok(opened);
         }
+        setbacks.has_raced = true;
     }
     comm.agree(Err(explain(conflict())))
 }
 
-/// `None` if the file was replaced meanwhile, and the ranks must try again.
+/// `None` if the file was replaced meanwhile, or there was a fault, and the ranks must try again.
 fn open_once(
     comm: Comm,
     place: &Place,
     request: Request,
-    has_raced: bool,
+    setbacks: &mut Setbacks,
     mpi: &mut dyn MpiFile,
 ) -> Result<Option<Opened>> {
     let survey = Survey::take(comm, place, request);
     let mut opened = Opened::default();
     let mut plan = None;
     let mut readers_lock = None;
-    let [id, stage, is_new, has_created, is_made] = comm.lead(|| {
-        let decision = decide(place, request, survey, has_raced)?;
+    let [id, stage, is_new, has_created, is_made, is_fault] = comm.lead(|| {
+        let decision = decide(place, request, survey, setbacks)?;
         opened.leftovers = rivals::leftovers(place, request.job);
         let Plan { draft, is_new, .. } = match decision {
             Decision::Use(decided) => plan.insert(*decided),
+            Decision::TryAgain => return Ok([0, 0, 0, 0, 0, 1]),
             Decision::ReadUnder(locked) => {
                 readers_lock = Some(*locked);
-                return Ok([0; 5]);
+                return Ok([0; 6]);
             }
             Decision::LeaveToMpi(obstacle) => {
                 opened.obstacle = obstacle;
-                return carry_out(request.clobber, place).map(|()| [0; 5]);
+                return carry_out(request.clobber, place).map(|()| [0; 6]);
             }
         };
         opened.leftovers.retain(|path| *path != place.draft(draft.id).path());
@@ -111,8 +134,13 @@ fn open_once(
             (*is_new).into(),
             draft.is_unborn().into(),
             is_made.into(),
+            0,
         ])
     })?;
+    if is_fault > 0 {
+        setbacks.pause_after_fault();
+        return Ok(None);
+    }
 
     if id != 0 {
         let stage = Stage::ALL[stage as usize];
@@ -161,6 +189,15 @@ fn open_once(
                 comm.agree(Err(ErrorKind::Conflict.because(OUT_OF_REACH)))
             };
         }
+        // MPI does not say why its open has failed. It may be for a bad argument, so that gets one more try.
+        let is_fault = match &entered {
+            Ok(()) => setbacks.faults == 0,
+            Err(error) => error.kind == ErrorKind::Io && setbacks.allows_a_fault(),
+        };
+        if is_fault {
+            setbacks.pause_after_fault();
+            return Ok(None);
+        }
         let why = entered.err().and_then(|error| error.message);
         let otherwise = if is_in_reach { "MPI cannot open a draft of it" } else { OUT_OF_REACH };
         opened.obstacle = Some(why.unwrap_or_else(|| otherwise.into()));
@@ -194,12 +231,18 @@ fn carry_out(clobber: Clobber, place: &Place) -> Result<()> {
     Ok(())
 }
 
-fn decide(place: &Place, request: Request, survey: Survey, has_raced: bool) -> Result<Decision> {
+fn decide(
+    place: &Place,
+    request: Request,
+    survey: Survey,
+    setbacks: &Setbacks,
+) -> Result<Decision> {
+    let is_passing = |error: &io::Error| setbacks.allows_a_fault() && may_pass(error);
     let obstacle = request.writes.then(|| find_obstacle(place, request, survey)).flatten();
     let may_begin = request.writes && obstacle.is_none();
     // Readers take no lock as a rule, since thousands may open one input file, each by itself.
     // A job without a name has no drafts, and would share the lock with other such jobs.
-    let needs_lock = may_begin || (has_raced && request.job != 0);
+    let needs_lock = may_begin || (setbacks.has_raced && request.job != 0);
     if !needs_lock && Record::read(place, request.job)?.drafts.is_empty() {
         return Ok(Decision::LeaveToMpi(obstacle));
     }
@@ -208,6 +251,9 @@ fn decide(place: &Place, request: Request, survey: Survey, has_raced: bool) -> R
         Err(error) if Record::may_exist(place, request.job) => return Err(error.into()),
         Err(error) => {
             place.remove_empty_dirs();
+            if may_begin && is_passing(&error) && place.has_dir() {
+                return Ok(Decision::TryAgain);
+            }
             return Ok(Decision::LeaveToMpi(request.writes.then(|| error.to_string())));
         }
     };
@@ -233,6 +279,7 @@ fn decide(place: &Place, request: Request, survey: Survey, has_raced: bool) -> R
         // A job that has lost to a rival must not go on to write over the winner in place.
         _ if !locked.is_held() => return Err(conflict()),
         Ok(None) => Decision::LeaveToMpi(None),
+        Err(error) if is_passing(&error) => Decision::TryAgain,
         // In place, the job would destroy the file, and might then lack the room that Sheaf has taken.
         Err(error) if error.kind() == io::ErrorKind::StorageFull => {
             if let Some(leftover) = rivals::leftovers(place, request.job).first() {

@@ -36,3 +36,8 @@ pub const PATH_READ_TRIES: u32 = 64;
 /// How often a job tries to replace an ordinary file, when other jobs keep stopping it without
 /// replacing the file themselves, or the file system fails. That takes a few seconds.
 pub const PATH_REPLACE_TRIES: u32 = 64;
+
+/// The pauses between a job's tries to protect an ordinary file, while the file system fails in a way
+/// that may pass. After the last the file is left to MPI, since the program must run as without Sheaf.
+pub const PATH_FAULT_PAUSES: [Duration; 3] =
+    [Duration::from_millis(10), Duration::from_millis(100), Duration::from_secs(1)];
