@@ -11,5 +11,5 @@ What the first rank writes and closes is now in that draft, and is not at the fi
 
 **Cost.** Such a close reads the job's record.
 
-**Still open.** A close that comes while the other rank is still copying the file finds nothing to commit, and the copy may lack its last writes. Those then wait for the draft's own commit.
-A path with one of ROMIO's prefixes is not covered. Both were found by reading.
+**Two more cases,** found by reading. A close that came while the other rank was still copying the file found nothing to commit, and the copy lacked its last writes.
+It now waits for the job's lock. And a path with one of ROMIO's prefixes was not covered, since the prefix was given to `stat`. `paths/close_during_a_copy_is_lost` shows both.

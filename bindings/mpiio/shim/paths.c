@@ -64,12 +64,19 @@ static struct comm ranks_of(MPI_Comm comm) {
     return (struct comm){MPI_Comm_c2f(comm), rank, count};
 }
 
+/* The path as the operating system knows it. To OMPIO a prefix is a part of the name. */
+static const char *without_driver(const char *path) {
+    size_t length = path_driver_length(path);
+    struct stat found;
+    return length > 0 && stat(path, &found) != 0 ? path + length : path;
+}
+
 int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
               enum clobber clobber) {
     struct comm ranks = ranks_of(comm);
     /* For NC_NOCLOBBER, PnetCDF only looks at the path, where a file that is open may not be yet. */
     int mode = file->mode | (next_creation == NEW ? MPI_MODE_EXCL : 0);
-    int is_written = is_written_by_mpi(path);
+    int is_written = is_written_by_mpi(without_driver(path));
     PMPI_Allreduce(MPI_IN_PLACE, &is_written, 1, MPI_INT, MPI_LOR, comm);
     struct path_request request = {
         .job = file->job,
@@ -97,6 +104,7 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         if (file->keeps_descriptor) path_keep_descriptor(file->path);
     }
     struct stat found;
+    path = without_driver(path);
     if (!file->path && request.writes && native.code == MPI_SUCCESS && stat(path, &found) == 0) {
         file->watch = (struct watch){.device = found.st_dev, .inode = found.st_ino};
         file->real_path = realpath(path, NULL);

@@ -64,5 +64,7 @@ int path_delete(const char *path, uint64_t job, bool *had_draft);
 bool path_is_open(const char *path, uint64_t job(void));
 /* Whether the job's bytes of the file are in a draft, and if so the path of that. */
 bool path_of_draft(const char *path, uint64_t job, char draft[4096]);
+/* The length of the path's prefix for ROMIO, such as "lustre:", or zero. */
+size_t path_driver_length(const char *path);
 
 #endif

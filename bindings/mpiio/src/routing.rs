@@ -287,3 +287,10 @@ unsafe extern "C" fn path_of_draft(path: *const c_char, job: u64, draft: &mut [u
     }
     found.inspect(|found| copy_out(found.as_os_str().as_bytes(), draft)).is_some()
 }
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn path_driver_length(path: *const c_char) -> usize {
+    // SAFETY: the shim passes a terminated string.
+    let (driver, _) = Place::split_driver(unsafe { CStr::from_ptr(path) }.to_bytes());
+    driver.len()
+}

@@ -326,6 +326,10 @@ impl Plan {
 /// Where the file's bytes are for the `job`, if they are not at its path.
 pub fn draft_path(place: &Place, job: u64) -> Option<PathBuf> {
     let mut record = Record::read(place, job).ok()?;
+    // Another rank may be copying the file, under the lock. The copy may lack the caller's last writes.
+    if record.drafts.last().is_some_and(|draft| draft.stage == Stage::Linked) {
+        record = Locked::take(place, job).ok()?.record.clone();
+    }
     let draft = record.current(place).ok()?.filter(|draft| draft.stage == Stage::Apart)?;
     Some(place.draft(draft.id).path())
 }

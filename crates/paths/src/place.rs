@@ -114,7 +114,7 @@ impl Place {
     }
 
     /// The prefix that names a file system, which may be empty, and the rest.
-    pub(crate) fn split_driver(path: &[u8]) -> (&[u8], &[u8]) {
+    pub fn split_driver(path: &[u8]) -> (&[u8], &[u8]) {
         let is_used = |driver: &&str| {
             path.starts_with(driver.as_bytes())
                 || path.starts_with(driver.to_uppercase().as_bytes())

@@ -97,7 +97,7 @@ impl Draft {
 }
 
 /// A job's drafts of one file. Only the last can be joined.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Clone, Serialize, Deserialize)]
 pub struct Record {
     pub drafts: Vec<Draft>,
 }
