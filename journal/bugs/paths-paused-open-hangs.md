@@ -1,11 +1,13 @@
-# Open: OMPIO hangs if a rank is paused in its open while other jobs commit the file twice
+# OMPIO hung if a rank was paused in its open while other jobs committed the file twice
 
 **Showed.** One rank was paused inside MPI's open of the draft. After two commits by other jobs it was resumed, and the job hung.
 
+**Found by.** The outside review.
+
 **Cause.** The first commit spares a draft that may be being opened, and the second removes it. OMPIO hangs if its open fails on only some ranks.
 
-**Fix.** None yet. Such a job cannot be told from one that was killed in its open. Never removing the draft would cure the hang, but `test_path_crashes.py` asks that a killed job's be cleared.
+**Fix.** Under Open MPI a rank that cannot open the draft is given `/dev/null`. MPI's open thus ends on all ranks, which then close the handle and fail together.
 
-**Test.** `paths/paused_open_hangs_after_two_commits`, which is expected to fail.
+**Test.** `paths/paused_open_hangs_after_two_commits`.
 
-**Cost.** None.
+**Cost.** One more reduction in each open under Open MPI. Not measured.

@@ -125,6 +125,15 @@ int MPI_Info_free(MPI_Info *info) {
  * program's own by a mode that means nothing without O_CREAT. */
 enum { MODE_OF_FORMAT_QUERY = 0400 };
 
+/* See open_draft in paths.c. */
+static int or_nothing(int descriptor, const char *path, int flags) {
+    /* ROMIO tries other modes if it is denied one. */
+    if (descriptor >= 0 || errno == EACCES || errno == EINVAL) return descriptor;
+    if (!being_opened || !path || strcmp(path, being_opened) != 0) return descriptor;
+    has_opened_nothing = true;
+    return NEXT(open)("/dev/null", flags & O_ACCMODE);
+}
+
 #define OPEN(function)                                                                             \
     int asked_##function(const char *path, int flags, ...) __asm__(#function);                     \
     int asked_##function(const char *path, int flags, ...) {                                       \
@@ -135,7 +144,7 @@ enum { MODE_OF_FORMAT_QUERY = 0400 };
         bool is_query = flags == O_RDONLY && mode == MODE_OF_FORMAT_QUERY && path &&               \
                         dl_iterate_phdr(is_pnetcdf, __builtin_return_address(0));                  \
         if (is_query && open_for_format(with_prefix(path), &descriptor)) return descriptor;        \
-        return NEXT(function)(path, flags, mode);                                                  \
+        return or_nothing(NEXT(function)(path, flags, mode), path, flags);                         \
     }
 
 OPEN(open)

@@ -21,7 +21,8 @@ struct native_open {
     MPI_Info info;
     MPI_File handle;
     int code;
-    bool is_too_long;
+    /* Why the last open has failed, if MPI does not know that it has. */
+    bool is_too_long, is_missing;
 };
 
 /* OMPIO copies a path into a buffer of this size, and adds to it. The program's own path does not
@@ -38,12 +39,38 @@ static bool is_too_long(const struct native_open *it, const char *draft) {
 #define is_too_long(it, draft) false
 #endif
 
+_Thread_local const char *being_opened;
+_Thread_local bool has_opened_nothing;
+
+/* OMPIO hangs if its open fails on only some ranks, and a rival's commit may remove the draft at any
+ * moment. So such a rank gets a descriptor of nothing, in local_files.c, and all then fail together. */
+static int open_draft(struct native_open *it, const char *draft, int mode) {
+#ifdef OPEN_MPI
+    being_opened = draft;
+    has_opened_nothing = false;
+    int code = NATIVE(File_open)(it->comm, draft, mode, it->info, &it->handle);
+    being_opened = NULL;
+    int is_missing = has_opened_nothing;
+    PMPI_Allreduce(MPI_IN_PLACE, &is_missing, 1, MPI_INT, MPI_LOR, it->comm);
+    if (code != MPI_SUCCESS || !is_missing) return code;
+    PMPI_File_set_errhandler(it->handle, MPI_ERRORS_RETURN);
+    NATIVE(File_close)(&it->handle);
+    it->handle = MPI_FILE_NULL;
+    it->is_missing = true;
+    return MPI_ERR_IO;
+#else
+    return NATIVE(File_open)(it->comm, draft, mode, it->info, &it->handle);
+#endif
+}
+
 bool shim_open_native(struct native_open *it, const char *draft, bool is_protected) {
     int mode = is_protected ? it->mode & ~MPI_MODE_DELETE_ON_CLOSE : it->mode;
+    it->is_missing = false;
     it->is_too_long = draft && is_too_long(it, draft);
     if (it->is_too_long) return false;
     defer_handler(true);
-    it->code = NATIVE(File_open)(it->comm, draft ? draft : it->path, mode, it->info, &it->handle);
+    it->code = draft ? open_draft(it, draft, mode)
+                     : NATIVE(File_open)(it->comm, it->path, mode, it->info, &it->handle);
     defer_handler(false);
     return it->code == MPI_SUCCESS;
 }
@@ -88,11 +115,12 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         .is_written_by_mpi = is_written,
         .clobber = clobber,
     };
-    struct native_open native = {comm, path, mode, info, MPI_FILE_NULL, MPI_SUCCESS, false};
+    struct native_open native = {comm, path, mode, info, MPI_FILE_NULL, MPI_SUCCESS, false, false};
     int class = mpi_class(path_open(ranks, path, request, &native, &file->path));
     if (class != MPI_SUCCESS) return fail_without_file(class);
     /* The job has a draft by a shorter path, so the file could not be left to MPI. */
     if (native.is_too_long) return fail_without_file(MPI_ERR_BAD_FILE);
+    if (native.is_missing) return fail_without_file(native.code);
     file->handle = native.handle;
     if (file->path) {
         take_comm(file, comm);

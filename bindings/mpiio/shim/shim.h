@@ -118,6 +118,10 @@ int after_read(int code);
 int after_start(struct file *file, int code, MPI_Count count, MPI_Datatype type,
                 const MPI_Request *request);
 
+/* The draft that this thread is having MPI open, or null, and whether that has been given /dev/null. */
+extern _Thread_local const char *being_opened;
+extern _Thread_local bool has_opened_nothing;
+
 /* failed_writes.c */
 
 /* The draft that this thread is having MPI change, or null. */
