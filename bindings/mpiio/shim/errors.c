@@ -116,8 +116,13 @@ static int fail_without_stand_in(MPI_Errhandler handler, int class) {
         handlers[i](&(MPI_File){MPI_FILE_NULL}, &changed);
         return HANDLER_CHANGES_CODE ? changed : class;
     }
-    fprintf(stderr, "sheaf: ending the job, since its error handler for files cannot be called\n");
-    PMPI_Abort(MPI_COMM_WORLD, class);
+    /* MPI calls the default handler for a deletion that fails, though with a code of its own. */
+    MPI_Errhandler usual;
+    PMPI_File_get_errhandler(MPI_FILE_NULL, &usual);
+    PMPI_File_set_errhandler(MPI_FILE_NULL, handler);
+    NATIVE(File_delete)("ufs:/dev/null/sheaf", MPI_INFO_NULL);
+    PMPI_File_set_errhandler(MPI_FILE_NULL, usual);
+    PMPI_Errhandler_free(&usual);
     return class;
 }
 

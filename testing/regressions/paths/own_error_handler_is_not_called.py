@@ -4,8 +4,8 @@ either. The program's own error handler must be called once, and the program go 
 from rig import *
 
 wrong = []
-for flavour in ["mpich", "ompio"]:
-    job = Mpi(flavour, 1, folder(rst=b"o"), [program(flavour, "own_handler.c")]).wait(120)
+for flavour, more in itertools.product(FLAVOURS, [[], ["many"]]):
+    job = Mpi(flavour, 1, folder(rst=b"o"), [program(flavour, "own_handler.c"), *more]).wait(120)
     require("cannot commit" in job.err or job.process.returncode != 0, f"{flavour}: the close did not fail")
     if job.outcomes("close") != ["ERR"] or job.outcomes("calls") != ["1"]:
         wrong.append(f"{flavour}: {job}, and the handler's calls: {job.outcomes('calls')}")
