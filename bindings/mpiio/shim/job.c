@@ -22,8 +22,10 @@
 /* The wait for a rank that is in the middle of an election. After it the job has no name. */
 enum { POLL_MICROSECONDS = 2000, MOST_POLLS = 300000 };
 /* In MPI_Init, the wait for a rank that may lack SHEAF_EVERY_RANK. After the first the job does
- * without the setting. The second is for a job with no name service, which then ends. */
-enum { ROLL_CALL_POLL_MICROSECONDS = 20000, ROLL_CALL_POLLS = 250, MEETING_SECONDS = 20 };
+ * without the setting. The second is for a job with no name service, which then warns. It ends
+ * after the third, which is the default of SHEAF_LATENESS. */
+enum { ROLL_CALL_POLL_MICROSECONDS = 20000, ROLL_CALL_POLLS = 250 };
+enum { WARNING_SECONDS = 20, LATENESS_SECONDS = 600 };
 
 /* Open MPI keeps a job's names apart if it is asked to. */
 #ifdef OPEN_MPI
@@ -250,8 +252,13 @@ static void *end_job_unless_met(void *unused) {
     sigset_t all;
     sigfillset(&all);
     pthread_sigmask(SIG_BLOCK, &all, NULL);
-    for (int tenths = 0; tenths < 10 * MEETING_SECONDS; tenths++) {
+    double lateness = strtod(getenv("SHEAF_LATENESS") ?: "", NULL);
+    if (!(lateness > 0)) lateness = LATENESS_SECONDS;
+    for (long tenths = 0; tenths < 10 * lateness; tenths++) {
         if (has_met) return unused;
+        if (tenths == 10 * WARNING_SECONDS)
+            fprintf(stderr, "sheaf: still waiting in MPI_Init for a rank that is late, or that lacks "
+                            "Sheaf with SHEAF_EVERY_RANK=1\n");
         usleep(100000);
     }
     fprintf(stderr, "sheaf: ending the job, since only some of its ranks have Sheaf with "

@@ -465,7 +465,7 @@ class Settings(Writers):
 
     def test_without_a_name_service_it_ends_the_job_before_the_program_begins(self):
         writer = ["env", f"LD_PRELOAD={library('mpich')}", self.client, "state", "a", 0, 2]
-        job = self.start(*self.shared_name_server(), "-n", 1, "env", "SHEAF_EVERY_RANK=1", *writer, ":", "-n", 1, *writer)
+        job = self.start(*self.shared_name_server(), "-n", 1, "env", "SHEAF_EVERY_RANK=1", "SHEAF_LATENESS=20", *writer, ":", "-n", 1, *writer)
         self.assertIn("only some of its ranks have Sheaf with SHEAF_EVERY_RANK=1", job.communicate(timeout=TIMEOUT)[1])
         self.assertEqual((job.returncode != 0, self.file.exists()), (True, False))
 
