@@ -13,7 +13,7 @@ use crate::error::insist;
 use crate::permissions::{Heritage, can_take_owner, make_file_like, mode_of_new_file};
 use crate::place::{Note, Place, random};
 use crate::record::{Draft, Stage};
-use crate::rivals;
+use crate::{original, rivals};
 
 /// What a library was about to do to the file before this open, and has been kept from doing.
 #[repr(C)]
@@ -126,7 +126,7 @@ pub fn find_obstacle(place: &Place, request: Request, survey: Survey) -> Option<
     (!survey.has_one_client && !is_coherent(&place.dir.path())).then(|| why.into())
 }
 
-fn room_beside(place: &Place) -> io::Result<u64> {
+pub fn room_beside(place: &Place) -> io::Result<u64> {
     let space = place.dir.space()?;
     // Some file systems do not know their size, and give zero.
     Ok(if space.f_blocks == 0 { u64::MAX } else { space.f_bavail.saturating_mul(space.f_frsize) })
@@ -146,6 +146,10 @@ fn make_new_if_rights_differ(place: &Place, draft: u64) -> io::Result<()> {
 
 /// Makes a draft with no handles yet. Gives `None` if MPI is going to refuse the open.
 pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Option<Draft>> {
+    // A descriptor would stay with the copy, and miss all that this job writes.
+    if !survey.has_descriptor && !request.is_exclusive && request.clobber != Clobber::Remove {
+        original::take_back(place);
+    }
     let old = place.file().status()?;
     let kept = old.as_ref().filter(|_| request.clobber != Clobber::Remove);
     match kept {
@@ -201,6 +205,7 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
             draft.stage = Stage::Hollow;
             draft.inode = made.version.inode;
         } else {
+            original::make_note(place, draft.id, old);
             insist(|| entry.remove().and_then(|()| place.file().link_to(&entry)))?;
             draft.stage = Stage::Linked;
             draft.inode = entry.version()?.ok_or(io::ErrorKind::NotFound)?.inode;

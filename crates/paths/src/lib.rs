@@ -24,6 +24,7 @@ mod error;
 mod flush;
 mod handle;
 mod opening;
+mod original;
 mod permissions;
 mod place;
 mod reading;

@@ -321,3 +321,29 @@ fn a_descriptor_changes_only_the_draft_and_keeps_its_file_although_mpi_changes_n
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
     }
 }
+
+#[test]
+fn an_original_is_taken_back_only_from_a_dead_job_and_only_if_nobody_has_changed_it() {
+    for (is_alive, is_edited) in [(false, false), (true, false), (false, true)] {
+        let (dir, path) = file_with("before");
+        let twin = dir.path().join("twin");
+        fs::hard_link(&path, &twin).unwrap();
+        let mut first = Open::new(&path, 1, true).unwrap();
+        first.write(0, b"xx").unwrap();
+        first.handle.after(false, false);
+        first.handle.after_sync(Comm::ALONE).unwrap();
+        let draft = first.handle.place().draft(first.handle.draft()).path();
+        let _first = is_alive.then_some(first);
+        if is_edited {
+            thread::sleep(2 * sheaf_core::timeouts::PATH_STAMP_SLACK);
+            fs::write(&twin, "edited").unwrap();
+        }
+        let left = text(&draft);
+        let mut second = Open::new(&path, 2, true).unwrap();
+        second.write(0, b"a").unwrap();
+        second.end(Ending::Commit).unwrap();
+        assert_eq!(text(&path), "aefore");
+        assert_eq!(text(&draft), left);
+        assert_eq!(text(&twin), if is_alive || is_edited { &left } else { "aefore" });
+    }
+}
