@@ -1,14 +1,18 @@
-# Open: on ordinary paths, an open that has written nothing already has a copy in the file's place
+# On ordinary paths, an open that has written nothing already has a copy in the file's place
 
-**Showed.** One rank opened a file with two hard links for writing, and wrote nothing. Another job opened it meanwhile, and saved: its close failed, or the other link kept the old bytes.
-And a file that was removed with `unlink` just after such an open came back at the close.
+**Showed.** A file that was removed with `unlink` just after an open by some ranks came back at the close.
+And one rank opened a file with two hard links for writing, and wrote nothing. Another job opened it meanwhile, and saved: its close failed, or the other link kept the old bytes.
 
 **Found by.** A review of the fix.
 
-**Cause.** [The copy is now made at the open](paths-descriptor-tore-the-previous-file.md). The second job takes it for the file, and a commit does not ask why the file has gone.
+**Cause.** [The copy is now made at the open](paths-descriptor-tore-the-previous-file.md). The first write used to find that the file had gone. The second job takes the copy for the file.
 
-**Fix.** None yet. The early copy stays, since without it a descriptor tears the previous file, which is worse. It could be put off if the ranks outside the open could be asked for their descriptors.
+**Fix.** The first change looks whether the copy has been unlinked, and then discards the draft. A file that is renamed, or is unlinked later, is still made again:
+whoever removes it may mean the previous version, and the new one must not be lost for that.
 
-**Test.** `paths/idle_job_parts_links` and `paths/unlinked_file_comes_back`, which are expected to fail.
+**Test.** `paths/unlinked_file_comes_back`.
 
-**Cost.** None.
+**Cost.** A descriptor on each rank until that change, for up to 32 files. Further files come back as before.
+
+**Still open.** The second job (`paths/idle_job_parts_links`). It cannot [take the inode back](paths-crash-parts-links.md), since the first is alive and may write through a descriptor at any time.
+The early copy stays, since without it such a descriptor tears the previous file, which is worse. Nothing shows the descriptors of ranks that are outside the open.
