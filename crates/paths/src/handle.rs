@@ -3,6 +3,7 @@
 //! Invariant: MPI changes a draft only once that is apart from the file, or has been committed.
 
 use std::fs::File;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{io, thread};
 
@@ -19,6 +20,7 @@ use crate::original::Hold;
 use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Locked, Record, Stage, Wait};
 use crate::rivals::{self, conflict};
+use crate::room::Claim;
 
 /// How many handles this process has ended. Any of those may have committed a draft that others share.
 static ENDS: AtomicU64 = AtomicU64::new(0);
@@ -44,6 +46,7 @@ pub struct Handle {
     hold: Option<Hold>,
     /// The copy that took the file's name at the open, until this handle's first change.
     stand_in: Option<(File, Spare)>,
+    _claim: Option<Arc<Claim>>,
     /// Why a change has failed, if one has.
     loss: Option<ErrorKind>,
     /// Whether this handle has emptied a draft that lacked a write.
@@ -85,6 +88,7 @@ impl Handle {
             descriptor: None,
             hold: None,
             stand_in: None,
+            _claim: (stage == Stage::Hollow).then(|| Claim::new(place, draft)),
             loss: None,
             has_excused_loss: false,
             has_cut_early: false,

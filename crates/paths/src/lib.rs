@@ -30,6 +30,7 @@ mod place;
 mod reading;
 mod record;
 mod rivals;
+mod room;
 mod routes;
 #[cfg(test)]
 mod tests;

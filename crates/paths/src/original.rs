@@ -23,7 +23,6 @@ use sheaf_core::codec::{decode, encode};
 use sheaf_core::timeouts;
 use sheaf_net::os::{block_signals, has_lasting_locks, try_lock};
 
-use crate::beginning::room_beside;
 use crate::copy::copy_range;
 use crate::descriptors::Spare;
 use crate::entry::{Entry, Status, Version};
@@ -31,6 +30,7 @@ use crate::error::{Result, if_present, insist};
 use crate::permissions::{can_take_owner, copy_rights, make_file_like};
 use crate::place::{Note, Place, random};
 use crate::rivals::{self, conflict};
+use crate::room;
 
 /// More than a note ever has.
 const LONGEST_NOTE: u64 = 256;
@@ -165,7 +165,7 @@ impl Abandoned {
         let last_own_change = changed_at(&note)? + timeouts::PATH_STAMP_SLACK;
         let is_untouched = changed_at(&original)? <= last_own_change;
         let is_alike = (left.mode, left.group) == (found.mode, found.group);
-        let has_room = room_beside(place)? >= left.room.max(found.room);
+        let has_room = room::free(place)? >= left.room.max(found.room);
         if !(is_untouched && is_alike && has_room) {
             return Ok(None);
         }
