@@ -4,7 +4,7 @@ use std::{fs, io};
 
 use rustix::fs::{AtFlags, CWD, OFlags, StatxAttributes, StatxFlags, statx};
 use sheaf_core::comm::Comm;
-use sheaf_net::os::is_coherent;
+use sheaf_net::os::{is_coherent, is_unused};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::descriptors::{self, Descriptor};
@@ -50,13 +50,14 @@ pub struct Request {
 }
 
 /// What the ranks know together before the leader decides, if they are the whole job. Otherwise they
-/// assume the worst of the ranks outside.
+/// assume the worst of the ranks outside, unless the kernel can speak for those.
 #[derive(Clone, Copy)]
 pub struct Survey {
     /// Whether any rank has a descriptor of the file already, such as a `FILE*` or a reader's handle.
     has_descriptor: bool,
     /// Whether any of those can write, which Sheaf is not told of.
-    pub has_writing_descriptor: bool,
+    has_writing_descriptor: bool,
+    is_whole_job: bool,
     /// Whether all ranks reach the file through one mount on one machine.
     has_one_client: bool,
 }
@@ -67,6 +68,7 @@ impl Survey {
             return Self {
                 has_descriptor: true,
                 has_writing_descriptor: true,
+                is_whole_job: false,
                 has_one_client: false,
             };
         }
@@ -82,8 +84,23 @@ impl Survey {
         Self {
             has_descriptor: has_any > 0,
             has_writing_descriptor: may_write > 0,
+            is_whole_job: true,
             has_one_client: highest == !not_lowest,
         }
+    }
+
+    /// Whether a descriptor may change the file. It must be asked before MPI has opened that.
+    pub fn may_be_written(self, place: &Place) -> bool {
+        self.has_writing_descriptor && !self.kernel_rules_out(place, true)
+    }
+
+    fn may_be_open(self, place: &Place) -> bool {
+        self.has_descriptor && !self.kernel_rules_out(place, false)
+    }
+
+    fn kernel_rules_out(self, place: &Place, allows_readers: bool) -> bool {
+        let open = || place.file().open_as(OFlags::RDONLY | OFlags::NONBLOCK);
+        !self.is_whole_job && open().is_ok_and(|file| is_unused(file, allows_readers))
     }
 }
 
@@ -140,9 +157,8 @@ fn make_new_if_rights_differ(place: &Place, draft: u64) -> io::Result<()> {
 
 /// Makes a draft with no handles yet. Gives `None` if MPI is going to refuse the open.
 pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Option<Draft>> {
-    // A descriptor would stay with the copy, and miss all that this job writes.
-    if !survey.has_descriptor && !request.is_exclusive && request.clobber != Clobber::Remove {
-        original::take_back(place);
+    if !request.is_exclusive && request.clobber != Clobber::Remove {
+        original::take_back(place, || survey.may_be_open(place));
     }
     let old = place.file().status()?;
     let kept = old.as_ref().filter(|_| request.clobber != Clobber::Remove);

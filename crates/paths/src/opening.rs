@@ -112,29 +112,32 @@ fn open_once(
     let mut opened = Opened::default();
     let mut plan = None;
     let mut readers_lock = None;
-    let [id, stage, is_new, has_created, is_made, is_fault] = comm.lead(|| {
+    let [id, stage, is_new, has_created, is_made, copies_at_once, is_fault] = comm.lead(|| {
         let decision = decide(place, request, survey, setbacks)?;
         opened.leftovers = rivals::leftovers(place, request.job);
         let Plan { draft, is_new, .. } = match decision {
             Decision::Use(decided) => plan.insert(*decided),
-            Decision::TryAgain => return Ok([0, 0, 0, 0, 0, 1]),
+            Decision::TryAgain => return Ok([0, 0, 0, 0, 0, 0, 1]),
             Decision::ReadUnder(locked) => {
                 readers_lock = Some(*locked);
-                return Ok([0; 6]);
+                return Ok([0; 7]);
             }
             Decision::LeaveToMpi(obstacle) => {
                 opened.obstacle = obstacle;
-                return carry_out(request.clobber, place).map(|()| [0; 6]);
+                return carry_out(request.clobber, place).map(|()| [0; 7]);
             }
         };
         opened.leftovers.retain(|path| *path != place.draft(draft.id).path());
         let is_made = draft.is_unborn() && place.draft(draft.id).is_file();
+        let copies_at_once =
+            request.writes && draft.stage == Stage::Linked && survey.may_be_written(place);
         Ok([
             draft.id,
             draft.stage as u64,
             (*is_new).into(),
             draft.is_unborn().into(),
             is_made.into(),
+            copies_at_once.into(),
             0,
         ])
     })?;
@@ -165,7 +168,7 @@ fn open_once(
                 if has_created > 0 {
                     handle.note_change();
                 }
-                if request.writes && stage == Stage::Linked && survey.has_writing_descriptor {
+                if copies_at_once > 0 {
                     if let Err(error) = handle.separate_at_once(comm) {
                         mpi.close();
                         handle.end(comm, Ending::Commit).ok();

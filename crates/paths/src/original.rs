@@ -117,12 +117,13 @@ fn stamp(note: &File) {
     futimens(note, &Timestamps { last_access: now, last_modification: now }).ok();
 }
 
-/// Gives the file its original back, if a dead job has left one. No rank of the caller's job may have
-/// a descriptor of the file. If it cannot be done, the copy simply stays the file.
-pub fn take_back(place: &Place) {
+/// Gives the file its original back, if a dead job has left one. If that cannot be done, the copy simply
+/// stays the file. So it does if it `may_be_open`: a descriptor would miss all that is written later.
+pub fn take_back(place: &Place, may_be_open: impl Fn() -> bool) {
     let notes = place.notes().unwrap_or_default();
     for (id, _) in notes.into_iter().filter(|(_, note)| *note == Note::InUse) {
-        if let Ok(Some(abandoned)) = Abandoned::find(place, id)
+        if !may_be_open()
+            && let Ok(Some(abandoned)) = Abandoned::find(place, id)
             && abandoned.restore(place).is_err()
         {
             place.note(id, Note::Copy).remove().ok();

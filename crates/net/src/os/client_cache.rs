@@ -94,6 +94,11 @@ impl ClientCache {
     }
 }
 
+/// Whether only this machine's kernel has the files of such a file system open.
+pub fn is_local(kind: FsType) -> bool {
+    COHERENT.contains(&kind) && ![LUSTRE, GPFS, KERNEL_CEPH].contains(&kind)
+}
+
 /// Whether every node is known to see at once the names that another has changed in `dir`.
 pub fn is_coherent(dir: &Path) -> bool {
     statfs::statfs(dir).is_ok_and(|found| match found.filesystem_type() {

@@ -6,10 +6,11 @@ use std::path::Path;
 
 use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, fcntl};
-use nix::sys::statfs::statfs;
+use nix::sys::statfs::{fstatfs, statfs};
 
-use super::client_cache::is_coherent;
+use super::client_cache::{is_coherent, is_local};
 use super::file_io::LUSTRE;
+use super::sys::take_lease;
 
 /// Whether a lock in `dir` lasts for as long as its holder can write there. A client that Lustre has
 /// evicted loses its locks and writes on, and Lustre may be mounted with locks for one node only.
@@ -36,4 +37,11 @@ pub fn try_lock(file: &File, is_exclusive: bool) -> io::Result<bool> {
         Err(Errno::EAGAIN | Errno::EACCES) => Ok(false),
         Err(error) => Err(error.into()),
     }
+}
+
+/// Whether it is certain that no process has another descriptor of `file`, which is open for reading.
+/// If `allows_readers`, only those count that can write. Only the owner can tell, on a local disk.
+pub fn is_unused(file: File, allows_readers: bool) -> bool {
+    let kind = if allows_readers { libc::F_RDLCK } else { libc::F_WRLCK };
+    fstatfs(&file).is_ok_and(|found| is_local(found.filesystem_type())) && take_lease(&file, kind)
 }

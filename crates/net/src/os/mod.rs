@@ -47,7 +47,7 @@ pub use descriptors::{descriptor_limit, explain_shortage, raise_descriptor_limit
 pub use frame::Protection;
 pub use keys::Keys;
 pub use location::{Location, environment, parse_variable};
-pub use locks::{has_lasting_locks, try_lock};
+pub use locks::{has_lasting_locks, is_unused, try_lock};
 pub use marks::stamp_of;
 pub use private_dir::make_private_dir;
 pub use reader::{Decrypt, FrameReader};
