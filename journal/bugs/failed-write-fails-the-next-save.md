@@ -11,6 +11,4 @@ At first that let a program which emptied the file only to free its room commit 
 
 **Cost.** One more reduction for each resize, and a look at the mark for one to nothing. Not measured.
 
-**Still open.** If the program repeats the write and does not empty the file, the close fails and the previous file stays (`close_fails_after_a_repeated_write`).
-The system calls cannot show that a write was made good: ROMIO writes a gap's old bytes back when it sieves, and gives up a call at its first error without trying the rest.
-A fix must match the program's own calls, view included, and has not been tried.
+A write that is only repeated has [an entry of its own](paths-repeated-write.md).

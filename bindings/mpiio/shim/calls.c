@@ -64,11 +64,13 @@ static int get_view(struct file *file, MPI_Offset *displacement, MPI_Datatype *e
     return MPI_SUCCESS;
 }
 
-TAKE_OVER(set_view,
-          (MPI_File handle, MPI_Offset displacement, MPI_Datatype elementary, MPI_Datatype tile,
-           const char *representation, MPI_Info info),
-          (handle, displacement, elementary, tile, representation, info),
-          set_view(file, displacement, elementary, tile, representation, info))
+#define VIEW_ARGUMENTS displacement, elementary, tile, representation
+
+TAKE_OVER_BOTH(set_view,
+               (MPI_File handle, MPI_Offset displacement, MPI_Datatype elementary,
+                MPI_Datatype tile, const char *representation, MPI_Info info),
+               (handle, VIEW_ARGUMENTS, info), set_view(file, VIEW_ARGUMENTS, info),
+               after_view(file, NATIVE(File_set_view)(handle, VIEW_ARGUMENTS, info), VIEW_ARGUMENTS))
 TAKE_OVER(get_view,
           (MPI_File handle, MPI_Offset *displacement, MPI_Datatype *elementary, MPI_Datatype *tile,
            char *representation),

@@ -157,21 +157,25 @@ int fail_with_handler(MPI_Errhandler handler, int class) {
 
 static _Thread_local bool is_deferring;
 static _Thread_local MPI_File_errhandler_function *deferred_handler;
+/* As MPI has given it, which for a handler in Fortran is no MPI_File. */
+static _Thread_local MPI_File deferred_file;
 
 void defer_handler(bool is_wanted) {
     is_deferring = is_wanted;
     if (is_wanted) deferred_handler = NULL;
 }
 
-int call_deferred_handler(int code) {
+int call_deferred_handler(int code, bool has_file) {
     MPI_File_errhandler_function *handler = deferred_handler;
     deferred_handler = NULL;
     int changed = code;
-    if (handler && code != MPI_SUCCESS) handler(&(MPI_File){MPI_FILE_NULL}, &changed);
+    MPI_File file = has_file ? deferred_file : MPI_FILE_NULL;
+    if (handler && code != MPI_SUCCESS) handler(&file, &changed);
     return HANDLER_CHANGES_CODE ? changed : code;
 }
 
 static void relay(int index, MPI_File *handle, int *code) {
+    if (is_deferring && handle) memcpy(&deferred_file, handle, sizeof deferred_file);
     if (is_deferring) deferred_handler = handlers[index];
     else handlers[index](handle, code);
     handled_code = *code;

@@ -22,7 +22,7 @@ enum { MOST_PAUSES_FOR_ROOM = 2000 };
 
 _Thread_local struct watch *being_changed;
 _Thread_local uint64_t bytes_written;
-_Thread_local bool is_in_read;
+_Thread_local bool is_in_read, is_in_blocking_write, has_write_failed;
 
 static struct watch *_Atomic watches;
 static pthread_rwlock_t watches_lock = PTHREAD_RWLOCK_INITIALIZER;
@@ -70,6 +70,25 @@ static bool is_draft(int descriptor) {
 static void spoil(struct watch *watch, int descriptor __attribute__((unused))) {
     watch->has_failed = true;
     path_raise_alarm(watch->alarm);
+}
+
+static _Thread_local bool is_of_this_call, may_be_of_another;
+
+static void find_owner(struct watch *watch, int descriptor __attribute__((unused))) {
+    is_of_this_call |= is_in_blocking_write && watch == being_changed;
+    may_be_of_another |= watch->may_write_later;
+}
+
+/* The program can repeat a blocking write. But MPI may carry on a nonblocking one during any call. */
+static void note_failed_write(int descriptor) {
+    is_of_this_call = may_be_of_another = false;
+    visit_watches(descriptor, find_owner);
+    if (!is_of_this_call || may_be_of_another) {
+        visit_watches(descriptor, spoil);
+    } else if (!has_write_failed) {
+        has_write_failed = true;
+        being_changed->untold++;
+    }
 }
 
 /* After a call that has failed with errno, pauses and says whether to make it again. */
@@ -138,7 +157,7 @@ static ssize_t finish(struct write asked, ssize_t written) {
         if (done == length_of(asked)) return done;
         written = write_more(asked, done);
     }
-    visit_watches(asked.descriptor, spoil);
+    note_failed_write(asked.descriptor);
     return done > 0 ? (ssize_t)done : written;
 }
 

@@ -126,6 +126,7 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         take_comm(file, comm);
         path_identify(file->path, &file->watch.device, &file->watch.inode);
         file->watch.descriptor = -1;
+        file->view = (struct path_view){.kind = WITHOUT_GAPS, .unit = 1};
         if (request.writes) file->watch.alarm = path_make_alarm(file->path);
         file->keeps_descriptor = request.writes && kept_descriptors < MOST_KEPT_DESCRIPTORS;
         kept_descriptors += file->keeps_descriptor;
@@ -137,10 +138,16 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         file->watch = (struct watch){.device = found.st_dev, .inode = found.st_ino};
         file->real_path = realpath(path, NULL);
     }
-    return call_deferred_handler(native.code);
+    return call_deferred_handler(native.code, false);
 }
 
 int before_access(struct file *file, struct transfer transfer, const int64_t *size) {
+    if (transfer.writes && !size) file->watch.may_write_later = true;
+    return prepare_access(file, transfer, size);
+}
+
+int prepare_access(struct file *file, struct transfer transfer, const int64_t *size) {
+    is_in_blocking_write = false;
     const struct comm *ranks = transfer.together ? &file->ranks : NULL;
     if (ranks) begin_collective(file);
     int class = mpi_class(path_before(file->path, ranks, transfer.writes, size));
@@ -159,12 +166,15 @@ int after_read(int code) {
 
 /* MPI's error class does not say whether a write was made in part: ROMIO gives MPI_ERR_IO for some bad
  * arguments too. Those make no system call. */
-int after_change(struct file *file, int code) {
+bool tells_of_failure(int code) {
     int number = errno, class = MPI_SUCCESS;
-    being_changed = NULL;
     if (code != MPI_SUCCESS) PMPI_Error_class(code, &class);
-    bool has_failed = file->watch.has_failed || class == MPI_ERR_NO_SPACE ||
-                      class == MPI_ERR_QUOTA || (class == MPI_ERR_IO && number != 0);
+    return class == MPI_ERR_NO_SPACE || class == MPI_ERR_QUOTA || (class == MPI_ERR_IO && number != 0);
+}
+
+int after_change(struct file *file, int code) {
+    being_changed = NULL;
+    bool has_failed = tells_of_failure(code) || file->watch.has_failed;
     path_after(file->path, code != MPI_SUCCESS, has_failed);
     return code;
 }
@@ -220,7 +230,8 @@ static int end_path(struct file *file, enum ending ending) {
     end_watch(&file->watch);
     path_free_alarm(file->watch.alarm);
     /* A program that has not waited for a nonblocking write may have closed the file under it. */
-    path_after(file->path, false, file->watch.has_failed || file->watch.running > 0);
+    bool is_unfinished = file->watch.running > 0 || file->watch.untold > 0;
+    path_after(file->path, false, file->watch.has_failed || is_unfinished);
     int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed, &is_in_place));
     file->path = NULL;
     kept_descriptors -= file->keeps_descriptor;

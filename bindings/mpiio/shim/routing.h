@@ -30,6 +30,10 @@ struct path_request {
     enum clobber clobber;
 };
 
+struct span {
+    uint64_t view, start, end;
+};
+
 enum ending { COMMIT, WITH_OTHERS, DELETE };
 
 /* The functions that return an int give a number for mpi_class(). Those that take ranks are
@@ -45,6 +49,9 @@ void path_identify(struct path_handle *handle, uint64_t *device, uint64_t *inode
 int path_before(struct path_handle *handle, const struct comm *ranks, bool writes,
                 const int64_t *size);
 void path_after(struct path_handle *handle, bool was_refused, bool has_failed);
+/* The same for a blocking write. `span` is null if it is not known. */
+void path_after_write(struct path_handle *handle, const struct comm *ranks, const struct span *span,
+                      bool was_refused, bool has_failed);
 void path_after_resize(struct path_handle *handle, struct comm ranks, bool is_empty);
 bool path_needs_sync(struct path_handle *handle, struct comm ranks, enum ending ending);
 /* An alarm tells the job's other handles that the draft lacks a write. Unlike the handle, it may be

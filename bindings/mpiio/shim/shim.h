@@ -22,6 +22,10 @@ struct watch {
     struct path_alarm *alarm;
     /* MPI's descriptor, once that has had a nonblocking write, and how many of those have not ended. */
     _Atomic int descriptor, running;
+    /* Whether a write has been begun that may go on during a later call. */
+    _Atomic bool may_write_later;
+    /* How many blocking writes have failed, and have yet to tell the handle. */
+    _Atomic int untold;
     struct watch *next;
 };
 
@@ -53,6 +57,11 @@ struct file {
     /* Only such a file has this. */
     char *real_path;
     bool keeps_descriptor;
+    /* Of an ordinary path: see repeated_writes.c. */
+    struct path_view {
+        enum { WITHOUT_GAPS, WITH_GAPS, UNKNOWN_VIEW } kind;
+        uint64_t number, start, unit;
+    } view;
     /* Whether it was opened by ncmpi_create or ncmpi_open, and is no second handle of PnetCDF's. */
     bool is_main_handle;
     /* Whether PnetCDF has been kept from emptying the ordinary file before this open. */
@@ -112,6 +121,8 @@ int sync_path(struct file *file);
 int delete_path(const char *path, MPI_Info info);
 /* Around a call of MPI's on an ordinary path. If the first fails, that call must not be made. */
 int before_access(struct file *file, struct transfer transfer, const int64_t *size);
+/* The same, for a call that leaves no write running. */
+int prepare_access(struct file *file, struct transfer transfer, const int64_t *size);
 int after_change(struct file *file, int code);
 int after_read(int code);
 /* Follows after_change, for an independent nonblocking write of `count` of `type`. */
@@ -122,7 +133,29 @@ int after_start(struct file *file, int code, MPI_Count count, MPI_Datatype type,
 extern _Thread_local const char *being_opened;
 extern _Thread_local bool has_opened_nothing;
 
+/* Whether MPI's `code`, with errno as MPI has left it, says that the file system has failed a change. */
+bool tells_of_failure(int code);
+
+/* repeated_writes.c */
+
+/* A blocking write to an ordinary path, at an offset or else at the rank's own pointer. */
+struct blocking_write {
+    bool together, has_offset;
+    MPI_Offset offset;
+    MPI_Count count;
+    MPI_Datatype type;
+};
+/* In place of before_access and after_change. */
+int before_write(struct file *file, struct blocking_write *call);
+int after_write(struct file *file, const struct blocking_write *call, int code);
+/* Follows MPI_File_set_view, which has given `code`. */
+int after_view(struct file *file, int code, MPI_Offset displacement, MPI_Datatype elementary,
+               MPI_Datatype tile, const char *representation);
+
 /* failed_writes.c */
+
+/* Whether this thread is between before_write and after_write, and whether that write has failed. */
+extern _Thread_local bool is_in_blocking_write, has_write_failed;
 
 /* The draft that this thread is having MPI change, or null. */
 extern _Thread_local struct watch *being_changed;
@@ -174,7 +207,7 @@ int fail_with_handler(MPI_Errhandler handler, int class);
 /* While this is wanted, a handler of the program's that MPI calls on this thread is only noted. The
  * second function calls it, if `code` is an error, and gives the code that the program is to get. */
 void defer_handler(bool is_wanted);
-int call_deferred_handler(int code);
+int call_deferred_handler(int code, bool has_file);
 /* MPI's class for what a function of core.h returned. */
 int mpi_class(int outcome);
 /* Has the error handler called, if `class` is an error, and gives it back. */

@@ -80,9 +80,13 @@ static int end_split(struct file *file, MPI_Status *status) {
 #define AFTER_blocking(code) code
 #define AFTER_nonblocking(code) after_start(file, code, count, type, result)
 
-#define TAKE_OVER_TRANSFER(name, parameters, arguments, action, writes, together, form)            \
+#define TAKE_OVER_TRANSFER(name, parameters, arguments, action, writes, together, is_shared, form, \
+                           has_offset, offset)                                                     \
     TAKE_OVER_BOTH(name, parameters, arguments, action, ({                                         \
-        int code = ACCESS_PATH(name, arguments, writes, together && MAY_WAIT_##form, NULL);        \
+        struct blocking_write call = {together, has_offset, offset, count, type};                  \
+        int code = writes && MAY_WAIT_##form && !is_shared                                         \
+            ? before_write(file, &call) ?: after_write(file, &call, NATIVE(File_##name) arguments) \
+            : ACCESS_PATH(name, arguments, writes, together && MAY_WAIT_##form, NULL);             \
         writes && !together ? AFTER_##form(code) : code;                                           \
     }))
 
@@ -90,14 +94,15 @@ static int end_split(struct file *file, MPI_Status *status) {
     TAKE_OVER_TRANSFER(                                                                            \
         name, (MPI_File handle, Buffer buffer, Count count, MPI_Datatype type, Result *result),    \
         (handle, buffer, count, type, result),                                                     \
-        form(file, CALL(writes, together, NULL, is_shared), result), writes, together, form)
+        form(file, CALL(writes, together, NULL, is_shared), result), writes, together, is_shared,  \
+        form, false, 0)
 #define AT_OFFSET(name, Count, Buffer, writes, together, is_shared, form, Result)                  \
     TAKE_OVER_TRANSFER(name,                                                                       \
                        (MPI_File handle, MPI_Offset at, Buffer buffer, Count count,                \
                         MPI_Datatype type, Result *result),                                        \
                        (handle, at, buffer, count, type, result),                                  \
                        form(file, CALL(writes, together, &(int64_t){at}, is_shared), result),      \
-                       writes, together, form)
+                       writes, together, is_shared, form, true, at)
 #define BEGIN_AT_POINTER(name, Count, Buffer, writes, is_shared)                                   \
     TAKE_OVER_ACCESS(name, (MPI_File handle, Buffer buffer, Count count, MPI_Datatype type),       \
                      (handle, buffer, count, type),                                                \

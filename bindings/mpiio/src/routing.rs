@@ -11,7 +11,7 @@ use std::sync::LazyLock;
 
 use parking_lot::Mutex;
 use sheaf_file::Comm;
-use sheaf_paths::{Access, Alarm, Ending, ErrorKind, MpiFile, Place, Request, Route};
+use sheaf_paths::{Access, Alarm, Ending, ErrorKind, MpiFile, Place, Request, Route, Span};
 
 use crate::error::{Class, Error, Result};
 use crate::ffi::guarded;
@@ -200,6 +200,18 @@ extern "C" fn path_before(
 #[unsafe(no_mangle)]
 extern "C" fn path_after(handle: &Handle, was_refused: bool, has_failed: bool) {
     handle.lock().after(was_refused, has_failed);
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn path_after_write(
+    handle: &Handle,
+    comm: Option<&MpiComm>,
+    span: Option<&Span>,
+    was_refused: bool,
+    has_failed: bool,
+) {
+    let comm = comm.map(|comm| (*comm).into());
+    handle.lock().after_write(comm, span.copied(), was_refused, has_failed);
 }
 
 #[unsafe(no_mangle)]

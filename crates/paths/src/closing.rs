@@ -66,7 +66,7 @@ pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes)
             if place.note(id, Note::Spent).version()?.is_some() {
                 place.remove_draft(id);
             }
-            place.note(id, Note::Flawed).remove()?;
+            place.remove_flaws(id)?;
             return if changes == Changes::None { Ok(false) } else { Err(conflict()) };
         };
         draft.handles -= 1;
@@ -97,7 +97,7 @@ pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes)
         let saved = locked.save();
         // The record says it now.
         if is_flawed && saved.is_ok() {
-            place.note(id, Note::Flawed).remove().ok();
+            place.remove_flaws(id).ok();
         }
         match saved {
             Err(error) if is_left_to_others => outcome.and(Err(error.into())),
@@ -174,7 +174,7 @@ fn give_back(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<bool> {
 
 /// Gives the draft the file's name. `own` has the numbers of the job and of its drafts.
 fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
-    if draft.is_spoiled || place.note(draft.id, Note::Flawed).version()?.is_some() {
+    if draft.is_spoiled || !place.flaws(draft.id)?.is_empty() {
         return Err(ErrorKind::Io.because("another of this job's handles on it has failed"));
     }
     let entry = place.draft(draft.id);

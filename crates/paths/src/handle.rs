@@ -13,11 +13,12 @@ use sheaf_core::timeouts;
 
 use crate::closing::{self, Changes, Ended, Ending, IN_PLACE};
 use crate::copy::{Copy, Work, copy_share};
+use crate::debts::{Debts, Span};
 use crate::descriptors::Spare;
 use crate::entry::Status;
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::original::Hold;
-use crate::place::{Note, Place};
+use crate::place::{Note, Place, random};
 use crate::record::{Access, Draft, Locked, Record, Stage, Wait};
 use crate::rivals::{self, conflict};
 use crate::room::Claim;
@@ -49,6 +50,9 @@ pub struct Handle {
     _claim: Option<Arc<Claim>>,
     /// Why a change has failed, if one has.
     loss: Option<ErrorKind>,
+    debts: Debts,
+    /// The number of the note that keeps other handles from committing while there are debts.
+    debts_note: u64,
     /// Whether this handle has emptied a draft that lacked a write.
     has_excused_loss: bool,
     /// Whether the draft has been left without the file's tail, for a resize that is yet to be made.
@@ -95,6 +99,8 @@ impl Handle {
             stand_in: None,
             _claim: (stage == Stage::Hollow).then(|| Claim::new(place, draft)),
             loss: None,
+            debts: Debts::default(),
+            debts_note: random(),
             has_excused_loss: false,
             has_cut_early: false,
             is_kept_for_user: false,
@@ -213,18 +219,56 @@ impl Handle {
         }
     }
 
+    /// Follows a blocking write of `span`, by all the ranks of `comm` or else by this one alone. If
+    /// it has failed in the file system, the program can make that good by writing the span again.
+    pub fn after_write(
+        &mut self,
+        comm: Option<Comm>,
+        span: Option<Span>,
+        was_refused: bool,
+        has_failed: bool,
+    ) {
+        // Any rank may have been writing any other's bytes.
+        let comm = comm.unwrap_or(Comm::ALONE);
+        let [was_refused, has_failed] = comm.any_each([was_refused, has_failed]);
+        // The error may be an earlier write's, which only a descriptor from before is told again.
+        let span = span.filter(|_| self.writes && self.descriptor.is_some());
+        let note = self.debts_note;
+        match span {
+            Some(span) if has_failed => {
+                self.debts.add(span);
+                if !self.debts.is_empty() {
+                    self.place.make_note_of(self.draft, note, Note::Flawed).ok();
+                }
+            }
+            Some(span) if !was_refused && !self.debts.is_empty() => {
+                self.debts.repay(span);
+                if self.debts.is_empty() {
+                    self.place.note(note, Note::Flawed).remove().ok();
+                }
+            }
+            _ => {}
+        }
+        self.after(was_refused, has_failed && span.is_none());
+    }
+
+    fn loss(&self) -> Option<ErrorKind> {
+        self.loss.or((!self.debts.is_empty()).then_some(ErrorKind::Io))
+    }
+
     /// Follows a resize. A draft that `is_empty` now lacks no write, so a save that has failed can be
     /// made again. Other handles that have lost a write still fail their own closes.
     pub fn after_resize(&mut self, comm: Comm, is_empty: bool) {
-        let flawed = self.place.note(self.draft, Note::Flawed);
-        let is_noted = is_empty && comm.rank == 0 && !matches!(flawed.version(), Ok(None));
-        let [has_bytes, has_lost] = comm.any_each([!is_empty, is_noted || self.loss.is_some()]);
+        let is_flawless = || self.place.flaws(self.draft).is_ok_and(|flaws| flaws.is_empty());
+        let is_noted = is_empty && comm.rank == 0 && !is_flawless();
+        let [has_bytes, has_lost] = comm.any_each([!is_empty, is_noted || self.loss().is_some()]);
         if has_bytes || !has_lost {
             return;
         }
         self.has_excused_loss = true;
         // No rank returns before this, or the note of its next failure could be removed.
-        comm.lead(|| flawed.remove().map_err(Error::from)).ok();
+        comm.lead(|| self.place.remove_flaws(self.draft).map_err(Error::from)).ok();
+        self.debts = Debts::default();
         self.loss = None;
     }
 
@@ -448,7 +492,7 @@ impl Handle {
             return Ok(Ended::default());
         }
         let [has_changed, is_unsynced] = comm.any_each([self.has_changed, self.is_unsynced]);
-        let loss = comm.agree(self.loss.map_or(Ok(()), |kind| Err(kind.because(""))));
+        let loss = comm.agree(self.loss().map_or(Ok(()), |kind| Err(kind.because(""))));
         let changes = if let Err(Error { kind, .. }) = loss {
             Changes::Flawed(kind, "a write or a sync has failed")
         } else if comm.rank == 0 && self.is_given_up() {

@@ -18,6 +18,7 @@
 mod beginning;
 mod closing;
 mod copy;
+mod debts;
 mod descriptors;
 mod entry;
 mod error;
@@ -37,6 +38,7 @@ mod tests;
 
 pub use self::beginning::{Clobber, Request};
 pub use self::closing::{Ended, Ending, delete};
+pub use self::debts::Span;
 pub use self::error::{Error, ErrorKind, Result};
 pub use self::handle::{Alarm, Handle};
 pub use self::opening::{MpiFile, Opened, draft_path, is_open_in, open};

@@ -6,7 +6,7 @@
 //! | `.NAME/DRAFT.blank` | a symbolic link to it: the draft's *note*, while the draft has no bytes of its own |
 //! | `.NAME/DRAFT.unsynced`, then `.synced` | the note, once it has |
 //! | `.NAME/DRAFT.spent` | the note, once the draft has become the file, or a blank one has lost to a rival |
-//! | `.NAME/DRAFT.flawed` | the same, from a rank whose write has failed |
+//! | `.NAME/DRAFT.flawed` | the same, from a rank whose write has failed. One that may yet be repeated has a number of its own |
 //! | `.NAME/DRAFT.next` | what is about to be renamed to `D/NAME` |
 //! | `.NAME/DRAFT.copy` | a copy of the previous version that is being made |
 //! | `.NAME/DRAFT.standin` | a symbolic link whose text is two inodes: of that copy, and of the file for which it stands in |
@@ -242,8 +242,36 @@ impl Place {
     /// Makes a note that says all by its name. `find -empty -delete` would remove an empty file, and
     /// a full disk may have no room for a byte. So it is a link, which is never followed.
     pub(crate) fn make_note(&self, draft: u64, note: Note) -> io::Result<()> {
-        let text = Path::new("../..").join(self.draft_from_dir(draft));
-        insist(|| match self.note(draft, note).create_symlink(&text) {
+        self.make_note_of(draft, draft, note)
+    }
+
+    fn text_of_note(&self, draft: u64) -> PathBuf {
+        Path::new("../..").join(self.draft_from_dir(draft))
+    }
+
+    /// The notes which say that the draft lacks a write.
+    pub(crate) fn flaws(&self, draft: u64) -> io::Result<Vec<Entry>> {
+        let mut flaws = Vec::new();
+        for (number, note) in insist(|| self.notes())? {
+            let entry = self.note(number, note);
+            let text = || insist(|| if_present(entry.read_link()));
+            if note == Note::Flawed
+                && (number == draft || text()? == Some(self.text_of_note(draft)))
+            {
+                flaws.push(entry);
+            }
+        }
+        Ok(flaws)
+    }
+
+    pub(crate) fn remove_flaws(&self, draft: u64) -> io::Result<()> {
+        self.flaws(draft)?.iter().try_for_each(Entry::remove)
+    }
+
+    /// As [`Self::make_note`], under another `number`.
+    pub(crate) fn make_note_of(&self, draft: u64, number: u64, note: Note) -> io::Result<()> {
+        let text = self.text_of_note(draft);
+        insist(|| match self.note(number, note).create_symlink(&text) {
             // Another rank has made it, or a request was sent twice.
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
             made => made,

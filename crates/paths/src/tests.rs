@@ -11,7 +11,7 @@ use std::thread;
 use sheaf_core::comm::Comm;
 
 use crate::place::Note;
-use crate::{Access, Clobber, Ending, ErrorKind, Handle, MpiFile, Place, Request, Result};
+use crate::{Access, Clobber, Ending, ErrorKind, Handle, MpiFile, Place, Request, Result, Span};
 
 struct Descriptor {
     path: PathBuf,
@@ -345,5 +345,30 @@ fn an_original_is_taken_back_only_from_a_dead_job_and_only_if_nobody_has_changed
         assert_eq!(text(&path), "aefore");
         assert_eq!(text(&draft), left);
         assert_eq!(text(&twin), if is_alive || is_edited { &left } else { "aefore" });
+    }
+}
+
+#[test]
+fn a_failed_write_is_made_good_only_by_writing_all_its_bytes_again() {
+    let span = |view, start, end| Some(Span { view, start, end });
+    let cases = [
+        (vec![span(1, 2, 4), span(1, 0, 2)], true),
+        (vec![span(1, 0, 2), span(1, 3, 9)], false),
+        (vec![span(2, 0, 4), None], false),
+    ];
+    for (repeats, is_made_good) in cases {
+        let (_dir, path) = file_with("before");
+        let mut first = Open::new(&path, 1, false).unwrap();
+        let mut second = Open::new(&path, 1, false).unwrap();
+        first.handle.keep_descriptor();
+        first.write(0, b"aaaa").unwrap();
+        first.handle.after_write(None, span(1, 0, 4), true, true);
+        for repeat in repeats {
+            first.handle.after_write(None, repeat, false, false);
+        }
+        second.write(5, b"b").unwrap();
+        assert_eq!(second.end(Ending::Commit).is_ok(), is_made_good);
+        assert_eq!(first.end(Ending::Commit).is_ok(), is_made_good);
+        assert_eq!(text(&path), if is_made_good { "aaaarb" } else { "before" });
     }
 }

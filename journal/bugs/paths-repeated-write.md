@@ -1,0 +1,17 @@
+# On ordinary paths, a close failed although the failed write had been repeated
+
+**Showed.** A write found the disk full. The program freed some room, and repeated it with success. Its close failed.
+
+**Found by.** The outside review.
+
+**Cause.** Any failed write marked the draft for good.
+
+**Fix.** Each rank keeps the bytes of its blocking writes that have failed, and strikes out those that it writes again. After a collective write has failed on any rank, all owe theirs.
+Until nothing is owed, a note keeps every handle from committing.
+
+**Test.** `paths/close_fails_after_a_repeated_write`, `paths/repeated_write_is_matched_to_its_bytes`, and `a_failed_write_is_made_good_only_by_writing_all_its_bytes_again`.
+
+**Cost.** One more reduction after each blocking collective write, and a listing of one small directory in each commit. Not measured.
+
+**Still open,** for lack of time. The close fails as before, and leaves the previous file, if the handle has made nonblocking or split writes, or has used the shared pointer (`close_fails_after_a_repeated_nonblocking_write`).
+So it does if a view with gaps was set anew or was written at the pointer, or if another rank or handle repeats the write.
