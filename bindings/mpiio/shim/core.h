@@ -68,6 +68,7 @@ enum constructor {
     STRUCT,
     SUBARRAY,
     DISTRIBUTED_ARRAY,
+    TOO_LARGE,
 };
 
 struct description {

@@ -68,12 +68,15 @@ static long count_together(MPI_Comm comm, struct tallies *own) {
     int rank, size, length = own->count * sizeof *own->hashes;
     PMPI_Comm_rank(comm, &rank);
     PMPI_Comm_size(comm, &size);
-    int *lengths = allocate(size, sizeof *lengths);
-    struct tallies all = {allocate(rank == 0 ? total : 0, sizeof *all.hashes), 0, 0};
-    PMPI_Allgather(&length, 1, MPI_INT, lengths, 1, MPI_INT, comm);
-    shim_gather_bytes(MPI_Comm_c2f(comm), own->hashes, lengths, all.hashes, false);
-    all.count = rank == 0 ? total : 0;
-    drop_repeats(&all);
+    int *lengths = calloc(size, sizeof *lengths);
+    struct tallies all = {calloc(rank == 0 ? total : 1, sizeof *all.hashes), total, 0};
+    int has_memory = lengths && all.hashes;
+    PMPI_Allreduce(MPI_IN_PLACE, &has_memory, 1, MPI_INT, MPI_LAND, comm);
+    if (has_memory) {
+        PMPI_Allgather(&length, 1, MPI_INT, lengths, 1, MPI_INT, comm);
+        shim_gather_bytes(MPI_Comm_c2f(comm), own->hashes, lengths, all.hashes, false);
+        if (rank == 0) drop_repeats(&all);
+    }
     free(lengths);
     free(all.hashes);
     return all.count;

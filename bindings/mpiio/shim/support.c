@@ -98,12 +98,15 @@ void *allocate(size_t count, size_t size) {
     return memory;
 }
 
-/* MPI sorts a constructor's arguments by kind. This puts them back in order. */
-static void read_arguments(MPI_Datatype type, struct envelope has, struct description *into) {
-    int *integers = allocate(has.integers, sizeof *integers);
-    MPI_Aint *addresses = allocate(has.addresses, sizeof *addresses);
-    MPI_Count *counts = allocate(has.counts, sizeof *counts);
-    MPI_Datatype *types = allocate(has.types, sizeof *types);
+/* MPI sorts a constructor's arguments by kind. This puts them back in order, unless there is no memory. */
+static bool read_arguments(MPI_Datatype type, struct envelope has, struct description *into) {
+    /* One block, with the widest elements first. */
+    MPI_Count *counts = malloc((has.counts + has.addresses + has.types + 1) * sizeof(int64_t) +
+                               has.integers * sizeof(int));
+    if (!counts) return false;
+    MPI_Aint *addresses = (MPI_Aint *)(counts + has.counts);
+    MPI_Datatype *types = (MPI_Datatype *)(addresses + has.addresses);
+    int *integers = (int *)(types + has.types);
 #if MPI_VERSION >= 4
     PMPI_Type_get_contents_c(type, has.integers, has.addresses, has.counts, has.types, integers,
                              addresses, counts, types);
@@ -120,10 +123,8 @@ static void read_arguments(MPI_Datatype type, struct envelope has, struct descri
     for (MPI_Count i = before_counts; i < has.integers; i++) *next++ = integers[i];
     for (MPI_Count i = 0; i < has.addresses; i++) *next++ = addresses[i];
     for (MPI_Count i = 0; i < has.types; i++) into->parts[i] = MPI_Type_c2f(types[i]);
-    free(integers);
-    free(addresses);
     free(counts);
-    free(types);
+    return true;
 }
 
 void shim_describe(int handle, struct description *into) {
@@ -142,17 +143,23 @@ void shim_describe(int handle, struct description *into) {
                                  size,
                                  extent,
                                  true_extent,
-                                 allocate(numbers, sizeof(int64_t)),
+                                 calloc(numbers + 1, sizeof(int64_t)),
                                  numbers,
-                                 allocate(has.types, sizeof(int)),
+                                 calloc(has.types + 1, sizeof(int)),
                                  has.types,
                                  {{0}}};
     if (constructor == PREDEFINED)
         describe_fields(type, envelope_of(type).combiner, size, into->fields);
-    if (is_derived) read_arguments(type, has, into);
+    if (into->numbers && into->parts && (!is_derived || read_arguments(type, has, into))) return;
+    free(into->numbers);
+    free(into->parts);
+    static int64_t no_numbers[1];
+    static int no_parts[1];
+    *into = (struct description){.constructor = TOO_LARGE, .numbers = no_numbers, .parts = no_parts};
 }
 
 void shim_release(struct description *description) {
+    if (description->constructor == TOO_LARGE) return;
     for (size_t i = 0; i < description->part_count; i++)
         drop_type(MPI_Type_f2c(description->parts[i]));
     free(description->numbers);

@@ -108,6 +108,7 @@ fn construct(description: &Description, parts: &[TypeLayout]) -> Result<Layout> 
     let unit = if counts_elements { parts[0].extent } else { 1 };
     Ok(match constructor {
         Unknown => return Err(Class::TYPE.because("a datatype is null, or of an unknown kind")),
+        TooLarge => return Err(Class::NO_MEMORY.because(mpi::TOO_LARGE)),
         Predefined => predefined(description),
         Duplicate | Resized => parts[0].layout.clone(),
         Contiguous => parts[0].times(numbers[0]),

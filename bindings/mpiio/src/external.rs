@@ -52,6 +52,7 @@ impl Signature {
         let parts = parts.collect::<Result<Vec<_>>>()?;
         Ok(match description.constructor {
             Constructor::Unknown => return Err(Class::TYPE.because("a datatype is null")),
+            Constructor::TooLarge => return Err(Class::NO_MEMORY.because(crate::mpi::TOO_LARGE)),
             Constructor::Predefined => Self::predefined(description.fields)?,
             Constructor::Struct => {
                 let counts = &description.numbers()[1..];

@@ -52,7 +52,12 @@ pub enum Constructor {
     Struct,
     Subarray,
     DistributedArray,
+    /// There was no memory for its arguments.
+    TooLarge,
 }
+
+/// The message for [`Constructor::TooLarge`].
+pub const TOO_LARGE: &str = "there is no memory for the blocks of a datatype";
 
 /// How a number in memory differs from one in `external32`, besides the order of its bytes.
 #[repr(u8)]
