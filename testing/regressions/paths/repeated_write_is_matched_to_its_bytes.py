@@ -4,7 +4,7 @@ If it writes only others, or only some, the close must fail and leave the previo
 from rig import *
 
 CASES = [("write,0,a,0,8 write,0,a,0,8", "a16"), ("write,0,a,0,8 write,0,a,0,4", "o16"),
-         ("put,0,a,0,16 barrier put,0,a,0,8 put,0,a,8,8", "a16"), ("next,0,a,8 next,0,a,8", "o16"), ("put,0,a,0,8 stride,0,4 put,0,a,0,8", "o16")]
+         ("put,0,a,0,16 barrier put,0,a,0,8 put,0,a,8,8", "a16"), ("0/next,0,a,8 0/put,0,a,0,16", "a16"), ("put,0,a,0,8 stride,0,4 put,0,a,0,8", "o16")]
 wrong = []
 for flavour, (steps, expected) in itertools.product(["mpich", "ompio"], CASES):
     where = folder(rst=b"o" * 16)
