@@ -12,7 +12,7 @@ So is a file that has no room beside a dead job's unsynced draft. That draft sta
 **Test.** `paths/files_that_are_open_at_once_fail_for_room` and `paths/dead_draft_beside_the_file_fails_each_restart`.
 
 **Cost.** That restart is not protected, where it used to be refused. If the file system reports the lack of room only at a sync, as NFS may, a file that grows in place is lost with the error.
-An open looks at each other draft that its process has open. A write in place that finds no room is tried for 2 s. Not measured.
+An open looks at each other draft that its process has open. A handle's writes in place that find no room are tried for 2 s in all. Not measured.
 
 **Still open,** since two promises cannot both hold. The call fails, and all that was there stays whole.
 

@@ -17,7 +17,7 @@
 
 /* How long a write is tried again while the file system says EAGAIN or EINTR: ten seconds. */
 enum { PAUSE_MICROSECONDS = 1000, MOST_PAUSES = 10000 };
-/* The same while room is being freed, perhaps by another rank: two seconds. */
+/* The same while room is being freed, perhaps by another rank: two seconds for all of a handle's writes. */
 enum { MOST_PAUSES_FOR_ROOM = 2000 };
 
 _Thread_local struct watch *being_changed;
@@ -101,7 +101,7 @@ static bool is_worth_repeating(int *pauses) {
 static _Thread_local bool has_freed_room;
 
 static void free_room(struct watch *watch, int descriptor __attribute__((unused))) {
-    has_freed_room |= path_free_room(watch->alarm);
+    has_freed_room |= path_free_room(watch->alarm) && watch->pauses_for_room++ < MOST_PAUSES_FOR_ROOM;
 }
 
 static bool is_lack_of_room(int number) {
@@ -113,7 +113,7 @@ static bool may_succeed_again(int descriptor, int *pauses) {
     if (!is_lack_of_room(errno)) return is_worth_repeating(pauses);
     has_freed_room = false;
     visit_watches(descriptor, free_room);
-    if (!has_freed_room || ++*pauses > MOST_PAUSES_FOR_ROOM) return false;
+    if (!has_freed_room) return false;
     usleep(PAUSE_MICROSECONDS);
     return true;
 }
