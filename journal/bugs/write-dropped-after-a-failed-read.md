@@ -2,7 +2,7 @@
 
 **Showed.** One read of the draft gave `EIO` under `MPI_File_iwrite_all` with a view that has gaps. The write, the wait and the close all succeeded, and the file lacked the write.
 
-**Found by.** A review of the fix.
+**Found by.** A review of the fix, and a tester of the MPI-IO clients.
 
 **Cause.** ROMIO reads the gaps before it writes, and gives up if that fails. MPICH drops the error of that call. Sheaf watched only writes, resizes and syncs.
 

@@ -2,6 +2,7 @@
 //!
 //! Invariants:
 //! - Every call starts at a descriptor of that directory, so it does not matter if it is renamed.
+//!   In a process that has files open in too many directories, the call then fails.
 //! - No call follows a symbolic link below it.
 //! - A file is made only under a name that is free. Whoever writes to one that exists, or copies
 //!   it, says which inode it must be: a private file can be renamed to any of these names.
@@ -16,6 +17,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, Stat, StatVfs};
+use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{if_present, insist};
@@ -87,31 +89,63 @@ impl From<Stat> for Status {
 #[derive(Debug)]
 struct Top {
     path: PathBuf,
-    descriptor: OnceLock<Arc<OwnedFd>>,
+    found: OnceLock<Found>,
+}
+
+/// A directory's device and inode.
+type Identity = (u64, u64);
+
+#[derive(Debug)]
+enum Found {
+    Kept(Arc<OwnedFd>),
+    /// No descriptor could be spared, so each call opens the directory again.
+    Seen(Identity),
 }
 
 impl Top {
     fn descriptor(&self) -> io::Result<Arc<OwnedFd>> {
-        if let Some(descriptor) = self.descriptor.get() {
-            return Ok(descriptor.clone());
+        let found = match self.found.get() {
+            Some(found) => found,
+            None => {
+                let found = find(&self.path)?;
+                self.found.get_or_init(|| found)
+            }
+        };
+        match found {
+            Found::Kept(descriptor) => Ok(descriptor.clone()),
+            Found::Seen(identity) => match if_present(open_top(&self.path))? {
+                Some((opened, found)) if found == *identity => Ok(opened),
+                _ => Err(io::Error::other("its directory has been moved")),
+            },
         }
-        let opened = open_shared(&self.path)?;
-        Ok(self.descriptor.get_or_init(|| opened).clone())
     }
 }
 
-/// Files in one directory share a descriptor of it, since a program may have few to spare.
-fn open_shared(path: &Path) -> io::Result<Arc<OwnedFd>> {
-    type Key = (PathBuf, u64, u64);
-    static OPEN: Mutex<BTreeMap<Key, Weak<OwnedFd>>> = Mutex::new(BTreeMap::new());
-
-    let opened = Arc::new(fs::open(path, SEARCH, Mode::empty())?);
+fn open_top(path: &Path) -> io::Result<(Arc<OwnedFd>, Identity)> {
+    let opened = fs::open(path, SEARCH, Mode::empty())?;
     let found = Status::of(&opened)?;
-    let mut open = OPEN.lock().unwrap_or_else(PoisonError::into_inner);
-    open.retain(|_, descriptor| descriptor.strong_count() > 0);
-    let key = (path.to_owned(), found.device, found.version.inode);
-    let shared = open.entry(key).or_insert_with(|| Arc::downgrade(&opened));
-    Ok(shared.upgrade().unwrap_or(opened))
+    Ok((Arc::new(opened), (found.device, found.version.inode)))
+}
+
+/// Files in one directory share a descriptor of it, and all directories together get only a small
+/// part of the process's. The program may need the rest.
+fn find(path: &Path) -> io::Result<Found> {
+    const ONE_IN: u64 = 16;
+    type Key = (PathBuf, Identity);
+    static KEPT: Mutex<BTreeMap<Key, Weak<OwnedFd>>> = Mutex::new(BTreeMap::new());
+
+    let (opened, identity) = open_top(path)?;
+    let mut kept = KEPT.lock().unwrap_or_else(PoisonError::into_inner);
+    kept.retain(|_, descriptor| descriptor.strong_count() > 0);
+    let key = (path.to_owned(), identity);
+    if let Some(shared) = kept.get(&key).and_then(Weak::upgrade) {
+        return Ok(Found::Kept(shared));
+    }
+    if getrlimit(Resource::Nofile).current.is_some_and(|most| kept.len() as u64 > most / ONE_IN) {
+        return Ok(Found::Seen(identity));
+    }
+    kept.insert(key, Arc::downgrade(&opened));
+    Ok(Found::Kept(opened))
 }
 
 /// A directory, or a name below it, which need not exist.
@@ -124,7 +158,7 @@ pub struct Entry {
 impl Entry {
     /// The directory at `path`.
     pub fn top(path: &Path) -> Self {
-        let top = Top { path: path.to_owned(), descriptor: OnceLock::new() };
+        let top = Top { path: path.to_owned(), found: OnceLock::new() };
         Self { top: Arc::new(top), below: PathBuf::new() }
     }
 

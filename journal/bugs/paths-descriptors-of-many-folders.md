@@ -1,0 +1,13 @@
+# On ordinary paths, files in many folders used up the descriptors
+
+**Showed.** Under a limit of 1,024, a job opened 600 files, each in its own folder. The last 117 opens failed, where MPI alone has no failure.
+
+**Found by.** A tester of the MPI-IO clients.
+
+**Cause.** Since [the layer follows no planted name](paths-followed-planted-names.md), it kept a descriptor of each such folder.
+
+**Fix.** Folders get a sixteenth of the limit. A further one is opened for each call, and must then be the same inode.
+
+**Test.** `paths/files_in_many_folders_use_up_descriptors`.
+
+**Cost.** If such a further folder is renamed while its file is open, the close fails and leaves the previous file.
