@@ -127,8 +127,9 @@ enum { MODE_OF_FORMAT_QUERY = 0400 };
 
 /* See open_draft in paths.c. */
 static int or_nothing(int descriptor, const char *path, int flags) {
-    /* ROMIO tries other modes if it is denied one. */
-    if (descriptor >= 0 || errno == EACCES || errno == EINVAL) return descriptor;
+    /* One rank creates the file, and tells the others why it cannot. ROMIO tries other modes if it is
+     * denied one. */
+    if (descriptor >= 0 || flags & O_CREAT || errno == EACCES || errno == EINVAL) return descriptor;
     if (!being_opened || !path || strcmp(path, being_opened) != 0) return descriptor;
     has_opened_nothing = true;
     return NEXT(open)("/dev/null", flags & O_ACCMODE);
