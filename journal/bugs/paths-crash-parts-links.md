@@ -9,6 +9,8 @@
 **Fix.** The job's ranks hold a lock, so the restart can see that they are dead. It moves the dead job's bytes to a new inode, fills the original from the copy, and gives it its name back.
 It leaves all alone if anybody has changed either since the death, for which the job keeps a note of the time. Only an edit by another program within 0.1 s of the death passes for the job's own.
 
+The first version took the inode from a living job if a dead one had linked it too. The test of rival jobs found that.
+
 **Test.** `paths/crash_changes_owner_and_parts_links`, `paths/restart_by_some_ranks_leaves_links_parted`, and `an_original_is_taken_back_only_from_a_dead_job_and_only_if_nobody_has_changed_it`. Only local disks were tried.
 
 **Cost.** That restart copies the file twice more, on one rank. Each draft of such a file takes a descriptor on each rank, and a thread that sets a time 40 times a second.

@@ -147,9 +147,10 @@ impl Abandoned {
         let Ok(base) = decode::<Version>(&bytes) else { return Ok(None) };
         let stand_in = place.file().open()?;
         let found = Status::of(&stand_in)?;
-        let is_copy = found.version.inode != base.inode
-            && found.links == 1
-            && rivals::is_base(place, found.version, Some(base));
+        // Several jobs may have linked the inode. Only the one that has put the copy in place writes it.
+        let is_copy = rivals::stand_in_of(place, id) == Some((found.version.inode, base.inode))
+            && found.version.looks_like(base)
+            && found.links == 1;
         if !is_copy || !try_lock(&note, true)? {
             return Ok(None);
         }
@@ -176,7 +177,7 @@ impl Abandoned {
     }
 
     fn restore(self, place: &Place) -> Result<()> {
-        let Self { id, original, stand_in, hold } = self;
+        let Self { id, original, stand_in, hold: _hold } = self;
         let wanted = Status::of(&stand_in)?.version;
         let left = Status::of(&original)?.version;
         let draft = place.draft(id);
@@ -202,12 +203,12 @@ impl Abandoned {
         copy_range(&stand_in, &original, 0..wanted.size)?;
         // Only the owner may. Without it, a rival that has begun on the copy loses to this job.
         original.set_times(FileTimes::new().set_modified(stand_in.metadata()?.modified()?)).ok();
-        hold.stamp();
+        // Once the inode has the name, another job may write it, and this note must not speak for that.
+        place.note(id, Note::InUse).remove()?;
         rivals::note_stand_in(place, random(), left.inode, wanted.inode);
         rivals::replace(place, id, &kept, left.inode, |found| found == Some(wanted))?;
         place.dir.sync_dir()?;
-        kept.remove()?;
-        Ok(place.note(id, Note::InUse).remove()?)
+        Ok(kept.remove()?)
     }
 }
 

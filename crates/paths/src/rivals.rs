@@ -47,6 +47,13 @@ pub fn note_return(place: &Place, own: &[u64], original: u64, stand_in: u64) {
     }
 }
 
+/// The inodes of the copy that the `draft`'s job has put in the file's place, and of its original.
+pub fn stand_in_of(place: &Place, draft: u64) -> Option<(u64, u64)> {
+    let text = place.note(draft, Note::StandIn).read_link().ok()?;
+    let (copy, original) = text.to_str()?.split_once(' ')?;
+    copy.parse().ok().zip(original.parse().ok())
+}
+
 /// Whether `found` is the `base`, or a copy that another job has put in its place. The size and the
 /// time alone do not show that, since a file system's clock may count in seconds.
 pub fn is_base(place: &Place, found: Version, base: Option<Version>) -> bool {
@@ -54,11 +61,7 @@ pub fn is_base(place: &Place, found: Version, base: Option<Version>) -> bool {
     if found == base {
         return true;
     }
-    let read = |(number, note)| -> Option<(u64, u64)> {
-        let text = (note == Note::StandIn).then(|| place.note(number, note).read_link())?.ok()?;
-        let (copy, original) = text.to_str()?.split_once(' ')?;
-        copy.parse().ok().zip(original.parse().ok())
-    };
+    let read = |(number, note)| (note == Note::StandIn).then(|| stand_in_of(place, number))?;
     let notes = place.notes().unwrap_or_default();
     let mut originals: BTreeMap<_, _> = notes.into_iter().filter_map(read).collect();
     // Each job that has died in turn has left a copy of the copy.

@@ -372,3 +372,17 @@ fn a_failed_write_is_made_good_only_by_writing_all_its_bytes_again() {
         assert_eq!(text(&path), if is_made_good { "aaaarb" } else { "before" });
     }
 }
+
+#[test]
+fn an_original_is_not_taken_from_a_living_job_because_a_dead_one_had_it_open_too() {
+    let (dir, path) = file_with("before");
+    fs::hard_link(&path, dir.path().join("twin")).unwrap();
+    // This drops MPI's descriptor, so the next open links the same inode.
+    let dead = Open::new(&path, 1, true).unwrap().handle;
+    let mut living = Open::new(&path, 2, true).unwrap();
+    living.write(0, b"a").unwrap();
+    drop(dead);
+    let _third = Open::new(&path, 3, true).unwrap();
+    living.end(Ending::Commit).unwrap();
+    assert_eq!(text(&path), "aefore");
+}
