@@ -21,6 +21,6 @@ If the file has a second name its open pauses for 0.125 s, so that its writes ne
 - if the restart has a descriptor of the copy, which would miss all that is written to the original (`restart_with_a_descriptor_leaves_links_parted`).
   An open by only some ranks can rule that out only on a local disk.
 - on Lustre, where an evicted client loses its lock and can still write.
-- if the draft was removed, or there is no room for a third version.
+- if the draft was removed, there is no room for a third version, or the restart too is killed, just before its last rename.
 
 Writing a new inode and copying it back at the close has the same window, and a job that also opens the other name would read old bytes.
