@@ -18,23 +18,27 @@
 mod beginning;
 mod closing;
 mod copy;
+mod debts;
 mod descriptors;
 mod entry;
 mod error;
 mod flush;
 mod handle;
 mod opening;
+mod original;
 mod permissions;
 mod place;
 mod reading;
 mod record;
 mod rivals;
+mod room;
 mod routes;
 #[cfg(test)]
 mod tests;
 
 pub use self::beginning::{Clobber, Request};
 pub use self::closing::{Ended, Ending, delete};
+pub use self::debts::Span;
 pub use self::error::{Error, ErrorKind, Result};
 pub use self::handle::{Alarm, Handle};
 pub use self::opening::{MpiFile, Opened, draft_path, is_open_in, open};

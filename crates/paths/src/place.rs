@@ -6,11 +6,12 @@
 //! | `.NAME/DRAFT.blank` | a symbolic link to it: the draft's *note*, while the draft has no bytes of its own |
 //! | `.NAME/DRAFT.unsynced`, then `.synced` | the note, once it has |
 //! | `.NAME/DRAFT.spent` | the note, once the draft has become the file, or a blank one has lost to a rival |
-//! | `.NAME/DRAFT.flawed` | the same, from a rank whose write has failed |
+//! | `.NAME/DRAFT.flawed` | the same, from a rank whose write has failed. One that may yet be repeated has a number of its own |
 //! | `.NAME/DRAFT.next` | what is about to be renamed to `D/NAME` |
 //! | `.NAME/DRAFT.copy` | a copy of the previous version that is being made |
 //! | `.NAME/DRAFT.standin` | a symbolic link whose text is two inodes: of that copy, and of the file for which it stands in |
 //! | `.NAME/DRAFT.previous` | the previous version, until the commit that replaces it is durable |
+//! | `.NAME/DRAFT.inuse` | locked while the draft is an [original](crate::original) that its job may write |
 //! | `.NAME/JOB.record`, `.lock` and `.new` | the job's [record](crate::record) |
 //!
 //! `DRAFT` and `JOB` are random numbers. Both directories go when they are empty.
@@ -49,12 +50,13 @@ pub(crate) enum Note {
     Copy,
     StandIn,
     Previous,
+    InUse,
     Record,
     Lock,
     NewRecord,
 }
 
-const SUFFIXES: [(Note, &str); 12] = [
+const SUFFIXES: [(Note, &str); 13] = [
     (Note::Blank, "blank"),
     (Note::Unsynced, "unsynced"),
     (Note::Synced, "synced"),
@@ -64,6 +66,7 @@ const SUFFIXES: [(Note, &str); 12] = [
     (Note::Copy, "copy"),
     (Note::StandIn, "standin"),
     (Note::Previous, "previous"),
+    (Note::InUse, "inuse"),
     (Note::Record, "record"),
     (Note::Lock, "lock"),
     (Note::NewRecord, "new"),
@@ -74,6 +77,9 @@ const SUFFIXES: [(Note, &str); 12] = [
 pub struct Place {
     /// Absolute, since the program may change its directory. The last component is no link.
     pub(crate) path: PathBuf,
+    /// The program's own path, without a prefix. It may work where `path` does not: a user need not
+    /// be allowed to search the directories above the working one.
+    pub(crate) given: PathBuf,
     /// The directory that has the file.
     pub(crate) dir: Entry,
     /// The program's own path, if that is a symbolic link.
@@ -103,7 +109,7 @@ impl Place {
                     let path = std::path::absolute(&target).ok()?;
                     let link = std::path::absolute(given).ok().filter(|given| *given != path);
                     let dir = Entry::top(path.parent()?);
-                    return Some(Self { path, dir, link, dir_for_mpi });
+                    return Some(Self { path, given: given.to_owned(), dir, link, dir_for_mpi });
                 }
             }
         }
@@ -111,7 +117,7 @@ impl Place {
     }
 
     /// The prefix that names a file system, which may be empty, and the rest.
-    pub(crate) fn split_driver(path: &[u8]) -> (&[u8], &[u8]) {
+    pub fn split_driver(path: &[u8]) -> (&[u8], &[u8]) {
         let is_used = |driver: &&str| {
             path.starts_with(driver.as_bytes())
                 || path.starts_with(driver.to_uppercase().as_bytes())
@@ -216,6 +222,7 @@ impl Place {
     /// Removes a draft's names. Its note goes last, so that what a crash leaves can still be found.
     pub(crate) fn remove_draft(&self, draft: u64) {
         self.draft(draft).remove().ok();
+        self.note(draft, Note::InUse).remove().ok();
         // In the order in which a note is renamed, so that none is missed.
         for note in [Note::Blank, Note::Unsynced, Note::Synced, Note::Spent] {
             if let Ok(Some(())) = insist(|| if_present(self.note(draft, note).unlink())) {
@@ -235,8 +242,36 @@ impl Place {
     /// Makes a note that says all by its name. `find -empty -delete` would remove an empty file, and
     /// a full disk may have no room for a byte. So it is a link, which is never followed.
     pub(crate) fn make_note(&self, draft: u64, note: Note) -> io::Result<()> {
-        let text = Path::new("../..").join(self.draft_from_dir(draft));
-        insist(|| match self.note(draft, note).create_symlink(&text) {
+        self.make_note_of(draft, draft, note)
+    }
+
+    fn text_of_note(&self, draft: u64) -> PathBuf {
+        Path::new("../..").join(self.draft_from_dir(draft))
+    }
+
+    /// The notes which say that the draft lacks a write.
+    pub(crate) fn flaws(&self, draft: u64) -> io::Result<Vec<Entry>> {
+        let mut flaws = Vec::new();
+        for (number, note) in insist(|| self.notes())? {
+            let entry = self.note(number, note);
+            let text = || insist(|| if_present(entry.read_link()));
+            if note == Note::Flawed
+                && (number == draft || text()? == Some(self.text_of_note(draft)))
+            {
+                flaws.push(entry);
+            }
+        }
+        Ok(flaws)
+    }
+
+    pub(crate) fn remove_flaws(&self, draft: u64) -> io::Result<()> {
+        self.flaws(draft)?.iter().try_for_each(Entry::remove)
+    }
+
+    /// As [`Self::make_note`], under another `number`.
+    pub(crate) fn make_note_of(&self, draft: u64, number: u64, note: Note) -> io::Result<()> {
+        let text = self.text_of_note(draft);
+        insist(|| match self.note(number, note).create_symlink(&text) {
             // Another rank has made it, or a request was sent twice.
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
             made => made,
