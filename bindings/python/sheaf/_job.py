@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from . import _native
 from ._arrays import Arrays, Order, Stored, describe, describe_metadata
-from ._errors import Expired, Invalid
+from ._errors import Expired, Invalid, NotCommitted
 from ._metadata import Attrs, numpy_attrs
 
 if TYPE_CHECKING:
@@ -194,23 +194,32 @@ class Job:
 
     def _with_found(self, file: str, checkpoint: int | None, call: Callable[[Checkpoint], T]) -> T:
         """Finds a checkpoint for a call. If the newest expires before that, finds it again."""
+        expiry: str | None = None
 
         def find_and_call() -> T:
+            nonlocal expiry
             while True:
                 found = Checkpoint(self._job.pin(file, checkpoint))
                 before, _ = self._job.progress
                 try:
                     return call(found)
-                except Expired:
+                except Expired as error:
                     # Unless the call itself said so, the others do not look again.
                     if checkpoint or self._job.progress != (before + 1, Expired.status):
                         raise
+                    expiry = str(error)
 
         def others_go_on(calls: int, status: int) -> bool:
             has_just_looked = calls % 2 == 1
             return status == 0 if has_just_looked else status == Expired.status and not checkpoint
 
-        return self._together(find_and_call, others_go_on)
+        try:
+            return self._together(find_and_call, others_go_on)
+        except (Invalid, NotCommitted) as error:
+            if expiry is None:
+                raise
+            # These say that no memory was touched, but the try that expired may have filled some.
+            raise Expired(f"{expiry}, and then: {error}") from error
 
     def _together(
         self, work: Callable[[], T], others_go_on: Callable[[int, int], bool] | None = None

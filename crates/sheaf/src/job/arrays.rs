@@ -10,6 +10,17 @@ use super::Job;
 use crate::blocks::{RankBlocks, call_with_rows, save};
 use crate::{CallArguments, Pinned, View, ViewMut};
 
+/// What to report of an `error` in a load, whose earlier try may have filled some memory before its
+/// `expiry`. On the statuses that leave memory untouched, a model goes on with its initial fields.
+fn after(expiry: &Option<SheafError>, error: SheafError) -> SheafError {
+    match expiry {
+        Some(expiry) if matches!(error.status, Status::Invalid | Status::NotCommitted) => {
+            Status::Expired.because(format!("{}, and then: {}", expiry.message, error.message))
+        }
+        _ => error,
+    }
+}
+
 impl Job {
     /// Saves a checkpoint of arrays. Every rank lists every array, if only with an empty part, and
     /// may list several blocks of one. Cells that no rank holds keep their values if the previous
@@ -43,12 +54,15 @@ impl Job {
         views: &mut [ViewMut<'_>],
     ) -> Outcome {
         self.loaded = None;
+        let mut expiry = None;
         loop {
-            let pinned = self.pin(file, checkpoint)?;
+            let pinned = self.pin(file, checkpoint).map_err(|error| after(&expiry, error))?;
             match self.load_pinned(&pinned, views) {
                 // The newest has been replaced and reclaimed since it was found, so look again.
-                Err(error) if error.status == Status::Expired && checkpoint.is_none() => {}
-                outcome => return outcome,
+                Err(error) if error.status == Status::Expired && checkpoint.is_none() => {
+                    expiry = Some(error);
+                }
+                outcome => return outcome.map_err(|error| after(&expiry, error)),
             }
         }
     }
