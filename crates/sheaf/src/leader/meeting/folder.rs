@@ -48,7 +48,8 @@ impl Meeting for InFolder {
     async fn check_store(&self, leader: &Leader) -> Result<(), SheafError> {
         // A leader that failed before any rank could greet it would only be started again.
         leader.state.wait_until(|state| !state.ranks.is_empty()).await;
-        self.files.check_folder().await
+        let patience = 2 * timeouts::job_file_retry(leader.settings.silence);
+        outlast_denial(leader, patience, || self.files.check_folder()).await
     }
 
     /// Also makes the run's secret. It tries only once to tell the other nodes.
@@ -209,11 +210,31 @@ async fn keep_trying<F: Future<Output = Result<(), SheafError>>>(
     let mut failures = 0;
     loop {
         host.sleep(with_jitter(host, pause)).await;
-        (pause, failures) = match write().await {
+        let written = outlast_denial(leader, timeouts::job_file_retry(silence), &write).await;
+        (pause, failures) = match written {
             Ok(()) => (silence, 0),
             Err(error) if failures >= retries_for(error.status) => return error,
             Err(_) => (timeouts::job_file_retry(silence), failures + 1),
         };
+    }
+}
+
+/// Repeats a `step` that is denied, for as long as `patience`. A leader that gives up cannot tell the
+/// others, who wait for it as for a late one. So it must not give up on a denial that only it has met.
+async fn outlast_denial<F: Future<Output = Result<(), SheafError>>>(
+    leader: &Leader,
+    patience: Duration,
+    step: impl Fn() -> F,
+) -> Result<(), SheafError> {
+    let host = &leader.context.host;
+    let deadline = host.now() + patience;
+    loop {
+        let is_last = leader.settings.size == 1 || host.now() >= deadline;
+        match step().await {
+            Err(error) if error.status == Status::Denied && !is_last => {}
+            result => return result,
+        }
+        host.sleep(with_jitter(host, timeouts::FOLDER_RETRY_PAUSE)).await;
     }
 }
 
@@ -224,5 +245,10 @@ fn with_jitter(host: &Host, pause: Duration) -> Duration {
 
 /// An error that may pass by itself is retried for longer than a rank may be silent.
 fn retries_for(status: Status) -> u32 {
-    if status == Status::Unavailable { 6 } else { 1 }
+    match status {
+        Status::Unavailable => 6,
+        // It has been outlasted already.
+        Status::Denied => 0,
+        _ => 1,
+    }
 }
