@@ -23,9 +23,29 @@ pub struct Checkpoints {
     pub(super) dir: String,
 }
 
+/// What a search of the whole folder has found.
+#[derive(Default)]
+pub struct FileNames {
+    /// The files that have a directory of checkpoints.
+    pub names: Vec<FileName>,
+    /// For each directory that is closed, and may hold more, why it could not be searched.
+    pub closed: Vec<SheafError>,
+}
+
 /// Whether `error`, met in a checkpoint's directory, is due to what that directory holds.
 fn is_damage(error: &SheafError) -> bool {
     matches!(error.status, Status::Corrupt | Status::Invalid)
+}
+
+/// Takes a `look`, and another if that is denied. A file system may deny one in passing, and what is
+/// taken for closed is left out of a listing.
+async fn twice_if_denied<T, F: Future<Output = Result<T, SheafError>>>(
+    look: impl Fn() -> F,
+) -> Result<T, SheafError> {
+    match look().await {
+        Err(error) if error.status == Status::Denied => look().await,
+        seen => seen,
+    }
 }
 
 fn objects_named_in(error: &SheafError) -> impl Iterator<Item = ObjectId> {
@@ -50,32 +70,34 @@ impl Folder {
     }
 
     /// The files that have a directory of checkpoints, at any depth.
-    pub async fn file_names(&self) -> Result<Vec<FileName>, SheafError> {
-        let mut names = Vec::new();
+    pub async fn file_names(&self) -> Result<FileNames, SheafError> {
+        let mut found = FileNames::default();
         let mut unvisited = vec![String::new()];
         while let Some(dir) = unvisited.pop() {
-            for name in self.subdirectories(&dir).await? {
+            let names = match twice_if_denied(|| self.subdirectories(&dir)).await {
+                // The folder is its user's, and may hold directories that are closed.
+                Err(why) if why.status == Status::Denied && !dir.is_empty() => {
+                    found.closed.extend(Some(why).filter(|_| dir != "lost+found"));
+                    continue;
+                }
+                names => names?,
+            };
+            for name in names {
                 let path = if dir.is_empty() { name } else { format!("{dir}/{name}") };
                 match path.strip_suffix(CHECKPOINTS_SUFFIX) {
-                    Some(file) => names.extend(FileName::new(file)),
+                    Some(file) => found.names.extend(FileName::new(file)),
                     None => unvisited.push(path),
                 }
             }
         }
-        names.retain(|name| file_path(name).is_ok());
-        Ok(names)
+        found.names.retain(|name| file_path(name).is_ok());
+        Ok(found)
     }
 
     async fn subdirectories(&self, dir: &str) -> Result<Vec<String>, SheafError> {
-        let list = async {
-            self.refresh(dir).await?;
-            unless_absent(self.files.list_dirs(dir).await).map_err(self.files.error("list", dir))
-        };
-        match list.await {
-            // The folder is its user's, and may hold directories that are closed, as lost+found is.
-            Err(error) if error.status == Status::Denied && !dir.is_empty() => Ok(Vec::new()),
-            names => Ok(names?.unwrap_or_default()),
-        }
+        self.refresh(dir).await?;
+        let names = unless_absent(self.files.list_dirs(dir).await);
+        Ok(names.map_err(self.files.error("list", dir))?.unwrap_or_default())
     }
 }
 
@@ -149,7 +171,7 @@ impl Checkpoints {
     /// As [`Self::get`], but a directory that this user may not read is reported as a damaged one is,
     /// so that it does not hide the others. No commit may be judged by this: it is not damaged.
     async fn get_even_if_closed(&self, number: Checkpoint) -> Result<Option<Found>, SheafError> {
-        match self.get(number).await {
+        match twice_if_denied(|| self.get(number)).await {
             Err(why) if why.status == Status::Denied => {
                 Ok(Some(Found { number, description: Err(why) }))
             }
@@ -187,7 +209,8 @@ impl Checkpoints {
             let advice = self.advice(newest.number, damage).await.unwrap_or_default();
             damage.message += &advice;
         }
-        let older = self.numbers().await?.into_iter().filter(|number| *number < newest.number);
+        let numbers = twice_if_denied(|| self.numbers()).await?;
+        let older = numbers.into_iter().filter(|number| *number < newest.number);
         let older = for_all(older, async |number| self.get_even_if_closed(number).await).await?;
         Ok(record_of(older.into_iter().flatten().chain([newest]).collect()))
     }

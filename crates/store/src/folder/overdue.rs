@@ -21,7 +21,7 @@ impl Folder {
             for name in folder.list(FILES_DIR).await? {
                 folder.end_decided_turn(&format!("{FILES_DIR}/{name}")).await.ok();
             }
-            for file in folder.file_names().await? {
+            for file in folder.file_names().await?.names {
                 if let Err(why) = folder.expire_overdue_of(&file, options).await {
                     tracing::info!("old checkpoints of {file} are left to its next save: {why}");
                 }

@@ -375,7 +375,10 @@ impl Backend for InFolder {
 
     async fn files(&self, context: &Context) -> Result<BTreeMap<FileName, File>, SheafError> {
         retrying(context, || self.folder.check()).await?;
-        let names = retrying(context, || self.folder.file_names()).await?;
+        let found = retrying(context, || self.folder.file_names()).await?;
+        for why in found.closed {
+            tracing::warn!("any files in a closed directory are left out: {why}");
+        }
         let with_record = async |name: FileName| {
             let checkpoints = self.folder.checkpoints(&name)?;
             let record = match retrying(context, || checkpoints.record()).await {
@@ -388,7 +391,7 @@ impl Backend for InFolder {
             };
             Ok::<_, SheafError>((name, record))
         };
-        let records = Vec::from_iter(names.into_iter().map(with_record));
+        let records = Vec::from_iter(found.names.into_iter().map(with_record));
         let mut files: BTreeMap<_, _> =
             futures::stream::iter(records).buffered(FILES_AT_ONCE).try_collect().await?;
         files.retain(|_, file| *file != File::default());
