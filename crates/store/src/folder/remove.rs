@@ -37,7 +37,10 @@ impl Folder {
                 _ => error,
             })
         };
-        self.change_alone(file, remove).await
+        // All of it is repeated, since a flat file needs more room after the change has begun.
+        let removed = self.with_room_to_remove(|| self.try_change_alone(file, &remove)).await;
+        self.refill_reserve().await;
+        removed
     }
 
     /// As [`Self::catch_up`], in the background.
@@ -82,6 +85,17 @@ impl Folder {
         file: &FileName,
         work: impl FnOnce(Change) -> F,
     ) -> Result<(), SheafError> {
+        let result = self.try_change_alone(file, work).await;
+        self.refill_reserve().await;
+        result
+    }
+
+    /// As [`Self::change_alone`], but it leaves what room it has taken from the reserve to another try.
+    async fn try_change_alone<F: Future<Output = Result<(), SheafError>>>(
+        &self,
+        file: &FileName,
+        work: impl FnOnce(Change) -> F,
+    ) -> Result<(), SheafError> {
         let attempt = AttemptId { run: RunId(self.host.random()), call: Call(1) };
         // A run of its own keeps other jobs from taking the change for a dead one's.
         let begin = async || {
@@ -98,7 +112,6 @@ impl Folder {
         };
         let result = carry_out.await;
         self.forget_run(attempt.run).await.ok();
-        self.refill_reserve().await;
         result
     }
 }

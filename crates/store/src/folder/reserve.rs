@@ -15,11 +15,14 @@ use sheaf_core::{SheafError, Status};
 use super::Folder;
 use super::objects::for_all;
 
-const FILES: usize = 64;
+const FILES: usize = 80;
 /// Room for a few directories and records. Whoever has filled the file system may take what is left.
 const FILE_BYTES: u64 = 16 << 10;
-/// So many files are kept for the runs that have begun, and for removing checkpoints.
-const KEPT_FOR_RUNS: usize = FILES / 4;
+/// So many files are kept for removing checkpoints, which is the way out of a full folder. Jobs that
+/// run on would otherwise use them up, one outcome at a time.
+const KEPT_FOR_REMOVAL: usize = FILES / 5;
+/// So many, with those, are kept from runs that have yet to begin.
+const KEPT_FOR_RUNS: usize = 2 * KEPT_FOR_REMOVAL;
 
 /// The paths of the reserve's files, in order.
 #[derive(Default)]
@@ -32,6 +35,14 @@ struct Reserve {
 impl Folder {
     /// Does `step`, and again with more room for as long as it lacks some and the reserve has any.
     pub(super) async fn with_room<T, F: Future<Output = Result<T, SheafError>>>(
+        &self,
+        step: impl Fn() -> F,
+    ) -> Result<T, SheafError> {
+        self.with_room_above(KEPT_FOR_REMOVAL, step).await
+    }
+
+    /// As [`Self::with_room`], for the removal of checkpoints.
+    pub(super) async fn with_room_to_remove<T, F: Future<Output = Result<T, SheafError>>>(
         &self,
         step: impl Fn() -> F,
     ) -> Result<T, SheafError> {
