@@ -14,6 +14,7 @@ use sheaf_core::arrays::Contents;
 use sheaf_core::folder::ARRAYS_SUFFIX;
 use sheaf_store::{read_array_list, write_array_list};
 
+use crate::export_turn::Turn;
 use crate::replacement::Replacement;
 
 const UNFINISHED: &[u8] = b"{ \"unfinished\": \"sheaf export has not ended. Run it again\" }\n";
@@ -66,12 +67,15 @@ fn parse(text: &[u8], size: u64) -> Result<Option<Contents>> {
 
 /// Gives `image` its name, with the list of its `arrays` beside it.
 pub fn publish(image: Replacement, arrays: &Contents) -> Result<()> {
+    // This may take long, and rivals wait only so long for the turn.
+    image.file().sync_all()?;
+    let turn = Turn::take(image.path())?;
     let path = beside(image.path());
     let old = read(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let is_own = |text: &Vec<u8>| text == UNFINISHED || read_array_list(text).is_ok();
     let has_arrays = *arrays != Contents::default();
     if !has_arrays && !old.as_ref().is_some_and(is_own) {
-        return image.publish();
+        return image.publish(&turn);
     }
     ensure!(old.as_ref().is_none_or(is_own), "{} is in the way of the list", path.display());
 
@@ -85,9 +89,8 @@ pub fn publish(image: Replacement, arrays: &Contents) -> Result<()> {
     let cannot_write = || format!("cannot write {}", path.display());
     let unfinished = draft(UNFINISHED).with_context(cannot_write)?;
     let list = draft(&write_array_list(arrays)).with_context(cannot_write)?;
-    image.file().sync_all()?;
 
-    unfinished.publish()?;
-    image.publish()?;
-    list.publish()
+    unfinished.publish(&turn)?;
+    image.publish(&turn)?;
+    list.publish(&turn)
 }

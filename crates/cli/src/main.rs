@@ -3,6 +3,7 @@
 mod array_list;
 mod demo;
 mod export;
+mod export_turn;
 mod files;
 mod import;
 mod init;

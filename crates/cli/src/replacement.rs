@@ -6,8 +6,12 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use nix::sys::stat::Mode;
+use nix::unistd::geteuid;
 use sheaf_net::os::pass_on_rights;
 use tempfile::NamedTempFile;
+
+use crate::export_turn::{PREFIX, Turn};
 
 /// It is removed if it is dropped before it has been published.
 pub struct Replacement {
@@ -27,6 +31,7 @@ impl Replacement {
         let identity = |found: Metadata| (found.dev(), found.ino());
         let is_same = identity(resolved.symlink_metadata()?) == identity(old.metadata()?);
         ensure!(is_same, "it was replaced meanwhile");
+        check_not_planted(&old, folder_of(&resolved)?)?;
         Self::new(resolved, Some(&old))
     }
 
@@ -39,7 +44,7 @@ impl Replacement {
         // Whoever opened it before a change of mode could read all that is written later.
         let mode = if model.is_some() { 0o600 } else { 0o666 };
         let draft = tempfile::Builder::new()
-            .prefix(".sheaf-export-")
+            .prefix(PREFIX)
             .permissions(Permissions::from_mode(mode))
             .tempfile_in(folder_of(&path)?)?;
         if let Some(model) = model {
@@ -58,15 +63,25 @@ impl Replacement {
     }
 
     /// Gives it its name, durably.
-    pub fn publish(self) -> Result<()> {
+    pub fn publish(self, turn: &Turn) -> Result<()> {
         self.file().sync_all()?;
-        self.draft.persist(&self.path)?;
+        turn.rename(self.draft, &self.path)?;
         Ok(File::open(folder_of(&self.path)?)?.sync_all()?)
     }
 }
 
 fn folder_of(path: &Path) -> Result<&Path> {
     path.parent().context("it has no folder")
+}
+
+/// In a directory such as `/tmp`, a stranger can make the `old` file, and would own its replacement.
+/// This is the rule of `fs.protected_regular`, which the kernel applies only to an open that may create.
+fn check_not_planted(old: &File, folder: &Path) -> Result<()> {
+    let (owner, folder) = (old.metadata()?.uid(), folder.metadata()?);
+    let is_sticky = Mode::from_bits_truncate(folder.mode()).contains(Mode::S_ISVTX);
+    let is_trusted = !is_sticky || [geteuid().as_raw(), folder.uid()].contains(&owner);
+    ensure!(is_trusted, "it belongs to user {owner}, in a sticky directory. Choose another name");
+    Ok(())
 }
 
 /// The file at `path`, if there is one. It is opened for writing, so that the kernel says whether

@@ -6,6 +6,10 @@ use std::time::Duration;
 /// has the turn for a few round trips, so a holder that takes this long has most likely died.
 pub const FOLDER_TURN: Duration = Duration::from_secs(2);
 
+/// How long an export waits for another that is renaming files onto the same image, before it overtakes
+/// that one. A holder does a few small syncs.
+pub const EXPORT_TURN: Duration = Duration::from_secs(5);
+
 /// The coarsest grain of a file's times. Lustre keeps only whole seconds.
 pub const FOLDER_TIME_GRAIN: Duration = Duration::from_secs(1);
 

@@ -1,0 +1,86 @@
+//! One export at a time renames files onto an image and its list, without a lock.
+//!
+//! Otherwise the image of one export could end up beside the list of another. The turn is a directory
+//! beside the image, which holds one directory of its holder's. Every file passes through that on its
+//! way to its name. So once a holder has been overtaken, none of its renames can land.
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use sheaf_core::digest::Digest;
+use sheaf_core::timeouts;
+use tempfile::{NamedTempFile, TempDir};
+
+/// What the names of all that an export makes beside its image start with.
+pub const PREFIX: &str = ".sheaf-export-";
+
+/// It ends when it is dropped.
+pub struct Turn {
+    /// The holder's own directory, within the turn.
+    passage: PathBuf,
+}
+
+impl Turn {
+    /// Waits for the turn of `image`, and overtakes a holder that takes too long.
+    pub fn take(image: &Path) -> Result<Self> {
+        let (folder, name) = image.parent().zip(image.file_name()).context("it has no folder")?;
+        let turn = folder.join(format!("{PREFIX}{}", Digest::of_bytes(name.as_bytes())));
+        let prepared = private_dir_in(folder)?;
+        let own = prepared.path().file_name().context("a directory has no name")?.to_owned();
+        fs::create_dir(prepared.path().join(&own))?;
+        let mut since = Instant::now();
+        loop {
+            // This succeeds only while the turn is missing or empty.
+            let Err(error) = fs::rename(prepared.path(), &turn) else {
+                return Ok(Self { passage: turn.join(own) });
+            };
+            match error.kind() {
+                ErrorKind::DirectoryNotEmpty | ErrorKind::AlreadyExists => {}
+                // A stranger holds the name in a sticky directory, which must not stop the export.
+                ErrorKind::PermissionDenied | ErrorKind::NotADirectory => {
+                    return Ok(Self { passage: prepared.keep().join(own) });
+                }
+                _ => return Err(error.into()),
+            }
+            if since.elapsed() < timeouts::EXPORT_TURN {
+                std::thread::sleep(timeouts::EXPORT_TURN / 100);
+                continue;
+            }
+            let trash = private_dir_in(folder)?;
+            match fs::rename(&turn, trash.path()) {
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
+                _ => since = Instant::now(),
+            }
+        }
+    }
+
+    /// Gives `draft` the name `path`, unless this turn has been ended.
+    pub fn rename(&self, draft: NamedTempFile, path: &Path) -> Result<()> {
+        let passing = self.passage.join("file");
+        let passed = draft.persist(&passing).map_err(io::Error::from);
+        match passed.and_then(|_| fs::rename(&passing, path)) {
+            Err(error) if !self.passage.exists() => {
+                Err(error).context("another export to the same file has overtaken this one")
+            }
+            renamed => Ok(renamed?),
+        }
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        fs::remove_dir_all(&self.passage).ok();
+        // If another has the turn by now, it is not empty.
+        self.passage.parent().map(fs::remove_dir);
+    }
+}
+
+fn private_dir_in(folder: &Path) -> io::Result<TempDir> {
+    let only_own = fs::Permissions::from_mode(0o700);
+    tempfile::Builder::new().prefix(PREFIX).permissions(only_own).tempdir_in(folder)
+}
