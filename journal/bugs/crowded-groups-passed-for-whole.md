@@ -9,3 +9,6 @@
 **Test.** `servers/new_racks_leave_old_groups_crowded`.
 
 **Cost.** Nothing if no servers share a domain. Otherwise `sheaf status`, maintenance and a partial save also read the indexes of the segments that they check. Not measured.
+
+**Found later, by a review of the fix.** A save looked only at segments that it had inherited by name. If a server was down too, its first round rebuilt them under new names, with their other groups as crowded
+as before. The save succeeded, and the loss of one rack destroyed it. A segment now counts if any of its parts is inherited: `servers/save_beside_a_dead_server_inherits_crowded_groups`.

@@ -208,8 +208,9 @@ impl Attempt<'_> {
             return UnconfirmedParts::new();
         }
         let is_wanted = |segment: &Arc<Segment>| {
-            let attempt = segment.id.attempt;
-            let is_old = self.inherits_from.contains(&attempt) || machine.is_repair();
+            // A segment that an earlier round has rebuilt has a new name, and most of its old groups.
+            let is_inherited = |part: &Part| self.inherits_from.contains(&part.object.attempt);
+            let is_old = segment.parts.iter().any(is_inherited) || machine.is_repair();
             // A repair may have given up on the segment, whose parts then need no confirming.
             is_old && segment.parts.iter().all(|part| parts.binary_search(&part).is_ok())
         };
