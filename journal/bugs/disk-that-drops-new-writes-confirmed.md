@@ -8,4 +8,7 @@
 
 **Test.** `servers/disk_that_drops_new_writes_still_confirms`.
 
-**Cost.** One trailer and one block more for each server in a partial save; not measured. A full save reads nothing more.
+**Cost.** One trailer and one block more for each server in a save; not measured.
+
+**Found later, by a review of the fix.** The new part was not read if one attempt had written both. But a file that is open through MPI-IO is one attempt, for hours. A disk that began to drop
+writes after two syncs confirmed the close, and one loss destroyed the file. Now it is always read: `servers/disk_that_drops_new_writes_confirms_a_close`.

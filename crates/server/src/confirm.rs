@@ -45,8 +45,8 @@ impl Server {
         let looks = parts.iter().filter_map(|part| moment_of(part, Object::looked_at));
         let Some((_, stalest)) = looks.min() else { return false };
         let seals = parts.iter().filter_map(|part| moment_of(part, Object::unread_since));
-        // If one attempt wrote both, the first speaks for the new blocks already.
-        let newest = seals.max().map(|(_, id)| id).filter(|id| id.attempt != stalest.attempt);
+        // Also if one attempt wrote both, since a file may stay open for hours.
+        let newest = seals.max().map(|(_, id)| id).filter(|id| *id != stalest);
         for id in [stalest].into_iter().chain(newest) {
             if self.require_working_disk().is_err()
                 || self.with_object(id, Self::look_at).await.is_err()
