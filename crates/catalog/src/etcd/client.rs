@@ -120,12 +120,13 @@ impl EtcdClient {
     fn take_era(&self, outcome: TransactionReply) -> (Vec<Item>, Version) {
         let (mut items, mut era) = (Vec::new(), Version::ABSENT);
         for KeyValue { key, modified, value } in outcome.into_entries() {
-            match key.strip_prefix(ITEMS) {
-                Some(key) => {
-                    items.push(Item { key: key.into(), value, version: Version(modified) })
-                }
-                None => era = Version(modified),
+            if key == ERA {
+                era = Version(modified);
+                continue;
             }
+            // A key without the prefix has rotted. Left out, its record would pass for absent.
+            let key = key.strip_prefix(ITEMS).unwrap_or(&key).into();
+            items.push(Item { key, value, version: Version(modified) });
         }
         self.era.store(era.0, Relaxed);
         (items, era)
