@@ -64,7 +64,7 @@ impl Server {
         self: &Arc<Self>,
         policy: &Policy,
     ) -> Result<(), ServerError> {
-        if !self.copy.has_lost_copy() || self.copy.position().index > 0 {
+        if !self.copy.has_lost_copy() || self.copy.has_caught_up() {
             return Ok(());
         }
         let cluster = self.latest_cluster().await;

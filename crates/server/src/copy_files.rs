@@ -60,9 +60,15 @@ struct CopyFile {
 impl CopyFiles {
     /// Finds the newest copy, which is empty if there is none. The caller syncs the folder.
     pub fn open(disk: &dyn Disk) -> io::Result<(Self, Changes)> {
-        let mut found = Vec::new();
+        let (mut found, mut lacks_a_file) = (Vec::new(), false);
         for name in NAMES {
             if if_present(disk.stat(name))?.is_none() {
+                // The gap is left, so that the next start sees it too.
+                if is_lost(disk, name)? {
+                    lacks_a_file = true;
+                    found.push(CopyFile::default());
+                    continue;
+                }
                 disk.create(name)?;
             }
             // On a full disk there is nothing to copy yet, or the file was made large earlier.
@@ -73,7 +79,12 @@ impl CopyFiles {
         }
         let current = usize::from(found[1].serial > found[0].serial);
         let CopyFile { serial, catalog } = found.swap_remove(current);
-        Ok((Self { current, serial, are_created: true, ..Self::default() }, catalog))
+        Ok((Self { current, serial, are_created: !lacks_a_file, ..Self::default() }, catalog))
+    }
+
+    /// Whether one file may be gone, and with it a newer copy than the other has.
+    pub fn lacks_a_file(&self) -> bool {
+        !self.are_created
     }
 
     /// The whole catalog, as the disk has it now.
@@ -163,6 +174,15 @@ impl CopyFiles {
         (self.current, self.room, self.are_created) = (other, Some(length..end), true);
         Ok(())
     }
+}
+
+/// Whether the absent file `name` once was there. Both are made before either is used.
+fn is_lost(disk: &dyn Disk, name: &str) -> io::Result<bool> {
+    if name == NAMES[0] {
+        return Ok(read(disk, NAMES[1])?.serial > 0);
+    }
+    // Only a copy that the operator has put back is the first in this file, and it comes alone.
+    Ok(read(disk, NAMES[0])?.serial > 1)
 }
 
 fn read_back(disk: &dyn Disk, name: &str, offset: u64, written: &[u8]) -> io::Result<()> {

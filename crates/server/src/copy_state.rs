@@ -28,8 +28,8 @@ pub struct CatalogCopy {
     pub deleted: AtomicU64,
     /// Whether an update has succeeded since the server started. Read it before the position.
     pub has_caught_up: AtomicBool,
-    /// Whether the server started with sealed objects and no copy, and has no evidence since that
-    /// the catalog knows of them.
+    /// Whether the server started with sealed objects and without a file of its copy, and has no
+    /// evidence since that the catalog knows of them.
     pub has_lost_copy: AtomicBool,
     /// While too few servers answer to verify the catalog, when the log is next to say so.
     pub next_explanation: Mutex<Option<Duration>>,
@@ -51,8 +51,9 @@ impl CatalogCopy {
     /// Reads the copy that an earlier process left. Blocks.
     pub fn open(disk: &dyn Disk, ledger: Ledger) -> io::Result<Self> {
         let (files, catalog) = CopyFiles::open(disk)?;
+        let is_incomplete = catalog.history.index == 0 || files.lacks_a_file();
+        let has_lost_copy = is_incomplete && folder::has_sealed_objects(disk)?;
         let files = Files { files, is_damaged: false, reads: 0 };
-        let has_lost_copy = catalog.history.index == 0 && folder::has_sealed_objects(disk)?;
         Ok(Self {
             ledger,
             history: Mutex::new(catalog.history),
