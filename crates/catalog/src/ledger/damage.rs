@@ -36,13 +36,27 @@ fn check_tally(items: &[Item]) -> Result<(), CatalogError> {
     Ok(())
 }
 
+/// Whether two members' answers have the same head, and yet another version for some record. No
+/// checksum covers a version, and those members would judge a swap on that record differently.
+fn differ(one: &[Item], other: &[Item]) -> bool {
+    let head = Key::head().0;
+    let version = |items: &[Item]| items.iter().find(|item| item.key == head).map(|it| it.version);
+    // Every change to a file or a run rewrites the head, so the two were read in the same state.
+    version(one) == version(other)
+        && one.iter().zip(other).any(|(a, b)| a.key == b.key && a.version != b.version)
+}
+
 impl Ledger {
-    /// Says why, if some member has lost the record of a file. A read of that one file cannot
-    /// tell, and would take it for never saved.
+    /// Says why, if some member has lost the record of a file, or differs from another. A read of
+    /// that one file cannot tell, and would take it for never saved.
     pub(super) async fn find_lost_record(&self) -> Result<Option<String>, CatalogError> {
-        let answers = self.catalog.read_from_each(&[Key::head().into(), Key::all_files()]).await?;
-        let has_lost = answers.iter().any(|items| check_tally(items).is_err());
-        Ok(has_lost.then(|| "a member has lost the record of some file".into()))
+        let compared = [Key::head().into(), Key::all_files(), Key::all_runs()];
+        let answers = self.catalog.read_from_each(&compared).await?;
+        if answers.iter().any(|items| check_tally(items).is_err()) {
+            return Ok(Some("a member has lost the record of some file".into()));
+        }
+        let is_split = answers.iter().any(|one| answers.iter().any(|other| differ(one, other)));
+        Ok(is_split.then(|| "its members disagree on the version of some record".into()))
     }
 
     /// Gives a catalog from an earlier build its tally, unless another change comes in between.
