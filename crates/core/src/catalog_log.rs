@@ -131,6 +131,8 @@ pub struct Head {
     pub recovery: u64,
     /// That of all the records of files. A catalog from an earlier build lacks it at first.
     pub tally: Option<Tally>,
+    /// The size of all the records of runs, as a [`Tally`] counts it. It too may be lacking at first.
+    pub run_bytes: Option<u64>,
     /// Absent until the first server has started.
     pub policy: Option<Policy>,
     /// Why the catalog must not be used until it is recovered, if that is so.

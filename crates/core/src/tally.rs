@@ -16,6 +16,10 @@ pub const MAX_RECORDS: u64 = 64 << 20;
 /// Up to this many, a checkpoint may still take the place of a smaller one. So the jobs that are
 /// running go on saving, and their files are still repaired.
 const MAX_GROWTH: u64 = 80 << 20;
+/// While the records of runs take more than this, maintenance forgets the oldest that are idle.
+pub const MANY_RUN_BYTES: u64 = 32 << 20;
+/// While they take more than this, no job may join.
+const MAX_RUN_BYTES: u64 = 64 << 20;
 /// What a record counts for beyond its bytes, which bounds their number too.
 const RECORD_OVERHEAD: u64 = 256;
 
@@ -41,7 +45,7 @@ impl Tally {
     /// That of one record with `length` bytes, which its `label` tells from others under the `key`.
     pub fn of(key: &str, label: &[u8], length: usize) -> Self {
         let both = u64::from(checksum(key.as_bytes())) << 32 | u64::from(checksum(label));
-        Self { bytes: (key.len() + length) as u64 + RECORD_OVERHEAD, digest: scramble(both) }
+        Self { bytes: record_bytes(key, length), digest: scramble(both) }
     }
 
     /// With these records too.
@@ -77,6 +81,26 @@ impl Tally {
             MAX_RECORDS >> 20
         )))
     }
+}
+
+/// What a record of `length` bytes counts for.
+pub fn record_bytes(key: &str, length: usize) -> u64 {
+    (key.len() + length) as u64 + RECORD_OVERHEAD
+}
+
+/// Judges a join, while the records of all runs take `run_bytes`. They are read together with those of
+/// the files, and a job that ends without leaving leaves its own behind.
+///
+/// # Errors
+/// If they have filled their share of the catalog.
+pub fn check_room_for_run(run_bytes: u64) -> Result<(), SheafError> {
+    if run_bytes <= MAX_RUN_BYTES {
+        return Ok(());
+    }
+    Err(Status::NoSpace.because(
+        "the catalog is full of the records of jobs that have not left. It forgets the oldest within \
+         about ten minutes: try again then, and have programs call sheaf_leave",
+    ))
 }
 
 #[cfg(test)]

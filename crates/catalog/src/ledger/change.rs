@@ -99,6 +99,7 @@ impl Ledger {
                     head.copied = head.copied.max(durable.index);
                 }
                 head.tally = transaction.tally_after(&head, keys);
+                head.run_bytes = transaction.run_bytes_after(&head);
                 self.append(&mut transaction, &mut head, entry);
                 guarded.push(Key::head().into());
             }

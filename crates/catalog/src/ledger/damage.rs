@@ -61,8 +61,9 @@ impl Ledger {
 
     /// Gives a catalog from an earlier build its tally, unless another change comes in between.
     pub(super) async fn add_tally(&self) -> Result<(), CatalogError> {
-        let mut found = self.read_if_current(&[Key::all_files()]).await?;
-        let head = Head { tally: Some(found.tally_of_files()), ..found.head()? };
+        let mut found = self.read_if_current(&[Key::all_files(), Key::all_runs()]).await?;
+        let run_bytes = Some(found.run_bytes());
+        let head = Head { tally: Some(found.tally_of_files()), run_bytes, ..found.head()? };
         found.put(&Key::head(), &head);
         self.catalog.swap(&found.into_swap(&[Key::head().into()])).await.map(drop)
     }

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use sheaf_core::catalog_log::Head;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, Run, RunOutcomes};
+use sheaf_core::tally::check_room_for_run;
 use sheaf_core::{AttemptId, Call, FileName, Outcome, RunId};
 
 use super::Ledger;
@@ -46,13 +47,20 @@ pub struct Recollection {
 impl Ledger {
     /// Gives a call that was never opened its outcome, unless it has one, and returns what it has.
     pub async fn decide(&self, id: AttemptId, outcome: Outcome) -> Outcome {
+        // A catalog that has gone back must be offered the same outcome as before.
+        let first = OnceLock::new();
         self.propose(id, &keys_of(id.run, None), Proposal::SavesNothing, |transaction| {
             // A run that is still joining has lost nothing with its record, except its name.
             if id.call == Call(0) && transaction.get(&Key::run(id.run))?.is_none() {
                 let record = Run::new(format!("run-{}", id.run));
                 transaction.put(&Key::run(id.run), &record);
             }
-            Self::settle(transaction, id, || outcome.clone())
+            let room = match id.call {
+                Call(0) => check_room_for_run(transaction.head()?.run_bytes.unwrap_or(0)),
+                _ => Ok(()),
+            };
+            let given = outcome.clone().and_then(|report| room.map(|()| report));
+            Self::settle(transaction, id, || first.get_or_init(|| given).clone())
         })
         .await
     }

@@ -157,7 +157,7 @@ impl Recovery<'_> {
         let position = LogPosition { generation, ..history.position() };
         let trimmed = history.index - history.nonces.len() as u64;
         let recovery = self.ledger.host.random();
-        let tally = self.ledger.read(&[Key::all_files()]).await?.tally_of_files();
+        let restored = self.ledger.read(&[Key::all_files(), Key::all_runs()]).await?;
         self.step(|transaction| {
             for (index, nonce) in history.changes() {
                 transaction.put(&Key::log(index), &LogEntry { nonce, ..LogEntry::default() });
@@ -165,7 +165,8 @@ impl Recovery<'_> {
             let (policy, verified) = (policy.clone(), Some(incarnation));
             let mut head = Head { position, trimmed, verified, policy, ..Head::default() };
             head.recovery = recovery;
-            head.tally = Some(tally);
+            head.tally = Some(restored.tally_of_files());
+            head.run_bytes = Some(restored.run_bytes());
             // The prefix stands for every file: none may be shown before this change is durable.
             let entry = LogEntry { keys: vec![FILES.into()], ..LogEntry::default() };
             self.ledger.append(transaction, &mut head, entry);

@@ -230,7 +230,7 @@ impl Ledger {
         /// The most entries that are removed at a time.
         const BATCH: u64 = 4096;
         let (seen, checkpoint) = (self.read_if_current(&[]).await?.head()?, KEPT_CHANGES as u64);
-        if seen.tally.is_none() {
+        if seen.tally.is_none() || seen.run_bytes.is_none() {
             // The log must be kept short even if the files cannot be read.
             self.add_tally().await.ok();
         }

@@ -71,6 +71,17 @@ impl Ledger {
         self.try_change(&keys, |transaction| Self::forget(transaction, job, run)).await
     }
 
+    /// Forgets a run, unless it has made a call since its record was `seen`.
+    pub async fn forget_idle_run(&self, run: RunId, seen: &Run) -> Result<(), CatalogError> {
+        let keys = [Key::run(run).into(), Key::open(run).into(), Key::job(&seen.job).into()];
+        self.try_change(&keys, |transaction| {
+            let is_idle = transaction.get(&Key::run(run))?.as_ref() == Some(seen)
+                && transaction.get(&Key::open(run))?.is_none();
+            if is_idle { Self::forget(transaction, &seen.job, run) } else { Ok(()) }
+        })
+        .await
+    }
+
     pub(super) fn forget(
         transaction: &mut Transaction,
         job: &str,
@@ -82,6 +93,11 @@ impl Ledger {
             transaction.remove(&Key::job(job));
         }
         Ok(())
+    }
+
+    /// The size of the records of all runs, or zero if that is not yet known.
+    pub async fn run_bytes(&self) -> Result<u64, CatalogError> {
+        Ok(self.read_if_current(&[]).await?.head()?.run_bytes.unwrap_or(0))
     }
 
     /// Every run on record.

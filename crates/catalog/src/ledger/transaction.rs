@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use sheaf_core::catalog_log::{Head, LogEntry, LogPosition};
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, KeptCheckpoint, OpenAttempt, Purpose, Run, RunOutcomes};
-use sheaf_core::tally::{RecordSize, Tally};
+use sheaf_core::tally::{RecordSize, Tally, record_bytes};
 use sheaf_core::{AttemptId, FileName, Outcome, RunId};
 use sheaf_format::{Stored, checked};
 
@@ -23,6 +23,8 @@ pub(super) struct Transaction {
     pub changed: BTreeMap<String, Option<Vec<u8>>>,
     /// What those changes add to the head's tally, if every file that they change was read.
     tally_change: Tally,
+    /// The size of the records of runs that were read, before any change.
+    run_bytes_read: u64,
     /// The change to append to the log, if the rule has made one that must outlive the catalog.
     pub entry: Option<LogEntry>,
     /// What the servers must have of the resulting state before the rule's result may be used.
@@ -42,12 +44,20 @@ fn parse<T: Stored>(key: &str, stored: &[u8]) -> Result<T, CatalogError> {
         .map_err(|error| CatalogError::Unreachable(format!("at its key {key:?}, {error}")))
 }
 
+fn run_bytes_in(values: &BTreeMap<String, Vec<u8>>) -> u64 {
+    let runs = values.iter().filter(|(key, _)| key.starts_with(RUNS));
+    runs.map(|(key, stored)| record_bytes(key, stored.len())).sum()
+}
+
 impl Transaction {
     pub fn new(items: Vec<Item>, incarnation: u64) -> Self {
+        let versions = items.iter().map(|item| (item.key.clone(), item.version)).collect();
+        let values = items.into_iter().map(|item| (item.key, item.value)).collect();
         Self {
             incarnation,
-            versions: items.iter().map(|item| (item.key.clone(), item.version)).collect(),
-            values: items.into_iter().map(|item| (item.key, item.value)).collect(),
+            versions,
+            run_bytes_read: run_bytes_in(&values),
+            values,
             changed: BTreeMap::new(),
             tally_change: Tally::default(),
             entry: None,
@@ -219,6 +229,17 @@ impl Transaction {
         // Before its first change, the catalog has no file.
         let before = head.tally.or((head.position.index == 0).then(Tally::default));
         before.filter(|_| is_known).map(|tally| tally.with(self.tally_change))
+    }
+
+    /// The size of the records of runs that were read, with the changes.
+    pub fn run_bytes(&self) -> u64 {
+        run_bytes_in(&self.values)
+    }
+
+    /// What `head` says of the size of all runs after the changes. A rule reads a run that it changes.
+    pub fn run_bytes_after(&self, head: &Head) -> Option<u64> {
+        let before = head.run_bytes.or((head.position.index == 0).then_some(0))?;
+        Some(before.saturating_add(self.run_bytes()).saturating_sub(self.run_bytes_read))
     }
 
     pub fn files(&self) -> Result<BTreeMap<FileName, File>, CatalogError> {

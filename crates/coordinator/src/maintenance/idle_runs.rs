@@ -4,6 +4,8 @@
 //! trusted here: only the time for which this server has itself seen a record stay unchanged. A run
 //! is first declared lost, which any rank that is still alive can learn, and is forgotten only
 //! after as long again. A server that restarts begins to count again, which costs a few bytes.
+//!
+//! If such records threaten to fill the catalog, the oldest are forgotten much sooner.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -11,16 +13,19 @@ use std::time::Duration;
 
 use sheaf_catalog::{CatalogError, Ledger};
 use sheaf_core::records::Run;
+use sheaf_core::tally::MANY_RUN_BYTES;
 use sheaf_core::{AttemptId, Call, RunId, timeouts};
 
 use crate::Context;
 
-/// Ticks between two reads of all runs.
-const POLL_TICKS: u32 = 3600;
+/// Ticks between two looks at the size of all runs.
+const LOOK_TICKS: u32 = 60;
+/// Looks between two reads of all runs, unless they take much room.
+const LOOKS_PER_READ: u32 = 60;
 
 /// Each run that has no open attempt, and since when its record has been the same.
 #[derive(Default)]
-struct IdleRuns(BTreeMap<RunId, (Run, Duration)>);
+pub struct IdleRuns(BTreeMap<RunId, (Run, Duration)>);
 
 impl IdleRuns {
     /// Takes the runs that are `idle` now, and gives those that have been idle for too long.
@@ -33,13 +38,29 @@ impl IdleRuns {
         let overdue = self.0.iter().filter(|(_, (_, since))| now > *since + timeouts::FORGET_RUN);
         overdue.map(|(id, (run, _))| (*id, run.clone())).collect()
     }
+
+    /// The runs that may be forgotten to make room. Those that are lost come first, and then the oldest,
+    /// since the others may be jobs that are computing.
+    fn dispensable(&self, now: Duration) -> Vec<(RunId, &Run)> {
+        let is_stale = |since: Duration| now > since + timeouts::FORGET_RUN_FOR_ROOM;
+        let mut stale = Vec::from_iter(self.0.iter().filter(|(_, (_, since))| is_stale(*since)));
+        stale
+            .sort_by_key(|(_, (run, since))| (run.outcomes.lost.is_none(), *since, run.decided_at));
+        stale.into_iter().map(|(id, (run, _))| (*id, run)).collect()
+    }
 }
 
-pub async fn forget_idle_runs(context: &Context) -> Infallible {
+/// `runs` outlasts a turn at maintenance, which may be shorter than any wait here.
+pub async fn forget_idle_runs(context: &Context, runs: &mut IdleRuns) -> Infallible {
     let Context { host, cluster, ledger, .. } = context;
-    let mut runs = IdleRuns::default();
+    let needs_room = async || ledger.run_bytes().await.is_ok_and(|bytes| bytes > MANY_RUN_BYTES);
     loop {
-        host.sleep(timeouts::maintenance_tick(cluster) * POLL_TICKS).await;
+        for _ in 0..LOOKS_PER_READ {
+            host.sleep(timeouts::maintenance_tick(cluster) * LOOK_TICKS).await;
+            if needs_room().await {
+                break;
+            }
+        }
         let Ok(idle) = runs_without_attempts(ledger).await else { continue };
         for (id, run) in runs.overdue(idle, host.now()) {
             if run.outcomes.lost.is_some() {
@@ -48,6 +69,12 @@ pub async fn forget_idle_runs(context: &Context) -> Infallible {
                 let reason = "the job made no call for 90 days";
                 ledger.give_up(AttemptId { run: id, call: Call(0) }, reason).await.ok();
             }
+        }
+        for (id, run) in runs.dispensable(host.now()) {
+            if !needs_room().await {
+                break;
+            }
+            ledger.forget_idle_run(id, run).await.ok();
         }
     }
 }
@@ -62,6 +89,19 @@ async fn runs_without_attempts(ledger: &Ledger) -> Result<Vec<(RunId, Run)>, Cat
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn room_is_made_from_lost_runs_first_and_then_from_the_oldest_but_never_from_new_ones() {
+        let run = |id: u64| (RunId(id), Run { decided_at: 100 - id, ..Run::new("j") });
+        let mut lost = run(3);
+        lost.1.outcomes.give_up("a rank died");
+        let mut runs = IdleRuns::default();
+        runs.overdue(vec![run(1), run(2), lost.clone()], Duration::ZERO);
+        let now = timeouts::FORGET_RUN_FOR_ROOM * 2;
+        runs.overdue(vec![run(1), run(2), lost, run(4)], now);
+        let order = Vec::from_iter(runs.dispensable(now).into_iter().map(|(id, _)| id.0));
+        assert_eq!(order, [3, 2, 1]);
+    }
 
     #[test]
     fn the_count_starts_again_whenever_a_run_changes_or_opens_an_attempt() {

@@ -64,6 +64,7 @@ impl Maintenance {
     pub async fn run(&self, server: ServerId) -> Infallible {
         let (context, jobs_are_busy) = (self.context(), AtomicBool::new(false));
         let mut shortest_turn = Duration::ZERO;
+        let mut idle_runs = idle_runs::IdleRuns::default();
         loop {
             owner::become_owner(context, server).await;
             let event = "maintenance_owner";
@@ -74,13 +75,13 @@ impl Maintenance {
                 never = leases::end_abandoned_attempts(context, &jobs_are_busy) => match never {},
                 never = self.maintain_log() => match never {},
                 never = self.reclaim_rounds() => match never {},
-                () = self.repair_rounds(&jobs_are_busy, shortest_turn) => true,
-                never = idle_runs::forget_idle_runs(context) => match never {},
+                why = self.repair_rounds(&jobs_are_busy, shortest_turn) => Some(why),
+                never = idle_runs::forget_idle_runs(context, &mut idle_runs) => match never {},
             };
             (self.report_degraded)(None);
-            if has_old_cluster_file {
-                tracing::warn!("leaving maintenance to others: this cluster file is out of date");
-                context.host.sleep(self.tick() * STEP_ASIDE_TICKS).await;
+            if let Some(StepAside { why, ticks }) = step_aside {
+                tracing::warn!("leaving maintenance to others: {why}");
+                context.host.sleep(self.tick() * ticks).await;
                 shortest_turn = self.tick() * LONG_TURN_TICKS;
             }
         }

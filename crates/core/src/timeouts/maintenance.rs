@@ -38,3 +38,7 @@ pub fn silence_without_job(cluster: &Cluster) -> Duration {
 /// On a cluster, a run whose record has not changed for this long is declared lost, and is
 /// forgotten after as long again. A rank that finds no record could never learn its outcome.
 pub const FORGET_RUN: Duration = DAY.saturating_mul(90);
+
+/// While the records of runs take too much of the catalog, the oldest are forgotten once they have not
+/// changed for this long. A rank that has yet to learn its outcome has long counted as dead by then.
+pub const FORGET_RUN_FOR_ROOM: Duration = Duration::from_secs(600);

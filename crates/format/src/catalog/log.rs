@@ -135,6 +135,8 @@ pub struct HeadSchema {
     recovery: u64,
     #[prost(message, optional, tag = 8)]
     tally: Option<TallySchema>,
+    #[prost(uint64, optional, tag = 9)]
+    run_bytes: Option<u64>,
 }
 
 #[derive(Clone, Copy, Message)]
@@ -157,6 +159,7 @@ impl Stored for Head {
             copied: self.copied,
             verified: self.verified,
             recovery: self.recovery,
+            run_bytes: self.run_bytes,
             tally: self.tally.map(|Tally { bytes, digest }| TallySchema { bytes, digest }),
             policy: self.policy.as_ref().map(Into::into),
             outdated_because: self.outdated.clone(),
@@ -175,6 +178,7 @@ impl Stored for Head {
             copied: head.copied,
             verified: head.verified,
             recovery: head.recovery,
+            run_bytes: head.run_bytes,
             tally: head.tally.map(|TallySchema { bytes, digest }| Tally { bytes, digest }),
             policy,
             outdated,

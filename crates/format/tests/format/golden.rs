@@ -116,6 +116,7 @@ impl Golden {
             Head {
                 recovery: 0,
                 tally: None,
+                run_bytes: None,
                 position,
                 trimmed: 69_000,
                 copied: 69_999,
@@ -126,6 +127,7 @@ impl Golden {
         );
         let tally = Some(sheaf_core::tally::Tally { bytes: 70_000, digest: u64::MAX - 9 });
         self.check("head-with-tally", Head { position, tally, ..Head::default() });
+        self.check("head-with-runs", Head { position, run_bytes: Some(70_000), ..Head::default() });
         let (keys, ended) =
             (vec!["files/f".into(), "runs/7".into()], samples::file().checkpoints[0].attempt);
         self.check("log-entry", LogEntry { nonce: 1 << 60, keys, ended: Some(ended) });
