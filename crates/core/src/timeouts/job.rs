@@ -41,6 +41,11 @@ pub fn long_pause(silence: Duration) -> Duration {
     job_link_silence(silence) / 3
 }
 
+/// The same for a leader that was cut off. Shorter cuts together delay that news by this much at most.
+pub fn long_cut(silence: Duration) -> Duration {
+    job_link_silence(silence) / 4
+}
+
 /// A listener that has had to turn connections away for this long fails the join. A rank that is
 /// turned away keeps trying for one `silence`, so by then it has given up.
 pub fn shut_out(silence: Duration) -> Duration {

@@ -106,6 +106,8 @@ fn the_defaults_keep_the_promised_times() {
     let noticed = job_link_silence(silence) + NEIGHBOUR_TICK;
     let outcome = noticed + replication_of_loss(cluster) + CATALOG_CALL;
     shorter(outcome, Duration::from_secs(30), "a dead rank's outcome comes too late (promise 7)");
+    let outcome = noticed + long_cut(silence) + replication_of_loss(cluster);
+    shorter(outcome, Duration::from_secs(30), "short cuts hide a death for too long (promise 7)");
     let takeover = owner_renewal(cluster) + owner_takeover(cluster) + maintenance_tick(cluster);
     shorter(takeover, Duration::from_secs(10), "repair starts too late");
     assert_eq!(silence_without_job(cluster), silence);

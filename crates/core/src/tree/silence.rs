@@ -3,7 +3,8 @@
 //! A link that carries nothing does not say which end is to blame. If one node is cut off and then
 //! the other is, the link carries nothing for longer than either outage lasts. So while a neighbour
 //! is quiet, a leader *probes*: it checks that the catalog or some other neighbour still answers.
-//! If none does, this node is the one that is cut off, and the count starts again.
+//! If none does, this node may be the one that is cut off. After a long cut the count starts again.
+//! A short one may be no more than a slow catalog, so it only adds its length to the wait.
 //!
 //! # Invariants
 //!
@@ -11,6 +12,7 @@
 //! 2. A neighbour is never lost before it has been silent for [`timeouts::job_link_silence`].
 //! 3. Whoever is to blame, a silent neighbour is not waited for longer than that or a rank's
 //!    lateness.
+//! 4. However many short cuts there are, they add no more than [`timeouts::long_cut`].
 //!
 //! They hold by construction, and the tests check them for arbitrary series of ticks.
 
@@ -45,7 +47,9 @@ pub enum NeighbourVerdict {
 /// A time in which this node could have missed a neighbour that was in order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Outage {
-    CutOrLongPause,
+    LongCutOrPause,
+    /// It has gone on for so much longer than was known at the last tick.
+    ShortCut(Duration),
     /// The kernel keeps what arrives on a link meanwhile, so this matters only if there is no link.
     /// Starting again after every such pause would delay the news of a death beyond 30 s.
     ShortPause,
@@ -56,28 +60,38 @@ enum Outage {
 struct Silence {
     signs_of_life: (u64, u64),
     total: Duration,
-    /// The part of the total since this node's last [`Outage::CutOrLongPause`].
-    since_cut: Duration,
-    /// The part of the total since this node's last outage of any kind.
-    since_outage: Duration,
+    /// The part of the total since this node's last [`Outage::LongCutOrPause`].
+    since_long_outage: Duration,
+    /// The part of the total since that, or since a later [`Outage::ShortPause`].
+    since_pause: Duration,
+    /// How long the short cuts since the last long outage have lasted.
+    in_short_cuts: Duration,
 }
 
 impl Silence {
     fn tick(&mut self, signs_of_life: (u64, u64), outage: Option<Outage>) {
-        let count = |time, restarts| if restarts { Duration::ZERO } else { time + NEIGHBOUR_TICK };
-        let heard = signs_of_life != self.signs_of_life;
-        *self = Self {
-            signs_of_life,
-            total: count(self.total, heard),
-            since_cut: count(self.since_cut, heard || outage == Some(Outage::CutOrLongPause)),
-            since_outage: count(self.since_outage, heard || outage.is_some()),
-        };
+        if signs_of_life != self.signs_of_life {
+            *self = Self { signs_of_life, ..Self::default() };
+            return;
+        }
+        self.total += NEIGHBOUR_TICK;
+        self.since_long_outage += NEIGHBOUR_TICK;
+        self.since_pause += NEIGHBOUR_TICK;
+        match outage {
+            Some(Outage::LongCutOrPause) => {
+                *self = Self { signs_of_life, total: self.total, ..Self::default() };
+            }
+            Some(Outage::ShortCut(length)) => self.in_short_cuts += length,
+            Some(Outage::ShortPause) => self.since_pause = Duration::ZERO,
+            None => {}
+        }
     }
 
     fn verdict(&self, has_link: bool, silence: Duration, lateness: Duration) -> NeighbourVerdict {
         let limit = timeouts::job_link_silence(silence);
-        let to_blame = if has_link { self.since_cut } else { self.since_outage };
-        if to_blame >= limit || self.total >= lateness.max(limit) {
+        let counted = if has_link { self.since_long_outage } else { self.since_pause };
+        let excused = self.in_short_cuts.min(timeouts::long_cut(silence));
+        if counted.saturating_sub(excused) >= limit || self.total >= lateness.max(limit) {
             NeighbourVerdict::Lose(self.total)
         } else if self.total >= timeouts::leader_redial(silence) {
             NeighbourVerdict::Redial
@@ -96,13 +110,24 @@ pub struct SilenceWatch {
     needs_probes: bool,
     /// For how long probes have been needed, and none has been answered.
     unanswered_for: Duration,
+    /// Whether one has been answered since they were first needed.
+    has_had_an_answer: bool,
+    /// For how long this node had been cut off at the last tick, if it was.
+    cut_for: Duration,
 }
 
 impl SilenceWatch {
     /// A watch for a job whose ranks may be silent for `silence`, and late by `lateness`.
     pub fn new(silence: Duration, lateness: Duration) -> Self {
-        let (silences, needs_probes, unanswered_for) = Default::default();
-        Self { silence, lateness, silences, needs_probes, unanswered_for }
+        Self {
+            silence,
+            lateness,
+            silences: BTreeMap::new(),
+            needs_probes: false,
+            unanswered_for: Duration::ZERO,
+            has_had_an_answer: false,
+            cut_for: Duration::ZERO,
+        }
     }
 
     /// Forgets all that has been counted. Nobody is watched between calls.
@@ -126,6 +151,7 @@ impl SilenceWatch {
         };
         let verdicts = neighbours.iter().map(judge).collect();
         self.needs_probes = is_any_quiet;
+        self.has_had_an_answer &= is_any_quiet;
         self.unanswered_for = (self.unanswered_for + NEIGHBOUR_TICK) * u32::from(is_any_quiet);
         verdicts
     }
@@ -138,14 +164,24 @@ impl SilenceWatch {
     /// Notes that the catalog or some neighbour has answered.
     pub fn probe_answered(&mut self) {
         self.unanswered_for = Duration::ZERO;
+        self.has_had_an_answer = self.needs_probes;
     }
 
-    fn own_outage(&self, took: Duration) -> Option<Outage> {
-        let is_cut_off = self.unanswered_for + NEIGHBOUR_TICK >= OWN_OUTAGE;
-        if is_cut_off || took >= timeouts::long_pause(self.silence) {
-            return Some(Outage::CutOrLongPause);
+    fn own_outage(&mut self, took: Duration) -> Option<Outage> {
+        let unanswered = self.unanswered_for + NEIGHBOUR_TICK;
+        let is_cut_off = unanswered >= OWN_OUTAGE;
+        // The cut may be the reason why the neighbour fell quiet, before any probe was sent.
+        let unprobed = if self.has_had_an_answer { Duration::ZERO } else { NEIGHBOUR_QUIET };
+        let cut_for = if is_cut_off { unanswered + unprobed } else { Duration::ZERO };
+        let known = std::mem::replace(&mut self.cut_for, cut_for);
+        if cut_for >= timeouts::long_cut(self.silence) || took >= timeouts::long_pause(self.silence)
+        {
+            Some(Outage::LongCutOrPause)
+        } else if took >= OWN_OUTAGE {
+            Some(Outage::ShortPause)
+        } else {
+            is_cut_off.then(|| Outage::ShortCut(cut_for.saturating_sub(known)))
         }
-        (took >= OWN_OUTAGE).then_some(Outage::ShortPause)
     }
 }
 
@@ -218,6 +254,31 @@ mod tests {
         leader.is_cut_off = false;
         assert_eq!(leader.pass(seconds(19)), Redial);
         assert_eq!(leader.pass(seconds(3)), Lose(seconds(41)));
+    }
+
+    #[test]
+    fn short_cuts_add_their_length_to_the_wait_but_only_up_to_a_limit() {
+        let lost_after = |cut: u64, every: u64| {
+            let mut leader = Leader::new();
+            (0..).find_map(|tick| {
+                leader.is_cut_off = (TICK * tick).as_secs() % every >= every - cut;
+                let Lose(silence) = leader.tick(TICK) else { return None };
+                Some(silence.as_secs())
+            })
+        };
+        assert_eq!(lost_after(2, 20), Some(24));
+        assert_eq!(lost_after(2, 5), Some(27));
+        assert_eq!(lost_after(4, 5), Some(27));
+    }
+
+    #[test]
+    fn a_short_cut_just_before_a_neighbours_outage_loses_nobody() {
+        for cut in 3..8 {
+            let mut leader = Leader { is_cut_off: true, ..Leader::new() };
+            leader.pass(seconds(cut));
+            leader.is_cut_off = false;
+            assert_eq!(leader.pass(seconds(21)), Redial);
+        }
     }
 
     #[test]
