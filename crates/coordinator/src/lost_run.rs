@@ -33,7 +33,7 @@ impl Context {
     }
 
     /// As [`Self::give_up`], for a coordinator that has proposed no outcome for `id`, or a rank or a
-    /// leader that has not entered it. The caller has the `known` outcomes of all calls before. No
+    /// leader that has not answered its roll call. The caller has the `known` outcomes of all calls before. No
     /// server has to confirm that, so the ranks get their outcome even if most servers are down.
     pub async fn end_run(&self, id: AttemptId, known: &RunOutcomes, reason: &str) -> RunOutcomes {
         events::lost(id.run, reason);

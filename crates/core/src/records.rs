@@ -84,7 +84,7 @@ pub struct Run {
     pub job: String,
     /// The outcomes that a rank could still ask for.
     pub outcomes: RunOutcomes,
-    /// Whether its coordinator, or a rank or a leader that had yet to enter the call, has found it lost
+    /// Whether its coordinator, or a rank or a leader that had yet to answer the roll call, has found it lost
     /// with no commit in doubt. Then `outcomes` is right even if the catalog has lost changes.
     pub ended_by_coordinator: bool,
     /// The index in the catalog's log that must be durable before a rank is given the decided

@@ -208,8 +208,6 @@ impl Member {
     async fn enter(&mut self, mut summary: Option<SummaryResult>) -> Outcome {
         let (host, mut action) = (&self.context.host, self.protocol.enter());
         host.step(Step::RankEntering).await;
-        // No call but the join is decided until every rank has entered it, which this one cannot.
-        let stays_out = summary.is_some() && self.link.is_closed();
         loop {
             let event = match action {
                 RankAction::Return(outcome) => {
@@ -238,7 +236,8 @@ impl Member {
                     let warned_in = self.lender.attendance.lock().give_up(call);
                     let only_proposed_in = self.lender.attendance.lock().only_proposed_in(call);
                     let recall = Recollection { decided: None, warned_in, only_proposed_in };
-                    RankEvent::CatalogAnswered(match stays_out {
+                    let is_undecided = self.lender.attendance.lock().has_blocked(call);
+                    RankEvent::CatalogAnswered(match is_undecided {
                         true => self.context.end_run(id, self.protocol.outcomes(), &reason).await,
                         false => self.context.give_up(id, &reason, &recall).await,
                     })

@@ -179,8 +179,9 @@ fn a_read_whose_first_try_is_slow_to_fail_is_refused_in_time() {
 fn a_catalog_that_has_started_anew_holds_up_no_more_than_it_must() {
     let listed = "\
         case LostGeneration, case ReturningDisk, case SlowServer, case DeadCoordinator, \
-        case DeathInSave, case DeathBeforeSave, case SecondRemoval, case RevivedAttempt";
-    holds(Scenario::Unverified, 540, listed);
+        case DeathInSave, case DeathBeforeSave, case SecondRemoval, case RevivedAttempt, \
+        case RestartInSave";
+    holds(Scenario::Unverified, 610, listed);
 }
 
 #[test]

@@ -38,7 +38,6 @@ impl Ledger {
         let needs =
             if matches!(purpose, Purpose::Load(_)) { Copies::Quorum } else { Copies::Durable };
         let rule = |transaction: &mut Transaction| {
-            self.give_notice(id.call, transaction.era()?);
             transaction.needs = Some(Copies::Quorum);
             let run = transaction.run(id.run)?;
             if let Some(outcome) = run.outcomes.outcome(id.call) {

@@ -8,9 +8,8 @@ use parking_lot::Mutex;
 use sheaf_core::message::job::RollCall;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::Run;
-use sheaf_core::retry::may_pass;
 use sheaf_core::tree::Proposals;
-use sheaf_core::{AttemptId, Call, Outcome, timeouts};
+use sheaf_core::{AttemptId, Call, Outcome};
 use sheaf_net::InjectedBug;
 
 use super::Ledger;
@@ -21,8 +20,9 @@ use crate::{CatalogError, Selector};
 /// The ranks of a job, as its coordinator reaches them.
 #[async_trait]
 pub trait Ranks: Send + Sync {
-    /// Returns once every rank has answered, which a rank that is lost never does.
-    async fn call_roll(&self, roll_call: RollCall);
+    /// Returns once every rank has answered, which a rank that is lost never does. Attempt `id` is
+    /// kept open meanwhile.
+    async fn call_roll(&self, id: AttemptId, roll_call: RollCall);
 
     /// See [`Attendance::warned_in`](sheaf_core::tree::Attendance::warned_in).
     fn warned_in(&self, call: Call) -> Option<u64>;
@@ -49,13 +49,6 @@ enum Progress {
     NeedsRollCall(RollCall),
 }
 
-impl Progress {
-    /// Whether the call is refused for lack of servers or of room on them.
-    fn is_refusal(&self) -> bool {
-        matches!(self, Self::Decided(Err(error)) if may_pass(error))
-    }
-}
-
 impl Ledger {
     /// The same ledger, for the coordinator of a job with these `ranks`.
     pub fn coordinating(&self, ranks: Arc<dyn Ranks>) -> Self {
@@ -67,18 +60,6 @@ impl Ledger {
     /// call. If so, the catalog may have recorded that outcome, even if it has not answered.
     pub fn has_proposed(&self, call: Call) -> bool {
         self.proposer.as_ref().is_some_and(|it| it.proposals.lock().proposed_in(call).is_some())
-    }
-
-    /// Tells the ranks if `call` is being opened in a new `incarnation`. If this coordinator then dies,
-    /// they need no quorum to know that an earlier one has not committed the call.
-    pub(super) fn give_notice(&self, call: Call, incarnation: u64) {
-        let Some(proposer) = &self.proposer else { return };
-        let Some(notice) = proposer.proposals.lock().notice(call, incarnation) else { return };
-        let host = self.host.clone();
-        let ranks = proposer.ranks.clone();
-        // A paused rank must not use up the time in which a call has to be refused.
-        let tell = async move { _ = host.timeout(timeouts::NOTICE, ranks.call_roll(notice)).await };
-        self.host.task(tell).detach();
     }
 
     /// Applies a `rule` that [settles](Self::settle) call `id`, and waits until its outcome may be
@@ -112,9 +93,10 @@ impl Ledger {
                 let warns = is_warning.load(SeqCst);
                 let step = |it: &mut Transaction| proposer.try_rule(it, id, warns, &rule);
                 let ledger = if is_hurried.load(SeqCst) { self.hurried() } else { self.clone() };
-                // A refusal has little of its 60 s left, and a warning does as well as copies.
-                let is_urgent = |it: &Progress| saves_nothing && !warns && it.is_refusal();
-                let limit = |it: &Progress| ledger.replication_limit().filter(|_| is_urgent(it));
+                // A refusal has little of its 60 s left, and a warning does as well as copies. Until
+                // it has either, a death would leave the other ranks waiting for a quorum.
+                let is_urgent = saves_nothing && !warns;
+                let limit = |_: &Progress| ledger.replication_limit().filter(|_| is_urgent);
                 let Some(progress) = ledger.try_change_within(keys, step, limit).await else {
                     is_warning.store(true, SeqCst);
                     is_hurried.store(true, SeqCst);
@@ -131,7 +113,7 @@ impl Ledger {
                 Progress::Decided(outcome) => return outcome,
                 Progress::NeedsRollCall(roll_call) => {
                     if !self.host.has_bug(InjectedBug::NoRollCall) {
-                        proposer.ranks.call_roll(roll_call).await;
+                        proposer.ranks.call_roll(id, roll_call).await;
                     }
                     proposer.proposals.lock().note_answered(roll_call);
                 }
@@ -139,8 +121,14 @@ impl Ledger {
         }
     }
 
-    /// Whether enough servers answer to make a change durable.
+    /// Whether enough servers make a change durable. It must be a new one, since a server whose disk
+    /// hangs still confirms those that it has.
     async fn has_quorum(&self) -> Result<bool, CatalogError> {
+        let log_nothing = |transaction: &mut Transaction| {
+            transaction.log();
+            Ok(())
+        };
+        self.swap_by(&[], log_nothing).await?;
         let head = self.read_if_current(&[]).await?.head()?;
         Ok(self.replicate(&head, Vec::new(), Copies::Few).await? == Copies::Durable)
     }
@@ -167,9 +155,10 @@ impl Proposer {
         if is_lost && !is_decided {
             return self.accept_loss(transaction, id, rule).map(Progress::Decided);
         }
-        let roll_call = RollCall { call: id.call, incarnation, is_warning, is_notice: false };
         let mut proposals = self.proposals.lock();
-        if (is_warning || !is_decided) && !proposals.covers(roll_call) {
+        let unanswered =
+            proposals.next_roll_call(RollCall { call: id.call, incarnation, is_warning });
+        if let Some(roll_call) = unanswered.filter(|_| is_warning || !is_decided) {
             return Ok(Progress::NeedsRollCall(roll_call));
         }
         proposals.note_proposal(id.call, incarnation);

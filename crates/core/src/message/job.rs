@@ -337,8 +337,6 @@ pub struct RollCall {
     pub incarnation: u64,
     /// Whether the outcome may be given before the servers have copied it.
     pub is_warning: bool,
-    /// Whether it only says that no earlier incarnation has been sent an outcome for the call.
-    pub is_notice: bool,
 }
 
 /// The node or rank is not in that call, or holds other bytes than it was asked for.

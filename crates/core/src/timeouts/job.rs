@@ -73,10 +73,6 @@ pub const NAME_REFUSES: Duration = Duration::from_secs(1);
 /// After a rank has joined with bad settings, the rest get this long to arrive and be told.
 pub const FAILED_JOIN_LINGER: Duration = Duration::from_secs(5);
 
-/// How long a [notice](crate::tree::Attendance) tries to reach a rank. By default, one that is silent
-/// for longer counts as dead.
-pub const NOTICE: Duration = Duration::from_secs(20);
-
 /// How long leaving waits for the other ranks, so that the run's record can be removed.
 pub const LEAVE: Duration = Duration::from_secs(5);
 

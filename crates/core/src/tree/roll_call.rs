@@ -7,17 +7,17 @@
 //! # Invariants
 //!
 //! 1. `PEER_LOST` may be given without copies, since a rank that finds no record arrives at it too.
-//! 2. The coordinator proposes another outcome only to an incarnation of the catalog in which every
-//!    rank has answered a roll call. A rank that has given up answers none. So no outcome takes
-//!    the place of a `PEER_LOST` that an earlier incarnation has lost.
-//! 3. Another outcome is given without copies only if that roll call was a *warning*. A rank that
-//!    was warned, and finds no record in a later incarnation, cannot know the outcome. It waits
-//!    until a rank that knows has recorded it again.
+//! 2. The coordinator proposes another outcome only after every rank has answered a roll call for
+//!    that call and that incarnation of the catalog. A rank that has given up answers none. So no
+//!    outcome takes the place of a `PEER_LOST` that an earlier incarnation has lost.
+//! 3. Another outcome is given without copies only if every rank has also answered a *warning*. A
+//!    rank that was warned, and finds no record in a later incarnation, cannot know the outcome. It
+//!    waits until a rank that knows has recorded it again.
 //! 4. By the second, a rank knows which incarnations can have been sent an outcome for its call. If
-//!    only the one that it asks can, that one has lost nothing, even if no quorum has verified it.
-//! 5. A coordinator that begins a call in a new incarnation gives *notice* of that, and then calls the
-//!    roll afresh before it proposes anything. So a rank that has the notice can rule out the
-//!    incarnations of all earlier calls. Nobody waits for a notice, which may be late or lost.
+//!    none can, the call has failed. If only the one that it asks can, that one has lost nothing,
+//!    even if no quorum has verified it.
+//! 5. Nobody is warned until everybody has answered the plain roll call. Otherwise one paused rank
+//!    would leave all the others warned for as long as it is away.
 
 use crate::Call;
 use crate::message::job::{RollCall, Stale};
@@ -27,12 +27,10 @@ use crate::message::job::{RollCall, Stale};
 pub struct Attendance {
     /// The first warning for the latest call that had one.
     warning: Option<RollCall>,
-    /// The latest roll call that was no notice.
-    latest: Option<RollCall>,
-    /// The latest notice, unless a roll call has named another incarnation since.
-    notice: Option<RollCall>,
-    /// The latest call in which the incarnation of the roll calls changed.
-    changed_in: Option<Call>,
+    /// The first roll call for the latest call that had one.
+    first: Option<RollCall>,
+    /// Whether another roll call for that call has named another incarnation.
+    has_changed: bool,
     has_given_up: bool,
 }
 
@@ -42,30 +40,34 @@ impl Attendance {
         if self.has_given_up {
             return Err(Stale);
         }
-        if roll_call.is_notice {
-            // A roll call may have overtaken it, and an outcome may have followed that.
-            if self.latest.is_none_or(|latest| latest.call < roll_call.call) {
-                self.notice = Some(roll_call);
-            }
-            return Ok(());
-        }
-        self.notice.take_if(|notice| notice.incarnation != roll_call.incarnation);
         // Some rank may have taken the outcome from the first incarnation, so that one counts.
         if roll_call.is_warning && self.warning.is_none_or(|first| first.call < roll_call.call) {
             self.warning = Some(roll_call);
         }
-        let before = self.latest.replace(roll_call);
-        if before.is_some_and(|before| before.incarnation != roll_call.incarnation) {
-            self.changed_in = self.changed_in.max(Some(roll_call.call));
+        match self.first {
+            // It was sent again after a reconnection, and has been overtaken.
+            Some(first) if first.call > roll_call.call => {}
+            Some(first) if first.call == roll_call.call => {
+                self.has_changed |= first.incarnation != roll_call.incarnation;
+            }
+            _ => {
+                self.first = Some(roll_call);
+                self.has_changed = false;
+            }
         }
         Ok(())
     }
 
+    /// Whether `call` can have no outcome but `PEER_LOST`, because this process has given up without
+    /// answering its roll call. A join may fail without waiting for a rank.
+    pub fn has_blocked(&self, call: Call) -> bool {
+        self.has_given_up && call > Call(0) && self.first.is_none_or(|first| first.call < call)
+    }
+
     /// The incarnation that can have been sent an outcome for `call`, if there is just one.
     pub fn only_proposed_in(&self, call: Call) -> Option<u64> {
-        let notice = self.notice.filter(|notice| notice.call == call);
-        let unchanged = self.latest.filter(|_| self.changed_in < Some(call));
-        notice.or(unchanged).map(|roll_call| roll_call.incarnation)
+        let first = self.first.filter(|first| first.call == call && !self.has_changed);
+        first.map(|first| first.incarnation)
     }
 
     /// Answers no more roll calls. Gives what [`Self::warned_in`] does.
@@ -87,29 +89,16 @@ pub struct Proposals {
     answered: Option<RollCall>,
     /// The latest call with a proposal, and the incarnation that got its first.
     first: Option<(Call, u64)>,
-    last_notice: Option<RollCall>,
 }
 
 impl Proposals {
-    /// Whether the ranks have answered all that `roll_call` would ask.
-    pub fn covers(&self, roll_call: RollCall) -> bool {
-        match roll_call.is_warning {
-            true => self.answered == Some(roll_call),
-            false => self.answered.is_some_and(|last| last.incarnation == roll_call.incarnation),
+    /// What to ask next, unless the ranks have answered all that `wanted` would ask.
+    pub fn next_roll_call(&self, wanted: RollCall) -> Option<RollCall> {
+        let plain = RollCall { is_warning: false, ..wanted };
+        match self.answered.filter(|last| RollCall { is_warning: false, ..*last } == plain) {
+            None => Some(plain),
+            Some(last) => (wanted.is_warning && !last.is_warning).then_some(wanted),
         }
-    }
-
-    /// The notice to give, if any, for a `call` that is being opened in `incarnation`.
-    pub fn notice(&mut self, call: Call, incarnation: u64) -> Option<RollCall> {
-        let notice = RollCall { call, incarnation, is_warning: false, is_notice: true };
-        let is_known = self.covers(notice) || self.last_notice == Some(notice);
-        if is_known || self.proposed_in(call).is_some() {
-            return None;
-        }
-        // Otherwise a catalog that was replaced, and still runs, could be sent an outcome unannounced.
-        self.answered = None;
-        self.last_notice = Some(notice);
-        Some(notice)
     }
 
     /// Notes that every rank has answered.
@@ -135,7 +124,7 @@ mod tests {
     use super::*;
 
     fn roll_call(call: u64, incarnation: u64, is_warning: bool) -> RollCall {
-        RollCall { call: Call(call), incarnation, is_warning, is_notice: false }
+        RollCall { call: Call(call), incarnation, is_warning }
     }
 
     #[test]
@@ -153,48 +142,39 @@ mod tests {
     }
 
     #[test]
-    fn a_call_in_which_the_incarnation_changed_may_have_been_proposed_to_either() {
+    fn a_call_whose_roll_was_called_in_two_incarnations_may_have_been_proposed_to_either() {
         let mut rank = Attendance::default();
-        rank.answer(roll_call(0, 7, false)).unwrap();
-        assert_eq!(rank.only_proposed_in(Call(0)), Some(7));
-        rank.answer(roll_call(2, 8, false)).unwrap();
-        assert_eq!(rank.only_proposed_in(Call(2)), None);
-        assert_eq!(rank.only_proposed_in(Call(3)), Some(8));
-    }
-
-    #[test]
-    fn a_notice_rules_out_earlier_incarnations_until_a_roll_call_names_another() {
-        let notice = RollCall { is_notice: true, ..roll_call(2, 8, false) };
-        let mut rank = Attendance::default();
-        for asked in [roll_call(0, 7, false), notice, roll_call(2, 8, true)] {
+        for asked in [roll_call(0, 7, false), roll_call(1, 8, false), roll_call(0, 7, false)] {
             rank.answer(asked).unwrap();
         }
-        assert_eq!(rank.only_proposed_in(Call(2)), Some(8));
-        for asked in [roll_call(2, 9, false), notice] {
-            rank.answer(asked).unwrap();
-            assert_eq!(rank.only_proposed_in(Call(2)), None);
+        assert_eq!(rank.only_proposed_in(Call(1)), Some(8));
+        for incarnation in [9, 8] {
+            rank.answer(roll_call(1, incarnation, false)).unwrap();
+            assert_eq!(rank.only_proposed_in(Call(1)), None);
         }
     }
 
     #[test]
-    fn notice_is_given_once_of_a_new_incarnation_and_never_after_a_proposal() {
-        let mut coordinator = Proposals::default();
-        coordinator.note_answered(roll_call(0, 7, false));
-        assert_eq!(coordinator.notice(Call(1), 7), None);
-        assert!(coordinator.notice(Call(2), 8).is_some());
-        assert_eq!(coordinator.notice(Call(2), 8), None);
-        assert!(!coordinator.covers(roll_call(2, 7, false)));
-        coordinator.note_proposal(Call(2), 8);
-        assert_eq!(coordinator.notice(Call(2), 9), None);
+    fn a_rank_that_gives_up_before_the_roll_call_knows_that_the_call_has_failed() {
+        let mut rank = Attendance::default();
+        rank.answer(roll_call(1, 7, false)).unwrap();
+        assert!(!rank.has_blocked(Call(2)));
+        rank.give_up(Call(2));
+        assert!(rank.has_blocked(Call(2)));
+        assert!(!rank.has_blocked(Call(1)));
     }
 
     #[test]
-    fn a_roll_call_lasts_for_an_incarnation_and_a_warning_for_one_call() {
+    fn the_roll_is_called_for_each_call_and_incarnation_and_before_any_warning() {
         let mut coordinator = Proposals::default();
-        coordinator.note_answered(roll_call(1, 7, true));
-        assert!(coordinator.covers(roll_call(1, 7, true)));
-        assert!(coordinator.covers(roll_call(2, 7, false)));
-        assert!(!coordinator.covers(roll_call(2, 7, true)));
-        assert!(!coordinator.covers(roll_call(1, 8, false)));
+        for expected in [roll_call(1, 7, false), roll_call(1, 7, true)] {
+            assert_eq!(coordinator.next_roll_call(roll_call(1, 7, true)), Some(expected));
+            coordinator.note_answered(expected);
+            assert_eq!(coordinator.next_roll_call(roll_call(1, 7, false)), None);
+        }
+        assert_eq!(coordinator.next_roll_call(roll_call(1, 7, true)), None);
+        for other in [roll_call(2, 7, false), roll_call(1, 8, false)] {
+            assert_eq!(coordinator.next_roll_call(other), Some(other));
+        }
     }
 }

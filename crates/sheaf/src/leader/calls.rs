@@ -151,10 +151,10 @@ impl Leader {
         let warned_in = self.state.update(|state| state.attendance.give_up(id.call));
         let only_proposed_in = self.state.read(|state| state.attendance.only_proposed_in(id.call));
         *slot.lock().await = None;
-        // No catalog can have an outcome that the root has not proposed, or could not yet have.
+        // No catalog can have an outcome that the root has not proposed, or could not yet propose.
         let is_undecided = self.state.read(|state| match state.parent {
             None => !ledger.has_proposed(id.call),
-            Some(_) => state.protocol.call() == id.call && !state.protocol.may_be_decided(),
+            Some(_) => state.protocol.call() == id.call && state.attendance.has_blocked(id.call),
         });
         let known = self.state.read(|state| state.protocol.outcomes().clone());
         let recall = Recollection { decided: known.decided.clone(), warned_in, only_proposed_in };

@@ -1,12 +1,13 @@
 //! Passing a [`RollCall`] down the tree, to every leader and every rank.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::future::try_join_all;
 use sheaf_catalog::Ranks;
-use sheaf_core::Call;
 use sheaf_core::message::job::{RollCall, Stale};
+use sheaf_core::{AttemptId, Call, timeouts};
 use sheaf_net::{Incoming, Link};
 
 use super::neighbour::{Neighbour, or_wait_forever};
@@ -14,8 +15,13 @@ use super::state::{Leader, LeaderState};
 
 #[async_trait]
 impl Ranks for Leader {
-    async fn call_roll(&self, roll_call: RollCall) {
-        or_wait_forever(self.pass_on(roll_call).await).await;
+    async fn call_roll(&self, id: AttemptId, roll_call: RollCall) {
+        let answered = async { or_wait_forever(self.pass_on(roll_call).await).await };
+        tokio::select! {
+            biased;
+            () = answered => {}
+            never = self.keep_open(id) => match never {},
+        }
     }
 
     fn warned_in(&self, call: Call) -> Option<u64> {
@@ -29,6 +35,16 @@ impl Leader {
         asked: Incoming<RollCall>,
     ) -> Result<(), Stale> {
         self.pass_on(asked.request).await
+    }
+
+    /// Ranks that pause one after another can hold up a roll call for longer than a lease.
+    async fn keep_open(&self, id: AttemptId) -> Infallible {
+        let every = timeouts::lease_renewal(&self.context.cluster, self.settings.silence);
+        loop {
+            // The last renewal may be almost due when the roll call begins.
+            self.context.host.sleep(every / 2).await;
+            self.context.renew_for_another(id).await;
+        }
     }
 
     async fn pass_on(&self, roll_call: RollCall) -> Result<(), Stale> {

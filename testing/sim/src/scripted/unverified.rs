@@ -31,6 +31,8 @@ enum Case {
     DeathInSave,
     /// As `DeathInSave`, but the coordinator dies before that call.
     DeathBeforeSave,
+    /// As `DeathInSave`, but the catalog starts once more during that call.
+    RestartInSave,
     /// A file is removed without a quorum, and the catalog loses that while it is removed again.
     SecondRemoval,
     /// The catalog loses the end of a call, and the job computes for longer than that call's lease.
@@ -51,6 +53,7 @@ pub async fn play(world: &Arc<World>, host: &Host) {
         Case::DeadCoordinator,
         Case::DeathInSave,
         Case::DeathBeforeSave,
+        Case::RestartInSave,
         Case::SecondRemoval,
         Case::RevivedAttempt,
     ];
@@ -65,7 +68,9 @@ pub async fn play(world: &Arc<World>, host: &Host) {
         Case::ReturningDisk => returning_disk(world, host).await,
         Case::SlowServer => slow_server(world, host).await,
         Case::DeadCoordinator => dead_coordinator(world, &file).await,
-        Case::DeathInSave | Case::DeathBeforeSave => death_after_restart(world, &file, case).await,
+        Case::DeathInSave | Case::DeathBeforeSave | Case::RestartInSave => {
+            death_after_restart(world, &file, case).await
+        }
         Case::SecondRemoval => second_removal(world, host, &file).await,
         Case::RevivedAttempt => revived_attempt(world, host, &file).await,
     }
@@ -143,9 +148,13 @@ async fn death_after_restart(world: &Arc<World>, file: &File, case: Case) {
     let _down = stop(world, &world.servers()[1..]);
     world.switch_off(Site::Catalog);
     world.sleep(SETTLING).await;
-    if matches!(case, Case::DeathInSave) {
+    if !matches!(case, Case::DeathBeforeSave) {
         job.set_computing(false);
         world.sleep(SECOND + world.rng.time(SETTLING)).await;
+    }
+    if matches!(case, Case::RestartInSave) {
+        world.switch_off(Site::Catalog);
+        world.sleep(world.rng.time(SETTLING)).await;
     }
     world.fault_log.add(coordinator.site, Effect::Fatal, world.now(), Duration::ZERO);
     coordinator.kill(Death::Killed);
