@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use sheaf_core::cluster::AggregatorConfig;
 use sheaf_core::codec::encode;
 use sheaf_core::message::aggregator::{AggregatorError, Done, Introduce, RunTask};
@@ -58,6 +60,12 @@ impl AggregatorPool {
     /// time that tasks are assigned.
     pub fn dial_all(&self) {
         self.aggregators.iter().for_each(|aggregator| drop(aggregator.peer.link()));
+    }
+
+    /// Whether any aggregator can be reached.
+    pub async fn any_answers(&self) -> bool {
+        let links = self.aggregators.iter().map(|aggregator| aggregator.peer.link());
+        links.collect::<FuturesUnordered<_>>().any(|link| std::future::ready(link.is_ok())).await
     }
 
     /// Has the aggregator at `index` run a task. Dropping the future withdraws the task.

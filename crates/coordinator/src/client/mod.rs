@@ -56,6 +56,16 @@ impl StoreClient {
         Self { pool: Arc::new(AggregatorPool::new(&context, Vec::new())), context }
     }
 
+    /// This client if any of its aggregators answers, and otherwise one that has the servers rebuild.
+    pub(crate) async fn able_to_rebuild(&self) -> Self {
+        if self.pool.any_answers().await {
+            return self.clone();
+        }
+        let cluster = Arc::new(self.context.cluster.with_aggregators_in_servers());
+        let context = Context { cluster, ..self.context.clone() };
+        Self { pool: Arc::new(AggregatorPool::new(&context, Vec::new())), context }
+    }
+
     /// A client of the servers and aggregators that the cluster file has now.
     pub async fn up_to_date(&self) -> Self {
         self.context.renewed().await.map_or_else(|| self.clone(), Self::within)

@@ -30,9 +30,18 @@ use crate::{Context, StoreClient};
 
 /// A server whose cluster file is out of date leaves maintenance to the others for this many ticks.
 const STEP_ASIDE_TICKS: u32 = 60;
-/// If maintenance then comes back to that server, the others' files are no better. It then stays
+/// One whose repairs are stuck does so for this many, in which another server takes over. The others may
+/// be stuck too, and maintenance must not lapse for long.
+const HAND_OVER_TICKS: u32 = 12;
+/// If maintenance then comes back to that server, the others have done no better. It then stays
 /// for at least this many ticks.
 const LONG_TURN_TICKS: u32 = 600;
+
+/// Why a server leaves maintenance to the others, and for how long.
+struct StepAside {
+    why: &'static str,
+    ticks: u32,
+}
 
 /// The background work that one server does for the whole cluster.
 pub struct Maintenance {
@@ -69,9 +78,9 @@ impl Maintenance {
             owner::become_owner(context, server).await;
             let event = "maintenance_owner";
             tracing::info!(event, server = server.0, "this server is now the maintenance server");
-            let has_old_cluster_file = tokio::select! {
+            let step_aside = tokio::select! {
                 biased;
-                () = owner::renew_until_replaced(context, server) => false,
+                () = owner::renew_until_replaced(context, server) => None,
                 never = leases::end_abandoned_attempts(context, &jobs_are_busy) => match never {},
                 never = self.maintain_log() => match never {},
                 never = self.reclaim_rounds() => match never {},
@@ -116,12 +125,25 @@ impl Maintenance {
         }
     }
 
-    /// Returns only if this server's cluster file is out of date, and not before `shortest_turn`.
-    async fn repair_rounds(&self, jobs_are_busy: &AtomicBool, shortest_turn: Duration) {
+    /// Returns only if another server may do better, and not before `shortest_turn`.
+    async fn repair_rounds(
+        &self,
+        jobs_are_busy: &AtomicBool,
+        shortest_turn: Duration,
+    ) -> StepAside {
         let host = &self.context().host;
         let mut repairer = Repairer::new(&self.client, jobs_are_busy);
         let (mut timer, turn_ends) = (RoundTimer::new(self.tick()), host.now() + shortest_turn);
-        while host.now() < turn_ends || !repairer.has_old_cluster_file() {
+        loop {
+            let may_leave = host.now() >= turn_ends;
+            if may_leave && repairer.has_old_cluster_file() {
+                let why = "this cluster file is out of date";
+                return StepAside { why, ticks: STEP_ASIDE_TICKS };
+            }
+            if may_leave && repairer.is_stuck() {
+                let why = "repair mends nothing, and this host cannot reach some servers";
+                return StepAside { why, ticks: HAND_OVER_TICKS };
+            }
             let round = self.begin_round(&timer).await;
             let result = async {
                 let checked = repairer.check_files(round).await?;

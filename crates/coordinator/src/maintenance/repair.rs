@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use sheaf_core::image::Root;
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
@@ -18,6 +19,9 @@ use super::round_timer::Round;
 use crate::attempt::Attempt;
 use crate::{Context, StoreClient};
 
+/// Repair counts as stuck after this many ticks. A server that restarts is back sooner.
+const STUCK_TICKS: u32 = 10;
+
 /// Carries out rounds of repair. Each is [`Self::check_files`] and then [`Self::repair_files`].
 pub struct Repairer<'a> {
     client: &'a StoreClient,
@@ -25,12 +29,14 @@ pub struct Repairer<'a> {
     jobs_are_busy: &'a AtomicBool,
     snapshot: Snapshot,
     degraded: DegradedFiles,
+    /// Since when repairs have mended nothing while some server was out of reach.
+    stuck_since: Option<Duration>,
 }
 
 impl<'a> Repairer<'a> {
     pub fn new(client: &'a StoreClient, jobs_are_busy: &'a AtomicBool) -> Self {
         let (snapshot, degraded) = Default::default();
-        Self { client, jobs_are_busy, snapshot, degraded }
+        Self { client, jobs_are_busy, snapshot, degraded, stuck_since: None }
     }
 
     pub fn file_count(&self) -> usize {
@@ -45,6 +51,14 @@ impl<'a> Repairer<'a> {
     pub fn has_old_cluster_file(&self) -> bool {
         self.degraded.files.values().any(|file| self.unlisted(&file.servers).is_some())
             || self.client.context.servers.any_misidentified()
+    }
+
+    /// Whether another server might mend more. This one may be cut off from the servers that seem down,
+    /// or have old addresses for them.
+    pub fn is_stuck(&self) -> bool {
+        let Context { host, cluster, .. } = &self.client.context;
+        let limit = timeouts::maintenance_tick(cluster) * STUCK_TICKS;
+        self.stuck_since.is_some_and(|since| host.now() >= since + limit)
     }
 
     /// One of `servers` that this server's cluster file does not have.
@@ -81,8 +95,20 @@ impl<'a> Repairer<'a> {
         let Context { host, cluster, servers, .. } = &self.client.context;
         let (down, grace) = (servers.down(), cluster.repair_after);
         let mut result = Ok(self.degraded.files.is_empty());
-        for name in self.degraded.due_for_repair(checked, down, grace, host.now()) {
-            let has_mended = self.repair_file(&name).await;
+        let misses_servers = !down.is_empty();
+        if !misses_servers || self.degraded.files.is_empty() {
+            self.stuck_since = None;
+        }
+        let due = self.degraded.due_for_repair(checked, down, grace, host.now());
+        if due.is_empty() {
+            return result;
+        }
+        let client = self.client.able_to_rebuild().await;
+        for name in due {
+            let began = host.now();
+            let has_mended = self.repair_file(&client, &name).await;
+            let is_stuck = misses_servers && has_mended != Ok(true);
+            self.stuck_since = is_stuck.then(|| self.stuck_since.unwrap_or(began));
             if has_mended == Ok(false) {
                 self.degraded.rest(name, timeouts::maintenance_tick(cluster), host.now());
             }
@@ -92,7 +118,7 @@ impl<'a> Repairer<'a> {
     }
 
     /// Says whether anything was mended.
-    async fn repair_file(&self, name: &FileName) -> Result<bool, SheafError> {
+    async fn repair_file(&self, client: &StoreClient, name: &FileName) -> Result<bool, SheafError> {
         let servers = &self.degraded.files[name].servers;
         // A server that the cluster file lacks is not lost: that file may be out of date.
         if let Some(server) = self.unlisted(servers) {
@@ -102,7 +128,7 @@ impl<'a> Repairer<'a> {
             )));
         }
         tracing::info!(event = "degraded", file = %name, ?servers, "repairing");
-        let (attempt, holds) = self.client.begin_attempt(name, Purpose::Repair).await?;
+        let (attempt, holds) = client.begin_attempt(name, Purpose::Repair).await?;
         let mut attempt = Attempt { yielding: Some(self.jobs_are_busy), ..attempt };
         let repaired = rebuild_and_commit(&mut attempt, name, holds).await;
         self.client.end_attempt(attempt.id, repaired).await
