@@ -4,8 +4,8 @@
 //! on the one that it has, and a request is sent again until it is answered. So every request
 //! between leaders must be safe to repeat.
 //!
-//! A neighbour is *lost*, for good, when its address refuses connections, when the process at that
-//! address does not know this leader, or when it has been [silent](super::silence) for too long.
+//! A neighbour is *lost*, for good, when its [process has ended](super::reconnect), when the process at
+//! its address does not know this leader, or when it has been [silent](super::silence) for too long.
 
 use std::sync::Arc;
 
@@ -46,6 +46,8 @@ struct Connections {
     needs_redial: bool,
     /// Why the last dial failed, unless a link has been added since.
     dial_error: Option<String>,
+    /// Whether it has taken a [lifeline](super::reconnect), and has not closed it.
+    seems_alive: bool,
     lost: Option<NeighbourLost>,
 }
 
@@ -152,6 +154,19 @@ impl Neighbour {
 
     pub fn has_ever_had_a_link(&self) -> bool {
         self.0.state.read(|state| state.added > 0)
+    }
+
+    /// Waits until a link is open.
+    pub async fn has_a_link(&self) {
+        self.0.state.wait_until(|state| state.link().is_some()).await;
+    }
+
+    pub fn seems_alive(&self) -> bool {
+        self.0.state.read(|state| state.seems_alive)
+    }
+
+    pub fn set_seems_alive(&self, seems_alive: bool) {
+        self.0.state.update(|state| state.seems_alive = seems_alive);
     }
 
     /// Sets whether to dial although a link is open.

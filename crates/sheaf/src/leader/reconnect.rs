@@ -1,10 +1,13 @@
 //! Keeping a link to each [`Neighbour`], and telling a broken connection from a dead process.
 //!
 //! A leader listens for as long as it lives. So a dial that is refused shows, as quickly as a
-//! closed connection would, that the process is gone.
+//! closed connection would, that the process is gone. But a firewall refuses dials too, and resets
+//! connections that carry anything. So each end also holds a *lifeline* to the other: a connection
+//! that carries nothing, and that only the other's kernel closes in good order. Until that happens, a
+//! refusal counts as silence.
 
 use std::convert::Infallible;
-use std::io::ErrorKind::{ConnectionRefused, PermissionDenied, Unsupported};
+use std::io::ErrorKind::{ConnectionRefused, PermissionDenied, UnexpectedEof, Unsupported};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +25,8 @@ use super::state::{Leader, LeaderState};
 /// neighbour has been silent for too long.
 pub const NO_SILENCE_LIMIT: Duration = Duration::MAX;
 const LONGEST_BACKOFF: Duration = Duration::from_millis(250);
+/// No call waits for a lifeline, so one is dialled less eagerly than a link.
+const LONGEST_LIFELINE_BACKOFF: Duration = Duration::from_secs(5);
 
 /// Why a dial gave no link.
 enum DialError {
@@ -101,6 +106,26 @@ impl Dialler<'_> {
             biased;
             lost = neighbour.lost() => lost,
             () = redial => neighbour.lost().await,
+            never = self.keep_lifeline(neighbour) => match never {},
+        }
+    }
+
+    async fn keep_lifeline(&self, neighbour: &Neighbour) -> Infallible {
+        let host = &self.leader.context.host;
+        let address = Address::Network(neighbour.address().to_owned());
+        let mut backoff = Backoff::up_to(LONGEST_LIFELINE_BACKOFF);
+        loop {
+            // A process that is short of descriptors needs the link more.
+            neighbour.has_a_link().await;
+            if let Ok(mut lifeline) = host.dial(&address).await {
+                neighbour.set_seems_alive(true);
+                let closed = lifeline.receiver.head().await;
+                // A reset may come from a firewall, in answer to the kernel's own probe.
+                if closed.is_err_and(|error| error.kind() == UnexpectedEof) {
+                    neighbour.set_seems_alive(false);
+                }
+            }
+            backoff.wait(host).await;
         }
     }
 
@@ -129,7 +154,7 @@ impl Dialler<'_> {
         let pipe = host.dial(&Address::Network(neighbour.address().to_owned())).await;
         let pipe = pipe.map_err(|error| match error.kind() {
             // The last two mean that some other program has the port now.
-            ConnectionRefused | PermissionDenied | Unsupported => {
+            ConnectionRefused | PermissionDenied | Unsupported if !neighbour.seems_alive() => {
                 DialError::Gone(format!("its process has ended ({error})"))
             }
             _ => DialError::Failed(error.to_string()),

@@ -254,7 +254,7 @@ impl sheaf_net::Receiver for Receiver {
             state.received = state.received.saturating_sub(1);
             state.frames.pop_front()?.1
         });
-        let (head, bulk) = frame.ok_or(ErrorKind::ConnectionReset)?;
+        let (head, bulk) = frame.ok_or(ErrorKind::UnexpectedEof)?;
         self.progress.fetch_add(1, Relaxed);
         self.bulk = bulk;
         Ok((head, self.bulk.len()))

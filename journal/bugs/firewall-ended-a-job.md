@@ -1,0 +1,14 @@
+# A firewall that rejected for seconds ended the job
+
+**Found by.** The outside review.
+
+**Showed.** Three seconds of `reject` between a job's nodes gave `SHEAF_PEER_LOST` after 1.6 s.
+
+**Cause.** One refused dial was taken for the death of the other leader.
+
+**Fix.** Each leader holds a second connection to each neighbour, which carries nothing, so a firewall has nothing to reject. A refusal is a death only once the other end has closed that one too, and
+is otherwise silence. Counting every refusal as silence lost: each killed rank would have been noticed after 22 s and not at once.
+
+**Test.** `outages/firewall_reject_ends_job`. The simulator's `outages` still demands that a kill is noticed within 2 s.
+
+**Cost.** Two more connections for each edge of the tree, so up to 66 more descriptors in a leader. The time to join was not measured. A refusal in the moment before that connection is made still ends the job.
