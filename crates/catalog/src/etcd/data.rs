@@ -99,7 +99,7 @@ impl<'a> EtcdData<'a> {
         replace_file(&self.path, LAST_START, &encode(&LastStart { position, incarnations }))
     }
 
-    fn position(&self) -> io::Result<RaftPosition> {
+    pub fn position(&self) -> io::Result<RaftPosition> {
         let founder = self.path.join("founder").try_exists()?;
         let mut position = if founder { RaftPosition::Founder } else { RaftPosition::Blank };
         // The newest segment may have no entries yet, but then the one before it is full.

@@ -10,6 +10,7 @@ use std::fmt::Display;
 use std::fs::{self, File};
 use std::io;
 use std::process::Command;
+use std::time::Duration;
 
 use futures::future::join_all;
 use sheaf_core::cluster::CatalogMember;
@@ -71,11 +72,8 @@ pub async fn run(
     let launch = Launch { host, site, member, others, folder, data: EtcdData::new(folder) };
     let mut patience = timeouts::ETCD_FIRST_LEADER;
     loop {
-        let mut command = launch.prepare().await?;
-        // As its standard input, the lock stays held for as long as etcd lives.
-        command.stdin(lock.try_clone().map_err(cannot_run)?);
-        let ending = supervise(command, &member.address, &launch.others, patience).await;
-        patience = match ending.map_err(cannot_run)? {
+        let start = launch.prepare().await?;
+        patience = match launch.run_etcd(start, &lock, patience).await? {
             Ending::Stranded { has_served: true } => timeouts::ETCD_FIRST_LEADER,
             Ending::Stranded { has_served: false } => patience.saturating_mul(2),
             Ending::Exited(status) => {
@@ -141,8 +139,8 @@ struct Launch<'a> {
 }
 
 impl Launch<'_> {
-    /// Readies the disk and the membership, and gives the command that starts etcd.
-    async fn prepare(&self) -> Result<Command, SheafError> {
+    /// Readies the disk and the membership. Gives the incarnation, and how it is joined.
+    async fn prepare(&self) -> Result<(u64, StartMode), SheafError> {
         let Self { host, member, others, folder, data, .. } = self;
         let disk_error = |error| folder.disk_error(error);
         let address = peer_address(member);
@@ -152,19 +150,48 @@ impl Launch<'_> {
         let mut disk = data.describe(member.id).map_err(disk_error)?;
         let start = others.decide(disk.clone(), listener).await;
         tracing::info!(?start, ?disk.position, "starting etcd");
-        let (incarnation, state) = match start {
-            StartMode::FromDisk { incarnation } => (incarnation, "--initial-cluster-state=new"),
-            StartMode::Anew => {
-                data.discard().map_err(disk_error)?;
-                disk.position = RaftPosition::Blank;
-                (self.rejoin().await, "--initial-cluster-state=existing")
+        if !matches!(start, StartMode::FromDisk { .. }) {
+            data.discard().map_err(disk_error)?;
+            disk.position = RaftPosition::Blank;
+        }
+        let incarnation = match start {
+            StartMode::FromDisk { incarnation } | StartMode::FromPartner { incarnation } => {
+                incarnation
             }
+            StartMode::Anew => self.rejoin().await,
         };
         data.record_start(disk, incarnation).map_err(disk_error)?;
-        let mut command = self.command().map_err(disk_error)?;
-        self.add_keys(&mut command, incarnation).map_err(disk_error)?;
-        command.arg(state);
-        Ok(command)
+        Ok((incarnation, start))
+    }
+
+    async fn run_etcd(
+        &self,
+        (incarnation, start): (u64, StartMode),
+        lock: &File,
+        patience: Duration,
+    ) -> Result<Ending, SheafError> {
+        let disk_error = |error| self.folder.disk_error(error);
+        let deadline = self.host.now() + patience;
+        loop {
+            let mut command = self.command().map_err(disk_error)?;
+            self.add_keys(&mut command, incarnation).map_err(disk_error)?;
+            command.arg(match start {
+                StartMode::FromDisk { .. } => "--initial-cluster-state=new",
+                _ => "--initial-cluster-state=existing",
+            });
+            // As its standard input, the lock stays held for as long as etcd lives.
+            command.stdin(lock.try_clone().map_err(cannot_run)?);
+            let ending = supervise(command, &self.member.address, &self.others, patience).await;
+            let ending = ending.map_err(cannot_run)?;
+            // A blank etcd fails at once unless its partner's is up, and says who the members are.
+            let is_too_early = matches!(start, StartMode::FromPartner { .. })
+                && matches!(ending, Ending::Exited(status) if status.code().is_some())
+                && self.data.position().map_err(disk_error)? == RaftPosition::Blank;
+            if !is_too_early || self.host.now() >= deadline {
+                return Ok(ending);
+            }
+            self.host.sleep(timeouts::ETCD_CHECK).await;
+        }
     }
 
     /// Gives the incarnation that has taken this member in.

@@ -6,7 +6,7 @@
 //! 2. **It is ahead in the [best pair](sheaf_core::etcd_start) of the waiting members.** It draws an
 //!    incarnation, and invites the other. If the third is absent it first waits a while, which may
 //!    save a recovery. No safety rests on that wait.
-//! 3. **It is invited.**
+//! 3. **It is invited.** It is told whether it may keep its disk.
 //!
 //! A member goes on in only one of these ways. If its partner does not, it is left without a
 //! leader, and [comes back here](super::supervise).
@@ -18,7 +18,7 @@ use std::time::Duration;
 use futures::future::{join_all, select_all};
 use serde::{Deserialize, Serialize};
 use sheaf_core::cluster::CatalogMember;
-use sheaf_core::etcd_start::{MemberDisk, best_pair};
+use sheaf_core::etcd_start::{MemberDisk, Pair, best_pair};
 use sheaf_core::requests;
 use sheaf_core::timeouts;
 use sheaf_net::os::Site;
@@ -41,11 +41,12 @@ pub struct Waiting {
 #[derive(Serialize, Deserialize)]
 struct AskWaiting;
 
-/// Has the member start from its disk, if it is still in the wait with this `nonce`.
+/// Has the member start, if it is still in the wait with this `nonce`.
 #[derive(Serialize, Deserialize)]
 struct Invite {
     nonce: u64,
     incarnation: u64,
+    keeps_disk: bool,
 }
 
 requests! {
@@ -56,7 +57,15 @@ requests! {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum StartMode {
     Anew,
-    FromDisk { incarnation: u64 },
+    FromDisk {
+        incarnation: u64,
+    },
+    /// Blank, but under the identity that its partner's disk knows it by, since the partner alone
+    /// cannot change the membership. That is safe only because the incarnation is new: in it, the
+    /// member has promised nothing.
+    FromPartner {
+        incarnation: u64,
+    },
 }
 
 /// The two other members, as one member reaches them.
@@ -69,7 +78,7 @@ pub struct Others<'a> {
 /// What a waiting member serves.
 struct Desk {
     waiting: Waiting,
-    invitation: Watched<Option<u64>>,
+    invitation: Watched<Option<StartMode>>,
 }
 
 impl Desk {
@@ -78,9 +87,13 @@ impl Desk {
     }
 
     async fn accept(self: Arc<Self>, invite: Incoming<Invite>) {
-        let Invite { nonce, incarnation } = invite.request;
+        let Invite { nonce, incarnation, keeps_disk } = invite.request;
+        let mode = match keeps_disk {
+            true => StartMode::FromDisk { incarnation },
+            false => StartMode::FromPartner { incarnation },
+        };
         if nonce == self.waiting.nonce {
-            self.invitation.update(|invitation| *invitation = Some(incarnation));
+            self.invitation.update(|invitation| *invitation = Some(mode));
         }
     }
 }
@@ -97,9 +110,7 @@ impl Others<'_> {
             biased;
             never = serve => match never {},
             _ = select_all(quorums) => StartMode::Anew,
-            incarnation = desk.invitation.wait_for(|invitation| *invitation) => {
-                StartMode::FromDisk { incarnation }
-            }
+            mode = desk.invitation.wait_for(|invitation| *invitation) => mode,
             incarnation = self.invite_partner(&desk.waiting.disk) => {
                 StartMode::FromDisk { incarnation }
             }
@@ -135,11 +146,11 @@ impl Others<'_> {
 
     /// Gives the incarnation to which this member has invited another.
     async fn invite_partner(&self, own: &MemberDisk) -> u64 {
-        let Waiting { disk, nonce } = self.find_partner(own).await;
+        let (Waiting { disk, nonce }, pair) = self.find_partner(own).await;
         let partner = self.members.iter().find(|other| other.id == disk.member);
         let incarnation = self.host.random();
         if let Some(partner) = partner {
-            let invite = Invite { nonce, incarnation };
+            let invite = Invite { nonce, incarnation, keeps_disk: pair.keeps_both };
             // An error says nothing: a partner that accepts stops answering at once.
             self.host
                 .timeout(timeouts::CATALOG_MEMBER_PROBE, self.peer(partner).call(&invite))
@@ -148,7 +159,7 @@ impl Others<'_> {
         incarnation
     }
 
-    async fn find_partner(&self, own: &MemberDisk) -> Waiting {
+    async fn find_partner(&self, own: &MemberDisk) -> (Waiting, Pair) {
         let mut backoff = Backoff::up_to(LONGEST_PAUSE);
         let mut first_seen = None;
         loop {
@@ -158,10 +169,10 @@ impl Others<'_> {
             let disks = Vec::from_iter(waiting.iter().map(|other| &other.disk).chain([own]));
             let pair = best_pair(&disks).filter(|pair| pair.ahead == own.member);
             let is_partner = |other: &Waiting| pair.is_some_and(|p| p.behind == other.disk.member);
-            if let Some(partner) = waiting.into_iter().find(is_partner) {
+            if let Some(found) = waiting.into_iter().find(is_partner).zip(pair) {
                 let waited = asked - *first_seen.get_or_insert(asked);
                 if are_all_present || waited >= timeouts::ETCD_THIRD_MEMBER {
-                    return partner;
+                    return found;
                 }
             } else {
                 first_seen = None;
@@ -174,8 +185,8 @@ impl Others<'_> {
         loop {
             self.host.sleep(EXPLAIN_EVERY).await;
             tracing::warn!(
-                "the other members have no quorum, and this one can start only with one that last \
-                 ran together with it. Start both. If no such two are left, start all three with \
+                "the other members have no quorum, and it takes two members that have their data \
+                 to start one. Start the others. If no such two are left, start all three with \
                  empty folders and --format, and run `sheaf recover`"
             );
         }

@@ -222,8 +222,13 @@ pub async fn disks_whose_histories_have_forked_never_start_together(rig: &Rig) {
     strand_a_write(rig, "rm -r 1 && mv old 1").await;
     go_on_without_the_write(rig, before).await;
     rig.kill(&ALL);
-    two_wait_for_the_third(rig, [0, 2], 1).await;
-    expect_one_history(rig, incarnation(rig).await).await;
+    rig.start_and_wait(&[0, 2]).await;
+    let incarnation = incarnation(rig).await;
+    expect_one_history(rig, incarnation).await;
+    // The member that gave up its disk has caught up, and can vote.
+    rig.start_and_wait(&[1]).await;
+    rig.kill(&[2]);
+    expect_one_history(rig, incarnation).await;
 }
 
 async fn two_wait_for_the_third(rig: &Rig, two: [u16; 2], third: u16) {
