@@ -8,7 +8,7 @@ ordinary ones, take the records past 256 MiB. After a restart nothing can then b
 **Cause.** Only the records of files were counted, and those of runs are read together with them.
 
 **Fix.** The head counts the runs' bytes too. Above 32 MiB maintenance forgets runs that have not changed for ten minutes: those that are lost first, then the oldest. Above 64 MiB a join gets
-`SHEAF_NO_SPACE` on all ranks. The commands still work.
+`SHEAF_NO_SPACE` on all ranks. So does `sheaf export`, which is a job. `ls`, `rm`, `verify` and `recover` still work.
 
 **Test.** `servers/jobs_that_never_leave_fill_the_catalog`; `room_is_made_from_lost_runs_first_and_then_from_the_oldest_but_never_from_new_ones`.
 
