@@ -297,7 +297,7 @@ the incarnation before, so for all they knew that one had committed the save. Th
 | ask the catalog for its incarnation as each call begins | covers every death, but every node would pay a request for every call |
 | compare the age of the incarnation with that of the call | covers every death too, but promise 2 would rest on clocks |
 | call the roll before the attempt is opened | a paused rank would use up the 60 s of a refusal |
-| **the coordinator gives notice, and does not wait for answers** | chosen, for a death in the call (`core/tree/roll_call.rs`) |
+| **the coordinator gives notice, and does not wait for answers** | chosen, for a death in the call. [A roll call in every call](bugs/survivors-waited-for-a-quorum.md) has since replaced it |
 | **a rank or a leader that has not entered the call ends the run** | chosen, for a death before it. No call is decided without them |
 
 Only the last two were built. A healthy call sends nothing more. The cases `DeathInSave` and `DeathBeforeSave` failed in 29 of 29 seeds before.
