@@ -44,12 +44,12 @@ async fn the_first_confirmation_after_a_disk_stops_giving_back_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_healthy_confirmation_reads_only_one_part() {
+async fn a_healthy_confirmation_reads_only_an_old_part_and_a_new_one() {
     let (rig, parts) = rig_with_parts().await;
     let before = rig.site.disk.operations();
     assert_eq!(refused(&rig, &parts).await, 0);
     // One `stat` for each part. A trailer takes a `stat` and two reads, and a block one more.
-    assert_eq!(rig.site.disk.operations() - before, PARTS as u64 + 4);
+    assert_eq!(rig.site.disk.operations() - before, PARTS as u64 + 2 * 4);
 }
 
 #[tokio::test(start_paused = true)]
