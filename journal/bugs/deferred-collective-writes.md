@@ -13,3 +13,6 @@ order from what each rank remembered. They could not know what other opens had d
 
 **Cost.** A collective write of over 256 KiB in all now costs three syncs of the disks, and so does each 512 KiB of smaller ones.
 That was measured earlier, at the two thread levels: 5.0 s against 0.55 s for 200 writes of 128 KiB a rank. Bulk calls and independent writes cost the same as before.
+
+**Attacked.** 24 random programs of four ranks overwrote the same bytes by independent, collective and nonblocking writes of 7 bytes to 300 KB, with resizes, second handles,
+and opens by one or two ranks. They ran in both formats of a folder, and at both thread levels. Every read and every checkpoint matched a model.

@@ -9,6 +9,7 @@ And a partial save over a checkpoint that had just been copied in succeeded, and
 the advice to go back. A sync that has failed cannot be tried again, so that file is then copied. A full save inherits nothing, and reads nothing. Nor do a draft's syncs.
 
 **Test.** `folder/save_inherits_rot_that_nobody_has_seen`, `folder/save_inherits_damage_that_the_job_has_seen` and `folder/copied_in_checkpoint_is_inherited_unsynced`.
+For a close, `stored/close_inherits_rot_that_nobody_has_seen`.
 
 **Cost.** A partial save in `segments` now takes as long as one node needs to read what it inherits. Over 1 GiB on a loaded local disk, a save of 64 KiB went from 0.04 s to 0.42 s.
 Damage in a segment that is partly overwritten refuses the save even if the damaged bytes are not needed any more. No format or message changes.

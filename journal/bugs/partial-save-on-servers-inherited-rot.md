@@ -6,6 +6,6 @@
 
 **Fix.** Once all parts are confirmed, each server reads the inherited ones against their checksums, and then all are confirmed again. A damaged part is rebuilt like any that is lacking, or the save is refused. The close of a draft does the same for what the draft had when it was opened. Its syncs do not, and a full save inherits nothing.
 
-**Test.** `servers/partly_rotted_disk_still_confirms`.
+**Test.** `servers/partly_rotted_disk_still_confirms` and, for a close, `stored/close_inherits_rot_that_nobody_has_seen`.
 
 **Cost.** A partial save reads all that it inherits, with its parity, on the servers' own disks and once for each save. It waits for the slowest of them. No byte of that crosses the network. On one busy machine with six servers, a save of 4 KiB over 512 MiB took 0.25 s in place of 0.09 s (medians of five; the former is a debug build). It grows with the file.

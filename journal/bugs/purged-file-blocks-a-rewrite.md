@@ -12,3 +12,6 @@
 
 **Still open.** If the checkpoint has lost its manifest or its description, an open for writing is still refused, with the advice to go back:
 `stored/lost_description_blocks_every_rewrite`. That needs a draft which knows its size and none of its bytes, and has not been tried.
+
+**Attacked.** After such an open a job read, resized, appended, piled up layers and opened the file again. No read or close took the lost bytes for zeros,
+and a job that overwrote them all succeeded: `stored/close_commits_what_a_purge_has_taken`.

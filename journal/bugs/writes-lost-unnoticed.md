@@ -12,3 +12,6 @@ publishes, and the other moves no write. Buffers get their memory before any ran
 **Test.** `stored/close_succeeds_after_a_read_lost_the_writes` and `stored/close_succeeds_after_a_panic_lost_the_writes`, in `testing/regressions`.
 
 **Cost.** One more reduction when small writes are published together, and three in an exchange. Not measured.
+
+**Attacked.** A program mixed independent, collective, nonblocking and atomic writes with barriers, reads and a second open. In some fifty runs in a folder, 1 to 20 calls
+failed at a random place, before or after they took effect. Each close gave all ranks one result, and left all of its writes or none.
