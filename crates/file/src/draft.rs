@@ -500,14 +500,32 @@ impl OpenDraft {
         }
     }
 
+    /// Collective. Ends the draft for all its members, although this open has handles left.
+    pub fn spoil(&self, comm: Comm) {
+        let session = self.stored.session;
+        if comm.rank == 0 {
+            let departure = self.spoiling_departure();
+            // A store that has just missed a departure is not waited for again.
+            let is_told = !session.has_departures(&self.name)
+                && session.wait(session.store().depart(departure)).is_ok();
+            if !is_told {
+                session.remember_departure(&self.name, departure);
+                session.keep_departing(departure);
+            }
+        }
+        self.share_failure(comm);
+    }
+
+    fn spoiling_departure(&self) -> Departure {
+        Departure { owner: self.id(), draft: self.stored.revision().draft, discards: true }
+    }
+
     /// Collective, for an open that has failed. If the store may not know of that, every rank
     /// remembers it, since any of them may be the next to open the file.
     fn share_failure(&self, comm: Comm) {
         let session = self.stored.session;
         if comm.any(session.has_departures(&self.name)) {
-            let draft = self.stored.revision().draft;
-            let departure = Departure { owner: self.id(), draft, discards: true };
-            session.remember_departure(&self.name, departure);
+            session.remember_departure(&self.name, self.spoiling_departure());
         }
     }
 

@@ -308,8 +308,14 @@ impl FileState {
         };
         if !keeps_open {
             outcome = self.end_open(handle, comm, how, outcome.map(|()| commits));
-        } else if commits && outcome.is_ok() {
-            outcome = self.draft.commit_and_stay(comm, comm.sum(self.declared));
+        } else if commits {
+            outcome =
+                outcome.and_then(|()| self.draft.commit_and_stay(comm, comm.sum(self.declared)));
+            // Another handle may stay open for long, and meanwhile others would commit half of this
+            // one's writes. When the program is ending, the next close ends the open at once.
+            if outcome.is_err() && how != Closing::IfSynced {
+                self.draft.spoil(comm);
+            }
         }
         if commits && outcome.is_ok() {
             self.handles.note_commit(handle);
