@@ -12,3 +12,7 @@ on the user.
 **Test.** `interfaces/stranger_alters_a_save_between_ranks`.
 
 **Cost.** One system call for each local connection, not measured. Ranks of different users on one node no longer share a leader.
+
+**Attacked.** A cluster ran as one user, with and without aggregators, and jobs as another, as root, with a user for each node, and with two
+users on one node. All saved and read their bytes: daemons have no local sockets. The other local names carry no data, but a stranger could
+hang a job with them: see [that entry](stranger-holds-a-name.md).

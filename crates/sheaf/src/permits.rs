@@ -71,11 +71,19 @@ impl TransferPermits {
         }
     }
 
-    /// Waits for a permit or, once no holder answers, for the spare one.
+    /// Waits for a permit or, once no holder answers, for the spare one. It does without if the
+    /// spare one's name is held by another user, who could keep it for ever.
     pub async fn take_or_spare(&self, holder: PermitHolder) -> TransferPermit {
-        match self.take(holder).await {
-            Some(permit) => permit,
-            None => self.first_free(PERMITS + 1, holder).await,
+        if let Some(permit) = self.take(holder).await {
+            return permit;
+        }
+        tokio::select! {
+            biased;
+            permit = self.first_free(PERMITS + 1, holder) => permit,
+            // A holder that has just let go refuses too.
+            () = self.spare_refuses() => {
+                self.occupy(PERMITS, holder).unwrap_or(TransferPermit { answering: None })
+            }
         }
     }
 
@@ -139,6 +147,19 @@ impl TransferPermits {
             let Some(Ok(_)) = self.host.timeout(self.timeout, select_ok(dials)).await else {
                 return;
             };
+        }
+    }
+
+    /// Completes once the spare permit's name is another user's, or refuses callers. A holder that
+    /// is only paused does neither.
+    async fn spare_refuses(&self) {
+        loop {
+            let dial = self.host.timeout(self.timeout, self.host.dial(&self.address(PERMITS)));
+            let error = dial.await.and_then(Result::err).map(|error| error.kind());
+            if matches!(error, Some(ErrorKind::PermissionDenied | ErrorKind::ConnectionRefused)) {
+                return;
+            }
+            self.host.sleep(self.timeout).await;
         }
     }
 

@@ -6,6 +6,10 @@ use std::time::Duration;
 /// has the turn for a few round trips, so a holder that takes this long has most likely died.
 pub const FOLDER_TURN: Duration = Duration::from_secs(2);
 
+/// How long a process waits while another of its machine writes the same file on Lustre. Any user can
+/// pretend to be that one.
+pub const FOLDER_WRITE_TURN: Duration = Duration::from_secs(10);
+
 /// The coarsest grain of a file's times. Lustre keeps only whole seconds.
 pub const FOLDER_TIME_GRAIN: Duration = Duration::from_secs(1);
 

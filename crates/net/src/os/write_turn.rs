@@ -4,7 +4,8 @@
 //! then die without telling anybody. A process that has no descriptor of the file cannot ask.
 //! Usually one process does all of a machine's writing, and never waits here.
 //!
-//! The turn is a name in the kernel's abstract namespace, which is freed when its holder dies.
+//! The turn is a name in the kernel's abstract namespace, which is freed when its holder dies. Any
+//! user can take such a name, so the wait has a limit. A sync's reading back then finds a loss alone.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -14,6 +15,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use sheaf_core::timeouts;
 
 use crate::{Backoff, Host};
 
@@ -22,17 +24,27 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 /// All the writers of a process share its turn.
 static TURNS: Mutex<BTreeMap<(u64, u64), Weak<UnixDatagram>>> = Mutex::new(BTreeMap::new());
 
+/// The last file whose turn did not come. A save opens its file many times, and must not wait at each.
+static GIVEN_UP: Mutex<Option<(u64, u64)>> = Mutex::new(None);
+
 /// It must be kept until the file has been closed.
 pub type Turn = Arc<UnixDatagram>;
 
 /// Waits until no other process of this machine writes the file with this device and inode.
-pub async fn wait_for_turn(host: &Host, file: (u64, u64)) -> io::Result<Turn> {
+/// Gives no turn if that takes too long.
+pub async fn wait_for_turn(host: &Host, file: (u64, u64)) -> io::Result<Option<Turn>> {
     let mut backoff = Backoff::up_to(LONGEST_PAUSE);
+    let began = host.now();
     loop {
         match take_turn(file) {
-            Err(error) if error.kind() == ErrorKind::AddrInUse => backoff.wait(host).await,
-            result => return result,
+            Err(error) if error.kind() == ErrorKind::AddrInUse => {}
+            result => return result.map(Some),
         }
+        if host.now() - began > timeouts::FOLDER_WRITE_TURN || *GIVEN_UP.lock() == Some(file) {
+            *GIVEN_UP.lock() = Some(file);
+            return Ok(None);
+        }
+        backoff.wait(host).await;
     }
 }
 
