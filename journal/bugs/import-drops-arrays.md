@@ -14,3 +14,6 @@ file at the list's name is left alone.
 
 **Cost.** An export of arrays writes a second file, with four more syncs. The list has a new key, `texts`, only if an attribute is a text
 such as "NaN". Lists without it mean what they did.
+
+**Attacked.** Export and import, and adoption, kept every list bit for bit in both formats: 400 random doubles, NaN, -0.0, the extremes of an
+integer, texts that look like numbers, odd names, empty arrays, and attributes without arrays. But [a stranger's list](import-takes-a-strangers-list.md) was believed.

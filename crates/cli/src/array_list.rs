@@ -6,10 +6,11 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use nix::unistd::geteuid;
 use sheaf_core::arrays::Contents;
 use sheaf_core::folder::ARRAYS_SUFFIX;
 use sheaf_store::{read_array_list, write_array_list};
@@ -19,6 +20,7 @@ use crate::replacement::Replacement;
 const UNFINISHED: &[u8] = b"{ \"unfinished\": \"sheaf export has not ended. Run it again\" }\n";
 /// Far more than the longest list takes.
 const MAX_LENGTH: u64 = 16 << 20;
+const STICKY: u32 = 0o1000;
 
 fn beside(image: &Path) -> PathBuf {
     let mut path = image.as_os_str().to_owned();
@@ -46,11 +48,22 @@ pub fn arrays_of(image: &Path, size: u64) -> Result<Option<Contents>> {
     for path in [beside(&image.canonicalize()?), beside(image)] {
         let text = read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let Some(text) = text else { continue };
-        return parse(&text, size).with_context(|| {
+        return check_owner(&path, image).and_then(|()| parse(&text, size)).with_context(|| {
             format!("cannot use {}. To import only the bytes, move it away", path.display())
         });
     }
     Ok(None)
+}
+
+/// In a sticky directory, such as `/tmp`, a user who cannot change an image can still put a list beside it.
+fn check_owner(list: &Path, image: &Path) -> Result<()> {
+    let owner = list.symlink_metadata()?.uid();
+    let list = std::path::absolute(list)?;
+    let dir = list.parent().context("it has no folder")?.metadata()?;
+    let trusted = [0, geteuid().as_raw(), dir.uid(), image.metadata()?.uid()];
+    let is_trusted = dir.mode() & STICKY == 0 || trusted.contains(&owner);
+    ensure!(is_trusted, "it belongs to user {owner}, and the file does not");
+    Ok(())
 }
 
 fn parse(text: &[u8], size: u64) -> Result<Option<Contents>> {
