@@ -12,3 +12,7 @@ on all ranks. The buffer of pieces is `contiguous` with an assumed rank, which g
 **Test.** `interfaces/fortran_component_saves_garbage`, and `components` in `bindings/tests/interface.f90`. Only gfortran 12 was tried.
 
 **Cost.** A program that adds a variable without the `target` attribute, against the guide, no longer compiles.
+
+**Attacked.** Some 35 ways to pass an array were saved rightly or refused, at `-O0` and `-O2`: polymorphic and associated components, remapped
+pointers, reversed sections, expressions and assumed sizes. One cost showed: gfortran 12 crashes as it compiles `z%im` as the buffer of
+`sheaf_write_all`, where it used to make a copy. Copy such a part to an array of its own.

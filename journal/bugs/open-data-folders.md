@@ -11,3 +11,6 @@ commands lock `DIR/lock`, which has that mode too. A folder that is sticky or an
 **Test.** `interfaces/servers_data_is_readable_without_the_key` and `interfaces/stranger_locks_the_cluster`.
 
 **Cost.** A backup of a data folder must run as its owner, or as root.
+
+**Attacked.** Another user, who had been given the key, listed what he could read of a running cluster: its logs, pid files, cluster file and
+key, and nothing in `data/`. No file that he can open is ever locked.

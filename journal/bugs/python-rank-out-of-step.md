@@ -12,3 +12,6 @@ the two calls of a load. The refusal's text is always encodable.
 **Test.** `interfaces/python_signal_fails_a_committed_save` and `interfaces/python_exception_puts_a_rank_out_of_step`.
 
 **Cost.** None.
+
+**Attacked.** A timer's handler raised on one of two ranks at random moments of 198 saves, background saves and loads. After each, the next
+save succeeded on both, and both had got `Invalid` equally often.
