@@ -13,5 +13,7 @@ bytes.
 **Test.** `interfaces/private_file_becomes_readable` and `interfaces/save_to_a_closed_directory_is_readable`.
 
 **Cost.** Each save makes two `statx` for each part of its file's name, and a flat one opens `DIR/FILE`. Not measured. A checkpoint stays
-closed if the directory above it is opened later. A job's records in `.sheaf/runs`, and `FILE.sheaf.json`, still take the umask. They have
-names and attributes, and no cells.
+closed if the directory above it is opened later. A job's records in `.sheaf/runs` still take the umask. They have
+names and attributes, and no cells. That is open: `interfaces/name_in_a_closed_directory_is_readable`.
+
+**Attacked.** An image that is copied before its commit is as private as the first. But [access control lists were not kept](access-lists-not-kept.md).

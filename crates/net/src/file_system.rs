@@ -73,6 +73,10 @@ pub trait FileSystem: Send + Sync {
     }
     /// Creates a file that holds `contents`, syncs it and closes it.
     async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()>;
+    /// As [`Self::write_new`], for a file that is to replace `model`, and so must be as private.
+    async fn write_like(&self, path: &str, _model: &str, contents: Vec<u8>) -> io::Result<()> {
+        self.write_new(path, contents).await
+    }
     /// As [`Self::write_new`] without the sync, so a loss of power may leave the file empty or torn.
     async fn write_unsynced(&self, path: &str, contents: Vec<u8>) -> io::Result<()>;
     /// All the bytes of a small file. One of more than 64 MiB is `InvalidData`.

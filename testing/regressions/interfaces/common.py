@@ -1,6 +1,7 @@
 """What the reproductions of this directory share, on top of the kit."""
 import os
 import shutil
+import struct
 import subprocess
 import sys
 from pathlib import Path
@@ -28,6 +29,13 @@ def directory(name, uid, mode):
     os.chown(path, uid, uid)
     path.chmod(mode)
     return path
+
+
+def shut_out_the_stranger(path):
+    """As `setfacl -m u:STRANGER:-` does to a file of mode 644, or a directory of mode 755."""
+    enter = int(path.is_dir())
+    entries = [(0x01, 6 | enter, -1), (0x02, 0, STRANGER), (0x04, 4 | enter, -1), (0x10, 4 | enter, -1), (0x20, 4 | enter, -1)]
+    os.setxattr(path, "system.posix_acl_access", struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries))
 
 
 def small_load(ranks=4):

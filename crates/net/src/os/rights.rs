@@ -1,15 +1,18 @@
 //! Keeping what replaces a private file, or is on its way into a private directory, as private.
 
 use std::ffi::CStr;
-use std::fs::{File, Metadata, Permissions};
+use std::fs::{File, Permissions};
 use std::io;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 
 use nix::unistd::geteuid;
-use rustix::fs::{Mode, OFlags, StatxFlags, XattrFlags, fgetxattr, fremovexattr, fsetxattr};
+use rustix::fs::{
+    Mode, OFlags, StatxFlags, XattrFlags, fgetxattr, fremovexattr, fsetxattr, lgetxattr,
+};
 use rustix::io::Errno;
 
-use super::beneath::Dir;
+use super::beneath::{Dir, FILE_MODE};
 use super::file_io::create_shared_in;
 
 const ACCESS_LIST: &CStr = c"system.posix_acl_access";
@@ -20,6 +23,8 @@ const GROUP: u32 = 0o070;
 const OTHERS: u32 = 0o007;
 const SET_GROUP: u32 = 0o2000;
 const READ_AND_WRITE: u32 = 0o600;
+const READ: u8 = 4;
+const ENTER: u8 = 1;
 const ALL_MAY_READ: u32 = 0o044;
 const ALL_MAY_ENTER: u32 = 0o011;
 
@@ -39,6 +44,10 @@ fn pass_on_group(from: &File, to: &File) -> io::Result<u32> {
     let has_group = has_group || fchown(to, None, Some(wanted.gid())).is_ok();
     if has_group && pass_on_list(from, to).is_ok() {
         return Ok(mode);
+    }
+    // Without the list, whoever it kept out would count among the others.
+    if list_keeps_out_a_reader(from) {
+        return Ok(mode & OWNER);
     }
     // The group's bits would be meant for other people. So they allow only what everybody may do.
     let everybody = mode >> 3 & mode & OTHERS;
@@ -75,30 +84,88 @@ fn set_mode(file: &File, mode: u32) -> io::Result<()> {
     }
 }
 
-/// Creates `path` with the rights of the file `model`, if that keeps anybody from reading it.
-/// Says whether it has.
+/// Who may read a file.
+enum Readers {
+    /// Everybody, or there is no such file.
+    All,
+    /// Those whom the rights of this file let in.
+    Like(File),
+    /// Not even this user, so what replaces it stays this user's alone.
+    Unknown,
+}
+
+fn readers_of(root: &Dir, path: &str) -> io::Result<Readers> {
+    match root.open_file(path, OFlags::RDONLY) {
+        Ok((file, found)) if found.mode() & ALL_MAY_READ != ALL_MAY_READ => Ok(Readers::Like(file)),
+        Ok((file, _)) if list_keeps_out_a_reader(&file) => Ok(Readers::Like(file)),
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(Readers::Unknown),
+        Err(error) if !is_no_model(&error) => Err(error),
+        _ => Ok(Readers::All),
+    }
+}
+
+/// Whether an access control list has an entry without this `right`. A mode does not show that.
+fn withholds(list: &[u8], right: u8) -> bool {
+    // After its version, each entry has a tag of two bytes, its rights in two more, and an id.
+    const VERSION: usize = 4;
+    const ENTRY: usize = 8;
+    const RIGHTS: usize = 2;
+    let entries = list.get(VERSION..).unwrap_or_default();
+    entries.chunks_exact(ENTRY).any(|entry| entry[RIGHTS] & right == 0)
+}
+
+fn list_keeps_out_a_reader(file: &File) -> bool {
+    let mut list = vec![0; LARGEST_LIST];
+    fgetxattr(file, ACCESS_LIST, &mut list[..]).is_ok_and(|length| withholds(&list[..length], READ))
+}
+
+/// The access control list of the directory at `path`, if it keeps anybody from entering.
+fn closing_list(root: &Dir, path: &str) -> Option<Vec<u8>> {
+    // By name, since a directory that may only be passed through cannot be opened.
+    let path = format!("/proc/self/fd/{}/{path}", root.as_fd().as_raw_fd());
+    let mut list = vec![0; LARGEST_LIST];
+    let length = lgetxattr(path, ACCESS_LIST, &mut list[..]).ok()?;
+    list.truncate(length);
+    withholds(&list, ENTER).then_some(list)
+}
+
+/// Lets the readers of `model` into the new, private `file`, which its owner may go on writing.
+fn open_like(model: &File, file: &File) -> io::Result<()> {
+    set_mode(file, pass_on_group(model, file)? | READ_AND_WRITE)?;
+    pass_on_owner(model, file)
+}
+
+/// Creates `path` for many writers, with the rights of the file `model`, if that keeps anybody from
+/// reading it. Says whether it has.
 pub fn create_if_private(root: &Dir, path: &str, model: &str) -> io::Result<bool> {
-    let is_private = |found: &Metadata| found.mode() & ALL_MAY_READ != ALL_MAY_READ;
-    let model = match root.open_file(model, OFlags::RDONLY) {
-        Ok((model, found)) if is_private(&found) => Some(model),
-        // It is private even from this user, so the new file stays this user's alone.
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => None,
-        Err(error) if !is_no_model(&error) => return Err(error),
-        _ => return Ok(false),
-    };
+    let readers = readers_of(root, model)?;
+    if matches!(readers, Readers::All) {
+        return Ok(false);
+    }
     // Whoever opened it before a change of mode could read all that is written later.
     create_shared_in(root, path, Mode::from_raw_mode(READ_AND_WRITE))?;
-    if let Some(model) = model {
+    if let Readers::Like(model) = readers {
         let (file, found) = root.open_file(path, OFlags::WRONLY)?;
         // Whoever may write the folder could have put another file in its place.
         if found.len() > 0 || found.nlink() > 1 {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "it has been replaced"));
         }
-        // Its writers have yet to open it.
-        set_mode(&file, pass_on_group(&model, &file)? | READ_AND_WRITE)?;
-        pass_on_owner(&model, &file)?;
+        open_like(&model, &file)?;
     }
     Ok(true)
+}
+
+/// Creates `path` for this process to write, as private as the file `model`.
+pub fn create_like(root: &Dir, path: &str, model: &str) -> io::Result<File> {
+    let readers = readers_of(root, model)?;
+    if matches!(readers, Readers::All) {
+        return root.create(path, OFlags::empty(), FILE_MODE);
+    }
+    let file = root.create(path, OFlags::empty(), Mode::from_raw_mode(READ_AND_WRITE))?;
+    if let Readers::Like(model) = readers {
+        open_like(&model, &file)?;
+    }
+    Ok(file)
 }
 
 /// Whether there is nothing at a path, or something of another kind.
@@ -112,6 +179,8 @@ fn is_no_model(error: &io::Error) -> bool {
 pub fn close_like(root: &Dir, dir: &str, goal: &str) -> io::Result<()> {
     let ends = goal.match_indices('/').map(|(end, _)| end).chain([goal.len()]);
     let mut closed = Vec::new();
+    // Of the directories that only their lists close.
+    let mut lists = Vec::new();
     for path in ends.map(|end| &goal[..end]) {
         let found = match root.stat(path, StatxFlags::MODE | StatxFlags::GID) {
             // Whatever stands in the way is reported by the step that needs to pass it.
@@ -124,6 +193,9 @@ pub fn close_like(root: &Dir, dir: &str, goal: &str) -> io::Result<()> {
         }
         if mode & ALL_MAY_ENTER != ALL_MAY_ENTER {
             closed.push((path, mode, found.stx_gid));
+        } else if let Some(list) = closing_list(root, path) {
+            closed.push((path, mode, found.stx_gid));
+            lists.push(list);
         }
     }
     let Some(&(innermost, _, group)) = closed.last() else { return Ok(()) };
@@ -134,6 +206,10 @@ pub fn close_like(root: &Dir, dir: &str, goal: &str) -> io::Result<()> {
     for (_, mode, gid) in closed {
         // A directory has one group, so it cannot ask for membership of two.
         allowed &= if gid == group { mode } else { OWNER };
+    }
+    // Nor can it have two lists.
+    if lists.into_iter().any(|list| closing_list(root, innermost) != Some(list)) {
+        allowed &= OWNER;
     }
     let model = root.open_dir(innermost)?;
     set_mode(&dir, pass_on_group(&model, &dir)? & allowed | kept)?;

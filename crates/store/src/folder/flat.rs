@@ -107,7 +107,8 @@ impl Change {
         let stage = async {
             for (name, list) in [(ARRAYS_BETWEEN, &lists.between), (ARRAYS_AFTER, &lists.after)] {
                 let Some(list) = list else { continue };
-                folder.files.write_new(&format!("{dir}/{name}"), list.clone()).await?;
+                let path = format!("{dir}/{name}");
+                folder.files.write_like(&path, &self.arrays_path(), list.clone()).await?;
             }
             // Otherwise a power cut could keep the staged image, and lose the list that must go first.
             if lists.between.is_some() {

@@ -77,7 +77,7 @@ impl OsFolder {
             _ => Ok(None),
         };
         match self.look(path, identify_on_lustre).await? {
-            Some(file) => wait_for_turn(&self.host, file).await.map(Some),
+            Some(file) => wait_for_turn(&self.host, file).await,
             None => Ok(None),
         }
     }
@@ -184,6 +184,16 @@ impl FileSystem for OsFolder {
     async fn close_like(&self, dir: &str, goal: &str) -> io::Result<()> {
         let goal = goal.to_owned();
         self.change(dir, move |root: &Dir, dir: &str| rights::close_like(root, dir, &goal)).await
+    }
+
+    async fn write_like(&self, path: &str, model: &str, contents: Vec<u8>) -> io::Result<()> {
+        let model = model.to_owned();
+        let write = move |root: &Dir, path: &str| {
+            let mut file = rights::create_like(root, path, &model)?;
+            file.write_all(&contents)?;
+            file.sync_all()
+        };
+        self.change(path, write).await
     }
 
     async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
