@@ -1,12 +1,14 @@
-# `sheaf import` took a mistyped input for the name
+# `sheaf import` took a mistyped input for the name to import to
 
-**Showed.** `sheaf import oceen.bin ocean`, beside an ordinary file `ocean`, stored that file as `oceen.bin` and succeeded.
+**Showed.** `sheaf import oceen.bin ocean`, beside an ordinary file `ocean`, stored that file as `oceen.bin` and exited with 0.
 
-**Cause.** Import takes its arguments in either order, so that those of an export undo it.
+**Found by.** The outside review.
 
-**Fix.** It refuses the reverse order if the store has a file named like the second argument, or if that is in the store's folder. Otherwise
-the command cannot be told from a right one in the reverse order, which programs may rely on. It is carried out, with a warning.
+**Cause.** If the first argument was no file and the second was, they were taken the other way round.
 
-**Test.** `interfaces/import_swaps_a_mistyped_input`.
+**Fix.** They never are, and the error gives the order. A first fix refused only if the store had the second name, which left the first import of a file:
+there the mistyped command has the same arguments and files as a right one in the reverse order.
 
-**Cost.** One more look at the store, in the reverse order only.
+**Test.** `interfaces/import_swaps_a_mistyped_input` and `interfaces/first_import_swaps_a_mistyped_input`.
+
+**Cost.** A script that used `sheaf import FILE IN` gets an error, and must swap its arguments.

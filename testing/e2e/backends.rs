@@ -67,7 +67,7 @@ in_both_formats! {
         a_terabyte_of_holes_goes_in_and_out_as_holes,
         an_import_inherits_nothing,
         an_import_takes_more_pieces_than_can_be_mapped,
-        an_import_finds_its_direction_and_its_number;
+        an_import_has_one_direction_and_finds_its_number;
     going_back:
         checkpoints_that_were_gone_back_over_were_never_committed,
         a_number_that_is_used_again_is_another_checkpoint,

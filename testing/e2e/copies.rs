@@ -76,11 +76,12 @@ pub fn an_import_takes_more_pieces_than_can_be_mapped() {
 }
 
 #[test]
-pub fn an_import_finds_its_direction_and_its_number() {
+pub fn an_import_has_one_direction_and_finds_its_number() {
     let rig = Rig::new();
     fs::write(rig.dir().join("in"), "some text").unwrap();
     fs::write(rig.dir().join("empty"), "").unwrap();
-    assert_eq!(rig.json("import f in")["checkpoint"], 1);
+    mentions(&fails(&mut rig.sheaf("import f in")), &["cannot read f", "comes first"]);
+    assert_eq!(rig.json("import in f")["checkpoint"], 1);
     assert_eq!(exported(&rig, ""), b"some text");
     assert_eq!(rig.json("import empty f --checkpoint 9")["checkpoint"], 9);
     assert_eq!(exported(&rig, ""), b"");

@@ -15,7 +15,6 @@ use nix::unistd::{Whence, lseek};
 use sheaf::Piece;
 use sheaf_core::folder::Stamp;
 use sheaf_core::{Checkpoint, FileName};
-use sheaf_local::CommandClient;
 use sheaf_local::options::LocationOption;
 use sheaf_net::os::stamp_of;
 
@@ -32,8 +31,7 @@ const RELEASE_EVERY: Duration = Duration::from_millis(20);
 /// Save an ordinary file as a checkpoint
 ///
 /// The checkpoint has exactly that file's bytes: its holes read as zeros and take no space, and
-/// nothing is inherited. If IN is not a file here and FILE is, they are taken the other way round,
-/// so the arguments of an export also undo it. That is refused if the store has FILE too.
+/// nothing is inherited.
 ///
 /// If there is an IN.sheaf.json, the checkpoint has the named arrays that it lists.
 ///
@@ -60,16 +58,15 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let (input, name) = self.direction()?;
+        self.check_order()?;
+        let input = &*self.input;
+        let name = FileName::new(self.file.to_str().context("a file's name must be UTF-8")?)?;
         // This comes before the file is opened, so that any change from then on shows.
         let stamps = [stamp_of(input), input.canonicalize().and_then(|real| stamp_of(&real))];
         let image =
             Image::open(input).with_context(|| format!("cannot read {}", input.display()))?;
         let arrays = array_list::arrays_of(input, image.size)?;
         let client = self.location.connect()?;
-        if input != self.input {
-            self.check_reversal(&client)?;
-        }
         let checkpoint = Checkpoint(match self.checkpoint {
             Some(number) => number,
             None => client.file(&name)?.highest_number().0.saturating_add(1),
@@ -92,25 +89,14 @@ impl Args {
         self.output.print(&copied, format_args!("Imported {} as {copied}.", input.display()))
     }
 
-    /// Fails if the second argument means something as FILE, so that the first is more likely mistyped.
-    fn check_reversal(&self, client: &CommandClient) -> Result<()> {
-        let is_in_folder = self.file.canonicalize()?.starts_with(client.site.path.canonicalize()?);
-        let name = self.file.to_str().and_then(|name| FileName::new(name).ok());
-        // A folder refuses many a path as a name, and then has no such file.
-        let stored = name.and_then(|name| client.file(&name).ok());
-        let is_stored = stored.is_some_and(|file| file.highest_number() > Checkpoint(0));
-        let input = self.input.display();
-        ensure!(!is_in_folder && !is_stored, "cannot read {input}: there is no such ordinary file");
-        tracing::warn!("{input} is no ordinary file, so it is taken for the name to import to");
+    /// The arguments are never taken the other way round: a mistyped input would look just the same.
+    fn check_order(&self) -> Result<()> {
+        ensure!(
+            self.input.exists() || !self.file.is_file(),
+            "cannot read {}: there is no such file. The file to read comes first: sheaf import IN FILE",
+            self.input.display()
+        );
         Ok(())
-    }
-
-    fn direction(&self) -> Result<(&Path, FileName)> {
-        let (input, name) = match !self.input.is_file() && self.file.is_file() {
-            true => (&self.file, &self.input),
-            false => (&self.input, &self.file),
-        };
-        Ok((input, FileName::new(name.to_str().context("a file's name must be UTF-8")?)?))
     }
 }
 
