@@ -12,10 +12,5 @@ that file, and fails if it cannot. Rank 0 also repeats it in the background, for
 
 **Cost.** One more reduction in each open and close. After such a failure, an open fails for as long as the store does not answer.
 
-**Still open.** A process that was no rank of the failed open can commit the draft if it reaches the store first, also by an open that begins after the failure:
-`stored/failed_close_is_committed_by_a_process_outside_it`. That takes about 100 ms after an outage that all share. If only the failed open's nodes are cut off,
-it lasts until their lease lapses. The failed close cannot wait for the store, since it must return in time. So every close would have to wait for a fresh
-sign of life from each other member. That is a new step in both backends, and has not been tried.
-
-**Attacked.** That case was reproduced, and so was [a twin](failed-close-beside-another-handle.md) in the close of a handle that is not its open's last.
-In some fifty runs with up to 20 failing calls at a random place, the next open by one of the ranks never committed a part of a failed close.
+**Attacked.** [A process outside the failed open](failed-close-committed-from-outside.md) could still commit it, and there was [a twin](failed-close-beside-another-handle.md)
+in the close of a handle that is not its open's last. In some fifty runs with up to 20 failing calls at a random place, the next open by one of the ranks never committed a part of a failed close.

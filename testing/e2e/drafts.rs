@@ -146,7 +146,9 @@ fn members_catch_up_with_a_commit_that_the_draft_has_no_note_of() {
     first.client.runtime.block_on(first.draft.commit_and_leave(0)).unwrap();
     // Without its last record, the draft is as if the first had paused just after its commit.
     let mut added = files_under(&drafts(&rig));
-    added.retain(|path| !before.contains(path));
+    let is_record =
+        |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().parse::<u64>().is_ok();
+    added.retain(|path| !before.contains(path) && is_record(path));
     assert_eq!(added.len(), 1);
     fs::remove_file(&added[0]).unwrap();
 
@@ -181,6 +183,18 @@ fn a_member_that_has_vanished_fails_the_close_of_the_others() {
     survivor.put(1, b'b');
     dead.vanish(&rig);
     refused(survivor.close(), Status::PeerLost);
+    assert_eq!(client(&rig).file(&name()).unwrap().checkpoints, []);
+}
+
+#[test]
+fn a_close_commits_nothing_beside_a_member_that_has_failed_untold() {
+    let rig = rig();
+    let mut failed = Open::new(&rig, WRITER);
+    failed.put(0, b'a');
+    failed.draft.stop_vouching();
+    let mut later = Open::new(&rig, WRITER);
+    later.put(1, b'b');
+    refused(later.close(), Status::PeerLost);
     assert_eq!(client(&rig).file(&name()).unwrap().checkpoints, []);
 }
 

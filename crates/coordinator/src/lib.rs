@@ -41,7 +41,7 @@ mod tree;
 
 pub use client::{
     Departure, Draft, DraftAccess, DraftChange, DraftTicket, OpenCheckpoint, RecoveryReport,
-    StoreClient, VerifyReport,
+    StoreClient, VerifyReport, Vouching,
 };
 pub use context::Context;
 pub use coordinator::Coordinator;

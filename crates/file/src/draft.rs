@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sheaf::drafts::{Departure, Session, decode, encode};
+use sheaf::drafts::{Departure, Session, Vouching, decode, encode};
 use sheaf::drafts::{Draft, DraftTicket, FIRST_REVISION, FileName, MAX_DEPTH, OpenFlags, RunId};
 use sheaf::{Piece, RankMemory, SheafError, Status};
 use sheaf_core::draft::Stage;
@@ -51,6 +51,8 @@ pub struct OpenDraft {
     options: OpenOptions,
     /// The open's hold on the draft, with which it commits. Only rank zero has it.
     owned: Option<Draft>,
+    /// What stands in for that hold on another rank, once that has had a handle of its own.
+    vouching: Option<Vouching>,
     stored: StoredBytes,
     buffer: WriteBuffer,
     ahead: ReadAhead,
@@ -125,6 +127,7 @@ impl OpenDraft {
             name,
             options,
             owned,
+            vouching: None,
             buffer: WriteBuffer::new(stored.id()),
             stored,
             ahead: ReadAhead::default(),
@@ -500,8 +503,25 @@ impl OpenDraft {
         }
     }
 
+    /// Must come before a handle of this rank alone is used. If its close fails, no other can then commit.
+    pub fn vouch_alone(&mut self) -> Result<()> {
+        if self.owned.is_none() && self.vouching.is_none() {
+            self.vouching = self.stored.vouch()?;
+        }
+        Ok(())
+    }
+
+    /// Takes that back, at a close in which rank zero takes part.
+    pub fn retire_voucher(&mut self) {
+        if let Some(vouching) = self.vouching.take() {
+            self.stored.session.wait(vouching.retire());
+        }
+    }
+
     /// Collective. Ends the draft for all its members, although this open has handles left.
-    pub fn spoil(&self, comm: Comm) {
+    pub fn spoil(&mut self, comm: Comm) {
+        self.vouching = None;
+        self.owned.iter_mut().for_each(Draft::stop_vouching);
         let session = self.stored.session;
         if comm.rank == 0 {
             let departure = self.spoiling_departure();
@@ -531,6 +551,7 @@ impl OpenDraft {
 
     fn take_owned(&mut self) -> Option<Draft> {
         self.has_ended = true;
+        self.vouching = None;
         self.stored.session.release_memory();
         self.owned.take()
     }

@@ -65,6 +65,10 @@ impl OpenFile {
 
     fn prepare(&self, options: OpenOptions, is_shared: bool) -> Result<()> {
         let mut state = self.lock_for(self.comm);
+        if !state.draft.is_whole(self.comm) {
+            let vouched = state.draft.vouch_alone();
+            state.note_loss(vouched)?;
+        }
         if is_shared {
             // An open counts as a sync. With an older revision, an append would overwrite what the
             // job's other opens have added since, and a shrink would pass for a growth.

@@ -358,6 +358,7 @@ impl FileState {
             && commits.is_ok()
             && self.handles.has_others(handle);
         let successor = goes_on.then(|| self.draft.reopen_alone().ok()).flatten();
+        self.draft.retire_voucher();
         // This also makes rank zero wait for those ranks. The draft would end without a member.
         let declared = comm.sum(self.declared);
         let outcome = match commits {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use sheaf::drafts::{
     Appender, DirectReader, DraftAccess, DraftChange, DraftTicket, FileName, Revision,
 };
-use sheaf::drafts::{RunId, Segment, Session, decode, encode};
+use sheaf::drafts::{RunId, Segment, Session, Vouching, decode, encode};
 use sheaf::{Rank, RankMemory, Status};
 use sheaf_core::draft::{DraftRecord, Stage};
 use sheaf_core::retry::may_pass;
@@ -130,6 +130,10 @@ impl StoredBytes {
 
     pub fn note_stage(&self, stage: Stage) -> Result<()> {
         self.session.wait(self.access.note_stage(stage))
+    }
+
+    pub fn vouch(&self) -> Result<Option<Vouching>> {
+        self.session.wait(self.access.vouch())
     }
 
     /// Moves on to the newest revision, if this rank must.

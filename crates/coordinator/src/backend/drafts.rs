@@ -5,7 +5,7 @@ use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, 
 use sheaf_core::image::Part;
 use sheaf_core::{FileName, RunId, SheafError};
 use sheaf_net::InjectedBug;
-use sheaf_store::SegmentWriter;
+use sheaf_store::{SegmentWriter, Voucher};
 
 use crate::Context;
 use crate::attempt::Attempt;
@@ -86,6 +86,9 @@ pub trait Drafts: Send + Sync {
         draft: RunId,
         discards: bool,
     ) -> Result<(), SheafError>;
+
+    /// The voucher `id` for the draft in `dir`, if a close can fail without ending its draft.
+    fn voucher(&self, dir: &str, id: RunId) -> Option<Voucher>;
 
     /// Ends a draft whose file has no checkpoint, and says whether there was one.
     async fn end_new_draft(&self, context: &Context, draft: RunId) -> Result<bool, SheafError>;

@@ -18,7 +18,7 @@ use sheaf_net::{InjectedBug, JoinHandle};
 
 #[cfg(doc)]
 use super::DraftAccess;
-use super::{DraftTicket, StoreClient};
+use super::{DraftTicket, StoreClient, Vouching};
 
 /// One open's membership of a draft. If it is dropped, it ends when its lease lapses, as after a
 /// crash.
@@ -32,6 +32,7 @@ pub struct Draft {
     unconfirmed: Option<Departure>,
     /// The attempts that wrote what the draft had when it was opened.
     inherits_from: BTreeSet<AttemptId>,
+    vouching: Option<Vouching>,
     _lease: JoinHandle<Result<(), SheafError>>,
 }
 
@@ -102,6 +103,9 @@ impl StoreClient {
             Ok(revision) => revision,
             Err(error) => return self.end_attempt(id, Err(error)).await,
         };
+        let may_be_shared = revision.draft != id.run;
+        let voucher = self.context.backend.voucher(&revision.checkpoint.root.dir, id.run);
+        let voucher = voucher.filter(|_| may_be_shared);
         let draft = Draft {
             client: self.clone(),
             id,
@@ -111,6 +115,7 @@ impl StoreClient {
             last_epoch: attempt.last_epoch,
             unconfirmed: None,
             inherits_from: revision.checkpoint.root.attempts.clone(),
+            vouching: voucher.map(|voucher| Vouching::start(&self.context.host, voucher)),
             _lease: lease,
         };
         let begun_from =
@@ -160,8 +165,14 @@ impl Draft {
     /// Stops being a member of the draft. A member that may have left only some of its writes there
     /// `discards` the draft for the other members too.
     pub async fn leave(&mut self, discards: bool) {
+        self.stop_vouching();
         let departure = Departure { owner: self.id.run, draft: self.draft, discards };
         self.unconfirmed = self.client.depart(departure).await.err().map(|_| departure);
+    }
+
+    /// Keeps the draft's other members from committing it, even if the store cannot be told.
+    pub fn stop_vouching(&mut self) {
+        self.vouching = None;
     }
 
     /// The open's departure, if it has left and the store may not know. The caller must then

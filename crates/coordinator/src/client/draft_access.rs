@@ -26,7 +26,7 @@ use sheaf_core::{ObjectId, Rank, RunId, Status};
 use sheaf_net::Backoff;
 use sheaf_store::{Image, SegmentReader, SegmentWriter, WriteOptions};
 
-use super::StoreClient;
+use super::{StoreClient, Vouching};
 use crate::attempt::Attempt;
 
 /// What the ranks of an open must be told of it.
@@ -222,6 +222,16 @@ impl DraftAccess {
     /// Tells the draft's other members that the open has reached a `stage`.
     pub async fn note_stage(&self, stage: Stage) -> Result<(), SheafError> {
         self.client.context.backend.note_stage(&self.attempt(), self.draft, stage).await
+    }
+
+    /// For a process that can close a handle without the open's rank zero, which would not know of
+    /// a failure. Gives nothing if the store needs no such thing.
+    pub async fn vouch(&self) -> Result<Option<Vouching>, SheafError> {
+        let context = &self.client.context;
+        let id = RunId(context.host.random());
+        let Some(voucher) = context.backend.voucher(&self.dir, id) else { return Ok(None) };
+        self.retrying(|| voucher.enlist()).await?;
+        Ok(Some(Vouching::start(&context.host, voucher)))
     }
 
     /// The draft's record, if the open can still commit it to `file`.

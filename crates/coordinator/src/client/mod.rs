@@ -10,6 +10,7 @@ mod open_checkpoint;
 mod recover;
 mod redundancy;
 mod verify;
+mod vouching;
 
 use std::collections::BTreeMap;
 use std::num::NonZero;
@@ -29,6 +30,7 @@ use sheaf_core::{
 };
 use sheaf_net::Host;
 pub use verify::VerifyReport;
+pub use vouching::Vouching;
 
 use crate::Context;
 use crate::attempt::Attempt;

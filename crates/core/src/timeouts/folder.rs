@@ -42,3 +42,7 @@ pub const FOLDER_IDLE_RUN: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 /// The longest pause of an open that has lost a race to change its draft's record. A change takes one
 /// sync, and the pause only keeps many opens from all writing in vain at once.
 pub const FOLDER_SWAP_PAUSE: Duration = Duration::from_millis(100);
+
+/// The longest pause between two looks of a voucher for a question. A close of a shared draft may wait
+/// that long, and every open for writing lists a directory that often.
+pub const FOLDER_VOUCHER_PAUSE: Duration = Duration::from_millis(500);

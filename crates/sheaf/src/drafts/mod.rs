@@ -20,7 +20,9 @@ mod stream;
 #[cfg(test)]
 mod testing;
 
-pub use sheaf_coordinator::{Departure, Draft, DraftAccess, DraftChange, DraftTicket, OpenFlags};
+pub use sheaf_coordinator::{
+    Departure, Draft, DraftAccess, DraftChange, DraftTicket, OpenFlags, Vouching,
+};
 pub use sheaf_core::codec::{decode, encode};
 pub use sheaf_core::draft::{FIRST_REVISION, Revision};
 pub use sheaf_core::image::Segment;

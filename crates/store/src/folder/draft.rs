@@ -35,7 +35,7 @@ use super::afresh::unless_absent;
 
 const NEW: &str = "new-";
 const TRASH: &str = "trash-";
-const RECORDS: &str = "records";
+pub(super) const RECORDS: &str = "records";
 const MARKER: &str = "begun";
 const SAVING: &str = "saving-";
 const COPYING: &str = "copying-";

@@ -13,7 +13,7 @@
 //! | a flat image is written, and then never again | [`image`] |
 //! | a flat checkpoint becomes an ordinary file | [`flat`] |
 //! | a file of the user's is told from Sheaf's own | [`ownership`] |
-//! | the opens of a job write one file together | [`draft`] |
+//! | the opens of a job write one file together | [`draft`], [`vouching`] |
 //! | what dead jobs have left is freed | [`sweep`], [`overdue`] |
 //!
 //! A file system cannot refuse a writer that has been replaced, so such a writer is made harmless:
@@ -49,6 +49,7 @@ mod spare;
 mod sweep;
 #[cfg(test)]
 mod tests;
+mod vouching;
 mod writer;
 
 use std::collections::BTreeSet;
@@ -66,6 +67,7 @@ pub use self::checkpoints::Checkpoints;
 pub use self::draft::StoredDraft;
 pub use self::job_files::{JobFile, JobFiles};
 pub use self::save::Save;
+pub use self::vouching::Voucher;
 
 /// One process's access to a folder. Clones share their work in the background.
 #[derive(Clone)]

@@ -4,6 +4,9 @@
 //! finds that the file has its writes already, or that it may commit over the winner's checkpoint.
 //! The close of a flat file is a whole copy, so there the members take turns instead of racing.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use sheaf_core::draft::{DraftBase, FIRST_REVISION, given_up, outdated};
 use sheaf_core::folder::{Description, Format};
 use sheaf_core::image::Root;
@@ -30,6 +33,7 @@ impl InFolder {
         let mut backoff = Backoff::up_to(timeouts::FOLDER_SWAP_PAUSE);
         let mut failed = None;
         let mut waited_for = None;
+        let mut has_asked = false;
         let at_open = self.opened(owner.id).ok().and_then(|open| open.base?.description.ok());
         loop {
             let draft = self.draft_to_commit(&owner, id).await?;
@@ -52,6 +56,11 @@ impl InFolder {
             let base = record.draft.map(|record| record.base).unwrap_or_default();
             if !self.is_still_base(&owner, file, base, &newest, at_open.as_ref()).await? {
                 return Err(outdated(file));
+            }
+            if is_shared && !has_asked {
+                self.wait_for_vouchers(&owner, id, &draft).await?;
+                has_asked = true;
+                continue;
             }
             // Only what another member has done since can make a second try go better.
             if let Some((error, _)) = failed.take_if(|(_, tried)| *tried == (base, number)) {
@@ -106,6 +115,44 @@ impl InFolder {
             // That call has its outcome.
             owner.id.call.0 += 1;
             backoff.wait(&owner.context.host).await;
+        }
+    }
+
+    /// Waits until it is known that no close had failed, and left its half in `draft`, before this began.
+    async fn wait_for_vouchers(
+        &self,
+        owner: &Attempt<'_>,
+        id: RunId,
+        draft: &StoredDraft,
+    ) -> Result<(), SheafError> {
+        let host = &owner.context.host;
+        let own = self.folder.voucher(draft.dir(), owner.id.run);
+        // Whoever joins later has not failed earlier.
+        let asked = BTreeSet::from_iter(draft.record.members());
+        let question = match owner.retrying(|| own.ask()).await {
+            Ok(question) => question,
+            // The draft may have ended.
+            Err(error) => return self.draft_of(owner, id).await.and(Err(error)),
+        };
+        let mut backoff = Backoff::up_to(timeouts::FOLDER_SWAP_PAUSE);
+        let mut waited = Duration::ZERO;
+        loop {
+            let began = host.now();
+            // Members that close at once need not wait for each other's next look.
+            own.answer(|| true).await.ok();
+            let now = self.draft_to_commit(owner, id).await?;
+            let members = || now.record.members().filter(|member| asked.contains(member));
+            let silent = owner.retrying(|| own.silent(question, members())).await?;
+            let Some(first) = silent.first() else { return Ok(()) };
+            if waited > timeouts::lease(owner.silence) {
+                return Err(Status::PeerLost.because(format!(
+                    "open {first} of the file, in this job, does not answer. Its close may have \
+                     failed, so the writes that it shares with this open cannot be committed"
+                )));
+            }
+            backoff.wait(host).await;
+            // Time in which this process was paused, or the folder did not answer, is nobody's silence.
+            waited += (host.now() - began).min(timeouts::FOLDER_VOUCHER_PAUSE);
         }
     }
 

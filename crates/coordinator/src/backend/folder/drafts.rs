@@ -11,7 +11,7 @@ use sheaf_core::image::{Part, Root};
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{FileName, RunId, SheafError, Status, timeouts};
 use sheaf_net::{Backoff, within_from};
-use sheaf_store::{SegmentWriter, StoredDraft};
+use sheaf_store::{SegmentWriter, StoredDraft, Voucher};
 
 use super::{InFolder, retrying};
 use crate::Context;
@@ -437,6 +437,10 @@ impl Drafts for InFolder {
             None => Ok(()),
         };
         retrying(context, &leave).await
+    }
+
+    fn voucher(&self, dir: &str, id: RunId) -> Option<Voucher> {
+        Some(self.folder.voucher(dir, id))
     }
 
     async fn end_new_draft(&self, context: &Context, draft: RunId) -> Result<bool, SheafError> {

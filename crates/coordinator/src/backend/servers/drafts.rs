@@ -7,7 +7,7 @@ use sheaf_core::image::{Manifest, Part, Root};
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
 use sheaf_core::{Boot, Checkpoint, FileName, Report, RunId, SheafError};
 use sheaf_format::Stored;
-use sheaf_store::SegmentWriter;
+use sheaf_store::{SegmentWriter, Voucher};
 
 use super::OnServers;
 use crate::attempt::Attempt;
@@ -134,7 +134,19 @@ impl Drafts for OnServers {
         draft: RunId,
         discards: bool,
     ) -> Result<(), SheafError> {
-        context.retry_catalog(|| context.ledger.leave_draft(owner, draft, discards)).await
+        let leave = || context.ledger.leave_draft(owner, draft, discards);
+        let may_be_shared = owner != draft;
+        if discards && may_be_shared {
+            // Until the catalog knows, another open may commit these writes. So they have yet to fail.
+            context.ledger.retry_forever(leave).await;
+            return Ok(());
+        }
+        context.retry_catalog(leave).await
+    }
+
+    /// A close that fails waits until the catalog has ended its draft.
+    fn voucher(&self, _: &str, _: RunId) -> Option<Voucher> {
+        None
     }
 
     async fn end_new_draft(&self, context: &Context, draft: RunId) -> Result<bool, SheafError> {
