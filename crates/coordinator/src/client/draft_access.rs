@@ -7,7 +7,6 @@
 //! - Segments become part of the draft in a new revision: one manifest and one compare-and-swap.
 
 use std::collections::BTreeSet;
-use std::mem::replace;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -256,26 +255,26 @@ impl DraftAccess {
     ) -> Result<(Revision, u64), SheafError> {
         let context = &self.client.context;
         let mut backoff = Backoff::up_to(timeouts::draft_retry_pause(&context.cluster));
-        let mut has_waited = false;
+        let mut access = self.clone();
         loop {
             change.overlay.take_if(|(generation, ..)| *generation <= known.overlay);
             if change.is_done_on(&known) {
                 return Ok((self.newest(known.draft, change.syncs).await?, 0));
             }
-            let (new, count, excess) = match self.next_revision(&known, change).await {
+            let (new, count, excess) = match access.next_revision(&known, change).await {
                 Ok(next) => next,
-                // Each such error has taken all the time that servers are waited for.
-                Err(error) if may_pass(&error) && replace(&mut has_waited, true) => {
-                    return Err(error);
-                }
-                // The revision may have been replaced, and then reclaimed.
-                Err(error) => match self.newest(known.draft, false).await? {
-                    newest if newest.checkpoint == known.checkpoint => return Err(error),
-                    newest => {
-                        known = newest;
-                        continue;
+                Err(error) if may_pass(&error) && !access.may_retry => return Err(error),
+                Err(error) => {
+                    // Such an error has taken all the time that servers are waited for.
+                    access.may_retry &= !may_pass(&error);
+                    // The revision may have been replaced, and then reclaimed.
+                    let newest = self.newest(known.draft, false).await?;
+                    if newest.checkpoint == known.checkpoint {
+                        return Err(error);
                     }
-                },
+                    known = newest;
+                    continue;
+                }
             };
             known =
                 context.backend.revise_draft(&self.attempt(), &known, &new, change.syncs).await?;

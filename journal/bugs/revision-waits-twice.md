@@ -1,0 +1,13 @@
+# A change to a draft could wait for servers twice
+
+**Showed.** Never in a run. With too few servers, a sync or a close could take twice the time that servers are waited for.
+
+**Found by.** Reading `DraftAccess::revise`.
+
+**Cause.** If the revision had been replaced during the first wait, the change began again with a fresh time limit.
+
+**Fix.** After that wait, each step is tried once, as in a read.
+
+**Test.** None: it needs a revision to land while too few servers are left to make one.
+
+**Cost.** A fault during that second try now fails the call.
