@@ -7,8 +7,10 @@
 **Fix.** Each process notes the checkpoint that it reads through an open. An open for writing begins from what any of its ranks has noted, and fails
 if that has gone. One that empties the file, or joins a draft, does not need it.
 
-Still open: if no rank of the writing open has taken part in a read, nothing tells it. That needs a note in the store that lasts as long as the job, and has not been tried.
+No rank of the writing open need have taken part in the read, as a review of that fix found. So an open's first read also leaves a note in `.sheaf/reads/`, under the job's
+random name for the file. The file's first commit removes it.
 
-**Test.** `stored/first_save_inherits_from_a_checkpoint_never_read`, in `testing/regressions`. `stored/first_save_does_not_know_what_another_rank_read_alone` shows what is left.
+**Test.** `stored/first_save_inherits_from_a_checkpoint_never_read`, in `testing/regressions`. `stored/first_save_does_not_know_what_another_rank_read_alone` needs the note.
 
-**Cost.** One more reduction in each open for writing. An open now fails, as a save does, once the other run has dropped the checkpoint that was read.
+**Cost.** One more reduction in each open for writing, and in each read from `SHEAF_FROM`. The open and the close of a new file each list one more directory. Not measured.
+The empty note for a file that is never saved stays for 60 days. An open now fails, as a save does, once the other run has dropped the checkpoint that was read.

@@ -58,6 +58,8 @@ pub struct OpenDraft {
     ahead: ReadAhead,
     /// The checkpoint in `SHEAF_FROM` that the open has begun from, if it has.
     source: Option<Source>,
+    /// Whether this rank has told the store of a read from that.
+    has_noted_read: bool,
     /// Calls through handles that have outlasted the open fail.
     has_ended: bool,
 }
@@ -132,6 +134,7 @@ impl OpenDraft {
             stored,
             ahead: ReadAhead::default(),
             source: None,
+            has_noted_read: false,
             has_ended: false,
         }
     }
@@ -278,6 +281,17 @@ impl OpenDraft {
         }
     }
 
+    fn note_read_in_store(&mut self, source: Source) -> Result<()> {
+        // A job without a name is one whose ranks write only together.
+        if !self.has_noted_read && self.options.job != 0 {
+            let session = self.stored.session;
+            let job = Session::job_draft(self.options.job, &self.name, true);
+            session.wait(session.store().note_read(job, source))?;
+            self.has_noted_read = true;
+        }
+        Ok(())
+    }
+
     /// Collective. Whether every rank's `runs` are within a revision that it can read by itself.
     fn can_all_read_directly(&mut self, comm: Comm, runs: &dyn Access) -> Result<bool> {
         let is_direct = comm.agree(self.stored.can_read_directly())?;
@@ -365,6 +379,7 @@ impl OpenDraft {
         self.unless_ended()?;
         let stored = self.read_stored(comm, runs, memory.clone())?;
         if let Some(source) = self.source {
+            comm.lead(|| self.note_read_in_store(source))?;
             last_read::note(&self.name, source);
         }
         let above = [self.stored.overlay(), self.buffer.pending()];

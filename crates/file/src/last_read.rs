@@ -1,6 +1,7 @@
 //! Which checkpoint of a file the job has last read in `SHEAF_FROM`.
 //!
 //! The file's first save inherits from that one, although the other run may have saved more since.
+//! The store has a note of it too, unless the ranks that read did not know their job's name.
 
 use std::collections::BTreeMap;
 

@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage};
 use sheaf_core::image::Part;
-use sheaf_core::{FileName, RunId, SheafError};
+use sheaf_core::{AttemptId, Checkpoint, FileName, RunId, SheafError};
 use sheaf_net::InjectedBug;
 use sheaf_store::{SegmentWriter, Voucher};
 
@@ -52,6 +52,14 @@ pub trait Drafts: Send + Sync {
         file: &FileName,
         job: JobDraft,
     ) -> Result<Revision, SheafError>;
+
+    /// Notes that a `job` has `read` a checkpoint in `SHEAF_FROM`, from which its next draft is to begin.
+    async fn note_read(
+        &self,
+        context: &Context,
+        job: JobDraft,
+        read: (Checkpoint, AttemptId),
+    ) -> Result<(), SheafError>;
 
     /// Notes that `owner` has reached a `stage`.
     async fn note_stage(

@@ -65,6 +65,15 @@ impl StoreClient {
         }
     }
 
+    /// Tells all the processes of a `job` that one has `read` a checkpoint in `SHEAF_FROM`.
+    pub async fn note_read(
+        &self,
+        job: JobDraft,
+        read: (Checkpoint, AttemptId),
+    ) -> Result<(), SheafError> {
+        self.context.backend.note_read(&self.context, job, read).await
+    }
+
     /// Begins a draft of the next checkpoint of `file`, which no other open shares.
     pub async fn draft(&self, file: &FileName, flags: OpenFlags) -> Result<Draft, SheafError> {
         Ok(self.draft_in(None, file, flags).await?.0)

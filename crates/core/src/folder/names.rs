@@ -19,6 +19,7 @@
 //! | `files/HASH/turn/TICKET/` | who may change that file's directories now |
 //! | `files/HASH/trash-*/` | what is being deleted |
 //! | `drafts/DRAFT/TICKET/` | a file that is open through MPI-IO: its objects and its records |
+//! | `reads/` | which checkpoints in `SHEAF_FROM` a job has read through MPI-IO |
 //! | `reserve/` | room for recording outcomes when the file system is full |
 
 use std::fmt;
@@ -36,6 +37,8 @@ pub const RUNS_DIR: &str = ".sheaf/runs";
 pub const FILES_DIR: &str = ".sheaf/files";
 /// The directory that has one directory for each draft.
 pub const DRAFTS_DIR: &str = ".sheaf/drafts";
+/// The directory of the notes of what jobs have read in `SHEAF_FROM`.
+pub const READS_DIR: &str = ".sheaf/reads";
 /// The directory of the files that only take up room.
 pub const RESERVE_DIR: &str = ".sheaf/reserve";
 /// No real directory. Paths under it stand for the folder that `SHEAF_FROM` names.

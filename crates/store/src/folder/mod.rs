@@ -41,6 +41,7 @@ mod objects;
 mod overdue;
 mod ownership;
 mod reader;
+mod reads;
 mod remove;
 mod reserve;
 mod runs;

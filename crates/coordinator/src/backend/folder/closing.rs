@@ -95,6 +95,9 @@ impl InFolder {
                     };
                     // If this fails, the other members catch up from the checkpoint.
                     draft.update(rule).await.ok();
+                    if !newest.exists() {
+                        self.folder.forget_reads(id).await;
+                    }
                     return Ok(());
                 }
                 Err(error) if id == run => {

@@ -9,7 +9,7 @@ use sheaf_core::draft::{JobDraft, Revision, Stage, given_up};
 use sheaf_core::folder::{Format, Found, record_of};
 use sheaf_core::image::{Part, Root};
 use sheaf_core::records::{File, KeptCheckpoint};
-use sheaf_core::{FileName, RunId, SheafError, Status, timeouts};
+use sheaf_core::{AttemptId, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
 use sheaf_net::{Backoff, within_from};
 use sheaf_store::{SegmentWriter, StoredDraft, Voucher};
 
@@ -144,7 +144,12 @@ impl InFolder {
         let newest = self.newest(owner, start.real).await?;
         // An open that joins a draft, or empties the file, inherits nothing from `SHEAF_FROM`.
         let joins = shared.as_ref().is_some_and(|shared| shared.record.draft.is_some());
-        let read = owner.last_read.filter(|_| !joins && !start.flags.truncate);
+        let inherits = !joins && !start.flags.truncate && !newest.exists();
+        let mut read = owner.last_read.filter(|_| inherits);
+        if let Some(job) = start.job.filter(|job| job.writes && inherits) {
+            // None of the open's ranks need have taken part in the job's last read.
+            read = read.max(owner.retrying(|| self.folder.last_read(job.id)).await?);
+        }
         let parent = match newest.exists() {
             true => newest.record.clone(),
             false => {
@@ -385,6 +390,15 @@ impl Drafts for InFolder {
                 Try::Unlinked(why) => retries.wait_or_fail(why).await?,
             }
         }
+    }
+
+    async fn note_read(
+        &self,
+        context: &Context,
+        job: JobDraft,
+        read: (Checkpoint, AttemptId),
+    ) -> Result<(), SheafError> {
+        retrying(context, || self.folder.note_read(job.id, read)).await
     }
 
     async fn note_stage(

@@ -5,7 +5,7 @@ use futures::FutureExt;
 use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage};
 use sheaf_core::image::{Manifest, Part, Root};
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
-use sheaf_core::{Boot, Checkpoint, FileName, Report, RunId, SheafError};
+use sheaf_core::{AttemptId, Boot, Checkpoint, FileName, Report, RunId, SheafError};
 use sheaf_format::Stored;
 use sheaf_store::{SegmentWriter, Voucher};
 
@@ -69,6 +69,16 @@ impl Drafts for OnServers {
         job: JobDraft,
     ) -> Result<Revision, SheafError> {
         owner.context.ledger.follow_draft(owner.id, file, job).await
+    }
+
+    /// Only a folder starts from another.
+    async fn note_read(
+        &self,
+        _: &Context,
+        _: JobDraft,
+        _: (Checkpoint, AttemptId),
+    ) -> Result<(), SheafError> {
+        Ok(())
     }
 
     async fn note_stage(

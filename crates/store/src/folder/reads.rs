@@ -1,0 +1,65 @@
+//! Which checkpoints of a file a job has read in `SHEAF_FROM`, for its processes that did not take part.
+//!
+//! Each is an empty file `.sheaf/reads/DRAFT@NUMBER@RUN@CALL@DATE`. `DRAFT` stands for the job and the
+//! file, and no other job ever has that name. So a note that is left behind misleads nobody.
+
+use sheaf_core::folder::{READS_DIR, parse_run};
+use sheaf_core::{AttemptId, Call, Checkpoint, RunId, SheafError, timeouts};
+
+use super::Folder;
+
+struct Note {
+    draft: RunId,
+    read: (Checkpoint, AttemptId),
+    date: u64,
+}
+
+fn parse(name: &str) -> Option<Note> {
+    let [draft, number, run, call, date] = name.split('@').collect::<Vec<_>>()[..] else {
+        return None;
+    };
+    let saver = AttemptId { run: parse_run(run)?, call: Call(call.parse().ok()?) };
+    let read = (Checkpoint(number.parse().ok()?), saver);
+    Some(Note { draft: parse_run(draft)?, read, date: date.parse().ok()? })
+}
+
+impl Folder {
+    /// Notes a read by the job whose opens of the file share `draft`.
+    pub async fn note_read(
+        &self,
+        draft: RunId,
+        read: (Checkpoint, AttemptId),
+    ) -> Result<(), SheafError> {
+        if self.last_read(draft).await? == Some(read) {
+            return Ok(());
+        }
+        let (Checkpoint(number), AttemptId { run, call }) = read;
+        let date = self.host.date();
+        let path =
+            format!("{READS_DIR}/{:016x}@{number}@{:016x}@{}@{date}", draft.0, run.0, call.0);
+        self.with_room(|| self.make_own_dir(READS_DIR)).await?;
+        self.leave_note(&path).await
+    }
+
+    /// A reader opens the newest checkpoint, so of several that were read the last is the highest.
+    pub async fn last_read(
+        &self,
+        draft: RunId,
+    ) -> Result<Option<(Checkpoint, AttemptId)>, SheafError> {
+        let names = self.list(READS_DIR).await?;
+        let notes = names.iter().filter_map(|name| parse(name));
+        Ok(notes.filter(|note| note.draft == draft).map(|note| note.read).max())
+    }
+
+    /// Removes the notes for `draft`, whose file now has a checkpoint, and those of forgotten jobs.
+    pub async fn forget_reads(&self, draft: RunId) {
+        let longest = 2 * timeouts::FOLDER_IDLE_RUN.as_secs();
+        let is_spent =
+            |note: Note| note.draft == draft || note.date.abs_diff(self.host.date()) > longest;
+        for name in self.list(READS_DIR).await.unwrap_or_default() {
+            if parse(&name).is_some_and(is_spent) {
+                self.files.remove(&format!("{READS_DIR}/{name}")).await.ok();
+            }
+        }
+    }
+}
