@@ -10,8 +10,7 @@
 
 **Cost.** A job that only updates such a file learns of the damage at its first read or at its close, and no longer at the open.
 
-**Still open.** If the checkpoint has lost its manifest or its description, an open for writing is still refused, with the advice to go back:
-`stored/lost_description_blocks_every_rewrite`. That needs a draft which knows its size and none of its bytes, and has not been tried.
+A [lost manifest or description](lost-description-blocks-a-rewrite.md) needed more.
 
 **Attacked.** After such an open a job read, resized, appended, piled up layers and opened the file again. No read or close took the lost bytes for zeros,
 and a job that overwrote them all succeeded: `stored/close_commits_what_a_purge_has_taken`.

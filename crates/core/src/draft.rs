@@ -15,9 +15,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::arrays::Contents;
 use crate::codec::at_most;
-use crate::image::Root;
+use crate::image::{Blob, FileSpan, Root};
 use crate::records::{File, KeptCheckpoint};
-use crate::{AttemptId, Checkpoint, FileName, Report, RunId, SheafError, Status};
+use crate::{AttemptId, Checkpoint, Epoch, FileName, MAX_FILE_SIZE, ObjectId};
+use crate::{Report, RunId, SheafError, Status};
 
 /// The number of a draft's first revision.
 pub const FIRST_REVISION: Checkpoint = Checkpoint(1);
@@ -217,10 +218,12 @@ impl DraftStart<'_> {
         let is_synced = current.and(shared.draft.as_ref()).is_some_and(|it| it.is_synced);
         let inherited = shared.checkpoints.last().filter(|_| is_synced).or(base);
         self.check(inherited.is_some() || self.damage.is_some())?;
-        if let Some(damage) = self.damage.filter(|_| inherited.is_none() && !self.flags.truncate) {
+        let damage = self.damage.filter(|_| inherited.is_none() && !self.flags.truncate);
+        if let Some(damage) = damage.filter(|_| !self.may_start_afresh()) {
             return Err(damage.clone());
         }
-        let inherited = inherited.filter(|_| !self.flags.truncate);
+        let unknown = damage.and(self.blank).map(KeptCheckpoint::as_unknown);
+        let inherited = inherited.or(unknown.as_ref()).filter(|_| !self.flags.truncate);
         let first = inherited.or(self.blank).expect("a file that may be new has a blank image");
         let damaged = real.damaged.last().map(|(number, _)| *number);
         let number = base.map(|base| base.number).or(damaged).unwrap_or_default();
@@ -233,6 +236,11 @@ impl DraftStart<'_> {
         let id = self.job.filter(|job| job.writes).map_or(owner, |job| job.id);
         let checkpoints = vec![first.as_revision(FIRST_REVISION)];
         Ok((id, File { checkpoints, draft: Some(record), ..File::default() }))
+    }
+
+    /// Whether the application may be about to empty the file, which MPI cannot ask for in the open.
+    pub fn may_start_afresh(&self) -> bool {
+        self.flags.create && self.job.is_some_and(|job| job.writes)
     }
 
     fn check(&self, exists: bool) -> Result<(), SheafError> {
@@ -263,6 +271,20 @@ impl KeptCheckpoint {
             arrays: Contents::default(),
             replaces: 0,
         }
+    }
+
+    /// What stands for a checkpoint that has lost its description. Its manifest is in an object that
+    /// nobody writes, and it has no end, so whatever needs any of its bytes finds damage.
+    fn as_unknown(&self) -> Self {
+        let object = ObjectId { attempt: self.attempt, epoch: Epoch(0), serial: u32::MAX };
+        let span = FileSpan { object, offset: Some(0), length: 1, block: 1, checksums: vec![0] };
+        let root = Root { blob: Blob::File(span), ..Root::default() };
+        Self { size: MAX_FILE_SIZE, root, ..self.clone() }
+    }
+
+    /// Whether this revision stands for a checkpoint of which not even the size is known.
+    pub fn is_unknown(&self) -> bool {
+        self.size == MAX_FILE_SIZE && self.root.parts.is_empty()
     }
 
     fn as_revision(&self, number: Checkpoint) -> Self {
@@ -441,6 +463,29 @@ mod tests {
         let start = DraftStart { real: &name, flags, held: None, damage: None, blank, job: None };
         let (_, draft) = start.choose(RunId(1), &real(5), File::default()).unwrap();
         assert_eq!(draft.draft.unwrap().base, DraftBase::default());
+    }
+
+    #[test]
+    fn only_an_open_that_may_start_afresh_begins_over_a_lost_description() {
+        let name = file_name();
+        let damage = Status::Corrupt.because("its description is missing");
+        let blank = KeptCheckpoint::blank(attempt(1), Root::default());
+        let open = |create, job| {
+            let start = DraftStart {
+                real: &name,
+                flags: OpenFlags { create, ..OpenFlags::default() },
+                held: None,
+                damage: Some(&damage),
+                blank: Some(&blank),
+                job: Some(job),
+            };
+            start.choose(RunId(1), &File::default(), File::default())
+        };
+        assert_eq!(open(false, JOB), Err(damage.clone()));
+        assert_eq!(open(true, JobDraft { writes: false, ..JOB }), Err(damage.clone()));
+        let revision = open(true, JOB).unwrap().1.revision(JOB.id, RunId(1)).unwrap();
+        assert!(revision.checkpoint.is_unknown() && revision.is_committed);
+        assert!(!blank.is_unknown());
     }
 
     #[test]

@@ -148,7 +148,14 @@ impl StoredBytes {
     }
 
     pub fn size(&mut self) -> Result<u64> {
-        self.refresh().map(|()| self.known_size())
+        self.refresh()?;
+        if self.revision.checkpoint.is_unknown() {
+            return Err(Status::Corrupt.because(
+                "the file's newest checkpoint has lost its description, so its size is not known. \
+                 Set the size to 0, or go back with `sheaf rm FILE --after N`",
+            ));
+        }
+        Ok(self.known_size())
     }
 
     pub fn known_size(&self) -> u64 {

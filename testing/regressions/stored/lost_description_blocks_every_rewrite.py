@@ -1,16 +1,22 @@
 #!/usr/bin/python3
 """Promise 10: a lost or damaged file costs only the checkpoints whose directories hold it. The newest checkpoint loses its description, or its
-manifest. A job then rewrites the file from nothing, as H5Fcreate does: it opens it, sets its size to 0 and writes. That must succeed."""
+manifest. A job then rewrites the file from nothing, as H5Fcreate does: it opens it, sets its size to 0 and writes. That must succeed.
+A job that first reads the file, or changes only a part of it, must fail and commit nothing."""
 from steps import *
 
 PART = 2 * MiB
 REWRITE = ["open a world new sheaf:f", "resize a 0", f"write_all a 0+ {PART} n", "close a"]
+NEEDS_OLD_BYTES = [["read a 0 8"], ["write_all a 0+ 4 n"], [f"write_all a 0+ {16 * MiB} n"], ["resize a 100"]]
 
 
 def is_rewritten(lose):
     folder = Folder()
     take(folder, ["open a world new sheaf:f", f"write_all a 0+ {PART} o", "close a"])
     lose(folder.dir / "f.sheaf/1")
+    for steps in NEEDS_OLD_BYTES * (exported(folder, "f") is None):
+        job = take(folder, ["open a world new sheaf:f", *steps, "close a"])
+        if not job.failures() or exported(folder, "f") is not None:
+            verdict(False, f"after the loss of the {lose.__name__}, {steps} passed, and the file has {exported(folder, 'f')}")
     take(folder, REWRITE)
     return exported(folder, "f") == f"n*{2 * PART}"
 

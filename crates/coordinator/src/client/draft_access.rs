@@ -295,7 +295,11 @@ impl DraftAccess {
         old: &Revision,
         change: &DraftChange,
     ) -> Result<(Revision, usize, u64), SheafError> {
-        let mut image = self.manifest(&old.checkpoint.root).await?;
+        // A file that is emptied needs nothing of the old one, which may be damaged.
+        let mut image = match change.size {
+            Some(0) => Manifest::default(),
+            _ => self.manifest(&old.checkpoint.root).await?,
+        };
         let (overlay, least_size, small) =
             change.overlay.clone().unwrap_or((old.overlay, 0, Vec::new()));
         let (new, count) = layers_of(&[&small[..], &change.segments].concat());

@@ -193,7 +193,9 @@ impl InFolder {
     ) -> Result<Try, SheafError> {
         owner.retrying(|| draft.close_like(start.real)).await?;
         let first = &mut record.checkpoints[0];
-        if within_from(&first.root.dir).is_some() {
+        if first.is_unknown() {
+            // It has no objects.
+        } else if within_from(&first.root.dir).is_some() {
             // A link into another's folder would change it, and would not stand alone.
             owner.target = draft.dir().into();
             let source = owner.manifest(&first.root).await?;
@@ -204,7 +206,7 @@ impl InFolder {
             let is_base = |held: &&KeptCheckpoint| held.root == first.root;
             let damaged = start.held.filter(is_base).filter(|_| why.status == Status::Corrupt);
             let Some(damaged) = damaged.filter(|_| writes) else { return Ok(Try::Unlinked(why)) };
-            if let Err(why) = self.inherit_what_is_left(start.real, damaged, draft, why).await {
+            if let Err(why) = self.inherit_what_is_left(start, damaged, draft, why).await {
                 return Ok(Try::Unlinked(why));
             }
         }
@@ -215,18 +217,21 @@ impl InFolder {
     /// file. What is lost then looks cut short, so only a read or a close that needs it fails.
     async fn inherit_what_is_left(
         &self,
-        file: &FileName,
+        start: &DraftStart<'_>,
         damaged: &KeptCheckpoint,
         draft: &StoredDraft,
         damage: SheafError,
     ) -> Result<(), SheafError> {
         let root = &damaged.root;
         let objects = match self.folder.objects_of(root).await {
+            Err(error) if error.status == Status::Corrupt && start.may_start_afresh() => {
+                root.parts.iter().map(|part| part.object).collect()
+            }
             Err(error) if error.status == Status::Corrupt => return Err(damage),
             objects => objects?,
         };
         self.folder.link_what_is_left(&root.dir, draft.dir(), objects.into_iter()).await?;
-        self.folder.checkpoints(file)?.make_durable().await
+        self.folder.checkpoints(start.real)?.make_durable().await
     }
 
     /// Links the objects at `root` into `draft`. They are those of the `newest` checkpoint of `file`,
