@@ -65,6 +65,10 @@ impl Member {
         scope: &[u8],
     ) -> Result<Self, SheafError> {
         settings.check()?;
+        let mistake = settings.mistake.clone();
+        if let Some(mistake) = &mistake {
+            tracing::warn!("{mistake}. The join will fail on all ranks");
+        }
         warn_of_short_lease(&context.cluster, settings);
         let lender = Lender::new(&context.host, context.cluster.stripe as usize);
         let name = sheaf_core::codec::encode(&(scope, &settings.job, &settings.node));
@@ -75,7 +79,7 @@ impl Member {
         let (protocol, last_pieces) = Default::default();
         let mut member = Self { context, rank, run, protocol, link, lender, last_pieces, leader };
         let ticket = member.context.host.random();
-        let arrival = Arrive { rank, ticket, size, node_ranks: 1, mistake: None };
+        let arrival = Arrive { rank, ticket, size, node_ranks: 1, mistake };
         let joined = match member.link.call(&arrival).await {
             Ok(false) => {
                 let job = &settings.job;

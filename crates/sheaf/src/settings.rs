@@ -42,6 +42,8 @@ pub struct Settings {
     pub shared_windows: bool,
     /// `SHEAF_INTERFACE`: the network on which a node's leader listens. By default it chooses.
     pub interface: Option<Interface>,
+    /// What was wrong with a variable, whose default stands here. The join then fails on all ranks.
+    pub mistake: Option<SheafError>,
 }
 
 fn invalid(message: String) -> SheafError {
@@ -74,6 +76,7 @@ impl Settings {
             memory_group: None,
             shared_windows: true,
             interface: None,
+            mistake: None,
         }
     }
 
@@ -138,20 +141,30 @@ impl Settings {
         size: u32,
     ) -> Result<Self, SheafError> {
         let defaults = Self::new(Location::from_variables(variable)?, job, rank, size);
-        Ok(Self {
+        let silence = seconds(variable, "SHEAF_SILENCE");
+        let lateness = seconds(variable, "SHEAF_LATENESS");
+        let domains = parse(variable, "SHEAF_DOMAINS");
+        let shared_windows = parse(variable, "SHEAF_SHARED_WINDOWS");
+        let interface = parse(variable, "SHEAF_INTERFACE");
+        // A rank with a mistake still joins. The others would otherwise wait, and then call it lost.
+        let mut mistake = None;
+        let settings = Self {
             node: variable("SHEAF_NODE").unwrap_or(defaults.node),
-            silence: seconds(variable, "SHEAF_SILENCE")?.unwrap_or(defaults.silence),
-            lateness: seconds(variable, "SHEAF_LATENESS")?.unwrap_or(defaults.lateness),
-            domains: parse(variable, "SHEAF_DOMAINS")?.unwrap_or(defaults.domains),
-            shared_windows: parse(variable, "SHEAF_SHARED_WINDOWS")?.unwrap_or(true),
-            interface: parse(variable, "SHEAF_INTERFACE")?,
+            silence: unless_wrong(silence, &mut mistake).unwrap_or(defaults.silence),
+            lateness: unless_wrong(lateness, &mut mistake).unwrap_or(defaults.lateness),
+            domains: unless_wrong(domains, &mut mistake).unwrap_or(defaults.domains),
+            shared_windows: unless_wrong(shared_windows, &mut mistake).unwrap_or(true),
+            interface: unless_wrong(interface, &mut mistake),
             ..defaults
-        })
+        };
+        match mistake {
+            Some(mistake) if size <= 1 => Err(mistake),
+            mistake => Ok(Self { mistake, ..settings }),
+        }
     }
 
     pub(crate) fn check(&self) -> Result<(), SheafError> {
         let Self { job, rank, size, node, .. } = self;
-        let is_time = |time: Duration| (1..1 << 40).contains(&time.as_millis());
         if rank.0 >= *size || *size > MAX_SIZE {
             return Err(invalid(format!("there can be no rank {rank} in a job of {size}")));
         }
@@ -165,12 +178,25 @@ impl Settings {
     }
 }
 
+/// The value of a variable that is set, and right. Keeps the first `mistake`.
+fn unless_wrong<T>(
+    parsed: Result<Option<T>, SheafError>,
+    mistake: &mut Option<SheafError>,
+) -> Option<T> {
+    parsed.map_err(|error| _ = mistake.get_or_insert(error)).ok().flatten()
+}
+
+fn is_time(time: Duration) -> bool {
+    (1..1 << 40).contains(&time.as_millis())
+}
+
 fn seconds(
     variable: &dyn Fn(&str) -> Option<String>,
     name: &str,
 ) -> Result<Option<Duration>, SheafError> {
     let convert = |seconds| {
-        Duration::try_from_secs_f64(seconds).map_err(|error| invalid(format!("{name}: {error}")))
+        let time = Duration::try_from_secs_f64(seconds).ok().filter(|time| is_time(*time));
+        time.ok_or_else(|| invalid(format!("{name} must be positive and finite")))
     };
     parse(variable, name)?.map(convert).transpose()
 }
@@ -183,7 +209,9 @@ mod tests {
         let pairs: Vec<_> = variables.split(' ').filter_map(|pair| pair.split_once('=')).collect();
         let variable =
             |name: &str| pairs.iter().find(|pair| pair.0 == name).map(|pair| pair.1.to_owned());
-        Settings::from_variables(&variable).and_then(|settings| settings.check().map(|()| settings))
+        let settings = Settings::from_variables(&variable)?;
+        settings.check()?;
+        settings.mistake.clone().map_or(Ok(settings), Err)
     }
 
     #[test]

@@ -193,6 +193,7 @@ impl Job {
             domains: self.domains,
             shared_windows: true,
             interface: None,
+            mistake: None,
         };
         let joined = Member::join(context, &settings, &[]).await;
         self.check_joining(joined.as_ref().err());

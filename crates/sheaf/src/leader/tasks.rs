@@ -47,7 +47,7 @@ impl Leader {
                 tracing::warn!("{mistake}. The join will fail on all ranks");
                 (listen_on(None).map_err(|_| mistake.clone())?, Some(mistake))
             }
-            listening => (listening?, None),
+            listening => (listening?, settings.mistake.clone()),
         };
         let (for_leaders, for_aggregators, host) = listening;
         let room = STRIPES_IN_TRANSIT * context.cluster.stripe as usize;
