@@ -225,10 +225,13 @@ impl Remove {
         let client = self.location.connect()?;
         let _spinner = show::spinner("Removing");
         let CommandClient { runtime, store, .. } = &client;
-        Ok(match self.after {
-            Some(number) => runtime.block_on(store.go_back(&self.file, Checkpoint(number))),
-            None => runtime.block_on(store.remove(&self.file)),
-        }?)
+        if let Some(number) = self.after {
+            return Ok(runtime.block_on(store.go_back(&self.file, Checkpoint(number)))?);
+        }
+        let removed = runtime.block_on(store.remove(&self.file));
+        // A file that was never committed may have a draft too. What is left now, a sweep frees later.
+        runtime.block_on(store.free_dead_drafts(&self.file)).ok();
+        Ok(removed?)
     }
 }
 

@@ -101,6 +101,9 @@ pub trait Drafts: Send + Sync {
     /// Ends a draft whose file has no checkpoint, and says whether there was one.
     async fn end_new_draft(&self, context: &Context, draft: RunId) -> Result<bool, SheafError>;
 
+    /// Frees the drafts that dead jobs have left of a `file` which has been removed.
+    async fn free_dead_drafts(&self, context: &Context, file: &FileName) -> Result<(), SheafError>;
+
     /// Whether an error of `owner` is due to the end of its draft, so that no retry can help.
     async fn has_lost_draft(&self, owner: RunId, draft: RunId) -> bool;
 

@@ -65,6 +65,12 @@ impl StoreClient {
         }
     }
 
+    /// Frees the drafts that dead jobs have left of a removed `file`. If there are any, this watches
+    /// them for some seconds first.
+    pub async fn free_dead_drafts(&self, file: &FileName) -> Result<(), SheafError> {
+        self.context.backend.free_dead_drafts(&self.context, file).await
+    }
+
     /// Tells all the processes of a `job` that one has `read` a checkpoint in `SHEAF_FROM`.
     pub async fn note_read(
         &self,

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `DRAFT/TICKET/OBJECT` | what its opens have written, and links to what it has inherited |
 //! | `DRAFT/TICKET/records/N` | its record, after N changes |
+//! | `DRAFT/TICKET/records/begun-HASH` | which file it is a draft of |
 //! | `DRAFT/TICKET/records/saving-ATTEMPT@DATE` | that a collective save to it has begun. It is only a hint |
 //! | `DRAFT/TICKET/records/copying-N` | who copies it into the flat image that follows checkpoint N. So is this |
 //! | `new-TICKET/`, `trash-NONCE/` | a directory before it has the draft's name, and afterwards |
@@ -20,6 +21,7 @@ use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::time::Duration;
 
+use sheaf_core::digest::Digest;
 use sheaf_core::draft::DraftOrigin;
 use sheaf_core::folder::{DRAFTS_DIR, RUNS_DIR, Ticket, parse_run};
 use sheaf_core::image::Root;
@@ -36,7 +38,7 @@ use super::afresh::unless_absent;
 const NEW: &str = "new-";
 const TRASH: &str = "trash-";
 pub(super) const RECORDS: &str = "records";
-const MARKER: &str = "begun";
+const MARKER: &str = "begun-";
 const SAVING: &str = "saving-";
 const COPYING: &str = "copying-";
 
@@ -54,6 +56,10 @@ pub struct StoredDraft {
 
 fn home_of(draft: RunId) -> String {
     format!("{DRAFTS_DIR}/{:016x}", draft.0)
+}
+
+fn marker_of(file: &FileName) -> String {
+    format!("{MARKER}{}", Digest::of_bytes(file.as_str().as_bytes()))
 }
 
 impl Folder {
@@ -102,6 +108,7 @@ impl Folder {
         &self,
         draft: RunId,
         owner: AttemptId,
+        file: &FileName,
     ) -> Result<StoredDraft, SheafError> {
         if let Some(found) = self.draft(draft).await? {
             return Ok(found);
@@ -113,7 +120,7 @@ impl Folder {
         let make = async {
             self.with_room_to_start(|| self.make_own_dir(&records)).await?;
             // Someone who tidies empty directories away would otherwise end the draft.
-            let marker = format!("{records}/{MARKER}");
+            let marker = format!("{records}/{}", marker_of(file));
             let mark = async || {
                 self.files
                     .write_unsynced(&marker, Vec::new())
@@ -249,6 +256,10 @@ impl StoredDraft {
             0 => vec![self.ticket.attempt.run],
             _ => self.record.members().collect(),
         }
+    }
+
+    pub(super) async fn is_of(&self, file: &FileName) -> Result<bool, SheafError> {
+        self.folder.exists(&format!("{}/{}", self.records(), marker_of(file))).await
     }
 
     fn records(&self) -> String {

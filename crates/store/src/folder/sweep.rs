@@ -4,17 +4,18 @@
 //! This is for the rest. Nothing can tell a dead job from one whose file system client hangs, so a
 //! save is aborted, or a draft ended, only when:
 //!
-//! - its run has been silent for ten minutes, twice over, by [dates](sheaf_core::last_seen); or
-//! - the folder is full, and a save that needs the room has watched it be silent for one lease.
+//! - its run has been silent for ten minutes, twice over, by [dates](sheaf_core::last_seen);
+//! - the folder is full, and a save that needs the room has watched it be silent for one lease; or
+//! - `sheaf rm` has removed the draft's file, finds its dates a lease old, and sees them stand still.
 //!
 //! Only that one call fails. If the job is alive after all, it can go on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sheaf_core::folder::{DRAFTS_DIR, FILES_DIR, RUNS_DIR, Ticket, parse_run, run_dir};
 use sheaf_core::last_seen::{LastSeen, Liveness};
-use sheaf_core::{RunId, SheafError, Status, timeouts};
+use sheaf_core::{FileName, RunId, SheafError, Status, timeouts};
 
 use super::change::prepared_tickets;
 use super::objects::for_all;
@@ -49,6 +50,16 @@ fn ended_in_silence(ticket: Ticket, when: &str) -> SheafError {
         "another job ended attempt {}, which had not been able to reach the folder {when}",
         ticket.attempt
     ))
+}
+
+/// Ends those of the `drafts` whose runs are all `silent`.
+async fn end_silent(drafts: &[StoredDraft], silent: &BTreeSet<RunId>) -> Result<(), SheafError> {
+    for draft in drafts {
+        if draft.runs().iter().all(|run| silent.contains(run)) {
+            draft.end().await?;
+        }
+    }
+    Ok(())
 }
 
 impl Folder {
@@ -189,8 +200,6 @@ impl Folder {
     /// Watches the saves and drafts of other runs than `own`, until each run has shown life or has been silent
     /// for a `lease`, and aborts the latter. Only time in which the folder answers counts.
     pub async fn evict_silent(&self, own: RunId, lease: Duration) -> Result<(), SheafError> {
-        /// Looks at each run during the lease.
-        const LOOKS: u32 = 30;
         let mut saves = Vec::new();
         for name in self.list(FILES_DIR).await? {
             let work = format!("{FILES_DIR}/{name}");
@@ -198,33 +207,80 @@ impl Folder {
             let others = prepared_tickets(&names).filter(|ticket| ticket.attempt.run != own);
             saves.extend(others.map(|ticket| (work.clone(), ticket)));
         }
-        let mut silent = BTreeMap::new();
         let mut drafts = self.all_drafts().await?;
         drafts.retain(|draft| !draft.runs().contains(&own));
         let of_saves = saves.iter().map(|(_, ticket)| ticket.attempt.run);
-        for run in Vec::from_iter(of_saves.chain(drafts.iter().flat_map(StoredDraft::runs))) {
+        let runs = Vec::from_iter(of_saves.chain(drafts.iter().flat_map(StoredDraft::runs)));
+        let silent = self.silent_during(runs, lease).await?;
+        if silent.is_empty() {
+            return Ok(());
+        }
+        for (work, ticket) in saves.iter().filter(|(_, it)| silent.contains(&it.attempt.run)) {
+            self.abort_silent(work, *ticket, "while its room was needed").await?;
+        }
+        end_silent(&drafts, &silent).await?;
+        self.empty_all_trash().await
+    }
+
+    /// Ends the drafts of a removed `file` whose runs have all been silent for a `lease`.
+    pub async fn evict_drafts_of(
+        &self,
+        file: &FileName,
+        lease: Duration,
+    ) -> Result<(), SheafError> {
+        let mut suspects = Vec::new();
+        for draft in self.all_drafts().await? {
+            if draft.is_of(file).await? && self.are_dated_before(draft.runs(), lease).await? {
+                suspects.push(draft);
+            }
+        }
+        if suspects.is_empty() {
+            return Ok(());
+        }
+        // A clock may be wrong. A live run renews its lease twice in this time.
+        let runs = Vec::from_iter(suspects.iter().flat_map(StoredDraft::runs));
+        let silent = self.silent_during(runs, lease / 3).await?;
+        end_silent(&suspects, &silent).await?;
+        self.finish_chores().await;
+        Ok(())
+    }
+
+    /// Whether none of the `runs` has a sign of life whose date is within `age` of today.
+    async fn are_dated_before(&self, runs: Vec<RunId>, age: Duration) -> Result<bool, SheafError> {
+        let today = self.host.date();
+        for run in runs {
+            let signs = signs_of_life(&self.last_signs(run).await?, age);
+            if signs.iter().any(|seen| seen.date.abs_diff(today) <= age.as_secs()) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Watches `runs` until each has shown life, or for all of `time`. Gives those that have shown none.
+    async fn silent_during(
+        &self,
+        runs: Vec<RunId>,
+        time: Duration,
+    ) -> Result<BTreeSet<RunId>, SheafError> {
+        /// Looks at each run during that time.
+        const LOOKS: u32 = 30;
+        let mut silent = BTreeMap::new();
+        for run in runs {
             silent.insert(run, self.last_signs(run).await?);
         }
         for _ in 0..LOOKS {
             if silent.is_empty() {
-                return Ok(());
+                break;
             }
-            self.host.sleep(lease / LOOKS).await;
+            self.host.sleep(time / LOOKS).await;
             for (run, signs) in silent.clone() {
                 if self.last_signs(run).await? != signs {
                     silent.remove(&run);
                 }
             }
         }
-        for (work, ticket) in saves.iter().filter(|(_, it)| silent.contains_key(&it.attempt.run)) {
-            self.abort_silent(work, *ticket, "while its room was needed").await?;
-        }
-        for draft in &drafts {
-            if draft.runs().iter().all(|run| silent.contains_key(run)) {
-                draft.end().await?;
-            }
-        }
-        self.empty_all_trash().await
+        Ok(silent.into_keys().collect())
     }
 
     pub(super) async fn last_signs(&self, run: RunId) -> Result<Vec<String>, SheafError> {

@@ -129,7 +129,7 @@ impl InFolder {
         // could begin, commit and end in between, and the next would begin from an outdated base.
         let shared = match start.job {
             Some(job) if job.writes => {
-                Some(owner.retrying(|| self.folder.make_draft(job.id, owner.id)).await?)
+                Some(owner.retrying(|| self.folder.make_draft(job.id, owner.id, start.real)).await?)
             }
             Some(job) => owner.retrying(|| self.folder.draft(job.id)).await?,
             None => None,
@@ -176,7 +176,8 @@ impl InFolder {
             }
             Some(shared) if id != run => self.begin_in(owner, &shared, &start, record).await?,
             _ => {
-                let own = owner.retrying(|| self.folder.make_draft(run, owner.id)).await?;
+                let own =
+                    owner.retrying(|| self.folder.make_draft(run, owner.id, start.real)).await?;
                 self.begin_in(owner, &own, &start, record).await?
             }
         };
@@ -475,6 +476,11 @@ impl Drafts for InFolder {
         };
         retrying(context, || found.update(rule)).await?;
         Ok(true)
+    }
+
+    async fn free_dead_drafts(&self, context: &Context, file: &FileName) -> Result<(), SheafError> {
+        let lease = timeouts::lease(timeouts::silence_without_job(&context.cluster));
+        self.folder.evict_drafts_of(file, lease).await
     }
 
     /// The directory in which its ranks write has gone with it.

@@ -163,6 +163,11 @@ impl Drafts for OnServers {
         context.retry_catalog(|| context.ledger.end_new_draft(draft)).await
     }
 
+    /// Maintenance does that as soon as their leases lapse.
+    async fn free_dead_drafts(&self, _: &Context, _: &FileName) -> Result<(), SheafError> {
+        Ok(())
+    }
+
     /// Servers take an open's writes whatever has become of its draft.
     async fn has_lost_draft(&self, _: RunId, _: RunId) -> bool {
         false

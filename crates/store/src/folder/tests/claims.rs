@@ -16,7 +16,11 @@ const HOUR: Duration = Duration::from_secs(3600);
 
 async fn begin_draft(temp: &TempFolder) -> StoredDraft {
     temp.folder.start_run(MEMBER, true).await.unwrap();
-    let draft = temp.folder.make_draft(RunId(100), attempt(1)).await.unwrap();
+    let draft = temp
+        .folder
+        .make_draft(RunId(100), attempt(1), &sheaf_core::testing::file_name())
+        .await
+        .unwrap();
     let members = vec![DraftMember { owner: MEMBER, overlay: 0, stage: Stage::InUse }];
     let record = DraftRecord { members, ..DraftRecord::default() };
     draft.swap(&File { draft: Some(record), ..File::default() }).await.unwrap().unwrap()
