@@ -58,8 +58,8 @@ static int set_view(struct file *file, MPI_Offset displacement, MPI_Datatype ele
 static int get_view(struct file *file, MPI_Offset *displacement, MPI_Datatype *elementary,
                     MPI_Datatype *tile, char *representation) {
     *displacement = file->displacement;
-    *elementary = keep_type(file->elementary);
-    *tile = keep_type(file->tile);
+    *elementary = copy_kept_type(file->elementary);
+    *tile = copy_kept_type(file->tile);
     strcpy(representation, file->representation);
     return MPI_SUCCESS;
 }

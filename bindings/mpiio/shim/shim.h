@@ -186,9 +186,10 @@ void *allocate(size_t count, size_t size);
 /* The `lengths` are every rank's. */
 void shim_gather_bytes(int comm, const void *mine, const int *lengths, void *all, bool to_all);
 void take_hints(struct file *file, MPI_Info info);
-/* keep_type gives a copy of a datatype that stays valid after the application frees its own.
- * drop_type frees that copy. */
+/* keep_type gives a hold on a datatype that lasts after the application frees its own. copy_kept_type
+ * gives a new datatype like the one that is held, and drop_type frees either. */
 MPI_Datatype keep_type(MPI_Datatype datatype);
+MPI_Datatype copy_kept_type(MPI_Datatype kept);
 void drop_type(MPI_Datatype datatype);
 
 /* pnetcdf.c and local_files.c */

@@ -83,9 +83,22 @@ static enum constructor constructor_of(MPI_Datatype type) {
     }
 }
 
+/* A duplicate would copy MPI's list of all the blocks. A type made of no copies only refers to it. */
 MPI_Datatype keep_type(MPI_Datatype type) {
-    if (constructor_of(type) != PREDEFINED) PMPI_Type_dup(type, &type);
+    if (constructor_of(type) != PREDEFINED) PMPI_Type_contiguous(0, type, &type);
     return type;
+}
+
+MPI_Datatype copy_kept_type(MPI_Datatype kept) {
+    if (constructor_of(kept) == PREDEFINED) return kept;
+    int count;
+    MPI_Aint no_address;
+    MPI_Datatype original, copy;
+    PMPI_Type_get_contents(kept, 1, 0, 1, &count, &no_address, &original);
+    PMPI_Type_dup(original, &copy);
+    PMPI_Type_free(&original);
+    PMPI_Type_commit(&copy);
+    return copy;
 }
 
 void drop_type(MPI_Datatype type) {

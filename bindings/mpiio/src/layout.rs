@@ -23,6 +23,46 @@ enum LayoutShape {
     Repeat(Arc<Layout>, i64),
     /// Parts that are not empty, each with the size of those before it.
     Sequence(Arc<[(u64, Layout)]>),
+    /// The same, for parts that are one run each. An indexed type may have millions.
+    Runs(Arc<ListedRuns>),
+}
+
+/// For each run, the size of those before it, and its displacement.
+#[derive(Debug, Default)]
+struct ListedRuns {
+    starts: Vec<(u64, i64)>,
+    size: u64,
+}
+
+impl ListedRuns {
+    fn push(&mut self, displacement: i64, size: u64) {
+        let end = self.starts.last().map(|(before, start)| start + (self.size - before) as i64);
+        if end != Some(displacement) {
+            self.starts.push((self.size, displacement));
+        }
+        self.size += size;
+    }
+
+    /// Each run from the one that has `position` on, as the size before it and its layout.
+    fn from(&self, position: u64) -> impl Iterator<Item = (u64, Layout)> {
+        let first = self.starts.partition_point(|(before, _)| *before <= position) - 1;
+        (first..self.starts.len()).map(|index| {
+            let (before, displacement) = self.starts[index];
+            let after = self.starts.get(index + 1).map_or(self.size, |next| next.0);
+            (before, Layout::dense(after - before).shift(displacement))
+        })
+    }
+
+    fn into_layout(mut self) -> Layout {
+        match self.starts[..] {
+            [] => Layout::default(),
+            [(_, displacement)] => Layout::dense(self.size).shift(displacement),
+            _ => {
+                self.starts.shrink_to_fit();
+                Layout { displacement: 0, size: self.size, shape: LayoutShape::Runs(self.into()) }
+            }
+        }
+    }
 }
 
 /// How the runs of a layout follow each other, from the strictest to the loosest.
@@ -74,23 +114,27 @@ impl Layout {
     pub fn sequence(parts: impl IntoIterator<Item = Self>) -> Self {
         let mut listed = Vec::<(u64, Self)>::new();
         let mut size = 0;
-        for part in parts.into_iter().filter(|part| part.size > 0) {
+        let mut list = |part: Self| {
             let before = size;
             size += part.size;
-            match listed.last_mut() {
-                Some((_, last)) if last.runs_into(&part) => last.size += part.size,
-                _ => listed.push((before, part)),
+            if part.size > 0 {
+                listed.push((before, part));
+            }
+        };
+        let mut runs = ListedRuns::default();
+        for part in parts.into_iter().filter(|part| part.size > 0) {
+            if matches!(part.shape, LayoutShape::Dense) {
+                runs.push(part.displacement, part.size);
+            } else {
+                list(std::mem::take(&mut runs).into_layout());
+                list(part);
             }
         }
+        list(runs.into_layout());
         match listed.len() {
             0 | 1 => listed.pop().unwrap_or_default().1,
             _ => Self { displacement: 0, size, shape: LayoutShape::Sequence(listed.into()) },
         }
-    }
-
-    fn runs_into(&self, next: &Self) -> bool {
-        matches!((&self.shape, &next.shape), (LayoutShape::Dense, LayoutShape::Dense))
-            && self.displacement + self.size as i64 == next.displacement
     }
 
     pub fn repeat(&self, count: i64, stride: i64) -> Self {
@@ -132,6 +176,9 @@ impl Layout {
             LayoutShape::Sequence(parts) => {
                 parts.iter().filter_map(|(_, part)| part.outline()).reduce(Outline::followed_by)?
             }
+            LayoutShape::Runs(runs) => {
+                runs.from(0).filter_map(|(_, run)| run.outline()).reduce(Outline::followed_by)?
+            }
         };
         Some(outline.shift(self.displacement))
     }
@@ -148,6 +195,10 @@ impl Layout {
             LayoutShape::Sequence(parts) => {
                 let index = parts.partition_point(|(before, _)| *before <= position) - 1;
                 parts[index].1.run_at(position - parts[index].0)
+            }
+            LayoutShape::Runs(runs) => {
+                let (before, run) = runs.from(position).next().expect("the first starts at zero");
+                run.run_at(position - before)
             }
         };
         (self.displacement + within, length)

@@ -44,6 +44,12 @@ impl Layout {
                     part.walk_at(origin, from.saturating_sub(*before), end, visit);
                 }
             }
+            LayoutShape::Runs(runs) => {
+                for (before, run) in runs.from(from).take_while(|(before, _)| *before < to) {
+                    let end = run.size.min(to - before);
+                    run.walk_at(origin, from.saturating_sub(before), end, visit);
+                }
+            }
         }
     }
 }
