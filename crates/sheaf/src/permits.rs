@@ -153,10 +153,12 @@ impl TransferPermits {
     /// Completes once the spare permit's name is another user's, or refuses callers. A holder that
     /// is only paused does neither.
     async fn spare_refuses(&self) {
+        use ErrorKind::{ConnectionRefused, PermissionDenied, WouldBlock};
         loop {
             let dial = self.host.timeout(self.timeout, self.host.dial(&self.address(PERMITS)));
             let error = dial.await.and_then(Result::err).map(|error| error.kind());
-            if matches!(error, Some(ErrorKind::PermissionDenied | ErrorKind::ConnectionRefused)) {
+            // A listener whose queue is kept full never shows whose it is.
+            if matches!(error, Some(PermissionDenied | ConnectionRefused | WouldBlock)) {
                 return;
             }
             self.host.sleep(self.timeout).await;

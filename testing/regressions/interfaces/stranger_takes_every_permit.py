@@ -20,7 +20,11 @@ for name in (f"\\0{sys.argv[1]}-{index}" for index in range(5)):
     while True:
         try: held[-1].bind(name); break
         except OSError: time.sleep(0.1)
-    held[-1].listen(99)
+    held[-1].listen(0)
+    # With its queue full, a caller cannot even learn whose it is.
+    held.append(socket.socket(socket.AF_UNIX))
+    held[-1].setblocking(False)
+    held[-1].connect_ex(name)
 print(flush=True)
 sys.stdin.read()
 """
