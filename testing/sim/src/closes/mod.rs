@@ -90,6 +90,10 @@ pub async fn play(world: &Arc<World>, host: &Host) {
     record.end_doubt();
     // No job outlives a loss of power everywhere.
     let job = if world.folder.has_lost_power() { RunId(rng.any()) } else { last_job };
+    if world.cluster.folder.is_some() && !record.is_certain_of(job, world.now()) {
+        // Its draft may have a killed member, which cannot vouch for it. One close must then fail.
+        run_round(world, host, &record, job, &[Role::Writer], false).await;
+    }
     run_round(world, host, &record, job, &[Role::Writer, Role::Writer], true).await;
     if let Err(error) = check_newest(world, host, &record).await {
         world.violate(Promise::CloseCommits, format!("in the end the file gives {error:?}"));
