@@ -6,7 +6,7 @@ from steps import *
 
 PART = 2 * MiB
 REWRITE = ["open a world new sheaf:f", "resize a 0", f"write_all a 0+ {PART} n", "close a"]
-NEEDS_OLD_BYTES = [["read a 0 8"], ["write_all a 0+ 4 n"], [f"write_all a 0+ {16 * MiB} n"], ["resize a 100"]]
+NEEDS_OLD_BYTES = [["read a 0 8"], ["write_all a 0+ 4 n"], [f"write_all a 8+ {16 * MiB} n"], ["resize a 100"]]
 
 
 def is_rewritten(lose):
