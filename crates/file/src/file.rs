@@ -14,7 +14,7 @@ use sheaf_core::open_file::HandleId;
 
 use crate::Result;
 use crate::draft::OpenOptions;
-use crate::session::remove_checkpoints;
+use crate::session::delete;
 use crate::state::{Closing, FileState, SharedState, lock_together};
 use sheaf_core::comm::Comm;
 
@@ -24,6 +24,7 @@ static WRITING: Mutex<Vec<(FileName, Weak<Mutex<FileState>>)>> = Mutex::new(Vec:
 /// One handle.
 pub struct OpenFile {
     name: FileName,
+    job: u64,
     comm: Comm,
     state: SharedState,
     handle: HandleId,
@@ -51,7 +52,7 @@ impl OpenFile {
             }
         };
         let first_open = state.lock().draft.id();
-        let file = Self { name, comm, state, handle, first_open };
+        let file = Self { name, job: options.job, comm, state, handle, first_open };
         let is_shared = earlier.iter().any(|open| Arc::ptr_eq(open, &file.state));
         match file.prepare(options, is_shared) {
             Ok(()) => Ok(file),
@@ -87,7 +88,7 @@ impl OpenFile {
     pub fn close(self, how: Closing) -> Result<bool> {
         let has_committed = self.lock_for(self.comm).close(self.handle, self.comm, how)?;
         if how == Closing::Discard {
-            self.comm.lead(|| match remove_checkpoints(&self.name) {
+            self.comm.lead(|| match delete(&self.name, self.job) {
                 Err(never_committed) if never_committed.status == Status::NotCommitted => Ok(()),
                 result => result,
             })?;

@@ -33,12 +33,6 @@ pub fn delete(name: &FileName, job: u64) -> Result<()> {
     session.wait(session.store().remove_in(Session::job_draft(job, name, true), name))
 }
 
-/// Removes a file's checkpoints.
-pub fn remove_checkpoints(name: &FileName) -> Result<()> {
-    let session = session()?;
-    session.wait(session.store().remove(name))
-}
-
 /// Waits for the cleanup that closed files have left running in the background. Call it when the
 /// process is about to end.
 pub fn finish() {
