@@ -120,6 +120,7 @@ impl Caller {
             Work::Move(access) => self.transfer(writes, access),
             Work::Agree(moved) => self.agree(writes, moved),
         };
+        CONNECTION.with_borrow_mut(|hub| hub.iter_mut().for_each(HubConnection::idle));
         *connection.lock() = CONNECTION.take();
         completion.set(made).ok();
     }

@@ -69,14 +69,25 @@ pub struct RequestHeader {
 /// A request to the hub. [`HubState`](super::state::HubState) says what each does.
 #[derive(Clone, Copy)]
 pub enum HubRequest {
-    Advance { epoch: u64, by: u64 },
-    LockToRead { start: u64, end: u64 },
-    LockToWrite { start: u64, end: u64 },
+    Advance {
+        epoch: u64,
+        by: u64,
+    },
+    LockToRead {
+        start: u64,
+        end: u64,
+    },
+    LockToWrite {
+        start: u64,
+        end: u64,
+    },
     Unlock,
     Start,
     Max,
     Sum,
     Join,
+    /// Says that no nonblocking call is under way, so that the connection may end.
+    Idle,
 }
 
 impl HubRequest {
@@ -90,6 +101,7 @@ impl HubRequest {
             Self::Max => [5, 0, 0],
             Self::Sum => [6, 0, 0],
             Self::Join => [7, 0, 0],
+            Self::Idle => [8, 0, 0],
         }
     }
 
@@ -103,6 +115,7 @@ impl HubRequest {
             [5, ..] => Self::Max,
             [6, ..] => Self::Sum,
             [7, ..] => Self::Join,
+            [8, ..] => Self::Idle,
             _ => return None,
         })
     }
@@ -121,7 +134,21 @@ impl HubConnection {
         Self { invitation, rank, stream: None }
     }
 
+    /// Says that no call is under way. A connection that turns out to be broken is dropped, and the
+    /// next request makes another.
+    pub fn idle(&mut self) {
+        if self.stream.is_some() {
+            self.ask(HubRequest::Idle, &[]).ok();
+        }
+    }
+
     pub fn ask(&mut self, request: HubRequest, value: &[u8]) -> Result<Vec<u8>> {
+        use HubRequest::{Advance, LockToRead, LockToWrite, Start};
+        // A firewall may have reset the connection while it was idle. That must show before a request
+        // which cannot be sent again.
+        if matches!(request, Advance { .. } | LockToRead { .. } | LockToWrite { .. } | Start) {
+            self.idle();
+        }
         let header = RequestHeader { words: request.encode(), length: value.len() as u64 };
         let reply = self.stream.take().map_or_else(|| self.connect(), Ok).and_then(|mut stream| {
             let reply = exchange(&mut stream, &[bytemuck::bytes_of(&header), value].concat())?;

@@ -173,6 +173,10 @@ impl ConnectedRank {
                     .ok()?
                     .ok();
             }
+            HubRequest::Idle => {
+                self.has_started = false;
+                return Some(HubReply::default());
+            }
             HubRequest::Max => contribute(Combination::Max),
             HubRequest::Sum => contribute(Combination::Sum),
             HubRequest::Join => contribute(Combination::Joined),
