@@ -136,10 +136,14 @@ class Job:
         try:
             blocks, metadata = describe(arrays), describe_metadata(arrays, attrs)
             return Saving(self._job.begin_save(file, checkpoint, blocks, metadata, snapshot))
-        except Exception as error:
+        except BaseException as error:
             if self._job.progress[0] != before:
                 raise
-            return Saving(self._job.begin_refusal(*_refusal(error)))
+            refused = Saving(self._job.begin_refusal(*_refusal(error)))
+            # Ctrl-C, or an exit, must not wait for `wait`.
+            if not isinstance(error, Exception):
+                raise
+            return refused
 
     def find(self, file: str, checkpoint: int | None = None) -> Checkpoint:
         """A checkpoint, or the newest, and what it holds."""
@@ -222,20 +226,22 @@ class Job:
         before, _ = self._job.progress
         try:
             return work()
-        except Exception as error:
+        except BaseException as error:
             calls, status = self._job.progress
             if calls == before or (others_go_on and others_go_on(calls - before, status)):
                 self._job.refuse(*_refusal(error))
             raise
 
 
-def _refusal(error: Exception) -> tuple[str, bool]:
+def _refusal(error: BaseException) -> tuple[str, bool]:
     """Why a call is refused, and whether for lack of memory. If this raised, none would be."""
     try:
         # The message may quote a name that UTF-8 cannot hold.
         why = str(error).encode(errors="backslashreplace").decode()
     except Exception:
         why = type(error).__name__
+    if not isinstance(error, Exception):
+        why = f"it was interrupted by {type(error).__name__}"
     return why, isinstance(error, MemoryError)
 
 
