@@ -13,7 +13,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use nix::unistd::geteuid;
 use sheaf_core::arrays::Contents;
 use sheaf_core::folder::ARRAYS_SUFFIX;
-use sheaf_store::{read_array_list, write_array_list};
+use sheaf_store::{is_incomplete_array_list, read_array_list, write_array_list};
 
 use crate::replacement::Replacement;
 
@@ -68,6 +68,10 @@ fn check_owner(list: &Path, image: &Path) -> Result<()> {
 
 fn parse(text: &[u8], size: u64) -> Result<Option<Contents>> {
     ensure!(text != UNFINISHED, "the export that wrote it has not ended");
+    ensure!(
+        !is_incomplete_array_list(text),
+        "the save that wrote it has not ended. If its job has died, use `sheaf export`"
+    );
     let arrays = read_array_list(text).map_err(|why| anyhow!(why))?;
     if arrays == Contents::default() {
         return Ok(None);

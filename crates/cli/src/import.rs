@@ -66,6 +66,9 @@ impl Args {
         let image =
             Image::open(input).with_context(|| format!("cannot read {}", input.display()))?;
         let arrays = array_list::arrays_of(input, image.size)?;
+        // A flat save may have replaced both meanwhile, and the list would be that of other bytes.
+        let is_same = stamp_among(stamps.iter().flatten().copied(), input).is_some();
+        ensure!(is_same, "{} has changed while it was read", input.display());
         let client = self.location.connect()?;
         let checkpoint = Checkpoint(match self.checkpoint {
             Some(number) => number,

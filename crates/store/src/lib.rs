@@ -19,7 +19,7 @@ mod testing;
 
 pub use backend::{SegmentReader, SegmentWriter, used_by};
 pub use folder::{Checkpoints, Folder, JobFile, JobFiles, Save, StoredDraft, Voucher};
-pub use folder::{read_array_list, write_array_list};
+pub use folder::{is_incomplete_array_list, read_array_list, write_array_list};
 pub use image::Image;
 pub use servers::{OthersWait, Reader, Remote, Servers, Writer, rebuild_segment};
 pub use sheaf_core::durable::UnconfirmedParts;

@@ -54,6 +54,16 @@ pub fn write_array_list(arrays: &Contents) -> Vec<u8> {
     text(&list_of(arrays))
 }
 
+/// The key that marks a list which may leave things out.
+pub(super) const INCOMPLETE: &str = "incomplete";
+
+/// A list that is true both of the old file and of the new, and must not pass for all there is to say.
+fn stand_in(common: &Contents) -> Vec<u8> {
+    let mut list = list_of(common);
+    list[INCOMPLETE] = true.into();
+    text(&list)
+}
+
 fn text(list: &Value) -> Vec<u8> {
     Vec::from(format!("{list:#}\n"))
 }
@@ -67,8 +77,8 @@ pub struct Replacements {
 
 /// Whether the list that is `shown` may stand beside a file that has these `arrays`.
 pub fn is_true_of(shown: &[u8], arrays: &Contents) -> bool {
-    let lists = [arrays, &arrays.layout(), &Contents::default()].map(list_of);
-    lists.iter().any(|list| shown == text(list))
+    let parts = [arrays, &arrays.layout(), &Contents::default()];
+    parts.into_iter().any(|part| shown == write_array_list(part) || shown == stand_in(part))
 }
 
 /// How to get from the list that is `shown` now, if there is one, to that of these `arrays`.
@@ -83,5 +93,5 @@ pub fn replacements(shown: Option<&[u8]>, arrays: &Contents) -> Replacements {
     }
     let old: Value = serde_json::from_slice(shown).unwrap_or_default();
     let common = if old["arrays"] == new["arrays"] { arrays.layout() } else { Contents::default() };
-    Replacements { between: Some(text(&list_of(&common))), after: Some(text(&new)) }
+    Replacements { between: Some(stand_in(&common)), after: Some(text(&new)) }
 }

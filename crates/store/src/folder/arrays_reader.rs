@@ -3,6 +3,7 @@
 use serde_json::{Map, Value as Json, from_value, json};
 use sheaf_core::arrays::{Array, Attributes, Contents, Metadata, Order, Value};
 
+use super::arrays::INCOMPLETE;
 use super::write_array_list;
 
 /// The arrays, dimension names and attributes in the `text` of a list, or what is wrong with it.
@@ -23,6 +24,11 @@ pub fn read_array_list(text: &[u8]) -> Result<Contents, String> {
         Some(field) => Err(format!("its {field:?} is not what this version of Sheaf writes here")),
         None => Ok(contents),
     }
+}
+
+/// Whether `text` only stands in for a list, while a flat save replaces the file.
+pub fn is_incomplete_array_list(text: &[u8]) -> bool {
+    serde_json::from_slice::<Json>(text).is_ok_and(|list| list[INCOMPLETE] == true)
 }
 
 /// The number that JSON lacks, and for which `text` stands.

@@ -63,7 +63,7 @@ use sheaf_net::{FileSystem, Host, Watched, folder_error};
 use tokio::sync::Semaphore;
 
 pub use self::arrays::write_array_list;
-pub use self::arrays_reader::read_array_list;
+pub use self::arrays_reader::{is_incomplete_array_list, read_array_list};
 pub use self::checkpoints::Checkpoints;
 pub use self::draft::StoredDraft;
 pub use self::job_files::{JobFile, JobFiles};
