@@ -73,6 +73,10 @@ pub trait FileSystem: Send + Sync {
     }
     /// Creates a file that holds `contents`, syncs it and closes it.
     async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()>;
+    /// Makes the file at `path`, which is to replace `model`, as private as that.
+    async fn restrict_like(&self, _path: &str, _model: &str) -> io::Result<()> {
+        Ok(())
+    }
     /// As [`Self::write_new`], for a file that is to replace `model`, and so must be as private.
     async fn write_like(&self, path: &str, _model: &str, contents: Vec<u8>) -> io::Result<()> {
         self.write_new(path, contents).await

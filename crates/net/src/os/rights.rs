@@ -168,6 +168,24 @@ pub fn create_like(root: &Dir, path: &str, model: &str) -> io::Result<File> {
     Ok(file)
 }
 
+/// Gives the old file at `path` the rights of the file `model`, if that keeps anybody from reading it.
+pub fn restrict_like(root: &Dir, path: &str, model: &str) -> io::Result<()> {
+    let readers = readers_of(root, model)?;
+    if matches!(readers, Readers::All) {
+        return Ok(());
+    }
+    let (file, _) = root.open_file(path, OFlags::RDONLY)?;
+    let restricted = match readers {
+        Readers::Like(model) => pass_on_rights(&model, &file),
+        _ => set_mode(&file, READ_AND_WRITE),
+    };
+    // Only its owner can change it. A colleague's file that is not open to everybody will do.
+    restricted.or_else(|error| match readers_of(root, path)? {
+        Readers::All => Err(error),
+        _ => Ok(()),
+    })
+}
+
 /// Whether there is nothing at a path, or something of another kind.
 fn is_no_model(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, InvalidFilename, NotADirectory, NotFound};

@@ -236,7 +236,11 @@ impl Change {
         self.check_replace().await?;
         self.check_unedited(kept).await?;
         self.stage_lists(&kept.arrays).await?;
-        self.stage_image(&self.image_of(kept.number, kept.attempt)).await
+        let image = self.image_of(kept.number, kept.attempt);
+        // The file may have been closed to others since that image had its name.
+        let restricted = self.folder.files.restrict_like(&image, self.target()).await;
+        restricted.map_err(self.folder.cannot("close", &image))?;
+        self.stage_image(&image).await
     }
 
     async fn description_of(

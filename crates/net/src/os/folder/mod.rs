@@ -186,6 +186,12 @@ impl FileSystem for OsFolder {
         self.change(dir, move |root: &Dir, dir: &str| rights::close_like(root, dir, &goal)).await
     }
 
+    async fn restrict_like(&self, path: &str, model: &str) -> io::Result<()> {
+        let model = model.to_owned();
+        let restrict = move |root: &Dir, path: &str| rights::restrict_like(root, path, &model);
+        self.change(path, restrict).await
+    }
+
     async fn write_like(&self, path: &str, model: &str, contents: Vec<u8>) -> io::Result<()> {
         let model = model.to_owned();
         let write = move |root: &Dir, path: &str| {
