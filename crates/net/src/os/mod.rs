@@ -3,6 +3,7 @@
 //! This code runs inside other people's programs. It raises no `SIGPIPE`, installs no signal
 //! handler, prints nothing, and leaves no descriptor open across `exec`.
 
+mod access_list;
 mod address;
 mod beneath;
 mod client_cache;

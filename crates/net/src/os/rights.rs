@@ -12,6 +12,7 @@ use rustix::fs::{
 };
 use rustix::io::Errno;
 
+use super::access_list::{naming, withholds};
 use super::beneath::{Dir, FILE_MODE};
 use super::file_io::create_shared_in;
 
@@ -23,8 +24,8 @@ const GROUP: u32 = 0o070;
 const OTHERS: u32 = 0o007;
 const SET_GROUP: u32 = 0o2000;
 const READ_AND_WRITE: u32 = 0o600;
-const READ: u8 = 4;
-const ENTER: u8 = 1;
+const READ: u16 = 4;
+const ENTER: u16 = 1;
 const ALL_MAY_READ: u32 = 0o044;
 const ALL_MAY_ENTER: u32 = 0o011;
 
@@ -42,6 +43,16 @@ fn pass_on_group(from: &File, to: &File) -> io::Result<u32> {
     let mode = wanted.mode() & (OWNER | GROUP | OTHERS);
     let has_group = to.metadata()?.gid() == wanted.gid();
     let has_group = has_group || fchown(to, None, Some(wanted.gid())).is_ok();
+    // A colleague must not lock out the owner, whose user and group he cannot give to a file.
+    let has_owner = geteuid().is_root() || to.metadata()?.uid() == wanted.uid();
+    if let Some(list) = list_of(from).filter(|_| !(has_owner && has_group)) {
+        let owner = (!has_owner).then(|| wanted.uid());
+        let group = (!has_group).then(|| wanted.gid());
+        let (list, mask) = naming(&list, owner, group);
+        if fsetxattr(to, ACCESS_LIST, &list, XattrFlags::empty()).is_ok() {
+            return Ok(mode & !GROUP | u32::from(mask) << 3);
+        }
+    }
     if has_group && pass_on_list(from, to).is_ok() {
         return Ok(mode);
     }
@@ -104,19 +115,15 @@ fn readers_of(root: &Dir, path: &str) -> io::Result<Readers> {
     }
 }
 
-/// Whether an access control list has an entry without this `right`. A mode does not show that.
-fn withholds(list: &[u8], right: u8) -> bool {
-    // After its version, each entry has a tag of two bytes, its rights in two more, and an id.
-    const VERSION: usize = 4;
-    const ENTRY: usize = 8;
-    const RIGHTS: usize = 2;
-    let entries = list.get(VERSION..).unwrap_or_default();
-    entries.chunks_exact(ENTRY).any(|entry| entry[RIGHTS] & right == 0)
+fn list_of(file: &File) -> Option<Vec<u8>> {
+    let mut list = vec![0; LARGEST_LIST];
+    let length = fgetxattr(file, ACCESS_LIST, &mut list[..]).ok()?;
+    list.truncate(length);
+    Some(list)
 }
 
 fn list_keeps_out_a_reader(file: &File) -> bool {
-    let mut list = vec![0; LARGEST_LIST];
-    fgetxattr(file, ACCESS_LIST, &mut list[..]).is_ok_and(|length| withholds(&list[..length], READ))
+    list_of(file).is_some_and(|list| withholds(&list, READ))
 }
 
 /// The access control list of the directory at `path`, if it keeps anybody from entering.
@@ -221,12 +228,15 @@ pub fn close_like(root: &Dir, dir: &str, goal: &str) -> io::Result<()> {
     let dir = root.open_dir(dir)?;
     let mut allowed = dir.metadata()?.mode();
     let kept = allowed & (OWNER | SET_GROUP);
-    for (_, mode, gid) in closed {
-        // A directory has one group, so it cannot ask for membership of two.
-        allowed &= if gid == group { mode } else { OWNER };
+    let list = closing_list(root, innermost);
+    for (path, mode, gid) in closed {
+        // A directory has one group, so it cannot ask for membership of two. Colleagues who share
+        // by one list may each have a group of their own.
+        let is_alike = gid == group || (list.is_some() && closing_list(root, path) == list);
+        allowed &= if is_alike { mode } else { OWNER };
     }
     // Nor can it have two lists.
-    if lists.into_iter().any(|list| closing_list(root, innermost) != Some(list)) {
+    if lists.into_iter().any(|other| list != Some(other)) {
         allowed &= OWNER;
     }
     let model = root.open_dir(innermost)?;
