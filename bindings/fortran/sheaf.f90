@@ -322,8 +322,8 @@ contains
     type(sheaf_piece), intent(in) :: pieces(:)
     type(*), intent(in), contiguous, target :: buffer(..)
     integer, intent(out) :: status
-    status = c_write_all(job%handle, c_text(file), checkpoint, file_size, pieces, &
-      size(pieces, kind=c_size_t), c_loc(buffer))
+    status = write_packed(job%handle, c_text(file), checkpoint, file_size, pieces, &
+      size(pieces, kind=c_size_t), buffer)
   end subroutine
 
   subroutine sheaf_read_all(job, file, checkpoint, pieces, buffer, status)
@@ -333,8 +333,50 @@ contains
     type(sheaf_piece), intent(in) :: pieces(:)
     type(*), intent(inout), contiguous, target :: buffer(..)
     integer, intent(out) :: status
-    status = c_read_all(job%handle, c_text(file), checkpoint, pieces, &
-      size(pieces, kind=c_size_t), c_loc(buffer))
+    status = read_packed(job%handle, c_text(file), checkpoint, pieces, &
+      size(pieces, kind=c_size_t), buffer)
+  end subroutine
+
+  ! gfortran takes any name from ASSOCIATE for contiguous, and passes it with its gaps. Only a
+  ! procedure with bind(c) looks at the strides itself, and makes a packed copy if it needs one.
+
+  integer(c_int) function write_packed(job, file, checkpoint, file_size, pieces, count, buffer) &
+      bind(c, name="")
+    type(c_ptr), value :: job
+    character(kind=c_char), intent(in) :: file(*)
+    integer(c_int64_t), value :: checkpoint, file_size
+    type(sheaf_piece), intent(in) :: pieces(*)
+    integer(c_size_t), value :: count
+    type(*), intent(in), contiguous, target :: buffer(..)
+    write_packed = c_write_all(job, file, checkpoint, file_size, pieces, count, c_loc(buffer))
+  end function
+
+  integer(c_int) function read_packed(job, file, checkpoint, pieces, count, buffer) bind(c, name="")
+    type(c_ptr), value :: job
+    character(kind=c_char), intent(in) :: file(*)
+    integer(c_int64_t), intent(inout) :: checkpoint
+    type(sheaf_piece), intent(in) :: pieces(*)
+    integer(c_size_t), value :: count
+    type(*), intent(inout), contiguous, target :: buffer(..)
+    read_packed = c_read_all(job, file, checkpoint, pieces, count, c_loc(buffer))
+  end function
+
+  subroutine copy_from_packed(value, bytes, length) bind(c, name="")
+    type(*), intent(in), contiguous, target :: value(..)
+    integer(c_size_t), value :: length
+    integer(c_int8_t), intent(out) :: bytes(length)
+    integer(c_int8_t), pointer :: packed(:)
+    call c_f_pointer(c_loc(value), packed, [length])
+    bytes = packed
+  end subroutine
+
+  subroutine copy_to_packed(bytes, length, value) bind(c, name="")
+    integer(c_size_t), value :: length
+    integer(c_int8_t), intent(in) :: bytes(length)
+    type(*), intent(inout), contiguous, target :: value(..)
+    integer(c_int8_t), pointer :: packed(:)
+    call c_f_pointer(c_loc(value), packed, [length])
+    packed = bytes
   end subroutine
 
   ! The name of an array's axis, counted from 1, in the checkpoint that the last sheaf_load read.
@@ -390,15 +432,33 @@ contains
     value = found(:count - 1)
   end subroutine
 
+  subroutine get_numbers(job, name, type, value, status, array)
+    type(sheaf_job), intent(in) :: job
+    character(len=*), intent(in) :: name
+    integer, intent(in) :: type
+    type(*), intent(inout), contiguous, target :: value(..)
+    integer, intent(out) :: status
+    character(len=*), intent(in), optional :: array
+    integer, parameter :: WIDTH = 8
+    integer(c_int64_t), allocatable, target :: found(:)
+    integer(c_int8_t), pointer :: bytes(:)
+    integer(c_size_t) :: count
+    ! An assumed size is negative.
+    count = max(size(value, kind=c_size_t), 0_c_size_t)
+    allocate(found(count + 1))
+    call get(job, name, type, c_loc(found), count, status, array)
+    if (status /= SHEAF_OK .or. count == 0) return
+    call c_f_pointer(c_loc(found), bytes, [count * WIDTH])
+    call copy_to_packed(bytes, count * WIDTH, value)
+  end subroutine
+
   subroutine get_int64(job, name, value, status, array)
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: name
     integer(c_int64_t), intent(inout), contiguous, target :: value(..)
     integer, intent(out) :: status
     character(len=*), intent(in), optional :: array
-    integer(c_size_t) :: count
-    count = size(value, kind=c_size_t)
-    call get(job, name, INT64, c_loc(value), count, status, array)
+    call get_numbers(job, name, INT64, value, status, array)
   end subroutine
 
   subroutine get_float64(job, name, value, status, array)
@@ -407,9 +467,7 @@ contains
     real(c_double), intent(inout), contiguous, target :: value(..)
     integer, intent(out) :: status
     character(len=*), intent(in), optional :: array
-    integer(c_size_t) :: count
-    count = size(value, kind=c_size_t)
-    call get(job, name, FLOAT64, c_loc(value), count, status, array)
+    call get_numbers(job, name, FLOAT64, value, status, array)
   end subroutine
 
   pure function c_text(text)
@@ -473,11 +531,10 @@ contains
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
     integer, intent(in) :: type, count, width
-    type(*), intent(in), target :: value(..)
+    type(*), intent(in), contiguous, target :: value(..)
     character(len=*), intent(in), optional :: array
     type(attribute) :: new
     type(attribute), allocatable :: longer(:)
-    integer(c_int8_t), pointer :: bytes(:)
     integer :: at
 
     new%name = c_text(name)
@@ -486,8 +543,8 @@ contains
     new%type = type
     new%count = count
     if (count > 0) then
-      call c_f_pointer(c_loc(value), bytes, [count * width])
-      new%bytes = bytes
+      allocate(new%bytes(count * width))
+      call copy_from_packed(value, new%bytes, size(new%bytes, kind=c_size_t))
     end if
 
     if (.not. allocated(layout%attributes)) allocate(layout%attributes(0))
