@@ -24,7 +24,7 @@ class Handles(Rig):
     def run_with_a_rival(self, how, ranks):
         job = self.launch("mpich", 4, self.client, how, ranks, f"sheaf:{ranks}")
         self.assertEqual(job.stdout.readline(), "written\n")
-        self.sheaf("import", ranks, CLIENTS / "check.h")
+        self.sheaf("import", CLIENTS / "check.h", ranks)
         job.stdin.write("\n")
         job.stdin.flush()
         self.kill_when_done(job)

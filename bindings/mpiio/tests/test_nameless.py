@@ -38,6 +38,6 @@ class Stored(NamelessRig):
     folder_format = "segments"
 
     def test_an_open_for_writing_is_refused_until_the_job_has_a_name(self):
-        self.sheaf("import", "state", "old")
+        self.sheaf("import", "old", "state")
         self.assertIn("SHEAF_EVERY_RANK=1", self.errors_of("stored", "sheaf:state"))
         self.assertEqual(self.export("state").read_text(), "aboo")

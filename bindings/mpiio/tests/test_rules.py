@@ -77,5 +77,5 @@ class Formats(Rig):
         client = self.compile("mpicc.openmpi", "pnetcdf_create.c", "-lpnetcdf")
         for zeros, status in [(0, "NC_ENOTBUILT"), (1024, "NC_ENOTBUILT"), (100, "NC_ENOTNC")]:
             (self.dir / "local").write_bytes(bytes(zeros) + b"\x89HDF\r\n\x1a\n")
-            self.sheaf("import", f"at-{zeros}", "local")
+            self.sheaf("import", "local", f"at-{zeros}")
             self.assertEqual(self.job("openmpi", 1, client, f"sheaf:at-{zeros}", "open").split(), [status])

@@ -68,7 +68,7 @@ class Closes(Rig):
             client = self.compile(f"mpicc.{mpi}", "unclosed.c")
             for run in range(runs):
                 name = f"{how}-{mpi}-{run}"
-                self.sheaf("import", name, "old")
+                self.sheaf("import", "old", name)
                 self.job(mpi, 4, client, how, f"sheaf:{name}")
                 self.assertEqual(self.contents(name), expected, name)
 
