@@ -73,7 +73,7 @@ pub trait FileSystem: Send + Sync {
     }
     /// Creates a file that holds `contents`, syncs it and closes it.
     async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()>;
-    /// Makes the file at `path`, which is to replace `model`, as private as that.
+    /// Makes the file or the directory at `path` as private as the file `model`, whose bytes it is to hold.
     async fn restrict_like(&self, _path: &str, _model: &str) -> io::Result<()> {
         Ok(())
     }

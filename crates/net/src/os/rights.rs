@@ -175,11 +175,28 @@ pub fn create_like(root: &Dir, path: &str, model: &str) -> io::Result<File> {
     Ok(file)
 }
 
-/// Gives the old file at `path` the rights of the file `model`, if that keeps anybody from reading it.
+/// Closes `dir` to all but its owner, and its group if those are plainly among the `readers`.
+fn restrict_dir(dir: &File, readers: &Readers) -> io::Result<()> {
+    let found = dir.metadata()?;
+    let mut allowed = OWNER | SET_GROUP;
+    if let Readers::Like(model) = readers {
+        let wanted = model.metadata()?;
+        let has_list = list_of(model).is_some() || list_of(dir).is_some();
+        if !has_list && wanted.gid() == found.gid() && wanted.mode() & GROUP & ALL_MAY_READ != 0 {
+            allowed |= GROUP;
+        }
+    }
+    set_mode(dir, found.mode() & allowed)
+}
+
+/// Makes the file or the directory at `path` as private as the file `model`.
 pub fn restrict_like(root: &Dir, path: &str, model: &str) -> io::Result<()> {
     let readers = readers_of(root, model)?;
     if matches!(readers, Readers::All) {
         return Ok(());
+    }
+    if let Ok(dir) = root.open_dir(path) {
+        return restrict_dir(&dir, &readers);
     }
     let (file, _) = root.open_file(path, OFlags::RDONLY)?;
     let restricted = match readers {

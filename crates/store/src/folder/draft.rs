@@ -245,6 +245,12 @@ impl StoredDraft {
         folder.files.close_like(&self.dir, &goal).await.map_err(folder.cannot("close", &self.dir))
     }
 
+    /// Closes it to whoever cannot read the flat `file`. It must have no objects yet.
+    pub async fn close_like_flat(&self, file: &FileName) -> Result<(), SheafError> {
+        let closed = self.folder.files.restrict_like(&self.dir, file.as_str()).await;
+        closed.map_err(self.folder.cannot("close", &self.dir))
+    }
+
     /// What a checkpoint that is made from this `revision` of it says of itself.
     pub fn origin(&self, revision: Checkpoint) -> DraftOrigin {
         DraftOrigin { nonce: self.ticket.nonce, revision }

@@ -193,6 +193,9 @@ impl InFolder {
         mut record: File,
     ) -> Result<Try, SheafError> {
         owner.retrying(|| draft.close_like(start.real)).await?;
+        if owner.format() == Format::Flat {
+            owner.retrying(|| draft.close_like_flat(start.real)).await?;
+        }
         let first = &mut record.checkpoints[0];
         if first.is_unknown() {
             // It has no objects.
