@@ -150,7 +150,12 @@ impl Folder {
                 self.sync_unless_removed(checkpoints).await?;
             }
             for name in removed {
-                self.rename_once(&format!("{dir}/{name}"), &self.new_trash(work)).await?;
+                let path = format!("{dir}/{name}");
+                // The turn may be closed to others, and the trash is not. A mere file need not go there.
+                let is_closed = self.files.close_like(&path, &dir).await.is_ok();
+                if is_closed || self.files.remove(&path).await.is_err() {
+                    self.rename_once(&path, &self.new_trash(work)).await?;
+                }
             }
             sort_for_deletion(&mut staged);
             for name in staged {
