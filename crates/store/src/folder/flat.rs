@@ -93,6 +93,8 @@ impl Change {
         match self.folder.read(&self.arrays_path()).await {
             // It is something else, such as a symbolic link, and is replaced like any other.
             Err(error) if error.status == Status::Corrupt => Ok(Some(Vec::new())),
+            // Another user's restart has made it, with his umask.
+            Err(error) if error.status == Status::Denied => Ok(Some(Vec::new())),
             shown => shown,
         }
     }
@@ -159,6 +161,11 @@ impl Change {
     pub(super) async fn is_out_of_date(&self, newest: &KeptCheckpoint) -> Result<bool, SheafError> {
         let Some(stamp) = self.target_stamp().await? else { return Ok(true) };
         if self.is_linked_to(&self.image_of(newest.number, newest.attempt)).await? {
+            // A job that only reads must not replace a list merely because it is private.
+            let listed = self.folder.read(&self.arrays_path()).await;
+            if listed.is_err_and(|error| error.status == Status::Denied) {
+                return Ok(false);
+            }
             let shown = self.shown_list().await?;
             return Ok(arrays::replacements(shown.as_deref(), &newest.arrays).after.is_some());
         }
