@@ -18,7 +18,7 @@ async fn begin_draft(temp: &TempFolder) -> StoredDraft {
     temp.folder.start_run(MEMBER, true).await.unwrap();
     let draft = temp
         .folder
-        .make_draft(RunId(100), attempt(1), &sheaf_core::testing::file_name())
+        .make_draft(RunId(100), attempt(1), &sheaf_core::FileName::new("f").unwrap())
         .await
         .unwrap();
     let members = vec![DraftMember { owner: MEMBER, overlay: 0, stage: Stage::InUse }];
