@@ -273,7 +273,10 @@ impl World {
     /// Shows the model the record of a draft, if one has just been given the name `path`.
     fn follow_draft(&self, path: &str) {
         let parts = Vec::from_iter(path.strip_prefix(DRAFTS_DIR).unwrap_or_default().split('/'));
-        let ["", draft, _, "records", _] = parts[..] else { return };
+        let ["", draft, _, "records", name] = parts[..] else { return };
+        if name.starts_with("answer-") {
+            return;
+        }
         let record = {
             let tree = self.folder.tree.lock();
             let Some(inode) = tree.find(path) else { return };
