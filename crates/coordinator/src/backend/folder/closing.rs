@@ -58,7 +58,7 @@ impl InFolder {
                 return Err(outdated(file));
             }
             if is_shared && !has_asked {
-                self.wait_for_vouchers(&owner, id, &draft).await?;
+                self.wait_for_vouchers(&owner, id, &draft, base).await?;
                 has_asked = true;
                 continue;
             }
@@ -127,11 +127,14 @@ impl InFolder {
         owner: &Attempt<'_>,
         id: RunId,
         draft: &StoredDraft,
+        base: DraftBase,
     ) -> Result<(), SheafError> {
         let host = &owner.context.host;
         let own = self.folder.voucher(draft.dir(), owner.id.run);
         // Whoever joins later has not failed earlier.
-        let asked = BTreeSet::from_iter(draft.record.members());
+        let mut asked = BTreeSet::from_iter(draft.record.members());
+        // Nor has the member that committed the base, even if it has paused before it could leave.
+        base.attempt.inspect(|saver| _ = asked.remove(&saver.run));
         let question = match owner.retrying(|| own.ask()).await {
             Ok(question) => question,
             // The draft may have ended.
