@@ -111,7 +111,12 @@ impl Store {
                 None => {}
             }
         }
-        Ok(None)
+        // The names leave out a file that is closed. A model that finds none would start cold.
+        let Ok(name) = FileName::new(path) else { return Ok(None) };
+        match self.newest(&name).await {
+            Err(closed) if closed.status == sheaf_core::Status::Denied => Err(closed),
+            _ => Ok(None),
+        }
     }
 
     async fn newest(&self, name: &FileName) -> Result<Option<ShownCheckpoint>, SheafError> {
