@@ -69,13 +69,17 @@ class Saving:
 
     def __init__(self, saving: _native.Saving) -> None:
         self._saving = saving
+        self._pid = os.getpid()
 
     def test(self) -> bool:
         """Whether `wait` would end at once. Another rank may not know yet."""
-        return self._saving.test()
+        return os.getpid() != self._pid or self._saving.test()
 
     def wait(self) -> None:
         """Returns once the checkpoint is durable, or raises why it never will be."""
+        # Only the parent has the thread that makes the save.
+        if os.getpid() != self._pid:
+            raise Invalid("a save cannot be waited for after a fork")
         self._saving.wait()
 
 
