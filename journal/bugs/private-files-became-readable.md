@@ -14,6 +14,7 @@ bytes.
 
 **Cost.** Each save makes two `statx` for each part of its file's name, and a flat one opens `DIR/FILE`. Not measured. A checkpoint stays
 closed if the directory above it is opened later. A job's records in `.sheaf/runs` still take the umask. They have
-names and attributes, and no cells. That is open: `interfaces/name_in_a_closed_directory_is_readable`.
+names and attributes, and no cells. That is open, for lack of time: `interfaces/name_in_a_closed_directory_is_readable`. Closing a run's whole directory would keep
+colleagues from settling its saves of other files, so each record needs rights of its own.
 
 **Attacked.** An image that is copied before its commit is as private as the first. But [access control lists were not kept](access-lists-not-kept.md).
