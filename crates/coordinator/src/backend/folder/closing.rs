@@ -90,6 +90,8 @@ impl InFolder {
                     };
                     let rule = |record: &mut File| {
                         record.note_commit(own, number);
+                        // Later closes would wait for it, if it has paused between its commit and this step.
+                        base.attempt.inspect(|saver| record.leave(saver.run, false));
                         record.leave(run, false);
                         Ok(())
                     };
