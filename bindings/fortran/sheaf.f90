@@ -333,8 +333,20 @@ contains
     type(sheaf_piece), intent(in) :: pieces(:)
     type(*), intent(inout), contiguous, target :: buffer(..)
     integer, intent(out) :: status
-    status = read_packed(job%handle, c_text(file), checkpoint, pieces, &
-      size(pieces, kind=c_size_t), buffer)
+    integer(c_int8_t), allocatable, target :: packed(:)
+    integer(c_size_t) :: bytes
+    type(c_ptr) :: place
+    bytes = sum(pieces%length)
+    place = c_loc(buffer)
+    if (bytes > 0 .and. .not. has_no_gaps(buffer)) then
+      allocate(packed(bytes), stat=status)
+      ! Without a buffer the call fails on all ranks.
+      place = c_null_ptr
+      if (status == 0) place = c_loc(packed)
+    end if
+    status = c_read_all(job%handle, c_text(file), checkpoint, pieces, &
+      size(pieces, kind=c_size_t), place)
+    if (allocated(packed) .and. status == SHEAF_OK) call copy_to_packed(packed, bytes, buffer)
   end subroutine
 
   ! gfortran takes any name from ASSOCIATE for contiguous, and passes it with its gaps. Only a
@@ -349,16 +361,6 @@ contains
     integer(c_size_t), value :: count
     type(*), intent(in), contiguous, target :: buffer(..)
     write_packed = c_write_all(job, file, checkpoint, file_size, pieces, count, c_loc(buffer))
-  end function
-
-  integer(c_int) function read_packed(job, file, checkpoint, pieces, count, buffer) bind(c, name="")
-    type(c_ptr), value :: job
-    character(kind=c_char), intent(in) :: file(*)
-    integer(c_int64_t), intent(inout) :: checkpoint
-    type(sheaf_piece), intent(in) :: pieces(*)
-    integer(c_size_t), value :: count
-    type(*), intent(inout), contiguous, target :: buffer(..)
-    read_packed = c_read_all(job, file, checkpoint, pieces, count, c_loc(buffer))
   end function
 
   subroutine copy_from_packed(value, bytes, length) bind(c, name="")
