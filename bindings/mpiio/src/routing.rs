@@ -11,7 +11,7 @@ use std::sync::LazyLock;
 
 use parking_lot::Mutex;
 use sheaf_file::Comm;
-use sheaf_paths::{Access, Alarm, Ending, ErrorKind, MpiFile, Place, Request, Route};
+use sheaf_paths::{Access, Alarm, Ending, ErrorKind, MpiFile, Place, Request, Route, Span};
 
 use crate::error::{Class, Error, Result};
 use crate::ffi::guarded;
@@ -203,6 +203,18 @@ extern "C" fn path_after(handle: &Handle, was_refused: bool, has_failed: bool) {
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn path_after_write(
+    handle: &Handle,
+    comm: Option<&MpiComm>,
+    span: Option<&Span>,
+    was_refused: bool,
+    has_failed: bool,
+) {
+    let comm = comm.map(|comm| (*comm).into());
+    handle.lock().after_write(comm, span.copied(), was_refused, has_failed);
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn path_after_resize(handle: &Handle, comm: MpiComm, is_empty: bool) {
     handle.lock().after_resize(comm.into(), is_empty);
 }
@@ -220,6 +232,11 @@ extern "C" fn path_make_alarm(handle: &Handle) -> Box<Alarm> {
 #[unsafe(no_mangle)]
 extern "C" fn path_raise_alarm(alarm: &Alarm) {
     alarm.raise();
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn path_free_room(alarm: &Alarm) -> bool {
+    alarm.free_room()
 }
 
 #[unsafe(no_mangle)]
@@ -286,4 +303,11 @@ unsafe extern "C" fn path_of_draft(path: *const c_char, job: u64, draft: &mut [u
         name_leftovers(&place, sheaf_paths::leftovers(&place, job));
     }
     found.inspect(|found| copy_out(found.as_os_str().as_bytes(), draft)).is_some()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn path_driver_length(path: *const c_char) -> usize {
+    // SAFETY: the shim passes a terminated string.
+    let (driver, _) = Place::split_driver(unsafe { CStr::from_ptr(path) }.to_bytes());
+    driver.len()
 }

@@ -30,8 +30,28 @@ pub fn conflict() -> Error {
 /// Tells rivals that the inode `copy`, which is about to take the file's name, has the bytes of `original`.
 pub fn note_stand_in(place: &Place, draft: u64, copy: u64, original: u64) {
     let text = format!("{copy} {original}");
+    let note = place.note(draft, Note::StandIn);
     // Without it, a rival only loses although nobody has closed the file.
-    place.note(draft, Note::StandIn).create_symlink(text.as_ref()).ok();
+    note.remove().and_then(|()| note.create_symlink(text.as_ref())).ok();
+}
+
+/// Tells rivals that may have begun on a `stand_in` that its `original` is coming back unchanged.
+/// The note is made in each rival's name, so that it goes with that rival's draft.
+pub fn note_return(place: &Place, own: &[u64], original: u64, stand_in: u64) {
+    let text = format!("{original} {stand_in}");
+    for (rival, note) in place.notes().unwrap_or_default() {
+        if matches!(note, Note::Blank | Note::Unsynced | Note::Synced) && !own.contains(&rival) {
+            // This fails if the rival has a stand-in of its own, which is then all that it expects.
+            place.note(rival, Note::StandIn).create_symlink(text.as_ref()).ok();
+        }
+    }
+}
+
+/// The inodes of the copy that the `draft`'s job has put in the file's place, and of its original.
+pub fn stand_in_of(place: &Place, draft: u64) -> Option<(u64, u64)> {
+    let text = place.note(draft, Note::StandIn).read_link().ok()?;
+    let (copy, original) = text.to_str()?.split_once(' ')?;
+    copy.parse().ok().zip(original.parse().ok())
 }
 
 /// Whether `found` is the `base`, or a copy that another job has put in its place. The size and the
@@ -41,11 +61,7 @@ pub fn is_base(place: &Place, found: Version, base: Option<Version>) -> bool {
     if found == base {
         return true;
     }
-    let read = |(number, note)| -> Option<(u64, u64)> {
-        let text = (note == Note::StandIn).then(|| place.note(number, note).read_link())?.ok()?;
-        let (copy, original) = text.to_str()?.split_once(' ')?;
-        copy.parse().ok().zip(original.parse().ok())
-    };
+    let read = |(number, note)| (note == Note::StandIn).then(|| stand_in_of(place, number))?;
     let notes = place.notes().unwrap_or_default();
     let mut originals: BTreeMap<_, _> = notes.into_iter().filter_map(read).collect();
     // Each job that has died in turn has left a copy of the copy.
@@ -201,4 +217,24 @@ pub fn leftovers(place: &Place, job: u64) -> Vec<PathBuf> {
     let others = notes.into_iter().filter(|(draft, _)| !own.contains(draft));
     let drafts = others.map(|(draft, _)| place.draft(draft));
     drafts.filter(Entry::is_file).map(|draft| draft.path()).collect()
+}
+
+/// Whether other jobs have left drafts of the file, and have synced none of them.
+pub fn are_leftovers_unsynced(place: &Place, job: u64) -> bool {
+    let is_synced = |(id, note): (u64, Note)| note == Note::Synced && place.draft(id).is_file();
+    let has_synced = place.notes().map_or(true, |notes| notes.into_iter().any(is_synced));
+    !has_synced && !leftovers(place, job).is_empty()
+}
+
+/// If the `draft` is being written in place, removes the unsynced drafts that its close would remove.
+/// Otherwise the previous version would be gone, and the new one not fit. Says whether it is in place.
+pub fn clear_early(place: &Place, draft: u64) -> io::Result<bool> {
+    let Some(own) = place.draft(draft).version()? else { return Ok(false) };
+    if place.note(draft, Note::Spent).version()?.is_none() || !place.holds(own.inode)? {
+        return Ok(false);
+    }
+    let mut unsynced = place.notes()?;
+    unsynced.retain(|(_, note)| *note == Note::Unsynced);
+    Overtaken(unsynced).clear(place, &[draft]);
+    Ok(true)
 }
