@@ -13,7 +13,7 @@
 //! | a flat image is written, and then never again | [`image`] |
 //! | a flat checkpoint becomes an ordinary file | [`flat`] |
 //! | a file of the user's is told from Sheaf's own | [`ownership`] |
-//! | the opens of a job write one file together | [`draft`] |
+//! | the opens of a job write one file together | [`draft`], [`vouching`] |
 //! | what dead jobs have left is freed | [`sweep`], [`overdue`] |
 //!
 //! A file system cannot refuse a writer that has been replaced, so such a writer is made harmless:
@@ -41,6 +41,7 @@ mod objects;
 mod overdue;
 mod ownership;
 mod reader;
+mod reads;
 mod remove;
 mod reserve;
 mod runs;
@@ -49,6 +50,7 @@ mod spare;
 mod sweep;
 #[cfg(test)]
 mod tests;
+mod vouching;
 mod writer;
 
 use std::collections::BTreeSet;
@@ -61,11 +63,12 @@ use sheaf_net::{FileSystem, Host, Watched, folder_error};
 use tokio::sync::Semaphore;
 
 pub use self::arrays::write_array_list;
-pub use self::arrays_reader::read_array_list;
+pub use self::arrays_reader::{is_incomplete_array_list, read_array_list};
 pub use self::checkpoints::Checkpoints;
 pub use self::draft::StoredDraft;
 pub use self::job_files::{JobFile, JobFiles};
 pub use self::save::Save;
+pub use self::vouching::Voucher;
 
 /// One process's access to a folder. Clones share their work in the background.
 #[derive(Clone)]
