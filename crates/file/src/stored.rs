@@ -6,7 +6,7 @@ use std::sync::Arc;
 use sheaf::drafts::{
     Appender, DirectReader, DraftAccess, DraftChange, DraftTicket, FileName, Revision,
 };
-use sheaf::drafts::{RunId, Segment, Session, decode, encode};
+use sheaf::drafts::{RunId, Segment, Session, Vouching, decode, encode};
 use sheaf::{Rank, RankMemory, Status};
 use sheaf_core::draft::{DraftRecord, Stage};
 use sheaf_core::retry::may_pass;
@@ -132,6 +132,10 @@ impl StoredBytes {
         self.session.wait(self.access.note_stage(stage))
     }
 
+    pub fn vouch(&self) -> Result<Option<Vouching>> {
+        self.session.wait(self.access.vouch())
+    }
+
     /// Moves on to the newest revision, if this rank must.
     pub fn refresh(&mut self) -> Result<()> {
         if self.is_stale { self.adopt_from(Comm::ALONE, Self::newest) } else { Ok(()) }
@@ -144,7 +148,14 @@ impl StoredBytes {
     }
 
     pub fn size(&mut self) -> Result<u64> {
-        self.refresh().map(|()| self.known_size())
+        self.refresh()?;
+        if self.revision.checkpoint.is_unknown() {
+            return Err(Status::Corrupt.because(
+                "the file's newest checkpoint has lost its description, so its size is not known. \
+                 Set the size to 0, or go back with `sheaf rm FILE --after N`",
+            ));
+        }
+        Ok(self.known_size())
     }
 
     pub fn known_size(&self) -> u64 {

@@ -7,7 +7,6 @@
 //! - Segments become part of the draft in a new revision: one manifest and one compare-and-swap.
 
 use std::collections::BTreeSet;
-use std::mem::replace;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -26,7 +25,7 @@ use sheaf_core::{ObjectId, Rank, RunId, Status};
 use sheaf_net::Backoff;
 use sheaf_store::{Image, SegmentReader, SegmentWriter, WriteOptions};
 
-use super::StoreClient;
+use super::{StoreClient, Vouching};
 use crate::attempt::Attempt;
 
 /// What the ranks of an open must be told of it.
@@ -224,6 +223,16 @@ impl DraftAccess {
         self.client.context.backend.note_stage(&self.attempt(), self.draft, stage).await
     }
 
+    /// For a process that can close a handle without the open's rank zero, which would not know of
+    /// a failure. Gives nothing if the store needs no such thing.
+    pub async fn vouch(&self) -> Result<Option<Vouching>, SheafError> {
+        let context = &self.client.context;
+        let id = RunId(context.host.random());
+        let Some(voucher) = context.backend.voucher(&self.dir, id) else { return Ok(None) };
+        self.retrying(|| voucher.enlist()).await?;
+        Ok(Some(Vouching::start(&context.host, voucher)))
+    }
+
     /// The draft's record, if the open can still commit it to `file`.
     ///
     /// # Errors
@@ -246,26 +255,26 @@ impl DraftAccess {
     ) -> Result<(Revision, u64), SheafError> {
         let context = &self.client.context;
         let mut backoff = Backoff::up_to(timeouts::draft_retry_pause(&context.cluster));
-        let mut has_waited = false;
+        let mut access = self.clone();
         loop {
             change.overlay.take_if(|(generation, ..)| *generation <= known.overlay);
             if change.is_done_on(&known) {
                 return Ok((self.newest(known.draft, change.syncs).await?, 0));
             }
-            let (new, count, excess) = match self.next_revision(&known, change).await {
+            let (new, count, excess) = match access.next_revision(&known, change).await {
                 Ok(next) => next,
-                // Each such error has taken all the time that servers are waited for.
-                Err(error) if may_pass(&error) && replace(&mut has_waited, true) => {
-                    return Err(error);
-                }
-                // The revision may have been replaced, and then reclaimed.
-                Err(error) => match self.newest(known.draft, false).await? {
-                    newest if newest.checkpoint == known.checkpoint => return Err(error),
-                    newest => {
-                        known = newest;
-                        continue;
+                Err(error) if may_pass(&error) && !access.may_retry => return Err(error),
+                Err(error) => {
+                    // Such an error has taken all the time that servers are waited for.
+                    access.may_retry &= !may_pass(&error);
+                    // The revision may have been replaced, and then reclaimed.
+                    let newest = self.newest(known.draft, false).await?;
+                    if newest.checkpoint == known.checkpoint {
+                        return Err(error);
                     }
-                },
+                    known = newest;
+                    continue;
+                }
             };
             known =
                 context.backend.revise_draft(&self.attempt(), &known, &new, change.syncs).await?;
@@ -286,7 +295,11 @@ impl DraftAccess {
         old: &Revision,
         change: &DraftChange,
     ) -> Result<(Revision, usize, u64), SheafError> {
-        let mut image = self.manifest(&old.checkpoint.root).await?;
+        // A file that is emptied needs nothing of the old one, which may be damaged.
+        let mut image = match change.size {
+            Some(0) => Manifest::default(),
+            _ => self.manifest(&old.checkpoint.root).await?,
+        };
         let (overlay, least_size, small) =
             change.overlay.clone().unwrap_or((old.overlay, 0, Vec::new()));
         let (new, count) = layers_of(&[&small[..], &change.segments].concat());

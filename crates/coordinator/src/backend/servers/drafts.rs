@@ -5,9 +5,9 @@ use futures::FutureExt;
 use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage};
 use sheaf_core::image::{Manifest, Part, Root};
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
-use sheaf_core::{Boot, Checkpoint, FileName, Report, RunId, SheafError};
+use sheaf_core::{AttemptId, Boot, Checkpoint, FileName, Report, RunId, SheafError};
 use sheaf_format::Stored;
-use sheaf_store::SegmentWriter;
+use sheaf_store::{SegmentWriter, Voucher};
 
 use super::OnServers;
 use crate::attempt::Attempt;
@@ -69,6 +69,16 @@ impl Drafts for OnServers {
         job: JobDraft,
     ) -> Result<Revision, SheafError> {
         owner.context.ledger.follow_draft(owner.id, file, job).await
+    }
+
+    /// Only a folder starts from another.
+    async fn note_read(
+        &self,
+        _: &Context,
+        _: JobDraft,
+        _: (Checkpoint, AttemptId),
+    ) -> Result<(), SheafError> {
+        Ok(())
     }
 
     async fn note_stage(
@@ -134,11 +144,28 @@ impl Drafts for OnServers {
         draft: RunId,
         discards: bool,
     ) -> Result<(), SheafError> {
-        context.retry_catalog(|| context.ledger.leave_draft(owner, draft, discards)).await
+        let leave = || context.ledger.leave_draft(owner, draft, discards);
+        let may_be_shared = owner != draft;
+        if discards && may_be_shared {
+            // Until the catalog knows, another open may commit these writes. So they have yet to fail.
+            context.ledger.retry_forever(leave).await;
+            return Ok(());
+        }
+        context.retry_catalog(leave).await
+    }
+
+    /// A close that fails waits until the catalog has ended its draft.
+    fn voucher(&self, _: &str, _: RunId) -> Option<Voucher> {
+        None
     }
 
     async fn end_new_draft(&self, context: &Context, draft: RunId) -> Result<bool, SheafError> {
         context.retry_catalog(|| context.ledger.end_new_draft(draft)).await
+    }
+
+    /// Maintenance does that as soon as their leases lapse.
+    async fn free_dead_drafts(&self, _: &Context, _: &FileName) -> Result<(), SheafError> {
+        Ok(())
     }
 
     /// Servers take an open's writes whatever has become of its draft.
