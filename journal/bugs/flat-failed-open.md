@@ -10,3 +10,6 @@
 **Test.** `folder/flat_eviction_error_is_lost_in_a_failed_open.py`, and `an_open_that_fails_late_fails_the_other_writers` in `sheaf-net`. Real Lustre was not tried.
 
 **Cost.** A failed open makes the other tasks of its process write their part again. Not measured.
+
+**Attacked.** Whole and partial saves met a hung open, write or sync of the image, failed writes and looks, and failures in each step of its copy. All succeeded with every byte.
+The read-back on Lustre had left out [small files](lustre-untold-loss.md).

@@ -54,10 +54,17 @@ pub struct FileIo {
     unconfirmed: Option<Mutex<Vec<(Extents, u32)>>>,
 }
 
+pub(super) fn is_lustre(dir: &Dir) -> bool {
+    fstatfs(dir).is_ok_and(|found| found.filesystem_type() == LUSTRE)
+}
+
+pub(super) fn lost_write() -> io::Error {
+    io::Error::other("the file system has lost a write without an error")
+}
+
 /// Creates a file that many nodes will write. Lustre's default may be to put it on one target.
 pub(super) fn create_shared_in(dir: &Dir, path: &str, mode: Mode) -> io::Result<()> {
-    let is_lustre = fstatfs(dir).is_ok_and(|found| found.filesystem_type() == LUSTRE);
-    create_striped(is_lustre, |flags| {
+    create_striped(is_lustre(dir), |flags| {
         dir.create(path, OFlags::from_bits_retain(flags.cast_unsigned()), mode)
     })
 }
@@ -250,7 +257,7 @@ impl FileIo {
             let mut found = Buffer::new(places.bytes() as usize)?;
             self.read(&places, &mut found)?;
             if checksum(&found) != sum {
-                return Err(io::Error::other("the file system has lost a write without an error"));
+                return Err(lost_write());
             }
         }
         Ok(())

@@ -16,7 +16,7 @@ use sheaf_core::folder::Stamp;
 
 use super::beneath::{Dir, FILE_MODE, check_regular, file_type, identity};
 use super::client_cache::ClientCache;
-use super::file_io::{FileIo, LUSTRE};
+use super::file_io::{FileIo, LUSTRE, is_lustre, lost_write};
 use super::flush::flushing;
 use super::mount_check::MountCheck;
 use super::no_journal::sync_removal;
@@ -190,7 +190,12 @@ impl FileSystem for OsFolder {
         let write = move |root: &Dir, path: &str| {
             let mut file = root.create(path, OFlags::empty(), FILE_MODE)?;
             file.write_all(&contents)?;
-            file.sync_all()
+            file.sync_all()?;
+            // As for any other file, Lustre may have told another process that the write was lost.
+            if is_lustre(root) && read_whole(root, path)? != contents {
+                return Err(lost_write());
+            }
+            Ok(())
         };
         self.change(path, write).await
     }
