@@ -12,3 +12,6 @@ The copy also finds the bytes that the deliberate bug `UnsharedErrors` loses, so
 
 **Cost.** One more rename in every flat save. A save that replaces a writer is copied by one process, and needs room for two images, so it may get `SHEAF_NO_SPACE` where it used to succeed. Not measured.
 A snapshot by `cp -al` under a running save can fail that save.
+
+**Still open.** In a folder that has room for one new image and not two, one failed or hung write now fails the save, which used to succeed: `flat_save_needs_room_twice_after_a_failed_write`.
+Nothing is lost, and the old bug was worse. Freeing the first image while it is copied would cure it, and was not tried.

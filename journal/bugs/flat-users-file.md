@@ -21,3 +21,7 @@ The mark has one more fact, and older marks are still read, without their claim.
 **Still open.** A file that takes the name between the last look and the rename is replaced, as by `mv`: `flat_file_put_there_during_the_rename_is_destroyed`. No call renames only over a given file.
 Moving the old file away first would leave the name empty for a moment, against "at one stroke". `RENAME_EXCHANGE` would let us look afterwards, but NFS and CephFS lack it,
 and a second process that finishes the same commit would swap the older image back. It was not built.
+
+**Attacked.** Three more ways were found and fixed: [an image moved back after going back](flat-image-back-after-going-back.md), [`cp -p` without marks](flat-older-file-copied-over.md)
+and [a turn named after a real save](flat-turn-named-after-a-save.md). Seventeen folders that the version before had left all took two saves without `SHEAF_CONFLICT`:
+with and without marks, touched, copied, gone back, imported, written late, and killed around the rename. An edit that puts the file's time back exactly cannot be told from rot, and is replaced.

@@ -7,7 +7,7 @@
 //! back. So it is never enough that Sheaf once wrote a file.
 
 use crate::digest::Digest;
-use crate::{AttemptId, Checkpoint};
+use crate::{AttemptId, Checkpoint, timeouts};
 
 /// What a file system says of a file or a directory, without reading it. Times are in nanoseconds.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -39,10 +39,23 @@ impl Stamp {
         self.is_same_file(other) && self.length == other.length && self.modified == other.modified
     }
 
+    /// Whether this file's time is that of an image which was sealed in `dir`, and not written since.
+    /// An edit moves it forward, but `cp -p` over the image sets it to that of an older file.
+    pub fn is_as_old_as(self, dir: Self) -> bool {
+        // The description is added to the directory after the image has been sealed.
+        let earliest = dir.modified - timeouts::FOLDER_SEALING.as_nanos().cast_signed();
+        (earliest.max(self.born)..=dir.modified).contains(&self.modified)
+    }
+
     /// Whether the owner of this file could replace `file`, given the right to write its directory `dir`.
     pub fn owner_may_replace(self, file: Self, dir: Self) -> bool {
+        !dir.is_sticky || self.owner_rules(file, dir)
+    }
+
+    /// Whether the owner of this file is root, or owns `file` or the directory `dir` above that.
+    pub fn owner_rules(self, file: Self, dir: Self) -> bool {
         const ROOT: u32 = 0;
-        !dir.is_sticky || [ROOT, file.owner, dir.owner].contains(&self.owner)
+        [ROOT, file.owner, dir.owner].contains(&self.owner)
     }
 }
 
@@ -54,7 +67,9 @@ enum Fact {
     /// It was finished at this time. That stays true of a copy by `cp -a`, and of no edited file.
     Finished(Stamp),
     SavedBy(AttemptId),
-    /// It was saved to the `FILE.sheaf` that has this stamp.
+    /// It is this very file and no copy, and was saved to the `FILE.sheaf` that has the second stamp.
+    SavedAs(Stamp, Stamp),
+    /// What older marks say in place of that.
     SavedTo(Stamp),
     /// This checkpoint was kept when it was saved.
     Follows(AttemptId),
@@ -64,6 +79,8 @@ enum Fact {
     Replaces(Stamp),
     /// It has yet to take that file's place.
     Pending,
+    /// `sheaf rm` has removed its checkpoint, and has put an older image in its place.
+    Removed,
 }
 
 impl Fact {
@@ -72,9 +89,13 @@ impl Fact {
             Self::Finished(it) => format!("finished {} {}", it.modified, it.length),
             Self::SavedBy(attempt) => format!("saved by {attempt}"),
             Self::SavedTo(it) => format!("saved to {} {}", it.inode, it.born),
+            Self::SavedAs(it, home) => {
+                format!("saved as {} {} to {} {}", it.inode, it.born, home.inode, home.born)
+            }
             Self::Follows(attempt) => format!("follows {attempt}"),
             Self::Reaches(number) => format!("reaches {number}"),
             Self::Pending => "pending".into(),
+            Self::Removed => "removed".into(),
             Self::Replaces(it) => {
                 format!("replaces {} {} {} {}", it.inode, it.born, it.modified, it.length)
             }
@@ -94,7 +115,7 @@ impl Mark {
     /// The mark for a finished `image`, whose `home` is its `FILE.sheaf`. It claims the `DIR/FILE`
     /// that it `replaces`. Its `line` is the directories that are kept, the oldest first, and then its own.
     pub fn new(image: Stamp, home: Stamp, replaces: Option<Stamp>, line: &[Identity]) -> Self {
-        let mut facts = vec![Fact::Finished(image), Fact::SavedTo(home)];
+        let mut facts = vec![Fact::Finished(image), Fact::SavedAs(image, home)];
         facts.extend(replaces.into_iter().flat_map(|file| [Fact::Replaces(file), Fact::Pending]));
         for (age, &(number, attempt)) in line.iter().rev().take(Self::MOST_NAMED).enumerate() {
             facts.push(Fact::Reaches(number));
@@ -125,7 +146,17 @@ impl Mark {
             (_, Some(attempt)) => Fact::Follows(attempt),
             (number, None) => Fact::Reaches(number),
         };
-        self.has(Fact::Finished(file)) && self.has(Fact::SavedTo(home)) && self.has(follows)
+        let is_at_home = self.has(Fact::SavedAs(file, home)) || self.has(Fact::SavedTo(home));
+        self.has(Fact::Finished(file))
+            && is_at_home
+            && self.has(follows)
+            && !self.has(Fact::Removed)
+    }
+
+    /// This mark for an image that is no successor of any checkpoint, unless there is none to change.
+    pub fn as_removed(&self) -> Option<Self> {
+        let is_due = !self.is_missing() && !self.has(Fact::Removed);
+        is_due.then(|| Self([&self.0[..], &Fact::Removed.digest()].concat()))
     }
 
     /// Whether the marked image has yet to take the place of `file`, as that is now.
@@ -204,10 +235,31 @@ mod tests {
     }
 
     #[test]
+    fn neither_a_copy_nor_a_removed_image_is_a_successor() {
+        assert!(!mark().is_successor(Stamp { inode: 8, ..IMAGE }, HOME, saved(2)));
+        assert!(!mark().as_removed().unwrap().is_successor(IMAGE, HOME, saved(2)));
+        assert_eq!(Mark::default().as_removed(), None);
+    }
+
+    #[test]
+    fn an_unmarked_image_is_neither_younger_nor_much_older_than_its_directory() {
+        let dir = |modified| Stamp { modified, ..HOME };
+        assert!(IMAGE.is_as_old_as(dir(200)));
+        assert!(!IMAGE.is_as_old_as(dir(199)));
+        assert!(!Stamp { modified: 99, ..IMAGE }.is_as_old_as(dir(200)));
+        assert!(!Stamp { born: 0, ..IMAGE }.is_as_old_as(dir(3600 * 1_000_000_000)));
+    }
+
+    fn stored(facts: &[&str]) -> Mark {
+        let digest = |fact: &&str| blake3::hash(fact.as_bytes()).as_bytes()[..8].to_vec();
+        Mark(facts.iter().flat_map(digest).collect())
+    }
+
+    #[test]
     fn marks_that_are_stored_keep_their_meaning() {
         let facts = [
             "finished 200 4096",
-            "saved to 3 50",
+            "saved as 7 100 to 3 50",
             "replaces 6 70 80 512",
             "pending",
             "reaches 3",
@@ -215,7 +267,10 @@ mod tests {
             "reaches 2",
             "follows 0000000000000abc-2",
         ];
-        let digests = facts.map(|fact| blake3::hash(fact.as_bytes()).as_bytes()[..8].to_vec());
-        assert_eq!(mark().0, digests.concat());
+        assert_eq!(mark(), stored(&facts));
+        assert_eq!(mark().as_removed(), Some(stored(&[&facts[..], &["removed"]].concat())));
+
+        let older = stored(&["finished 200 4096", "saved to 3 50", "follows 0000000000000abc-2"]);
+        assert!(older.is_successor(IMAGE, HOME, saved(2)));
     }
 }

@@ -33,6 +33,17 @@ fn objects_named_in(error: &SheafError) -> impl Iterator<Item = ObjectId> {
 }
 
 impl Folder {
+    /// The paths of the flat images in a checkpoint's directory `dir`, if it may be listed.
+    pub(super) async fn images_in(&self, dir: &str) -> Result<Vec<String>, SheafError> {
+        let names = match self.list(dir).await {
+            Err(error) if is_damage(&error) || error.status == Status::Denied => Vec::new(),
+            names => names?,
+        };
+        let objects = names.iter().filter_map(|name| parse_object(name));
+        let images = objects.filter(|object| *object == flat_image(object.attempt));
+        Ok(Vec::from_iter(images.map(|image| object_path(dir, image))))
+    }
+
     /// The checkpoints of `file`.
     pub fn checkpoints(&self, file: &FileName) -> Result<Checkpoints, SheafError> {
         let dir = format!("{}{CHECKPOINTS_SUFFIX}", file_path(file)?);
@@ -227,16 +238,7 @@ impl Checkpoints {
 
     /// The paths of the flat images in its directories, the oldest first, as far as it may list those.
     pub(super) async fn images(&self) -> Result<Vec<String>, SheafError> {
-        let images_in = async |number| {
-            let dir = self.dir_of(number);
-            let names = match self.folder.list(&dir).await {
-                Err(error) if is_damage(&error) || error.status == Status::Denied => Vec::new(),
-                names => names?,
-            };
-            let objects = names.iter().filter_map(|name| parse_object(name));
-            let images = objects.filter(|object| *object == flat_image(object.attempt));
-            Ok(Vec::from_iter(images.map(|image| object_path(&dir, image))))
-        };
+        let images_in = async |number| self.folder.images_in(&self.dir_of(number)).await;
         Ok(for_all(self.numbers().await?, images_in).await?.concat())
     }
 

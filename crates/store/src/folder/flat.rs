@@ -237,7 +237,7 @@ impl Change {
         if staged.is_empty() {
             return Ok(true);
         }
-        if commit == Commit::Found && !self.may_finish().await? {
+        if commit == Commit::Found && !self.may_finish(number).await? {
             // If this user may not replace the file either, the turn is left to one who may.
             self.check_replace().await?;
             return Ok(false);

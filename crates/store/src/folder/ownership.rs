@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | is unchanged, and [marked](Mark) as a kept image | any save |
 //! | is unchanged, and marked as a successor of the newest | the removal of the newest directories by hand |
-//! | is an unmarked link to a kept image, and no younger than its directory | a save where no marks are kept |
+//! | is an unmarked link to a kept image, and as old as its directory | a save where no marks are kept |
 //! | is unchanged, and still claimed by the newest image | a crash between a commit and the replacement |
 //! | has every byte that a kept checkpoint's checksums vouch for | `touch`, or `cp -r` of the folder |
 //!
@@ -199,8 +199,18 @@ impl Change {
         Ok(found.is_some_and(|found| found.owner_may_replace(stamp, home)))
     }
 
-    /// Whether the user who has staged this change could have published it himself.
-    pub(super) async fn may_finish(&self) -> Result<bool, SheafError> {
+    /// Whether the user who has staged this change has committed `number`, and could have published it.
+    pub(super) async fn may_finish(&self, number: Checkpoint) -> Result<bool, SheafError> {
+        // A stranger can name a turn after any save, also of a file in a directory that he cannot write.
+        let holder = self.folder.stamp(&self.dir_in_turn()).await?;
+        let saved = self.folder.stamp(&self.checkpoints.dir_of(number)).await?;
+        if let Some((holder, saved)) = holder.zip(saved)
+            && holder.owner != saved.owner
+            // A job of root's may have given its turn to the folder's owner.
+            && self.folder.stamp("").await?.is_some_and(|top| !holder.owner_rules(saved, top))
+        {
+            return Ok(false);
+        }
         for path in [self.target(), &self.arrays_path()] {
             if let Some(stamp) = self.folder.stamp(path).await?
                 && !self.may_speak_for(&self.dir_in_turn(), stamp).await?
@@ -289,9 +299,8 @@ impl Change {
         if !mark.is_missing() {
             return Ok(saver_of(image).is_some_and(|attempt| mark.is_image_of(stamp, attempt)));
         }
-        // The description is added to the directory after the image has been sealed.
         let dir = unless_unreadable(self.folder.stamp(parent_dir(image)).await)?;
-        Ok(dir.is_some_and(|dir| stamp.modified <= dir.modified))
+        Ok(dir.is_some_and(|dir| stamp.is_as_old_as(dir)))
     }
 
     /// Fails if the image of `kept` has been edited, which can be done through any link to it.
@@ -329,7 +338,22 @@ impl Change {
         if !has_replaced && self.target_stamp().await?.is_some_and(|stamp| mark.claims(stamp)) {
             return Ok(());
         }
-        let marked = unless_absent(self.folder.files.set_mark(image, rest.0).await);
+        self.change_mark(image, rest).await
+    }
+
+    /// Gives up the images in `dir`, which this change has removed. A person may have kept one, and
+    /// if that is moved back it must not pass for the image of a directory that was removed by hand.
+    pub(super) async fn disown_images_in(&self, dir: &str) -> Result<(), SheafError> {
+        for image in self.folder.images_in(dir).await? {
+            if let Some(mark) = self.mark_on(&image).await?.as_removed() {
+                self.change_mark(&image, mark).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn change_mark(&self, image: &str, mark: Mark) -> Result<(), SheafError> {
+        let marked = unless_absent(self.folder.files.set_mark(image, mark.0).await);
         unless_unreadable(marked.map(drop).map_err(self.folder.cannot("mark", image)))
     }
 

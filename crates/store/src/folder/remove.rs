@@ -174,8 +174,15 @@ impl Change {
         if format == Format::Flat && !self.publish(number, kept.attempt, Commit::Own).await? {
             return Err(self.foreign_target());
         }
-        let newer = self.checkpoints.numbers().await?.into_iter().filter(|it| *it > number);
-        self.remove_in_order(newer.rev().collect()).await?;
+        let mut newer = self.checkpoints.numbers().await?;
+        newer.retain(|it| *it > number);
+        self.remove_in_order(newer.iter().rev().copied().collect()).await?;
+        if format == Format::Flat {
+            let disown = async |number: Checkpoint| {
+                self.disown_images_in(&self.removed_as(&number.to_string())).await
+            };
+            for_all(newer, disown).await?;
+        }
         // If another has ended the turn, what was staged has been deleted and not renamed.
         self.check_turn().await
     }

@@ -1,0 +1,38 @@
+#!/usr/bin/python3
+"""The folder's permissions say who may write. The owner keeps a flat file in a directory of his own, inside a sticky folder.
+A stranger plants a turn in .sheaf, in the name of the save that made the newest checkpoint, with an image of his own.
+The owner's restart must not put that image in the file's place."""
+import sys
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
+from kit import *
+from common import *
+
+owner, stranger = as_user(OWNER), as_user(STRANGER)
+folder, load = Folder(directory("shared", 0, 0o1777), SHEAF_FORMAT="flat"), small_load()
+run(*stranger, "sh", "-c", f"umask 0; mkdir -p {folder.dir}/.sheaf/files")
+run(*owner, "mkdir", "--mode=755", folder.dir / "own")
+with Job(folder, wrap=lambda rank: owner) as job:
+    require(job.save(load, "own/sea", 1).status == OK, "the first save failed")
+    job.leave()
+sea = folder.dir / "own/sea"
+require(attempt(*stranger, "rm", "-f", sea).returncode != 0, "the stranger can remove the file himself")
+
+# In a folder of his own he sees what Sheaf calls the file's directory of work.
+his = Folder(directory("his", STRANGER, 0o755), SHEAF_FORMAT="flat")
+run(*stranger, "sh", "-c", f"echo planted > {his.dir}/bytes")
+run(*stranger, RELEASE / "sheaf", "import", his.dir / "bytes", "own/sea", **his.env)
+[work] = os.listdir(his.dir / ".sheaf/files")
+[sealed] = (folder.dir / "own/sea.sheaf/1").glob("*-0-0")
+turn = f"{work}/turn/{sealed.name.removesuffix('-0-0')}.0000000000000001"
+run(*stranger, "sh", "-ec", f"""umask 0; cd {folder.dir}/.sheaf/files; test ! -e {work} || mv {work} aside; mkdir -p {turn}
+    printf own/sea > {turn}/holder; echo planted > {turn}/image""")
+
+with Job(folder, wrap=lambda rank: owner) as job:
+    read = job.read(load, "own/sea")
+    job.leave()
+require(read.status == OK, f"the restart failed: {read}")
+verdict(sea.read_bytes() == image(SIZE, 1),
+        f"after the restart own/sea has {sea.stat().st_size} bytes, and belongs to user {sea.stat().st_uid}")
