@@ -20,10 +20,24 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_core::extents::Extents;
-use sheaf_core::folder::{FROM_DIR, Stamp};
-use sheaf_core::{SheafError, Status};
+use sheaf_core::folder::{FROM_DIR, Stamp, Ticket};
+use sheaf_core::{FileName, SheafError, Status};
 
 use crate::Buffer;
+
+/// A turn that a change has in a store above or below this one.
+pub struct TurnElsewhere {
+    /// That store.
+    pub store: Arc<dyn FileSystem>,
+    /// The name by which it knows the same file.
+    pub file: FileName,
+    /// The change that has the turn.
+    pub holder: Ticket,
+    /// Whether that store is the outer one.
+    pub is_above: bool,
+    /// Whether the holder's user is known to be one who may write here. Only then may it be finished.
+    pub is_trusted: bool,
+}
 
 /// How a file is opened.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -112,10 +126,14 @@ pub trait FileSystem: Send + Sync {
     /// Fails as a rename of one of Sheaf's own files onto `path` would, or the sync of its
     /// directory. It changes nothing.
     async fn check_replace(&self, path: &str) -> io::Result<()>;
-    /// The turn of `file` in a store above or below this one, as a user would write it, if a change
-    /// has that. Such a store knows the same file by another name.
-    async fn turn_elsewhere(&self, _file: &str) -> io::Result<Option<String>> {
+    /// The turn of `file` in a store above or below this one, if a change has that.
+    async fn turn_elsewhere(&self, _file: &str) -> io::Result<Option<TurnElsewhere>> {
         Ok(None)
+    }
+    /// Makes the names that lead to `path` durable, as far as they exist, and those that lead to the
+    /// folder itself. They may be new, and whoever has made them need not have synced them.
+    async fn sync_way_to(&self, _path: &str) -> io::Result<()> {
+        Ok(())
     }
     /// Gives a file a second name, which must be new.
     async fn link(&self, from: &str, to: &str) -> io::Result<()>;

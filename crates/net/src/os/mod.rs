@@ -37,6 +37,7 @@ mod tls;
 #[cfg(debug_assertions)]
 mod traps;
 mod usage;
+mod way;
 mod write_turn;
 mod writer;
 

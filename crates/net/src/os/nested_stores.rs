@@ -3,29 +3,62 @@
 //! `DIR/run/f` is the file `run/f` of the store `DIR`, and also `f` of the store `DIR/run`. The two
 //! share its checkpoints, but each has a turn of its own. So a change takes its own store's turn,
 //! and then looks at the others. Of two that do so at once, at least one sees the other.
+//!
+//! Anybody can make what looks like a turn in a directory such as `/tmp`. Waiting for that would stop
+//! all saves below it, and finishing it could replace a flat file. So a turn counts only if its user
+//! may write the store, or a directory in it that leads to the file.
 
+use std::ffi::CString;
+use std::fs::Metadata;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use nix::unistd::geteuid;
-use rustix::fs::StatxFlags;
+use nix::unistd::{Gid, Uid, User, geteuid, getgrouplist};
+use rustix::fs::{Mode, StatxFlags, getxattr};
 use sheaf_core::FileName;
-use sheaf_core::folder::turn_dir;
+use sheaf_core::folder::{OWN_DIR, Ticket, turn_dir};
 
 use super::beneath::Dir;
 use super::client_cache::ClientCache;
+use super::rights::ACCESS_LIST;
+
+/// A turn that is taken in another store.
+pub struct TakenTurn {
+    pub store: PathBuf,
+    /// The file's name in that store.
+    pub file: FileName,
+    pub holder: Ticket,
+    /// Whether that store is the outer one.
+    pub is_above: bool,
+    /// Whether its user is known to be one who may write here.
+    pub is_trusted: bool,
+}
+
+/// Whether a user may write a directory.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum MayWrite {
+    No,
+    Unknown,
+    Yes,
+}
+
+/// The change that has a turn, and the owners of its directory and of `.sheaf`.
+struct Holder {
+    ticket: Ticket,
+    user: u32,
+    keeper: u32,
+}
 
 /// The turn of `file` in another store than `root`, if a change has one.
-pub fn taken_turn(cache: &ClientCache, root: &Path, file: &str) -> io::Result<Option<PathBuf>> {
+pub fn taken_turn(cache: &ClientCache, root: &Path, file: &str) -> io::Result<Option<TakenTurn>> {
     let root = root.canonicalize()?;
     let own = root.metadata()?;
-    // Otherwise anybody could stop all saves below a directory such as /tmp.
-    let may_write_here = |user: u32| {
-        let is_shared = own.mode() & 0o022 != 0;
-        is_shared || [0, own.uid(), geteuid().as_raw()].contains(&user)
-    };
     let path = root.join(file);
+    let may_write_here = |user: u32| {
+        let dirs = path.ancestors().skip(1).take_while(|dir| dir.starts_with(&root));
+        dirs.map(|dir| may_write(user, dir)).max().unwrap_or(MayWrite::No)
+    };
     for store in path.ancestors().skip(1).filter(|store| *store != root) {
         // A store is on one file system, and a lookup in another may mount something.
         if store.metadata().is_ok_and(|found| found.dev() != own.dev()) {
@@ -33,28 +66,69 @@ pub fn taken_turn(cache: &ClientCache, root: &Path, file: &str) -> io::Result<Op
         }
         let name = path.strip_prefix(store).ok().and_then(Path::to_str);
         let Some(name) = name.and_then(|name| FileName::new(name).ok()) else { continue };
-        let turn = turn_dir(&name);
-        if holder_of(cache, store, &turn)?.is_some_and(may_write_here) {
-            return Ok(Some(store.join(turn)));
+        let Some(holder) = holder_of(cache, store, &turn_dir(&name))? else { continue };
+        let user = may_write_here(holder.user);
+        if user == MayWrite::No {
+            continue;
         }
+        // Whoever owns `.sheaf` could put another turn in the place of this one.
+        let keeper = may_write_here(holder.keeper);
+        return Ok(Some(TakenTurn {
+            store: store.to_owned(),
+            file: name,
+            holder: holder.ticket,
+            is_above: root.starts_with(store),
+            is_trusted: user.min(keeper) == MayWrite::Yes,
+        }));
     }
     Ok(None)
 }
 
-/// The user whose change has the `turn` in `store`, if any has.
-fn holder_of(cache: &ClientCache, store: &Path, turn: &str) -> io::Result<Option<u32>> {
+/// The change that has the `turn` in `store`, if any has.
+fn holder_of(cache: &ClientCache, store: &Path, turn: &str) -> io::Result<Option<Holder>> {
     use io::ErrorKind::{InvalidData, NotADirectory, NotFound, PermissionDenied};
     let look = || {
         let store = Dir::open(store)?;
         cache.refresh(&store, turn)?;
-        if store.list_dirs(turn)?.is_empty() {
-            return Ok(None);
-        }
-        Ok(Some(store.stat(turn, StatxFlags::UID)?.stx_uid))
+        let names = store.list_dirs(turn)?;
+        // Under any other spelling it could never be ended.
+        let parse = |name: &String| Ticket::parse(name).filter(|it| it.to_string() == *name);
+        let Some(ticket) = names.iter().find_map(parse) else { return Ok(None) };
+        let user = store.stat(turn, StatxFlags::UID)?.stx_uid;
+        let keeper = store.stat(OWN_DIR, StatxFlags::UID)?.stx_uid;
+        Ok(Some(Holder { ticket, user, keeper }))
     };
     look().or_else(|error: io::Error| match error.kind() {
         // Nearly all these directories are no stores, and may hold anything.
         NotFound | PermissionDenied | NotADirectory | InvalidData => Ok(None),
         _ => Err(error),
     })
+}
+
+fn may_write(user: u32, dir: &Path) -> MayWrite {
+    let Some(found) = dir.symlink_metadata().ok().filter(Metadata::is_dir) else {
+        return MayWrite::No;
+    };
+    let mode = Mode::from_raw_mode(found.mode());
+    if [0, found.uid(), geteuid().as_raw()].contains(&user) || mode.contains(Mode::WOTH) {
+        return MayWrite::Yes;
+    }
+    if !mode.contains(Mode::WGRP) {
+        return MayWrite::No;
+    }
+    // With an access list, the group's bits only limit what that gives to others.
+    if getxattr(dir, ACCESS_LIST, &mut [0u8; 0][..]).is_ok() {
+        return MayWrite::Unknown;
+    }
+    match groups_of(user) {
+        Some(groups) if groups.contains(&Gid::from_raw(found.gid())) => MayWrite::Yes,
+        Some(_) => MayWrite::No,
+        None => MayWrite::Unknown,
+    }
+}
+
+/// The groups of `user`, if this machine knows that user.
+fn groups_of(user: u32) -> Option<Vec<Gid>> {
+    let user = User::from_uid(Uid::from_raw(user)).ok()??;
+    getgrouplist(&CString::new(user.name).ok()?, user.gid).ok()
 }

@@ -12,7 +12,7 @@ use rustix::io::Errno;
 use super::beneath::Dir;
 use super::file_io::create_shared_in;
 
-const ACCESS_LIST: &CStr = c"system.posix_acl_access";
+pub const ACCESS_LIST: &CStr = c"system.posix_acl_access";
 /// The most that Linux allows for the value of an extended attribute.
 const LARGEST_LIST: usize = 64 << 10;
 const OWNER: u32 = 0o700;

@@ -292,10 +292,10 @@ impl Change {
         error
     }
 
-    /// Waits for the turn. `is_wanted` is asked before another change is aborted for it.
+    /// Waits for the turn. `is_wanted` is asked about a holder before that is ended.
     pub(super) async fn take_turn<F: Future<Output = Result<(), SheafError>>>(
         &self,
-        is_wanted: impl Fn() -> F,
+        is_wanted: impl Fn(Change) -> F,
     ) -> Result<(), SheafError> {
         let Self { folder, .. } = self;
         let (own, turn) = (format!("{}/{TURN}", self.dir()), format!("{}/{TURN}", self.work));
@@ -339,29 +339,14 @@ impl Change {
             let holder = folder.change(&self.checkpoints.file, ticket)?;
             let is_decided = !folder.exists(&holder.dir()).await?;
             if is_decided || now >= since + timeouts::FOLDER_TURN {
-                is_wanted().await?;
+                is_wanted(holder.clone()).await?;
                 holder.overtake().await?;
             } else {
                 backoff.wait(&folder.host).await;
             }
         }
         folder.host.step(Step::TurnTaken).await;
-        self.check_no_turn_elsewhere().await
-    }
-
-    /// Fails while the file is being changed through a store above or below this one. That change
-    /// cannot be ended from here, so this one can only be tried again.
-    async fn check_no_turn_elsewhere(&self) -> Result<(), SheafError> {
-        let file = self.checkpoints.file.as_str();
-        let found = self.folder.files.turn_elsewhere(file).await;
-        let Some(turn) = found.map_err(self.folder.cannot("look for changes to", file))? else {
-            return Ok(());
-        };
-        Err(Status::Unavailable.because(format!(
-            "another job is changing {} through another SHEAF_STORE. Use one store for a file. If \
-             that job has ended, delete {turn}",
-            self.folder.files.show(file)
-        )))
+        self.wait_for_other_stores(is_wanted).await
     }
 
     /// Brings another's change to its end, and frees the turn if it has that.

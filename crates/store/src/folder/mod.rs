@@ -8,7 +8,7 @@
 //! | checkpoints are found, without writing | [`checkpoints`] |
 //! | a checkpoint is built, and committed by one rename | [`save`] |
 //! | what it inherits is checked | [`inherited`] |
-//! | one process at a time changes a file, although any may die or pause | [`change`] |
+//! | one process at a time changes a file, although any may die or pause | [`change`], [`nested`] |
 //! | all ranks get one outcome | [`runs`], [`spare`] |
 //! | a flat image is written, and then never again | [`image`] |
 //! | a flat checkpoint becomes an ordinary file | [`flat`] |
@@ -37,6 +37,7 @@ mod flat;
 mod image;
 mod inherited;
 mod job_files;
+mod nested;
 mod objects;
 mod overdue;
 mod ownership;

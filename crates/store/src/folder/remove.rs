@@ -131,8 +131,8 @@ impl Change {
     async fn remove_all(&self, seen: &File) -> Result<(), SheafError> {
         self.check_removable(None).await?;
         // A command that has found no file only clears up, and must not abort the file's first save.
-        let may_overtake = async || match *seen == File::default() {
-            true => self.check_no_save_has_turn().await,
+        let may_overtake = async |holder: Change| match *seen == File::default() {
+            true => holder.check_no_save_has_turn().await,
             false => Ok(()),
         };
         self.take_turn(&may_overtake).await?;
@@ -164,7 +164,7 @@ impl Change {
             }
             self.stage_checkpoint(&kept).await?;
         }
-        self.take_turn(|| ready(Ok(()))).await?;
+        self.take_turn(|_| ready(Ok(()))).await?;
         if !self.is_removal_due(Some(number), seen).await? {
             return Ok(());
         }
@@ -216,15 +216,15 @@ impl Change {
     async fn publish_again(&self, newest: &KeptCheckpoint) -> Result<(), SheafError> {
         let busy = || Status::Conflict.because("another job is changing the file");
         // A job that only reads must not abort one that saves.
-        let is_free = async || {
-            let holder = self.folder.holder_in(self.work()).await?;
-            let prepared = self.folder.list(self.work()).await?;
+        let is_free = async |through: Change| {
+            let holder = through.folder.holder_in(through.work()).await?;
+            let prepared = through.folder.list(through.work()).await?;
             let undecided = prepared_tickets(&prepared).find(|ticket| Some(*ticket) == holder);
             let Some(holder) = undecided else { return Ok(()) };
             // Only a save is announced. A `sheaf rm` that has had its time is dead, or will try again.
-            self.folder.announced_file(holder).await?.map_or(Ok(()), |_| Err(busy()))
+            through.folder.announced_file(holder).await?.map_or(Ok(()), |_| Err(busy()))
         };
-        is_free().await?;
+        is_free(self.clone()).await?;
         self.stage_checkpoint(newest).await?;
         self.take_turn(&is_free).await?;
         let found = self.checkpoints.newest().await?.as_ref().map(Found::identity);
@@ -260,7 +260,7 @@ impl Change {
     }
 
     /// The abort comes first when another ends a turn, so this notices that in time.
-    async fn check_turn(&self) -> Result<(), SheafError> {
+    pub(super) async fn check_turn(&self) -> Result<(), SheafError> {
         if self.folder.exists(&self.dir()).await? {
             return Ok(());
         }

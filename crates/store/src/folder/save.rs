@@ -182,6 +182,7 @@ impl Save {
         };
         let propose = folder.propose_result(*ticket, success);
         let ((), success, ()) = try_join3(write, propose, mark).await?;
+        self.sync_way().await?;
         self.progress.lock().success = success;
         if !folder.host.has_bug(InjectedBug::UnsyncedNames) {
             let sync = async |dir: String| folder.sync_dir(&dir).await;
@@ -189,6 +190,18 @@ impl Save {
                 .await?;
         }
         Ok(())
+    }
+
+    /// The folder may just have been made, or the base copied in, and a power cut could then take the
+    /// directories that hold the new checkpoint. A base of the same run has seen to that.
+    async fn sync_way(&self) -> Result<(), SheafError> {
+        let Change { folder, checkpoints, ticket, .. } = &self.change;
+        let saved_by = self.base.and_then(|(_, saved_by)| saved_by);
+        if saved_by.is_some_and(|saved_by| saved_by.run == ticket.attempt.run) {
+            return Ok(());
+        }
+        let synced = folder.files.sync_way_to(&checkpoints.dir).await;
+        synced.map_err(folder.cannot("sync the directories above", &checkpoints.dir))
     }
 
     async fn write_description(&self, description: &Description) -> Result<(), SheafError> {
@@ -219,7 +232,7 @@ impl Save {
     async fn try_rename(&self, description: &Description) -> Result<(), SheafError> {
         let Change { folder, checkpoints, .. } = &self.change;
         self.announce().await?;
-        self.change.take_turn(|| self.check_base()).await?;
+        self.change.take_turn(|_| self.check_base()).await?;
         let ((), names) = try_join(self.check_base(), folder.list(self.change.work())).await?;
         let rivals = prepared_tickets(&names).filter(|ticket| *ticket != self.change.ticket);
         self.progress.lock().rivals = rivals.collect();

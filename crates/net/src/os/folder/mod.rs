@@ -19,11 +19,13 @@ use super::client_cache::ClientCache;
 use super::file_io::{FileIo, LUSTRE, is_lustre, lost_write};
 use super::flush::flushing;
 use super::mount_check::MountCheck;
+use super::nested_stores::TakenTurn;
 use super::no_journal::sync_removal;
 use super::write_turn::{Turn, wait_for_turn};
-use super::{descriptor_limit, guest, marks, nested_stores, private_file, replace, rights};
+use super::{descriptor_limit, guest, marks, nested_stores, private_file, replace, rights, way};
 use crate::{
-    Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, SharedWrites, parent_dir, within_from,
+    Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, SharedWrites, TurnElsewhere,
+    parent_dir, within_from,
 };
 
 /// A call that takes longer is logged.
@@ -278,11 +280,19 @@ impl FileSystem for OsFolder {
         self.change(path, replace::check).await
     }
 
-    async fn turn_elsewhere(&self, file: &str) -> io::Result<Option<String>> {
+    async fn turn_elsewhere(&self, file: &str) -> io::Result<Option<TurnElsewhere>> {
         let cache = self.cache.clone();
         let root = self.root.clone();
         let find = move |_: &Dir, file: &str| nested_stores::taken_turn(&cache, &root, file);
-        Ok(self.look(file, find).await?.map(|turn| turn.display().to_string()))
+        let Some(turn) = self.look(file, find).await? else { return Ok(None) };
+        let TakenTurn { store, file, holder, is_above, is_trusted } = turn;
+        let store = Self { root: store, from: None, mount_check: Arc::default(), ..self.clone() };
+        Ok(Some(TurnElsewhere { store: Arc::new(store), file, holder, is_above, is_trusted }))
+    }
+
+    async fn sync_way_to(&self, path: &str) -> io::Result<()> {
+        let root = self.root.clone();
+        self.change(path, move |dir: &Dir, path: &str| way::sync(dir, &root, path)).await
     }
 
     async fn link(&self, from: &str, to: &str) -> io::Result<()> {

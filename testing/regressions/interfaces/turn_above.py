@@ -1,0 +1,27 @@
+"""What the scripts about a turn that is planted above a store share."""
+import sys
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
+from kit import *
+from common import *
+
+
+def judge_turn_planted_by(user):
+    owner, stranger = as_user(OWNER), as_user(user)
+    above = directory("above", 0, 0o1777)
+    folder = Folder(directory("above/store", OWNER, 0o775))
+    require(attempt(*stranger, "touch", folder.dir / "x").returncode != 0, "the stranger may write the store")
+
+    # In a folder of his own he sees what a store above would call the file's directory of work.
+    his = Folder(directory("his", user, 0o755))
+    run(*stranger, "sh", "-c", f"echo planted > {his.dir}/bytes")
+    run(*stranger, RELEASE / "sheaf", "import", his.dir / "bytes", "store/sea", **his.env)
+    [work] = os.listdir(his.dir / ".sheaf/files")
+    attempt_name = next((his.dir / "store/sea.sheaf/1").glob("*-*-*-*")).name.rsplit("-", 2)[0]
+    run(*stranger, "mkdir", "-p", above / f".sheaf/files/{work}/turn/{attempt_name}.0000000000000001")
+
+    with Job(folder, wrap=lambda rank: owner) as job:
+        saved = job.save(small_load(), "sea", 1)
+    verdict(saved.status == OK, f"the owner's save gave {NAMES[saved.status]} {saved.error}")
