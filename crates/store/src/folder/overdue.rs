@@ -50,7 +50,8 @@ impl Folder {
             return Ok(());
         }
         let expire = async |change: Change| {
-            change.take_turn(|| change.check_holder_is_decided()).await?;
+            let may_end = async |holder: Change| holder.check_holder_is_decided().await;
+            change.take_turn(&may_end).await?;
             let overdue = change.overdue(options).await?;
             // A power cut must not take the newest back, and leave the others removed.
             self.sync_dir(&change.checkpoints.dir).await?;
@@ -78,13 +79,48 @@ impl Change {
         let mut newest = newest.description?;
         let remembered = newest.policy.after(self.checkpoints.policy(options).await?);
         newest.policy = options.policy_for(&self.checkpoints.file, Some(remembered));
+        // This job may be saving another file, so its setting cannot stand in for a lost description's.
+        let options = FolderOptions { keep: None, ..options };
         let mut overdue = Save::of(self.clone(), None, options).expiring(&newest).await?;
         // The others were copied in, and a save that may yet fail must not take them.
         overdue.retain(|number| newest.follows(*number));
+        if let Some(put_back) = self.last_put_back(&overdue, &newest).await? {
+            overdue.retain(|number| *number > put_back);
+        }
         if !overdue.is_empty() && !self.is_in_order(&newest).await? {
             overdue.clear();
         }
         Ok(overdue)
+    }
+
+    /// The highest of the `overdue` that had expired, and that somebody has put back.
+    async fn last_put_back(
+        &self,
+        overdue: &[Checkpoint],
+        newest: &Description,
+    ) -> Result<Option<Checkpoint>, SheafError> {
+        let Some(&lowest) = overdue.iter().min() else { return Ok(None) };
+        let born = async |number| {
+            let stamp = self.folder.stamp(&self.checkpoints.dir_of(number)).await?;
+            Ok::<_, SheafError>(stamp.map_or(0, |stamp| stamp.born))
+        };
+        let newest_born = born(newest.checkpoint.number).await?;
+        let mut numbers = self.checkpoints.numbers().await?;
+        numbers.retain(|number| *number >= lowest);
+        for pair in numbers.windows(2).rev().filter(|pair| overdue.contains(&pair[0])) {
+            let (number, next) = (pair[0], pair[1]);
+            // Checkpoints expire oldest first, so a commit that is cut short leaves no gap.
+            let next = self.checkpoints.get(next).await?.and_then(|it| it.description.ok());
+            let is_below_gap = next.is_some_and(|next| {
+                let base = next.earlier.last().map_or(0, |series| series.last);
+                // A close that replaces an earlier one leaves a gap of its own.
+                base > number.0 && next.checkpoint.replaces == 0
+            });
+            if is_below_gap || born(number).await? > newest_born {
+                return Ok(Some(number));
+            }
+        }
+        Ok(None)
     }
 
     /// Whether the `newest` checkpoint is as its commit has left it: whole, and published if it is flat.
