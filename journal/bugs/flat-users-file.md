@@ -5,7 +5,7 @@ name during `sheaf import`. It had been edited in place. Or a stranger planted a
 
 **Cause.** Ownership was asked at some time before a rename, or not at all, and a link or an old claim counted for ever.
 
-**Fix.** One rule: the file is Sheaf's while it has the very bytes that a checkpoint committed. One function, `rename_flat`, makes every rename onto the name or away from it,
+**Fix.** One rule: the file is Sheaf's while it has the very bytes that a checkpoint committed. One module, `displace`, makes every change to the name,
 and asks straight before. A mark or a link is only a short cut, which holds while the file's time and length are unchanged. Otherwise the checkpoint's checksums decide, so `touch` is no edit.
 That is sound because [Sheaf never writes to a committed image](flat-late-write.md). An image's claim on the file that it replaces is withdrawn once it has replaced it.
 An import adopts one version of one file, which may be a symbolic link. In a sticky folder, a directory is believed only if its owner could replace the file himself.
@@ -18,9 +18,7 @@ An import adopts one version of one file, which may be a symbolic link. In a sti
 Where times are whole seconds, as on Lustre, a flat save waits a second, so that any later edit has another time.
 The mark has one more fact, and older marks are still read, without their claim.
 
-**Still open.** A file that takes the name between the last look and the rename is replaced, as by `mv`: `flat_file_put_there_during_the_rename_is_destroyed`. No call renames only over a given file.
-Moving the old file away first would leave the name empty for a moment, against "at one stroke". `RENAME_EXCHANGE` would let us look afterwards, but NFS and CephFS lack it,
-and a second process that finishes the same commit would swap the older image back. It was not built.
+**Between the look and the rename** a file could [still be destroyed](flat-file-in-the-last-moment.md).
 
 **Attacked.** Three more ways were found and fixed: [an image moved back after going back](flat-image-back-after-going-back.md), [`cp -p` without marks](flat-older-file-copied-over.md)
 and [a turn named after a real save](flat-turn-named-after-a-save.md). Seventeen folders that the version before had left all took two saves without `SHEAF_CONFLICT`:

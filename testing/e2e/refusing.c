@@ -91,11 +91,15 @@ int linkat(int from_dir, const char *from, int to_dir, const char *to, int flags
     return getenv("NO_LINKS") ? fail(EPERM) : syscall(SYS_linkat, from_dir, from, to_dir, to, flags);
 }
 
-int renameat(int from_dir, const char *from, int to_dir, const char *to) {
+int renameat2(int from_dir, const char *from, int to_dir, const char *to, unsigned flags) {
     static _Atomic int tries;
     const char *stale = getenv("STALE_RENAMES");
     if (stale && strcmp(to, "f") == 0 && tries++ < atoi(stale)) return fail(ESTALE);
-    return syscall(SYS_renameat2, from_dir, from, to_dir, to, 0);
+    return syscall(SYS_renameat2, from_dir, from, to_dir, to, flags);
+}
+
+int renameat(int from_dir, const char *from, int to_dir, const char *to) {
+    return renameat2(from_dir, from, to_dir, to, 0);
 }
 
 /* No other sync succeeds before the loss, so none has promised what is lost. */

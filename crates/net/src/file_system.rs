@@ -140,6 +140,10 @@ pub trait FileSystem: Send + Sync {
     /// Moves a name atomically. A file replaces any file at `to`. A directory replaces only an
     /// empty one, and otherwise fails with `DirectoryNotEmpty`. Two names of one file both stay.
     async fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Whether [`Self::exchange`] may work here. If so, no call is ever carried out twice.
+    async fn may_exchange(&self) -> bool;
+    /// Exchanges two names atomically. Both must exist. It may still fail with `Unsupported`.
+    async fn exchange(&self, a: &str, b: &str) -> io::Result<()>;
     /// Removes a file's name.
     async fn remove(&self, path: &str) -> io::Result<()>;
     /// Makes a directory, whose parent must exist.

@@ -49,7 +49,7 @@ fn no_file_that_a_person_puts_in_a_flat_files_place_is_destroyed() {
     common::holds(
         FlatUser,
         SEEDS / 4,
-        &format!("{deeds}, expired images put back, status Conflict"),
+        &format!("{deeds}, expired images put back, files of a person displaced, status Conflict"),
     );
 }
 

@@ -39,6 +39,11 @@ impl Stamp {
         self.is_same_file(other) && self.length == other.length && self.modified == other.modified
     }
 
+    /// A short word of letters and digits, which is equal for stamps [of one version](Self::is_same_version).
+    pub fn version(self) -> String {
+        format!("{:016x}", u64::from_be_bytes(Fact::Replaces(self).digest()))
+    }
+
     /// Whether this file's time is that of an image which was sealed in `dir`, and not written since.
     /// An edit moves it forward, but `cp -p` over the image sets it to that of an older file.
     pub fn is_as_old_as(self, dir: Self) -> bool {

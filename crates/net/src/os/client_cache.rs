@@ -46,6 +46,12 @@ impl ClientCache {
         Ok(found)
     }
 
+    /// Whether the file system is this machine's own, so that no request to it is ever sent again.
+    pub fn is_local(&self, root: &Dir) -> io::Result<bool> {
+        let found = self.type_of(root)?;
+        Ok(COHERENT.contains(&found) && ![LUSTRE, GPFS, KERNEL_CEPH].contains(&found))
+    }
+
     /// Has the client ask its server about each directory from `root` down to `path`.
     pub fn refresh(&self, root: &Dir, path: &str) -> io::Result<()> {
         if COHERENT.contains(&self.type_of(root)?) {

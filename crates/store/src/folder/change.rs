@@ -26,6 +26,7 @@ use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Statu
 use sheaf_net::{Backoff, InjectedBug, Step};
 
 use super::afresh::unless_absent;
+use super::displace::is_displaced;
 use super::flat::{Commit, Staged, sort_for_deletion};
 use super::runs::{Proposal, Verdict};
 use super::{Checkpoints, Folder};
@@ -130,12 +131,12 @@ impl Folder {
         }
     }
 
-    /// Frees the turn if `holder` has it. `checkpoints` is the directory that it may have removed from.
+    /// Frees the turn if `holder` has it. `checkpoints` are those of its file, if that is known.
     async fn end_turn_in(
         &self,
         work: &str,
         holder: Ticket,
-        checkpoints: Option<&str>,
+        checkpoints: Option<&Checkpoints>,
     ) -> Result<(), SheafError> {
         /// A round fails only if the holder has removed another checkpoint meanwhile.
         const ROUNDS: usize = 64;
@@ -146,8 +147,8 @@ impl Folder {
                 names.into_iter().partition(|name| name.starts_with(REMOVED));
             if let Some(checkpoints) = checkpoints.filter(|_| !removed.is_empty()) {
                 // Otherwise a power cut could bring a checkpoint back with half of its files deleted.
-                self.refresh(checkpoints).await?;
-                self.sync_unless_removed(checkpoints).await?;
+                self.refresh(&checkpoints.dir).await?;
+                self.sync_unless_removed(&checkpoints.dir).await?;
             }
             for name in removed {
                 self.rename_once(&format!("{dir}/{name}"), &self.new_trash(work)).await?;
@@ -155,7 +156,9 @@ impl Folder {
             sort_for_deletion(&mut staged);
             for name in staged {
                 let path = format!("{dir}/{name}");
-                if unless_absent(self.files.remove(&path).await).is_err() {
+                if is_displaced(&name) {
+                    self.clear_displaced(&dir, &name, checkpoints.map(|it| &it.file)).await?;
+                } else if unless_absent(self.files.remove(&path).await).is_err() {
                     self.rename_once(&path, &self.new_trash(work)).await?;
                 }
             }
@@ -487,7 +490,7 @@ impl Change {
 
     /// Frees the turn, if this change has it. The change must have been [settled](Self::settle).
     pub(super) async fn end_turn(&self) -> Result<(), SheafError> {
-        self.folder.end_turn_in(&self.work, self.ticket, Some(&self.checkpoints.dir)).await
+        self.folder.end_turn_in(&self.work, self.ticket, Some(&self.checkpoints)).await
     }
 
     /// Ends the turn and frees the space, for a change that has been settled.

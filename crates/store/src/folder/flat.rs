@@ -1,11 +1,11 @@
 //! Making a flat checkpoint the ordinary file that has its name.
 //!
 //! Before a change takes its turn, it *stages* a link to the image in its directory in the turn.
-//! After the commit, whoever settles the change renames that link to the file's own name. That can
-//! happen only once, and only before the turn ends. So an older checkpoint never replaces a newer.
+//! After the commit, whoever settles the change gives the file's own name to that image. That can
+//! happen only while it is staged, and so before the turn ends. So an older checkpoint never replaces a newer.
 //!
-//! The name is its user's too. So [`Change::rename_flat`] makes every rename onto it or away from it,
-//! and only straight after it has found that the file there is Sheaf's own.
+//! The name is its user's too. So it is changed [in one place](super::displace), and only straight
+//! after a look has found that the file there is Sheaf's own.
 //!
 //! Two files cannot be replaced at one stroke. So if the list of arrays changes, it is first replaced
 //! by one that is true of both files. A crash may leave that one, but never one that is wrong.
@@ -257,35 +257,13 @@ impl Change {
             if has_lists && name != ARRAYS_BETWEEN {
                 folder.sync_dir(parent).await?;
             }
-            let from = format!("{dir}/{name}");
             if name != IMAGE {
-                folder.rename_once(&from, &list).await?;
-            } else if !self.rename_flat(&from, self.target()).await? {
+                folder.rename_once(&format!("{dir}/{name}"), &list).await?;
+            } else if !self.put_image_in_place().await? {
                 return Ok(false);
             }
         }
         Ok(true)
-    }
-
-    /// As `rename_once`, where either name is the flat file's. It gives false, and renames nothing, if
-    /// that file is not Sheaf's own.
-    async fn rename_flat(&self, from: &str, to: &str) -> Result<bool, SheafError> {
-        let folder = &self.folder;
-        let mut is_last_try = false;
-        // Nothing may come between the look and the rename, since a person can take the name at any time.
-        while self.owns_target().await? {
-            let Err(error) = folder.files.rename(from, to).await else { return Ok(true) };
-            // The try may have been refused from the cache, or its reply may have been lost.
-            if !folder.exists(from).await? {
-                return Ok(true);
-            }
-            if is_last_try {
-                return Err(folder.write_error("rename to", to, &error));
-            }
-            is_last_try = true;
-            folder.refresh(parent_dir(to)).await?;
-        }
-        Ok(false)
     }
 
     /// Takes the ordinary file away, and the list of its arrays.
@@ -297,9 +275,7 @@ impl Change {
         if !matches!(kind, Ok(None | Some(FileKind::Directory))) {
             self.remove(&list, "arrays").await?;
         }
-        if self.target_stamp().await?.is_some() {
-            self.rename_flat(self.target(), &self.removed_as(IMAGE)).await?;
-        }
+        self.take_image_away().await?;
         folder.sync_dir(parent).await
     }
 }

@@ -11,7 +11,7 @@
 //! | one process at a time changes a file, although any may die or pause | [`change`], [`nested`] |
 //! | all ranks get one outcome | [`runs`], [`spare`] |
 //! | a flat image is written, and then never again | [`image`] |
-//! | a flat checkpoint becomes an ordinary file | [`flat`] |
+//! | a flat checkpoint becomes an ordinary file | [`flat`], [`displace`] |
 //! | a file of the user's is told from Sheaf's own | [`ownership`] |
 //! | the opens of a job write one file together | [`draft`] |
 //! | what dead jobs have left is freed | [`sweep`], [`overdue`] |
@@ -32,6 +32,7 @@ mod arrays_reader;
 mod bad_medium;
 mod change;
 mod checkpoints;
+mod displace;
 mod draft;
 mod flat;
 mod image;

@@ -163,9 +163,14 @@ impl Change {
         ))
     }
 
-    /// Whether whatever has the name of this flat file may be replaced or removed. The last call that
-    /// it makes is a look at that name.
+    /// Whether whatever has the name of this flat file may be replaced or removed.
     pub(super) async fn owns_target(&self) -> Result<bool, SheafError> {
+        Ok(self.own_target().await?.is_some())
+    }
+
+    /// As [`Self::target_stamp`], unless that file is not Sheaf's own. The last call that it makes is a
+    /// look at the name.
+    pub(super) async fn own_target(&self) -> Result<Option<Option<Stamp>>, SheafError> {
         let mut found = self.target_stamp().await?;
         // Each further round needs another process to have replaced the file between two looks.
         while let Some(stamp) = found.filter(|stamp| !self.is_vetted(*stamp)) {
@@ -179,11 +184,11 @@ impl Change {
             found = self.target_stamp().await?;
             match found.filter(|now| now.is_same_file(stamp)) {
                 Some(now) if is_own && now.is_same_version(stamp) => *self.vetted.lock() = found,
-                Some(_) => return Ok(false),
+                Some(_) => return Ok(None),
                 None => {}
             }
         }
-        Ok(true)
+        Ok(Some(found))
     }
 
     fn is_vetted(&self, stamp: Stamp) -> bool {

@@ -1,7 +1,8 @@
 //! The files that a person has put at `DIR/FILE`, which Sheaf must neither replace nor remove.
 //!
-//! A file system cannot be asked to rename only over a certain file. So there is one excuse: the
-//! rename was asked for straight after a look at the name, and that look found something else.
+//! One that Sheaf takes into `.sheaf` must come out again. A file system that cannot exchange two
+//! names leaves one excuse: a rename onto the name was asked for straight after a look at it, and that
+//! look found another file.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -11,7 +12,8 @@ use parking_lot::Mutex;
 use sheaf_core::folder::Stamp;
 
 use super::flat::attempt_of;
-use crate::world::{Inode, Node, Process, Tree, World};
+use crate::Promise;
+use crate::world::{Inode, Node, Process, ROOT, Tree, World};
 
 #[derive(Default)]
 pub struct UsersFiles(Mutex<State>);
@@ -22,6 +24,8 @@ struct State {
     shared: BTreeSet<String>,
     /// The files whose bytes no checkpoint has.
     precious: BTreeSet<Inode>,
+    /// Those that Sheaf has taken into its own directory, and has yet to give back.
+    displaced: BTreeSet<Inode>,
     /// The last look of each process at one of those names.
     looks: BTreeMap<String, Look>,
 }
@@ -100,7 +104,44 @@ impl UsersFiles {
         self.0.lock().looks.get(&process.name).filter(|it| it.answered_at == world.now()).cloned()
     }
 
-    /// What would be lost without an excuse, by a rename from or to `name` that has followed `look`.
+    /// Notes that what had the name `path` has been moved to `name`.
+    pub fn note_displaced(&self, world: &World, name: &(Inode, String), path: &str) {
+        let tree = world.folder.tree.lock();
+        let mut state = self.0.lock();
+        let Some(file) = tree.at(name).filter(|file| state.precious.contains(file)) else { return };
+        // An exchange of two names of one file has moved nothing.
+        if state.shared.contains(path) && tree.find(path) != Some(file) {
+            world.count("files of a person displaced");
+            state.displaced.insert(file);
+        }
+    }
+
+    /// Judges a change that Sheaf has made: each displaced file is still in a turn, or back in sight.
+    pub fn check_displaced(&self, world: &World) {
+        let tree = world.folder.tree.lock();
+        let mut state = self.0.lock();
+        if state.displaced.is_empty() {
+            return;
+        }
+        let names = tree.walk(ROOT);
+        let has_name = |file: Inode, fits: fn(&str) -> bool| {
+            names.iter().any(|(path, inode)| *inode == file && fits(path))
+        };
+        let is_in_turn = |file: &Inode| has_name(*file, |path| path.contains("/displac"));
+        let (in_turn, left): (BTreeSet<_>, _) =
+            state.displaced.iter().copied().partition(is_in_turn);
+        state.displaced = in_turn;
+        drop(state);
+        let is_lost = |file: &Inode| {
+            !has_name(*file, |path| !path.contains(".sheaf/"))
+                && !is_saved_again(world, &tree, *file)
+        };
+        if left.iter().any(is_lost) {
+            world.violate(Promise::LookingOnly, "a person's own file was displaced, and destroyed");
+        }
+    }
+
+    /// What would be lost without an excuse, by a rename onto `name` that has followed `look`.
     pub fn at_stake(
         &self,
         world: &World,
@@ -114,7 +155,10 @@ impl UsersFiles {
         let is_this = |found: Stamp| {
             found.inode == file as u64 && found.modified == tree.nodes[file].edits.into()
         };
-        let is_excused = |look: &Look| look.path == path && !look.found.is_some_and(is_this);
+        let is_excused = |look: &Look| {
+            let found_another = look.path == path && look.found.is_some_and(|it| !is_this(it));
+            found_another && !*world.folder.has_exchange.lock()
+        };
         let is_lost = state.shared.contains(path)
             && !look.as_ref().is_some_and(is_excused)
             && !is_saved_again(world, &tree, file);

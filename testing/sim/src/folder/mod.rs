@@ -108,6 +108,8 @@ pub fn start_folder(world: &Arc<World>) {
     );
     world.folder.skews.lock().insert(lane, skew);
     *world.folder.evictions.lock() = rng.pick(&[0, 1, 2]);
+    // A file system that has the call is local, and so has no cache that could be stale.
+    *world.folder.has_exchange.lock() = lifetime.is_zero();
     world.start_folder(caching);
 }
 

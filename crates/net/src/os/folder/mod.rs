@@ -9,7 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustix::fs::{self, AtFlags, FileType, OFlags, StatxFlags};
+use rustix::fs::{self, AtFlags, FileType, OFlags, RenameFlags, StatxFlags};
 use rustix::io::Errno;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::Stamp;
@@ -317,6 +317,17 @@ impl FileSystem for OsFolder {
         self.change(from, rename).await
     }
 
+    async fn may_exchange(&self) -> bool {
+        let cache = self.cache.clone();
+        self.look("", move |root: &Dir, _: &str| cache.is_local(root)).await.unwrap_or(false)
+    }
+
+    async fn exchange(&self, a: &str, b: &str) -> io::Result<()> {
+        check_changeable(b)?;
+        let b = b.to_owned();
+        self.change(a, move |root: &Dir, a: &str| exchange(root, a, &b)).await
+    }
+
     async fn remove(&self, path: &str) -> io::Result<()> {
         let cache = self.cache.clone();
         let remove = move |root: &Dir, path: &str| {
@@ -383,6 +394,18 @@ fn rename(root: &Dir, from: &str, to: &str) -> io::Result<()> {
     let (from_dir, from) = root.parent_of(from)?;
     let (to_dir, to) = root.parent_of(to)?;
     fs::renameat(from_dir, from, to_dir, to).map_err(as_not_empty)
+}
+
+fn exchange(root: &Dir, a: &str, b: &str) -> io::Result<()> {
+    let (a_dir, a) = root.parent_of(a)?;
+    let (b_dir, b) = root.parent_of(b)?;
+    fs::renameat_with(a_dir, a, b_dir, b, RenameFlags::EXCHANGE).map_err(|errno| match errno {
+        // Some containers forbid the call with `EPERM`. If the names are the cause, a rename says so.
+        Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP | Errno::PERM => {
+            io::Error::new(ErrorKind::Unsupported, errno)
+        }
+        _ => errno.into(),
+    })
 }
 
 fn unlink(root: &Dir, path: &str, flags: AtFlags) -> io::Result<()> {

@@ -1,7 +1,7 @@
 //! One process's calls on the shared folder, and all that can happen to them on the way.
 
 use std::io::{self, ErrorKind};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -235,6 +235,7 @@ impl Client {
         tracing::debug!("for {}: {verb} {paths:?}: {shown:?}", self.process.name);
         if result.is_ok() {
             world.after_change(&self.process, names);
+            world.folder.users_files.check_displaced(world);
         }
         result
     }
@@ -526,21 +527,45 @@ impl FileSystem for Client {
             let old = client.source(&from)?;
             let new = client.name_of(&to)?;
             let World { folder, .. } = &*client.world;
-            let at_stake = [(&old, &from.path), (&new, &to.path)].map(|(name, path)| {
-                folder.users_files.at_stake(&client.world, name, path, &looked_at)
-            });
+            let replaced = folder.users_files.at_stake(&client.world, &new, &to.path, &looked_at);
             client.change("rename", &[(&old, &from.path), (&new, &to.path)], |tree| {
                 tree.at(&old).ok_or(ErrorKind::NotFound)?;
                 tree.check_name_change(client.user(), &old)?;
                 tree.check_name_change(client.user(), &new)?;
                 tree.rename(&old, &new)
             })?;
-            for loss in at_stake.into_iter().flatten() {
+            folder.users_files.note_displaced(&client.world, &new, &from.path);
+            if let Some(loss) = replaced {
                 client.world.violate(Promise::LookingOnly, loss);
             }
             Ok(())
         };
         self.call(true, rename).await
+    }
+
+    async fn may_exchange(&self) -> bool {
+        *self.world.folder.has_exchange.lock()
+    }
+
+    async fn exchange(&self, a: &str, b: &str) -> io::Result<()> {
+        let (a, b) = (self.target(a), self.target(b));
+        let first_result = OnceLock::new();
+        let exchange = move |client: &Self| {
+            let (first, second) = (client.source(&a)?, client.source(&b)?);
+            client.change("exchange", &[(&first, &a.path), (&second, &b.path)], |tree| {
+                tree.check_name_change(client.user(), &first)?;
+                tree.check_name_change(client.user(), &second)?;
+                tree.exchange(&first, &second)
+            })?;
+            client.world.folder.users_files.note_displaced(&client.world, &first, &b.path);
+            Ok(())
+        };
+        // No file system that has this call carries it out twice.
+        let once = move |client: &Self| {
+            let exchange = || exchange(client).map_err(|error: io::Error| error.kind());
+            Ok((*first_result.get_or_init(exchange))?)
+        };
+        self.call(true, once).await
     }
 
     async fn remove(&self, path: &str) -> io::Result<()> {

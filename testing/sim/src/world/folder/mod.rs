@@ -91,6 +91,8 @@ pub struct Folder {
     pub users: Mutex<BTreeMap<Site, User>>,
     /// How many more times a client may be evicted while it has several writers of one file.
     pub evictions: Mutex<u32>,
+    /// Whether the file system can exchange two names.
+    pub has_exchange: Mutex<bool>,
     /// The sites whose processes must not even try to write.
     pub onlookers: Mutex<BTreeSet<Site>>,
     caching: OnceLock<Caching>,

@@ -288,6 +288,13 @@ impl Tree {
         Ok(())
     }
 
+    pub fn exchange(&mut self, a: &Name, b: &Name) -> io::Result<()> {
+        let (at_a, at_b) = self.at(a).zip(self.at(b)).ok_or(ErrorKind::NotFound)?;
+        let names = vec![(a.clone(), Some(at_b)), (b.clone(), Some(at_a))];
+        self.change(Change { names, ..Change::default() });
+        Ok(())
+    }
+
     pub fn remove(&mut self, name: &Name, is_dir: bool) -> io::Result<()> {
         let inode = self.at(name).ok_or(ErrorKind::NotFound)?;
         self.retire(inode, is_dir)?;
