@@ -12,5 +12,4 @@ A job of one rank has nobody to agree with, and goes on without the record.
 
 **Cost.** Two small synced files for each job of several ranks, written side by side at the join.
 
-**Still open.** If not even a link can be made, as in a folder that has turned read-only, a job of several ranks still waits: `folder/call_never_returns_in_a_folder_that_turns_read_only`.
-A rank cannot tell that its coordinator's client is read-only too, so no outcome is safe until every node has acknowledged it. That needs a new round of messages, which has not been tried.
+If not even a link can be made, the call is [refused without a record](call-never-returns-unrecorded.md).

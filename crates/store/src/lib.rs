@@ -18,7 +18,7 @@ mod storage;
 mod testing;
 
 pub use backend::{SegmentReader, SegmentWriter, used_by};
-pub use folder::{Checkpoints, Folder, JobFile, JobFiles, Save, StoredDraft};
+pub use folder::{Checkpoints, Folder, JobFile, JobFiles, Refusal, Save, StoredDraft};
 pub use folder::{read_array_list, write_array_list};
 pub use image::Image;
 pub use servers::{OthersWait, Reader, Remote, Servers, Writer, rebuild_segment};

@@ -63,6 +63,11 @@ impl Ledger {
         Self { proposer: Some(proposer), ..self.clone() }
     }
 
+    /// The ranks of the job, if this is its coordinator's ledger.
+    pub fn ranks(&self) -> Option<&dyn Ranks> {
+        self.proposer.as_ref().map(|proposer| &*proposer.ranks)
+    }
+
     /// Whether this coordinator has sent the catalog an outcome for `call`, which must be the latest
     /// call. If so, the catalog may have recorded that outcome, even if it has not answered.
     pub fn has_proposed(&self, call: Call) -> bool {

@@ -333,7 +333,8 @@ pub struct PingRanks;
 pub struct RollCall {
     /// The call that the coordinator is about to decide.
     pub call: Call,
-    /// The incarnation of the catalog in which it will do so.
+    /// The incarnation of the catalog in which it will do so. A folder has none, and there this is the
+    /// status with which the call is about to be refused.
     pub incarnation: u64,
     /// Whether the outcome may be given before the servers have copied it.
     pub is_warning: bool,

@@ -23,6 +23,10 @@ pub const FOLDER_WAIT_LOG: Duration = Duration::from_secs(10);
 /// enough to empty the trash.
 pub const FOLDER_ROOM_FOR_SUCCESS: Duration = Duration::from_secs(10);
 
+/// For how long the record of a call's outcome must fail before the call is refused without one. That is
+/// longer than any outage that a job must survive, and ends within 60 s a call that has itself retried.
+pub const FOLDER_UNRECORDED: Duration = Duration::from_secs(22);
+
 /// For how long the read of a description must fail as on a bad disk before it counts as damaged. It is
 /// the longest outage that a job is promised to survive.
 pub const FOLDER_LASTING_ERROR: Duration = Duration::from_secs(20);

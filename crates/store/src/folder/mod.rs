@@ -9,7 +9,7 @@
 //! | a checkpoint is built, and committed by one rename | [`save`] |
 //! | what it inherits is checked | [`inherited`] |
 //! | one process at a time changes a file, although any may die or pause | [`change`], [`nested`] |
-//! | all ranks get one outcome | [`runs`], [`spare`] |
+//! | all ranks get one outcome | [`runs`], [`spare`], [`refusal`] |
 //! | a flat image is written, and then never again | [`image`] |
 //! | a flat checkpoint becomes an ordinary file | [`flat`], [`displace`] |
 //! | a file of the user's is told from Sheaf's own | [`ownership`] |
@@ -43,6 +43,7 @@ mod objects;
 mod overdue;
 mod ownership;
 mod reader;
+mod refusal;
 mod remove;
 mod reserve;
 mod runs;
@@ -53,12 +54,12 @@ mod sweep;
 mod tests;
 mod writer;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf_core::folder::OLD_CATALOG_DIR;
-use sheaf_core::{RunId, SheafError, Status};
+use sheaf_core::{Call, RunId, SheafError, Status};
 use sheaf_net::{FileSystem, Host, Watched, folder_error};
 use tokio::sync::Semaphore;
 
@@ -67,6 +68,7 @@ pub use self::arrays_reader::read_array_list;
 pub use self::checkpoints::Checkpoints;
 pub use self::draft::StoredDraft;
 pub use self::job_files::{JobFile, JobFiles};
+pub use self::refusal::Refusal;
 pub use self::save::Save;
 
 /// One process's access to a folder. Clones share their work in the background.
@@ -81,6 +83,8 @@ pub struct Folder {
     keepable: Arc<Semaphore>,
     /// The runs that consist of this process alone.
     lone_runs: Arc<Mutex<BTreeSet<RunId>>>,
+    /// The last call of each run whose commit this process has asked for.
+    committing: Arc<Mutex<BTreeMap<RunId, Call>>>,
     /// The paths whose reads have kept failing as on a bad medium.
     bad_files: Arc<Mutex<BTreeSet<String>>>,
 }
@@ -98,6 +102,7 @@ impl Folder {
             chores: Arc::default(),
             keepable,
             lone_runs: Arc::default(),
+            committing: Arc::default(),
             bad_files: Arc::default(),
         })
     }

@@ -14,6 +14,7 @@
 //! | `CALL.NONCE` | the result of a save |
 //! | `CALL.NONCE.why` | why a save was aborted, if no rival was the cause |
 //! | `CALL.stop` | that a save to a draft must begin no further try at revising it |
+//! | `CALL.refused` | whether the call was [refused](super::refusal) for want of any other record |
 //! | `spare-*` | [failures](super::spare) that can fill a slot when there is no room |
 //! | `lost` | why the run is lost. It is only a hint |
 //! | `alive-DATE-NONCE` | the run's last sign of life |
@@ -22,6 +23,7 @@
 //! None of these names is synced. A power cut that takes them has taken all who would ask.
 
 use std::io::ErrorKind;
+use std::time::Duration;
 
 use futures::future::join;
 use serde::de::DeserializeOwned;
@@ -33,6 +35,7 @@ use sheaf_core::{AttemptId, Call, FileName, Outcome, RunId, SheafError, Status, 
 use sheaf_net::{Backoff, Step};
 
 use super::afresh::may_be_stale;
+use super::refusal::{Failures, Refusal};
 use super::spare::Spare;
 use super::{Folder, StoredDraft};
 
@@ -91,7 +94,7 @@ pub struct Proposal<T> {
     pub(super) private: String,
 }
 
-fn slot_path(id: AttemptId) -> String {
+pub(super) fn slot_path(id: AttemptId) -> String {
     format!("{}/{}", run_dir(id.run), id.call)
 }
 
@@ -170,6 +173,7 @@ impl Folder {
     /// Removes the directory of a run. None of its ranks may ask for an outcome again.
     pub async fn forget_run(&self, run: RunId) -> Result<(), SheafError> {
         self.lone_runs.lock().remove(&run);
+        self.committing.lock().remove(&run);
         self.remove_tree(&run_dir(run)).await
     }
 
@@ -215,23 +219,51 @@ impl Folder {
         Ok(bytes.and_then(|bytes| decode(&bytes).ok()))
     }
 
-    /// Gives a call its `outcome`, unless it has one, and returns the one that it has. A save that
-    /// has committed has succeeded, whatever is proposed. This waits for as long as it takes.
-    pub async fn decide(&self, id: AttemptId, outcome: Outcome) -> Outcome {
-        let verdict = self.end_call(id, Verdict::Decided(outcome)).await;
+    /// Gives a call the outcome that `propose` finds, unless it has one, and returns the one that it has.
+    /// A save that has committed has succeeded, whatever is proposed.
+    ///
+    /// If nothing can be recorded, a call that cannot commit is refused once `warn` has reached every
+    /// rank. Any other waits for as long as it takes.
+    pub async fn decide<P, W>(
+        &self,
+        id: AttemptId,
+        propose: impl Fn() -> P,
+        warn: impl FnOnce(Refusal) -> W,
+    ) -> Outcome
+    where
+        P: Future<Output = Result<Outcome, SheafError>>,
+        W: Future<Output = ()>,
+    {
+        let failures = Failures::default();
+        let record = async {
+            let verdict = Verdict::Decided(self.persist_or_refuse(id, &failures, &propose).await?);
+            let began = self.host.now();
+            self.persist_or_refuse(id, &failures, || self.try_end_call(id, &verdict, began)).await
+        };
+        let verdict = match record.await {
+            Ok(verdict) => verdict,
+            Err(error) => match self.refuse(id, &error, warn).await {
+                Some(refusal) => return Err(refusal),
+                None => self.end_call(id, Verdict::Decided(Err(error))).await,
+            },
+        };
         let folder = self.clone();
         self.in_background(async move { folder.remove_old_slots(id).await });
         verdict.into_outcome()
     }
 
-    /// Declares a run lost, and gives what had become of its calls by then. `id` is the call whose
-    /// outcome the caller needs.
-    pub async fn give_up(&self, mut id: AttemptId, reason: &str) -> RunOutcomes {
+    /// Declares a run lost, and gives what had become of its calls from `id` on. The caller knows the
+    /// outcomes of those before, and may have been `warned_of` a refusal of this one.
+    pub async fn give_up(
+        &self,
+        mut id: AttemptId,
+        reason: &str,
+        warned_of: Option<Refusal>,
+    ) -> RunOutcomes {
         let mut outcomes = RunOutcomes::default();
-        // The caller passes the result on, to nodes that may still be waiting in the call before.
-        if let Some(call) = id.call.0.checked_sub(1).map(Call) {
-            let before = slot_path(AttemptId { call, ..id });
-            id.call = if self.persist(|| self.exists(&before)).await { call } else { id.call };
+        if let Some(refusal) = self.refusal_of(id, reason, warned_of).await {
+            outcomes.decided = Some((id.call, refusal.into_outcome()));
+            id.call.0 += 1;
         }
         while outcomes.lost.is_none() {
             match self.end_call(id, Verdict::Lost(reason.to_owned())).await {
@@ -247,7 +279,17 @@ impl Folder {
 
     async fn end_call(&self, id: AttemptId, verdict: Verdict) -> Verdict {
         let began = self.host.now();
-        let fill = async || {
+        self.persist(|| self.try_end_call(id, &verdict, began)).await
+    }
+
+    /// One of the tries that `began` then.
+    async fn try_end_call(
+        &self,
+        id: AttemptId,
+        verdict: &Verdict,
+        began: Duration,
+    ) -> Result<Verdict, SheafError> {
+        let fill = async {
             let path = slot_path(id);
             let error = match self.fill(&path, Slot::Ended(verdict.clone())).await {
                 Err(error) => error,
@@ -262,9 +304,9 @@ impl Folder {
             if is_success && self.host.now() < began + timeouts::FOLDER_ROOM_FOR_SUCCESS {
                 return Err(error);
             }
-            self.fill_with_spare(&path, id.run, &verdict, error).await
+            self.fill_with_spare(&path, id.run, verdict, error).await
         };
-        let try_once = async || match fill().await? {
+        match fill.await? {
             None => Ok(Verdict::forgotten()),
             Some(Slot::Ended(verdict)) => Ok(verdict),
             Some(Slot::Saving(file, nonce)) => {
@@ -277,8 +319,7 @@ impl Folder {
             Some(Slot::Revising(draft, since)) => {
                 self.settle_revision(id, draft, since, verdict.clone()).await
             }
-        };
-        self.persist(&try_once).await
+        }
     }
 
     /// Says where the save of a call is. Fails with the call's outcome if that is decided already.
@@ -410,11 +451,15 @@ impl Folder {
     /// Whether `run` can do without a record that has met `error`, since it has nobody to agree with.
     fn needs_no_record(&self, run: RunId, error: &SheafError) -> bool {
         let cannot_pass = matches!(error.status, Status::NoSpace | Status::Denied);
-        cannot_pass && self.lone_runs.lock().contains(&run)
+        cannot_pass && self.is_lone(run)
+    }
+
+    pub(super) fn is_lone(&self, run: RunId) -> bool {
+        self.lone_runs.lock().contains(&run)
     }
 
     /// Fills a slot with a failure that takes no room, if `verdict` has met `error` for lack of that.
-    async fn fill_with_spare<T: Record>(
+    pub(super) async fn fill_with_spare<T: Record>(
         &self,
         path: &str,
         run: RunId,
@@ -450,7 +495,11 @@ impl Folder {
 
     /// Puts `record` in the slot at `path` if that is free, and gives what the slot then holds.
     /// Gives nothing if the run has no directory.
-    async fn fill<T: Record>(&self, path: &str, record: T) -> Result<Option<T>, SheafError> {
+    pub(super) async fn fill<T: Record>(
+        &self,
+        path: &str,
+        record: T,
+    ) -> Result<Option<T>, SheafError> {
         // Thousands of ranks may ask for one outcome at once, and then only the first few write.
         if let Some(found) = self.read_slot(path).await? {
             return Ok(Some(found));

@@ -249,6 +249,7 @@ impl Save {
             self.change.claim_next(&success).await?;
         }
         let target = checkpoints.dir_of(description.checkpoint.number);
+        folder.note_may_commit(self.change.ticket.attempt);
         folder.files.rename(&self.dir(), &target).await.map_err(folder.cannot("make", &target))
     }
 

@@ -89,11 +89,26 @@ impl FaultLog {
         })
     }
 
-    /// A call may wait for its nodes and their clients. One that may be refused has longer.
+    /// Notes that `node` asks `now` for a change that commits a checkpoint, or revises a draft.
+    pub fn note_commit_asked(&self, node: Site, now: Duration) {
+        self.commits_asked.lock().insert(node, now);
+    }
+
+    /// A call may wait for its nodes, and for clients that hang. One that may be refused has longer.
     pub(super) fn time_allowed_in_folder(&self, span: Span) -> Duration {
-        // A file system that is full still answers.
-        let is_wait =
-            |fault: &LoggedFault| span.is_near(fault.site) && fault.effect != Effect::Full;
+        let may_have_committed = self
+            .commits_asked
+            .lock()
+            .iter()
+            .any(|(it, at)| span.has(*it) && *at >= span.call_began);
+        // By promise 2, such ranks must learn their outcome from the folder.
+        let needs_folder = may_have_committed || self.excuse_in_folder(Status::PeerLost, span);
+        // A file system that is full or failing still answers.
+        let is_wait = |fault: &LoggedFault| match fault.effect {
+            Effect::Full => false,
+            Effect::Failing | Effect::Unwritable => span.is_near(fault.site) && needs_folder,
+            _ => span.is_near(fault.site),
+        };
         let waiting = self.total(span.call_began, is_wait);
         let may_fail = [Status::PeerLost, Status::Unavailable, Status::NoSpace];
         let may_fail = may_fail.into_iter().any(|status| self.excuse_in_folder(status, span));

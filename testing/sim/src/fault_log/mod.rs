@@ -76,6 +76,8 @@ pub struct FaultLog {
     all: Mutex<Vec<LoggedFault>>,
     /// How long a call may have to wait for other jobs' work. In most scenarios that is zero.
     queue: Mutex<Duration>,
+    /// When each node last asked the folder for a change that commits something.
+    commits_asked: Mutex<BTreeMap<Site, Duration>>,
     starts: Mutex<restarts::Starts>,
     /// The disks that give nothing back just now, and since when.
     failed_disks: Mutex<BTreeMap<ServerId, Duration>>,
@@ -97,6 +99,7 @@ impl FaultLog {
             cluster,
             all: Mutex::default(),
             queue: Mutex::default(),
+            commits_asked: Mutex::default(),
             starts: Mutex::default(),
             failed_disks: Mutex::default(),
         }

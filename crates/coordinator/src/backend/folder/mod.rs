@@ -19,12 +19,13 @@ use sheaf_catalog::Recollection;
 use sheaf_core::draft::DraftOrigin;
 use sheaf_core::folder::Found;
 use sheaf_core::image::{Manifest, Root};
+use sheaf_core::message::job::RollCall;
 use sheaf_core::records::{File, KeptCheckpoint, Purpose, RunOutcomes};
 use sheaf_core::{
     AttemptId, Call, Checkpoint, Epoch, FileName, ObjectId, Outcome, RunId, SheafError, Status,
     timeouts,
 };
-use sheaf_store::{Folder, Save, StoredDraft};
+use sheaf_store::{Folder, Refusal, Save, StoredDraft};
 
 use super::{Backend, Progress, SaveIntent};
 use crate::attempt::Attempt;
@@ -272,14 +273,21 @@ impl Backend for InFolder {
 
     async fn decide(
         &self,
-        _: &Context,
+        context: &Context,
         id: AttemptId,
         _is_open: bool,
         outcome: Outcome,
     ) -> Outcome {
+        let warn = |refusal: Refusal| async move {
+            let Some(ranks) = context.ledger.ranks() else { return std::future::pending().await };
+            let incarnation = refusal.code();
+            let warning =
+                RollCall { call: id.call, incarnation, is_warning: true, is_notice: false };
+            ranks.call_roll(warning).await;
+        };
         let outcome = match self.why_unrecorded(id.run) {
             Some(_) => outcome,
-            None => self.folder.decide(id, self.blame_abort(id, outcome).await).await,
+            None => self.folder.decide(id, || self.blame_abort(id, outcome.clone()), warn).await,
         };
         self.end_read_elsewhere(outcome.is_ok());
         self.abandon(id, outcome.clone().err().unwrap_or_else(|| Status::Conflict.because("")));
@@ -293,9 +301,10 @@ impl Backend for InFolder {
         reason: &str,
         recall: &Recollection,
     ) -> RunOutcomes {
-        let outcomes = self.folder.give_up(id, reason).await;
+        let outcomes =
+            self.folder.give_up(id, reason, recall.warned_in.map(Refusal::from_code)).await;
         self.abandon(id, Status::PeerLost.because(reason));
-        // A run that could not be recorded has no slots to say what came before.
+        // The caller passes the result on, to nodes that may still be waiting in the call before.
         RunOutcomes { decided: outcomes.decided.or_else(|| recall.decided.clone()), ..outcomes }
     }
 

@@ -70,6 +70,7 @@ impl InFolder {
         draft.end_save(id).await;
         match revised {
             Ok(Some(revised)) => {
+                self.folder.note_may_commit(id);
                 revised.free_replaced_soon(draft.record.checkpoints[0].root.clone());
                 Ok(new.report)
             }

@@ -119,16 +119,20 @@ impl InFolder {
     }
 
     /// A save that a rival has aborted meets all sorts of errors. This gives their cause instead.
-    pub(super) async fn blame_abort(&self, id: AttemptId, outcome: Outcome) -> Outcome {
+    pub(super) async fn blame_abort(
+        &self,
+        id: AttemptId,
+        outcome: Outcome,
+    ) -> Result<Outcome, SheafError> {
         if !outcome.as_ref().is_err_and(|error| error.status == Status::Unavailable) {
-            return outcome;
+            return Ok(outcome);
         }
         if let Some(draft) = self.draft_saved_by(id) {
-            let has_ended = self.folder.persist(|| draft.read_again()).await.is_none();
-            return if has_ended { Err(revised_by_another()) } else { outcome };
+            let has_ended = draft.read_again().await?.is_none();
+            return Ok(if has_ended { Err(revised_by_another()) } else { outcome });
         }
-        let Ok((_, save)) = self.begun(id) else { return outcome };
-        self.folder.persist(|| save.why_aborted()).await.map_or(outcome, Err)
+        let Ok((_, save)) = self.begun(id) else { return Ok(outcome) };
+        Ok(save.why_aborted().await?.map_or(outcome, Err))
     }
 
     /// Whatever fails here is done again by [`Self::complete_directory`].

@@ -38,7 +38,7 @@ fn a_holder_that_pauses_loses_its_turn_and_can_then_neither_commit_nor_remove() 
         assert_eq!(paused.rename().await.unwrap_err().status, Status::Conflict);
         paused.save.change.remove_checkpoint(Checkpoint(2)).await.unwrap_err();
         assert_eq!(temp.numbers().await, [1, 2]);
-        let told = temp.folder.give_up(paused.id, "its coordinator is silent").await;
+        let told = temp.folder.give_up(paused.id, "its coordinator is silent", None).await;
         assert_eq!(told.decided.unwrap().1.unwrap_err().status, Status::Conflict);
     });
 }
@@ -48,11 +48,11 @@ fn a_save_that_was_given_up_cannot_commit() {
     let temp = TempFolder::new();
     temp.run(async {
         let late = temp.prepare(1, Segments).await;
-        let told = temp.folder.give_up(late.id, "its coordinator is silent").await;
+        let told = temp.folder.give_up(late.id, "its coordinator is silent", None).await;
         assert_eq!(told.decided, None);
 
         let error = late.rename().await.unwrap_err();
-        let outcome = temp.folder.decide(late.id, Err(error)).await;
+        let outcome = temp.fail(late.id, error).await;
         assert_eq!(outcome.unwrap_err().status, Status::PeerLost);
         assert!(temp.numbers().await.is_empty());
     });
@@ -65,7 +65,7 @@ fn a_rank_that_gives_up_after_the_rename_finishes_the_commit() {
         let dead = temp.prepare(7, Flat).await;
         dead.rename().await.unwrap();
         assert_eq!(temp.published(), None);
-        let told = temp.folder.give_up(dead.id, "its coordinator has died").await;
+        let told = temp.folder.give_up(dead.id, "its coordinator has died", None).await;
         assert_eq!(told.decided.unwrap().1.unwrap().checkpoint, Checkpoint(7));
         assert_eq!(temp.published(), Some(7));
     });
@@ -78,7 +78,7 @@ fn a_commit_whose_description_is_lost_before_its_outcome_is_recorded_is_no_failu
         let dead = temp.prepare(7, Flat).await;
         dead.rename().await.unwrap();
         fs::remove_file(temp.path("out/f.sheaf/7/description")).unwrap();
-        let told = temp.folder.give_up(dead.id, "its coordinator has died").await;
+        let told = temp.folder.give_up(dead.id, "its coordinator has died", None).await;
         assert_eq!(told.decided.unwrap().1.unwrap().checkpoint, Checkpoint(7));
         assert_eq!(temp.published(), Some(7));
     });
@@ -123,7 +123,7 @@ fn a_commit_is_still_a_success_after_its_checkpoint_has_expired_and_publishes_no
         for number in 2..=4 {
             temp.save(number, Flat).await;
         }
-        let told = temp.folder.give_up(paused.id, "its coordinator is silent").await;
+        let told = temp.folder.give_up(paused.id, "its coordinator is silent", None).await;
         told.decided.unwrap().1.unwrap();
         paused.save.finish(&paused.description).await.unwrap();
         assert_eq!(temp.published(), Some(4));

@@ -102,6 +102,12 @@ impl TempFolder {
         self.folder.checkpoints(&file()).unwrap().record().await.unwrap()
     }
 
+    async fn fail(&self, id: AttemptId, error: SheafError) -> sheaf_core::Outcome {
+        self.folder
+            .decide(id, || async { Ok(Err(error.clone())) }, |_| std::future::pending())
+            .await
+    }
+
     async fn numbers(&self) -> Vec<u64> {
         let numbers = self.folder.checkpoints(&file()).unwrap().numbers().await.unwrap();
         numbers.into_iter().map(|number| number.0).collect()

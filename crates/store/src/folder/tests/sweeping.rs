@@ -54,7 +54,7 @@ fn a_save_that_is_silent_twice_over_is_freed_and_its_job_is_told_why() {
         assert!(temp.is_tidy().await);
 
         let error = dead.rename().await.unwrap_err();
-        let outcome = temp.folder.decide(dead.id, Err(error)).await;
+        let outcome = temp.fail(dead.id, error).await;
         assert_eq!(outcome.unwrap_err().status, Status::Unavailable);
         assert_eq!(temp.numbers().await, [1]);
     });

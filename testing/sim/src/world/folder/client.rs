@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::Stamp;
-use sheaf_core::folder::{FILES_DIR, RESERVE_DIR};
+use sheaf_core::folder::{CHECKPOINTS_SUFFIX, FILES_DIR, RESERVE_DIR};
 use sheaf_net::{Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, within_from};
 
 use super::cache::{Cache, Listing};
@@ -189,6 +189,11 @@ impl Client {
     }
 
     fn target(&self, path: &str) -> Target {
+        let dir = sheaf_net::parent_dir(path);
+        let is_checkpoint = dir.ends_with(CHECKPOINTS_SUFFIX) && !dir.starts_with(".sheaf");
+        if is_checkpoint || dir.ends_with("/records") {
+            self.world.fault_log.note_commit_asked(self.process.site, self.world.now());
+        }
         let is_held_up = self.world.rng.one_in(4);
         let resolved = (!is_held_up).then(|| self.resolve(path).map_err(|error| error.kind()));
         Target { path: path.to_owned(), resolved }
