@@ -1,15 +1,13 @@
-# Without marks, an older file that was copied over `DIR/FILE` was destroyed
+# Without marks, an edited `DIR/FILE` was destroyed
 
-**Showed.** On a file system without extended attributes, `cp -p mine DIR/FILE` was followed by a save, which replaced the file without a word.
+**Showed.** On a file system without extended attributes, a save replaced a file that `cp -p` had written over the image. In a folder that `tar` or `cp -dr` had restored, a save or `sheaf rm` destroyed an edited file.
 
-**Cause.** `cp` writes into the image, and `-p` sets its time back. An image without a mark counted as unchanged if it was no younger than its directory.
+**Cause.** An image without a mark counted as unchanged if it was no younger than its directory. `cp -p` sets a time back, and a copy resets or rounds both.
 
-**Fix.** It must also be no older than its own inode, nor ten minutes older than the directory. Otherwise its bytes decide.
+**Fix.** No times of two files are compared. Where an image cannot carry its mark, the mark is a file beside it, which has the image's exact time and length. With neither, the checksums decide.
 
-**Test.** `flat_older_file_copied_over_an_unmarked_image_is_destroyed`, and a test of `Stamp::is_as_old_as`.
+**Test.** `flat_older_file_copied_over_an_unmarked_image_is_destroyed` and `flat_edit_is_destroyed_in_a_restored_backup`.
 
-**Cost.** Without marks, a save reads the file once in a copy of the folder, or if the save before took ten minutes from its last write to its commit. Not measured.
+**Cost.** One more look in each flat save, and one small file where there are no attributes. The first save reads the file once in a copy without attributes, or over an unmarked image of an earlier version. Not measured.
 
-**Left.** Where files have neither marks nor a time of birth, a file that is up to ten minutes older than the commit still passes.
-
-**Found by.** A review of the fix of [a user's flat file](flat-users-file.md).
+**Found by.** A review of the fix of [a user's flat file](flat-users-file.md), and a tester of the tools.

@@ -7,7 +7,7 @@
 //! back. So it is never enough that Sheaf once wrote a file.
 
 use crate::digest::Digest;
-use crate::{AttemptId, Checkpoint, timeouts};
+use crate::{AttemptId, Checkpoint};
 
 /// What a file system says of a file or a directory, without reading it. Times are in nanoseconds.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -42,14 +42,6 @@ impl Stamp {
     /// A short word of letters and digits, which is equal for stamps [of one version](Self::is_same_version).
     pub fn version(self) -> String {
         format!("{:016x}", u64::from_be_bytes(Fact::Replaces(self).digest()))
-    }
-
-    /// Whether this file's time is that of an image which was sealed in `dir`, and not written since.
-    /// An edit moves it forward, but `cp -p` over the image sets it to that of an older file.
-    pub fn is_as_old_as(self, dir: Self) -> bool {
-        // The description is added to the directory after the image has been sealed.
-        let earliest = dir.modified - timeouts::FOLDER_SEALING.as_nanos().cast_signed();
-        (earliest.max(self.born)..=dir.modified).contains(&self.modified)
     }
 
     /// Whether the owner of this file could replace `file`, given the right to write its directory `dir`.
@@ -244,15 +236,6 @@ mod tests {
         assert!(!mark().is_successor(Stamp { inode: 8, ..IMAGE }, HOME, saved(2)));
         assert!(!mark().as_removed().unwrap().is_successor(IMAGE, HOME, saved(2)));
         assert_eq!(Mark::default().as_removed(), None);
-    }
-
-    #[test]
-    fn an_unmarked_image_is_neither_younger_nor_much_older_than_its_directory() {
-        let dir = |modified| Stamp { modified, ..HOME };
-        assert!(IMAGE.is_as_old_as(dir(200)));
-        assert!(!IMAGE.is_as_old_as(dir(199)));
-        assert!(!Stamp { modified: 99, ..IMAGE }.is_as_old_as(dir(200)));
-        assert!(!Stamp { born: 0, ..IMAGE }.is_as_old_as(dir(3600 * 1_000_000_000)));
     }
 
     fn stored(facts: &[&str]) -> Mark {

@@ -9,10 +9,6 @@ pub const FOLDER_TURN: Duration = Duration::from_secs(2);
 /// The coarsest grain of a file's times. Lustre keeps only whole seconds.
 pub const FOLDER_TIME_GRAIN: Duration = Duration::from_secs(1);
 
-/// How long before its checkpoint's description a flat image is last written to, as a rule. An image
-/// that has no mark and seems older is read, since it may have been overwritten with an older file.
-pub const FOLDER_SEALING: Duration = Duration::from_secs(600);
-
 /// The longest pause between two tries at something that must be done, however long it takes.
 pub const FOLDER_RETRY_PAUSE: Duration = Duration::from_millis(500);
 

@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | is unchanged, and [marked](Mark) as a kept image | any save |
 //! | is unchanged, and marked as a successor of the newest | the removal of the newest directories by hand |
-//! | is an unmarked link to a kept image, and as old as its directory | a save where no marks are kept |
+//! | is an unchanged link to a kept image, whose mark lies beside it | a save where no marks are kept |
 //! | is unchanged, and still claimed by the newest image | a crash between a commit and the replacement |
 //! | has every byte that a kept checkpoint's checksums vouch for | `touch`, or `cp -r` of the folder |
 //!
@@ -32,6 +32,9 @@ use super::afresh::unless_absent;
 use super::change::Change;
 use super::{Folder, Save};
 use crate::Image;
+
+/// In a checkpoint's directory, a file with the mark of an image that cannot carry one itself.
+const MARK_BESIDE: &str = "image-mark";
 
 /// What is missing, closed or no regular file is evidence of nothing. Any other error may pass.
 fn unless_unreadable<T: Default>(result: Result<T, SheafError>) -> Result<T, SheafError> {
@@ -140,7 +143,20 @@ impl Save {
         // Not whatever has the name now, which may be a file of the user's.
         let replaces = *self.change.vetted.lock();
         let mark = Mark::new(stamp, home, replaces, &line);
-        folder.files.set_mark(&image, mark.0).await.map_err(folder.cannot("mark", &image))
+        folder
+            .files
+            .set_mark(&image, mark.0.clone())
+            .await
+            .map_err(folder.cannot("mark", &image))?;
+        if self.change.mark_on(&image).await?.is_missing() {
+            // If this is lost, the next save reads the file.
+            folder
+                .files
+                .write_unsynced(&format!("{}/{MARK_BESIDE}", self.dir()), mark.0)
+                .await
+                .ok();
+        }
+        Ok(())
     }
 
     /// Whether the name of the flat file is free, or stands for one of its images.
@@ -301,11 +317,14 @@ impl Change {
         mark: &Mark,
         image: &str,
     ) -> Result<bool, SheafError> {
+        let Some(attempt) = saver_of(image) else { return Ok(false) };
         if !mark.is_missing() {
-            return Ok(saver_of(image).is_some_and(|attempt| mark.is_image_of(stamp, attempt)));
+            return Ok(mark.is_image_of(stamp, attempt));
         }
-        let dir = unless_unreadable(self.folder.stamp(parent_dir(image)).await)?;
-        Ok(dir.is_some_and(|dir| stamp.is_as_old_as(dir)))
+        // No other file's time can stand in for the mark, since a copy of the folder may reset them all.
+        let beside = format!("{}/{MARK_BESIDE}", parent_dir(image));
+        let beside = unless_unreadable(self.folder.read(&beside).await)?;
+        Ok(Mark(beside.unwrap_or_default()).is_image_of(stamp, attempt))
     }
 
     /// Fails if the image of `kept` has been edited, which can be done through any link to it.
