@@ -10,7 +10,4 @@
 
 **Cost.** Two more looks when a job finishes another's commit.
 
-**Still open.** A stranger who has made `.sheaf` can swap a turn under a live save: `stranger_who_made_the_work_directory_swaps_an_image`. No look at the turn can stop that, since he can swap it after the look.
-The cure is to refuse such a `.sheaf`, or to keep one for each user, which changes how several users share a folder. It was not tried.
-
 **Found by.** A review of the fix of [a user's flat file](flat-users-file.md).

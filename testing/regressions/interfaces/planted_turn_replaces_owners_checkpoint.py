@@ -12,7 +12,8 @@ from common import *
 
 owner, stranger = as_user(OWNER), as_user(STRANGER)
 folder, load = Folder(directory("shared", 0, 0o1777), SHEAF_FORMAT="flat"), small_load()
-run(*stranger, "sh", "-c", f"umask 0; mkdir -p {folder.dir}/.sheaf/files")
+# A .sheaf of the stranger's own would be refused.
+run("sh", "-c", f"umask 0; mkdir -p {folder.dir}/.sheaf/files")
 run(*owner, "mkdir", "--mode=755", folder.dir / "own")
 with Job(folder, wrap=lambda rank: owner) as job:
     require(job.save(load, "own/sea", 1).status == OK, "the first save failed")

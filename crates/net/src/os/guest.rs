@@ -4,8 +4,11 @@
 //! could neither save nor delete them. So they take the folder's owner, group and mode, as far as the
 //! guest may give those. That allows nobody more than the folder does: whoever may write it can
 //! replace all that is in it. A sticky folder does not allow that, so its mode is not passed on.
+//!
+//! For the same reason no directory of a third user's is used in a sticky folder. He could put his own
+//! files in the place of those of a save, at any moment.
 
-use std::io;
+use std::io::{self, ErrorKind};
 
 use nix::unistd::geteuid;
 use rustix::fs::{self, Gid, Mode, Statx, StatxFlags, Uid};
@@ -20,8 +23,11 @@ const SHARED_DEPTH: usize = 3;
 
 /// Makes the directory `path` in the folder `root`.
 pub fn make_dir(root: &Dir, path: &str) -> io::Result<()> {
-    let (parent, name) = root.parent_of(path)?;
     let is_own = path.split('/').next() == Some(OWN_DIR);
+    if is_own {
+        check_no_stranger_keeps(root, path)?;
+    }
+    let (parent, name) = root.parent_of(path)?;
     let is_shared = path.split('/').count() <= SHARED_DEPTH;
     if is_own && (is_shared || geteuid().is_root()) {
         let folder = root.stat("", StatxFlags::UID | StatxFlags::GID | StatxFlags::MODE)?;
@@ -33,6 +39,30 @@ pub fn make_dir(root: &Dir, path: &str) -> io::Result<()> {
         }
     }
     Ok(fs::mkdirat(&parent, name, DIR_MODE)?)
+}
+
+/// Fails if the folder is sticky, and `path` or a directory above it belongs to a third user.
+fn check_no_stranger_keeps(root: &Dir, path: &str) -> io::Result<()> {
+    let folder = root.stat("", StatxFlags::UID | StatxFlags::MODE)?;
+    if !Mode::from_raw_mode(folder.stx_mode.into()).contains(Mode::SVTX) {
+        return Ok(());
+    }
+    let ends = path.match_indices('/').map(|(end, _)| end).chain([path.len()]);
+    // From the top down, since a stranger could swap whatever lies below a directory of his.
+    for dir in ends.map(|end| &path[..end]) {
+        let owner = match root.stat(dir, StatxFlags::UID) {
+            Err(error) if dir == path && error.kind() == ErrorKind::NotFound => break,
+            found => found?.stx_uid,
+        };
+        if ![0, folder.stx_uid, geteuid().as_raw()].contains(&owner) {
+            let why = format!(
+                "the folder is sticky, and {dir} belongs to user {owner}, who could swap what is \
+                 saved through it. Use a folder of your own"
+            );
+            return Err(io::Error::new(ErrorKind::PermissionDenied, why));
+        }
+    }
+    Ok(())
 }
 
 fn hand_over(parent: &Dir, name: &str, folder: &Statx, is_shared: bool) -> io::Result<()> {
