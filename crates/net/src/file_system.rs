@@ -39,6 +39,12 @@ pub struct TurnElsewhere {
     pub is_trusted: bool,
 }
 
+/// The programs on this machine that read the files of one directory.
+pub trait Readers: Send {
+    /// Whether any has finished reading a file whose name has this `ending`, since the watch began.
+    fn have_read(self: Box<Self>, ending: &str) -> bool;
+}
+
 /// How a file is opened.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum OpenMode {
@@ -118,6 +124,10 @@ pub trait FileSystem: Send + Sync {
     async fn is_same_file(&self, a: &str, b: &str) -> io::Result<bool>;
     /// The stamp of whatever is at `path`.
     async fn stamp(&self, path: &str) -> io::Result<Stamp>;
+    /// Begins to watch who reads the files in `dir`, if this machine can.
+    async fn watch_readers(&self, _dir: &str) -> Option<Box<dyn Readers>> {
+        None
+    }
     /// Attaches a few bytes to a file, apart from its contents. Not every file system can, and then
     /// this does nothing.
     async fn set_mark(&self, path: &str, mark: Vec<u8>) -> io::Result<()>;

@@ -26,6 +26,7 @@ mod no_journal;
 mod private_dir;
 mod private_file;
 mod reader;
+mod readers;
 mod replace;
 mod rights;
 mod runtime;

@@ -33,10 +33,12 @@ const WINDOWS_AT_ONCE: usize = 4;
 pub(super) enum Sealing {
     #[default]
     NoImage,
-    /// The image was `made` with this stamp, and then given this `size`.
+    /// The image was `made` with this stamp, and then given this `size`. It `is_read` once a program
+    /// on this machine is known to have read it.
     Made {
         made: Stamp,
         size: u64,
+        is_read: bool,
     },
     /// A whole copy is at this path, or has taken the image's place.
     Copied(String),
@@ -55,6 +57,8 @@ impl Save {
         let folder = &self.change.folder;
         let create = async {
             self.check_target().await?;
+            let readers = folder.files.watch_readers(&self.dir()).await;
+            self.progress.lock().readers = readers;
             let image = self.unsealed_image();
             let write = async {
                 let file = folder.files.create_like(&image, self.change.target()).await?;
@@ -64,7 +68,7 @@ impl Save {
                 file.sync().await.map(|()| stamp)
             };
             let stamp = write.await.map_err(folder.cannot("create", &image))?;
-            self.progress.lock().sealing = Sealing::Made { made: stamp, size };
+            self.progress.lock().sealing = Sealing::Made { made: stamp, size, is_read: false };
             self.change.stage_lists(arrays).await
         };
         match create.await {
@@ -100,12 +104,17 @@ impl Save {
     ) -> Result<(), SheafError> {
         let (folder, image) = (&self.change.folder, self.image());
         let sealing = self.progress.lock().sealing.clone();
-        if let Sealing::Made { made, size } = sealing {
+        if let Sealing::Made { made, size, is_read } = sealing {
             folder.rename_once(&self.unsealed_image(), &image).await?;
             let missing = || folder.write_error("finish", &image, &ErrorKind::NotFound.into());
             let now = folder.stamp(&image).await?.ok_or_else(missing)?;
+            // A reader who has yet to finish sees by the rename that the file has changed under him.
+            let readers = self.progress.lock().readers.take();
+            let name = flat_image(self.change.ticket.attempt).to_string();
+            let is_read = is_read || readers.is_some_and(|readers| readers.have_read(&name));
+            self.progress.lock().sealing = Sealing::Made { made, size, is_read };
             // The copy checks every byte, so it also decides about a file that somebody has swapped in.
-            let is_private = now.is_same_file(made) && now.accessed <= made.accessed;
+            let is_private = now.is_same_file(made) && now.accessed <= made.accessed && !is_read;
             let next = match may_be_written || !is_private {
                 true => Sealing::Copied(self.copy_image(manifest, size).await?),
                 false => Sealing::Sealed,

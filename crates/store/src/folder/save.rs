@@ -19,7 +19,7 @@ use sheaf_core::folder::{
 };
 use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, ObjectId, Outcome, SheafError, Status};
 use sheaf_format::folder::to_file;
-use sheaf_net::{InjectedBug, Step};
+use sheaf_net::{InjectedBug, Readers, Step};
 
 use super::Folder;
 use super::change::{Change, prepared_tickets};
@@ -49,6 +49,8 @@ pub struct Save {
 pub(super) struct Progress {
     is_announced: bool,
     pub sealing: Sealing,
+    /// Those who read in its directory, from before a flat image is made until it is sealed.
+    pub readers: Option<Box<dyn Readers>>,
     /// The record of success, written ahead so that nothing is synced for it after the commit.
     success: Option<Proposal<Verdict>>,
     /// The other saves of the file that had begun before this one committed.

@@ -21,10 +21,11 @@ use super::flush::flushing;
 use super::mount_check::MountCheck;
 use super::nested_stores::TakenTurn;
 use super::no_journal::sync_removal;
+use super::readers::OsReaders;
 use super::write_turn::{Turn, wait_for_turn};
 use super::{descriptor_limit, guest, marks, nested_stores, private_file, replace, rights, way};
 use crate::{
-    Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, SharedWrites, TurnElsewhere,
+    Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, Readers, SharedWrites, TurnElsewhere,
     parent_dir, within_from,
 };
 
@@ -266,6 +267,12 @@ impl FileSystem for OsFolder {
 
     async fn stamp(&self, path: &str) -> io::Result<Stamp> {
         self.look(path, marks::stamp).await
+    }
+
+    async fn watch_readers(&self, dir: &str) -> Option<Box<dyn Readers>> {
+        let host = self.host.clone();
+        let watch = move |root: &Dir, dir: &str| OsReaders::watch(host, root, dir);
+        Some(Box::new(self.look(dir, watch).await.ok()?))
     }
 
     async fn set_mark(&self, path: &str, mark: Vec<u8>) -> io::Result<()> {
