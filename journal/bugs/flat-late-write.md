@@ -10,8 +10,5 @@ through its checksums, and only the copy is kept. The checksum in the mark has g
 **Test.** `flat_late_write_changes_users_file`, `flat_large_image_refused_after_late_write`, and `a_file_that_has_another_name_is_not_written`. The simulator fails on any write to a sealed image.
 The copy also finds the bytes that the deliberate bug `UnsharedErrors` loses, so that bug now shows as a failed save, and no longer as a wrong one.
 
-**Cost.** One more rename in every flat save. A save that replaces a writer is copied by one process, and needs room for two images, so it may get `SHEAF_NO_SPACE` where it used to succeed. Not measured.
+**Cost.** One more rename in every flat save. A save that replaces a writer is copied by one process, and needs [a little more room](flat-copy-needed-room-twice.md). Not measured.
 A snapshot by `cp -al` under a running save can fail that save.
-
-**Still open.** In a folder that has room for one new image and not two, one failed or hung write now fails the save, which used to succeed: `flat_save_needs_room_twice_after_a_failed_write`.
-Nothing is lost, and the old bug was worse. Freeing the first image while it is copied would cure it, and was not tried.

@@ -12,14 +12,15 @@
 //! gets no second name before it is sealed, and a copy is also made if it has been read before then.
 
 use std::io::ErrorKind;
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_core::arrays::Contents;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::{Stamp, flat_image, object_path};
 use sheaf_core::image::Manifest;
-use sheaf_core::{AttemptId, ByteRange, SheafError, timeouts};
-use sheaf_net::{Budget, Buffer};
+use sheaf_core::{AttemptId, ByteRange, SheafError, Status, timeouts};
+use sheaf_net::{Budget, Buffer, OpenFile, OpenMode};
 
 use super::Save;
 use super::writer::as_write_error;
@@ -27,6 +28,8 @@ use crate::Image;
 
 /// Of a copy. A window takes a stripe of memory, and up to as much again while it is read.
 const WINDOWS_AT_ONCE: usize = 4;
+/// An image that has no room beside its copy is moved in about so many parts, and needs room for one.
+const PARTS: u64 = 64;
 
 /// How far a save has got with its image. A step that has failed may yet land, so none is undone.
 #[derive(Clone, Default)]
@@ -42,6 +45,8 @@ pub(super) enum Sealing {
     },
     /// A whole copy is at this path, or has taken the image's place.
     Copied(String),
+    /// Part of the image has been freed for a copy that has failed, and the save fails with this error.
+    Spoilt(SheafError),
     Sealed,
 }
 
@@ -104,6 +109,9 @@ impl Save {
     ) -> Result<(), SheafError> {
         let (folder, image) = (&self.change.folder, self.image());
         let sealing = self.progress.lock().sealing.clone();
+        if let Sealing::Spoilt(error) = sealing {
+            return Err(error);
+        }
         if let Sealing::Made { made, size, is_read } = sealing {
             folder.rename_once(&self.unsealed_image(), &image).await?;
             let missing = || folder.write_error("finish", &image, &ErrorKind::NotFound.into());
@@ -133,18 +141,44 @@ impl Save {
         self.change.stage_image(&image).await
     }
 
-    /// Copies the image to a new file, and gives the path of that. Each try has a file of its own,
-    /// since a write that has failed may still land.
+    /// Copies the image to a new file, and gives the path of that.
     async fn copy_image(&self, manifest: &Manifest, size: u64) -> Result<String, SheafError> {
-        let (folder, dir) = (&self.change.folder, self.change.dir_before_turn());
-        let name = flat_image(self.change.ticket.attempt);
-        let path = format!("{dir}/{name}.{:016x}", folder.host.random());
+        let folder = &self.change.folder;
         tracing::info!(
             "copying {}, which another process may have open",
             folder.files.show(&self.image())
         );
-        let source = Image::new(folder.reader(&self.dir()), manifest.clone());
-        if let Err(error) = self.copy_to(&path, &source, size).await {
+        let source = &Image::new(folder.reader(&self.dir()), manifest.clone());
+        let all = ByteRange::new(0, size);
+        let copy_all =
+            |copy: Arc<dyn OpenFile>| async move { self.copy_range(source, &*copy, all).await };
+        match self.fill_new_file(size, copy_all).await {
+            Err(full) if full.status == Status::NoSpace => {
+                let move_all = |copy| self.move_image(source, copy, size, &full);
+                self.fill_new_file(size, move_all).await.map_err(|_| full.clone())
+            }
+            copied => copied,
+        }
+    }
+
+    /// Has `fill` write a new file of `size` bytes, and gives its path. Each try has a file of its own,
+    /// since a write that has failed may still land.
+    async fn fill_new_file<F: Future<Output = Result<(), SheafError>>>(
+        &self,
+        size: u64,
+        fill: impl FnOnce(Arc<dyn OpenFile>) -> F,
+    ) -> Result<String, SheafError> {
+        let (folder, dir) = (&self.change.folder, self.change.dir_before_turn());
+        let name = flat_image(self.change.ticket.attempt);
+        let path = format!("{dir}/{name}.{:016x}", folder.host.random());
+        let write = async {
+            let created = folder.files.create_like(&path, self.change.target()).await;
+            let file = created.map_err(folder.cannot("create", &path))?;
+            file.set_length(size).await.map_err(folder.cannot("write", &path))?;
+            fill(file.clone()).await?;
+            file.sync().await.map_err(folder.cannot("sync", &path))
+        };
+        if let Err(error) = write.await {
             // The next try needs the room.
             folder.files.remove(&path).await.ok();
             return Err(as_write_error(error));
@@ -152,20 +186,59 @@ impl Save {
         Ok(path)
     }
 
-    async fn copy_to(&self, path: &str, source: &Image, size: u64) -> Result<(), SheafError> {
-        let folder = &self.change.folder;
-        let created = folder.files.create_like(path, self.change.target()).await;
-        let file = &created.map_err(folder.cannot("create", path))?;
-        file.set_length(size).await.map_err(folder.cannot("write", path))?;
+    /// Copies the image part by part from its end, and cuts it short as it goes, for a folder that is too
+    /// `full` to hold it twice. After the first cut no other try can succeed.
+    async fn move_image(
+        &self,
+        source: &Image,
+        copy: Arc<dyn OpenFile>,
+        size: u64,
+        full: &SheafError,
+    ) -> Result<(), SheafError> {
+        let (folder, image) = (&self.change.folder, self.image());
+        // On Lustre this would wait for as long as the replaced writer hangs.
+        let open = folder.files.open(&image, OpenMode::Write);
+        let opened = folder.host.timeout(timeouts::FOLDER_TURN, open).await;
+        let old = opened.and_then(Result::ok).ok_or_else(|| full.clone())?;
+
+        let windows_in_part = (size / folder.stripe / PARTS).max(WINDOWS_AT_ONCE as u64);
+        let mut first_windows = Vec::new();
+        let mut rest = ByteRange::new(0, size);
+        for index in 0.. {
+            let Some((window, after)) = source.next_window(rest, folder.stripe).await? else {
+                break;
+            };
+            if index % windows_in_part == 0 {
+                first_windows.push(window.hull());
+            }
+            rest = after;
+        }
+
+        let mut end = size;
+        for first in first_windows.into_iter().rev() {
+            self.copy_range(source, &*copy, ByteRange::new(first.start, end)).await?;
+            self.progress.lock().sealing = Sealing::Spoilt(full.clone());
+            // The last checksum of the part before may cover some of this window too.
+            old.set_length(first.end).await.map_err(folder.cannot("cut", &image))?;
+            end = first.start;
+        }
+        Ok(())
+    }
+
+    async fn copy_range(
+        &self,
+        source: &Image,
+        file: &dyn OpenFile,
+        range: ByteRange,
+    ) -> Result<(), SheafError> {
+        let (folder, image) = (&self.change.folder, &self.image());
         let copy = |extents: Extents| async move {
             let mut window = Buffer::new(extents.bytes() as usize)?;
             source.read(&extents, &mut window, &Budget::new(folder.stripe as usize)).await?;
-            file.write(extents, window.freeze()).await.map_err(folder.cannot("write", path))
+            file.write(extents, window.freeze()).await.map_err(folder.cannot("copy", image))
         };
-        let all = ByteRange::new(0, size);
-        let windows = stream::try_unfold(all, |rest| source.next_window(rest, folder.stripe));
+        let windows = stream::try_unfold(range, |rest| source.next_window(rest, folder.stripe));
         // The compiler cannot otherwise tell that the stream may move between threads.
-        windows.boxed().try_for_each_concurrent(WINDOWS_AT_ONCE, copy).await?;
-        file.sync().await.map_err(folder.cannot("sync", path))
+        windows.boxed().try_for_each_concurrent(WINDOWS_AT_ONCE, copy).await
     }
 }
