@@ -119,6 +119,8 @@ pub enum Scenario {
     LateRestart,
     /// A person edits, moves, links and replaces a flat file, at any step of the jobs.
     FlatUser,
+    /// As `FlatUser`, and always just as Sheaf asks for a change to that name.
+    FlatRace,
     /// A purge takes the links that a close has made to its draft's files.
     PurgedClose,
     /// A purge takes all the files of a draft's base, which was committed as the draft began.
@@ -225,6 +227,7 @@ pub fn simulate(
         Scenario::Flat
         | Scenario::FlatCloses
         | Scenario::FlatUser
+        | Scenario::FlatRace
         | Scenario::LateRestart
         | Scenario::RetriedClose => cluster = folder::draw_cluster(&rng, Format::Flat),
         Scenario::Wide => world::widen(&mut cluster, &rng),

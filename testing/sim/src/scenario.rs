@@ -33,8 +33,8 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
         }
         return;
     }
-    if scenario == Scenario::FlatUser {
-        return crate::folder::flat_user::play(&world, &host).await;
+    if matches!(scenario, Scenario::FlatUser | Scenario::FlatRace) {
+        return crate::folder::flat_user::play(&world, &host, scenario == Scenario::FlatRace).await;
     }
     if scenario == Scenario::LateRestart {
         return crate::folder::late_restart::play(&world).await;

@@ -49,8 +49,13 @@ fn no_file_that_a_person_puts_in_a_flat_files_place_is_destroyed() {
     common::holds(
         FlatUser,
         SEEDS / 4,
-        &format!("{deeds}, expired images put back, files of a person displaced, status Conflict"),
+        &format!("{deeds}, expired images put back, status Conflict"),
     );
+}
+
+#[test]
+fn nor_is_one_that_comes_between_the_last_look_and_the_change() {
+    common::holds(Scenario::FlatRace, 300, "files of a person displaced");
 }
 
 #[test]

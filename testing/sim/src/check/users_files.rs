@@ -71,6 +71,10 @@ impl UsersFiles {
         self.0.lock().precious.insert(file);
     }
 
+    pub fn is_precious(&self, file: Inode) -> bool {
+        self.0.lock().precious.contains(&file)
+    }
+
     /// Treasures `file` if it is an image of `name` that has expired.
     pub fn treasure_if_expired(&self, world: &World, name: &str, file: Inode) {
         let attempt = attempt_of(&world.folder.tree.lock().nodes[file]);

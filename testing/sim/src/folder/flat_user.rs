@@ -19,14 +19,15 @@ const ASIDE: [&str; 2] = ["kept", "kept too"];
 const STEPS: [Step; 5] =
     [Step::TurnTaken, Step::Renamed, Step::Publishing, Step::Published, Step::Expiring];
 
-pub async fn play(world: &Arc<World>, host: &Host) {
+/// A person who `races` acts between a request to change the name and the change.
+pub async fn play(world: &Arc<World>, host: &Host, races: bool) {
     let rng = &world.rng;
     start_folder(world);
     let mut file = File::draw(rng, "climate", world.cluster.stripe);
     file.has_arrays = rng.one_in(3);
     world.watch_file(&file.name);
     for _ in 0..rng.within(1..=3) {
-        if host.timeout(FOR_EVER, run_round(world, host, &file)).await.is_none() {
+        if host.timeout(FOR_EVER, run_round(world, host, &file, races)).await.is_none() {
             return world.report_hang();
         }
         // Wait until the last delayed call has reached the server.
@@ -41,7 +42,7 @@ pub async fn play(world: &Arc<World>, host: &Host) {
     check_next_save(world, &file).await;
 }
 
-async fn run_round(world: &Arc<World>, host: &Host, file: &File) {
+async fn run_round(world: &Arc<World>, host: &Host, file: &File, races: bool) {
     let (injector, files) = (FaultInjector::new(world), std::slice::from_ref(file));
     let run = async |lane| {
         for _ in 0..2 {
@@ -52,17 +53,19 @@ async fn run_round(world: &Arc<World>, host: &Host, file: &File) {
         let lanes = join_all((0..world.rng.pick(&[1, 1, 2])).map(run));
         let jobs =
             async { tokio::join!(biased; lanes, removals::remove_files(world, host, files)) };
-        select(Box::pin(jobs), Box::pin(keep_acting(world, host, &file.name))).await;
+        select(Box::pin(jobs), Box::pin(keep_acting(world, host, &file.name, races))).await;
         injector.phase.enter(Phase::Healing);
     };
     tokio::join!(biased; injector.run(), work);
 }
 
-async fn keep_acting(world: &World, host: &Host, name: &str) {
+async fn keep_acting(world: &World, host: &Host, name: &str, races: bool) {
     let World { rng, triggers, .. } = world;
     for _ in 0..rng.within(2..=30) {
         let moment = async {
-            if rng.one_in(2) {
+            if races {
+                triggers.wait_for(Trigger::NameChange, rng.skewed(3)).await;
+            } else if rng.one_in(2) {
                 triggers.wait_for(Trigger::Step(rng.pick(&STEPS)), 0).await;
                 triggers.wait_for(Trigger::FileCall, rng.skewed(40)).await;
             } else {
@@ -71,8 +74,23 @@ async fn keep_acting(world: &World, host: &Host, name: &str) {
         };
         host.timeout(5 * SECOND, moment).await;
         act(world, name);
+        if races {
+            // Otherwise the person's file would mostly stop the saves that follow before they get far.
+            host.sleep(rng.time(SECOND / 10)).await;
+            move_away(world, name);
+        }
     }
     std::future::pending().await
+}
+
+fn move_away(world: &World, name: &str) {
+    world.folder.users_files.share(name);
+    let mut tree = world.folder.tree.lock();
+    let [from, to] = [name, ASIDE[0]].map(|path| tree.name(path).expect("it is in the root"));
+    if tree.at(&from).is_some_and(|file| world.folder.users_files.is_precious(file)) {
+        tree.rename(&from, &to).expect("both are files");
+        tree.sync_all();
+    }
 }
 
 /// Does one thing to the flat file `name`.

@@ -90,6 +90,8 @@ pub enum Trigger {
     Frame,
     /// The process makes any call on the shared folder.
     FileCall,
+    /// The process has asked for a change to the name of a flat file, which has yet to be made.
+    NameChange,
     /// The process is the first rank to see a save succeed.
     Success,
 }

@@ -194,6 +194,9 @@ impl Client {
         if is_checkpoint || dir.ends_with("/records") {
             self.world.fault_log.note_commit_asked(self.process.site, self.world.now());
         }
+        if self.world.is_watched(path) {
+            self.world.triggers.fire(Trigger::NameChange, &self.process);
+        }
         let is_held_up = self.world.rng.one_in(4);
         let resolved = (!is_held_up).then(|| self.resolve(path).map_err(|error| error.kind()));
         Target { path: path.to_owned(), resolved }
