@@ -8,6 +8,7 @@
 Whoever gives a call up first fills one more slot, with the refusal if it was warned. So ranks agree whether or not the roll call ended. A call that may have committed, or that has lost a rank, still waits, as promise 2 asks.
 
 **Test.** `folder/call_never_returns_in_a_folder_that_turns_read_only`. The simulator no longer allows a call more time because the folder fails, except in those two cases.
+In `--scenario unrecorded` it fails for minutes and a rank is lost as the refusal spreads. The deliberate bug `NoRollCall` then splits the outcome.
 
 **Cost.** One more small synced file when a job loses a rank. A read that would have outlasted a long outage now fails.
 

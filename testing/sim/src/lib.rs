@@ -121,6 +121,8 @@ pub enum Scenario {
     FlatUser,
     /// As `FlatUser`, and always just as Sheaf asks for a change to that name.
     FlatRace,
+    /// A folder fails every call for minutes, and a rank may be lost as a refusal spreads.
+    Unrecorded,
     /// A purge takes the links that a close has made to its draft's files.
     PurgedClose,
     /// A purge takes all the files of a draft's base, which was committed as the draft began.
@@ -228,6 +230,7 @@ pub fn simulate(
         | Scenario::FlatCloses
         | Scenario::FlatUser
         | Scenario::FlatRace
+        | Scenario::Unrecorded
         | Scenario::LateRestart
         | Scenario::RetriedClose => cluster = folder::draw_cluster(&rng, Format::Flat),
         Scenario::Wide => world::widen(&mut cluster, &rng),

@@ -36,6 +36,9 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
     if matches!(scenario, Scenario::FlatUser | Scenario::FlatRace) {
         return crate::folder::flat_user::play(&world, &host, scenario == Scenario::FlatRace).await;
     }
+    if scenario == Scenario::Unrecorded {
+        return crate::folder::unrecorded::play(&world, &host).await;
+    }
     if scenario == Scenario::LateRestart {
         return crate::folder::late_restart::play(&world).await;
     }

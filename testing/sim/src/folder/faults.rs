@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use sheaf_net::Step;
+use sheaf_net::{Host, Step};
 
 use crate::fault_log::Effect;
 use crate::phase::{CurrentPhase, FAULT_COUNTS, Phase};
@@ -65,6 +65,33 @@ impl FaultInjector {
         join_all((0..count).map(|_| self.phase.before(Phase::Healing, self.inject_on_trigger())))
             .await;
         *self.world.folder.room.lock() = Room::Plenty;
+    }
+
+    /// Has one client or all fail every call for minutes, and perhaps harms a node as a call ends.
+    pub async fn fail_for_long(&self, host: &Host) {
+        const LENGTH: Duration = Duration::from_secs(150);
+        let World { rng, triggers, .. } = &*self.world;
+        let harm_a_node = async {
+            let step = rng.pick(&[Step::Decided, Step::LeaderAnnouncing]);
+            let ending = triggers.wait_for(Trigger::Step(step), rng.skewed(2));
+            // One that is harmed earlier may miss the warning.
+            let limit = if rng.one_in(3) { SECOND * rng.within(30..=50) as u32 } else { LENGTH };
+            let ending = host.timeout(limit, ending).await.flatten();
+            let others = self.world.executor.living(|site| site != Site::Driver);
+            let victim = ending.or_else(|| (!others.is_empty()).then(|| rng.pick(&others)));
+            if let Some(victim) = victim.filter(|_| !rng.one_in(3)) {
+                self.apply(rng.pick(&OF_NODES), &victim, rng.time(60 * SECOND)).await;
+            }
+        };
+        let inject = async {
+            let skip = rng.within(0..=1000);
+            let Some(caller) = triggers.wait_for(Trigger::FileCall, skip).await else { return };
+            let site = rng.one_in(2).then_some(caller.site);
+            tracing::info!("FAULT: every call fails at {site:?}");
+            let fail = self.inject_client_fault(site, ClientFault::Failing(1), LENGTH);
+            tokio::join!(biased; fail, harm_a_node);
+        };
+        self.phase.before(Phase::Healing, inject).await;
     }
 
     /// Waits for a trigger and injects a fault, and perhaps more while that one lasts.

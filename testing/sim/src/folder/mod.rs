@@ -13,6 +13,7 @@ mod people;
 mod removals;
 pub mod rivals;
 pub mod troubled_closes;
+pub mod unrecorded;
 
 use std::num::NonZero;
 use std::sync::Arc;

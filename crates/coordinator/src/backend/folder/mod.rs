@@ -25,6 +25,7 @@ use sheaf_core::{
     AttemptId, Call, Checkpoint, Epoch, FileName, ObjectId, Outcome, RunId, SheafError, Status,
     timeouts,
 };
+use sheaf_net::InjectedBug;
 use sheaf_store::{Folder, Refusal, Save, StoredDraft};
 
 use super::{Backend, Progress, SaveIntent};
@@ -283,7 +284,9 @@ impl Backend for InFolder {
             let incarnation = refusal.code();
             let warning =
                 RollCall { call: id.call, incarnation, is_warning: true, is_notice: false };
-            ranks.call_roll(warning).await;
+            if !context.host.has_bug(InjectedBug::NoRollCall) {
+                ranks.call_roll(warning).await;
+            }
         };
         let outcome = match self.why_unrecorded(id.run) {
             Some(_) => outcome,
