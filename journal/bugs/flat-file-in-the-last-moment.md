@@ -8,7 +8,7 @@
 `RENAME_EXCHANGE` with a new link there, which is used once. That name says which files are expected. Whoever ends the turn, also after a crash, moves any other to `DIR/FILE.displaced-…`, and warns.
 
 **Test.** `flat_file_put_there_during_the_rename_is_destroyed`, now with six cases. `--scenario flat-user` has lost its excuse, except for a replacement where there is no exchange.
-In `--scenario flat-race` the person always acts in that moment.
+In `--scenario flat-race` the person always acts in that moment. It found that a dead job's image, which stays staged a little longer now, could be published again after an edit. That is checked.
 
 **Cost.** About six more calls on names in a flat save on a local disk, and two elsewhere. Not measured.
 

@@ -247,6 +247,10 @@ impl Change {
             return Ok(false);
         }
         if commit == Commit::Found {
+            // It keeps its staged name for a moment after it has the file's, and may be its user's by now.
+            if staged.iter().any(|name| name == IMAGE) && self.is_edited(number).await? {
+                return Ok(false);
+            }
             self.allow_for_purge(number, &mut staged).await?;
         }
         let is_staged = |name: &str| staged.iter().any(|it| it == name);
@@ -264,6 +268,18 @@ impl Change {
             }
         }
         Ok(true)
+    }
+
+    /// Whether the image of checkpoint `number` has been edited.
+    async fn is_edited(&self, number: Checkpoint) -> Result<bool, SheafError> {
+        let found = self.checkpoints.get(number).await?;
+        let Some(description) = found.and_then(|found| found.description.ok()) else {
+            return Ok(false);
+        };
+        match self.check_unedited(&description.checkpoint).await {
+            Err(error) if error.status == Status::Corrupt => Ok(true),
+            checked => checked.map(|()| false),
+        }
     }
 
     /// Takes the ordinary file away, and the list of its arrays.
