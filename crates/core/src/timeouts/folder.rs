@@ -23,6 +23,9 @@ pub const FOLDER_ROOM_FOR_SUCCESS: Duration = Duration::from_secs(10);
 /// longer than any outage that a job must survive, and ends within 60 s a call that has itself retried.
 pub const FOLDER_UNRECORDED: Duration = Duration::from_secs(22);
 
+/// Failed renewals of a lease that are no further apart count as one outage. One is due every 4 s.
+pub const FOLDER_FAILURE_GAP: Duration = Duration::from_secs(5);
+
 /// For how long the read of a description must fail as on a bad disk before it counts as damaged. It is
 /// the longest outage that a job is promised to survive.
 pub const FOLDER_LASTING_ERROR: Duration = Duration::from_secs(20);

@@ -85,6 +85,7 @@ pub struct Folder {
     lone_runs: Arc<Mutex<BTreeSet<RunId>>>,
     /// The last call of each run whose commit this process has asked for.
     committing: Arc<Mutex<BTreeMap<RunId, Call>>>,
+    failed_renewals: Arc<Mutex<BTreeMap<RunId, refusal::FailedRenewals>>>,
     /// The paths whose reads have kept failing as on a bad medium.
     bad_files: Arc<Mutex<BTreeSet<String>>>,
 }
@@ -103,6 +104,7 @@ impl Folder {
             keepable,
             lone_runs: Arc::default(),
             committing: Arc::default(),
+            failed_renewals: Arc::default(),
             bad_files: Arc::default(),
         })
     }

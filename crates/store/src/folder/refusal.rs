@@ -15,7 +15,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sheaf_core::{AttemptId, SheafError, Status, timeouts};
+use sheaf_core::{AttemptId, RunId, SheafError, Status, timeouts};
 
 use super::Folder;
 use super::runs::{Verdict, slot_path};
@@ -46,13 +46,37 @@ impl Refusal {
 }
 
 /// How the tries at recording the outcome of one call have failed so far, and since when.
-#[derive(Default)]
 pub(super) struct Failures(Mutex<Option<(Refusal, Duration)>>);
+
+/// The latest renewals of a run's lease, if they have all failed in one way.
+#[derive(Clone, Copy)]
+pub(super) struct FailedRenewals {
+    refusal: Refusal,
+    first: Duration,
+    last: Duration,
+}
 
 impl Folder {
     /// Notes that `id` has committed, or is about to ask for that. It can then no longer be refused.
     pub fn note_may_commit(&self, id: AttemptId) {
         self.committing.lock().insert(id.run, id.call);
+    }
+
+    /// Notes that the lease of `run` could not be renewed. The time for a refusal counts from then.
+    pub fn note_failed_renewal(&self, run: RunId, error: &SheafError) {
+        let (refusal, now) = (Refusal::of(error), self.host.now());
+        let earlier = self.still_failing(run).filter(|it| it.refusal == refusal);
+        let first = earlier.map_or(now, |it| it.first);
+        self.failed_renewals.lock().insert(run, FailedRenewals { refusal, first, last: now });
+    }
+
+    fn still_failing(&self, run: RunId) -> Option<FailedRenewals> {
+        let failed = self.failed_renewals.lock().get(&run).copied();
+        failed.filter(|it| self.host.now() <= it.last + timeouts::FOLDER_FAILURE_GAP)
+    }
+
+    pub(super) fn failures_of(&self, run: RunId) -> Failures {
+        Failures(self.still_failing(run).map(|it| (it.refusal, it.first)).into())
     }
 
     /// As [`Self::persist`], for the coordinator of `id`. Gives the error if that call is to be refused.

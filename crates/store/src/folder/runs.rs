@@ -35,7 +35,7 @@ use sheaf_core::{AttemptId, Call, FileName, Outcome, RunId, SheafError, Status, 
 use sheaf_net::{Backoff, Step};
 
 use super::afresh::may_be_stale;
-use super::refusal::{Failures, Refusal};
+use super::refusal::Refusal;
 use super::spare::Spare;
 use super::{Folder, StoredDraft};
 
@@ -174,6 +174,7 @@ impl Folder {
     pub async fn forget_run(&self, run: RunId) -> Result<(), SheafError> {
         self.lone_runs.lock().remove(&run);
         self.committing.lock().remove(&run);
+        self.failed_renewals.lock().remove(&run);
         self.remove_tree(&run_dir(run)).await
     }
 
@@ -234,7 +235,7 @@ impl Folder {
         P: Future<Output = Result<Outcome, SheafError>>,
         W: Future<Output = ()>,
     {
-        let failures = Failures::default();
+        let failures = self.failures_of(id.run);
         let record = async {
             let verdict = Verdict::Decided(self.persist_or_refuse(id, &failures, &propose).await?);
             let began = self.host.now();

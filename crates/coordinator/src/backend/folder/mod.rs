@@ -220,7 +220,9 @@ impl Backend for InFolder {
     }
 
     async fn renew(&self, context: &Context, id: AttemptId) -> bool {
-        self.folder.persist(|| self.try_renew(context, id)).await
+        // Waiting here would count as a folder that hangs, and so stop the clock that refuses the call.
+        let renewed = self.try_renew(context, id).await;
+        renewed.inspect_err(|error| self.folder.note_failed_renewal(id.run, error)).unwrap_or(true)
     }
 
     /// A file system cannot refuse a writer. [`Folder`] says why it need not.
