@@ -70,6 +70,12 @@ impl Folder {
         self.failed_renewals.lock().insert(run, FailedRenewals { refusal, first, last: now });
     }
 
+    /// Whether the renewals of `run` have been failing for longer than a job must survive.
+    pub fn keeps_failing(&self, run: RunId) -> bool {
+        let now = self.host.now();
+        self.still_failing(run).is_some_and(|it| now >= it.first + timeouts::FOLDER_LASTING_ERROR)
+    }
+
     fn still_failing(&self, run: RunId) -> Option<FailedRenewals> {
         let failed = self.failed_renewals.lock().get(&run).copied();
         failed.filter(|it| self.host.now() <= it.last + timeouts::FOLDER_FAILURE_GAP)

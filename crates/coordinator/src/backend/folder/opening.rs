@@ -162,6 +162,10 @@ impl InFolder {
         held: &KeptCheckpoint,
         error: SheafError,
     ) -> SheafError {
+        // Waiting for an explanation would only make the refusal late.
+        if error.status == Status::Unavailable && self.folder.keeps_failing(holder.run) {
+            return error;
+        }
         let explain = async {
             let checkpoints = match within_from(&held.root.dir) {
                 Some(_) => self.folder.checkpoints_to_start_from(file).await?,
@@ -169,13 +173,13 @@ impl InFolder {
             };
             let identity = (held.number, Some(held.attempt));
             let error = checkpoints.cause_of_lasting(held, error).await;
-            let explained = retrying(context, || checkpoints.explain(identity, &error)).await;
+            let explained = retrying(context, || checkpoints.explain(identity, &error)).await?;
             // A save whose base has gone has a conflict. This look comes last, since the base may
             // have gone only just now.
             if let Ok((_, save)) = self.begun(holder) {
                 retrying(context, || save.check_base()).await?;
             }
-            explained
+            Ok(explained)
         };
         explain.await.unwrap_or_else(|other| other)
     }
