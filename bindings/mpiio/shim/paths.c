@@ -21,7 +21,8 @@ struct native_open {
     MPI_Info info;
     MPI_File handle;
     int code;
-    bool is_too_long;
+    /* Why the last open has failed, if MPI does not know that it has. */
+    bool is_too_long, is_missing;
 };
 
 /* OMPIO copies a path into a buffer of this size, and adds to it. The program's own path does not
@@ -38,12 +39,38 @@ static bool is_too_long(const struct native_open *it, const char *draft) {
 #define is_too_long(it, draft) false
 #endif
 
+_Thread_local const char *being_opened;
+_Thread_local bool has_opened_nothing;
+
+/* OMPIO hangs if its open fails on only some ranks, and a rival's commit may remove the draft at any
+ * moment. So such a rank gets a descriptor of nothing, in local_files.c, and all then fail together. */
+static int open_draft(struct native_open *it, const char *draft, int mode) {
+#ifdef OPEN_MPI
+    being_opened = draft;
+    has_opened_nothing = false;
+    int code = NATIVE(File_open)(it->comm, draft, mode, it->info, &it->handle);
+    being_opened = NULL;
+    int is_missing = has_opened_nothing;
+    PMPI_Allreduce(MPI_IN_PLACE, &is_missing, 1, MPI_INT, MPI_LOR, it->comm);
+    if (code != MPI_SUCCESS || !is_missing) return code;
+    PMPI_File_set_errhandler(it->handle, MPI_ERRORS_RETURN);
+    NATIVE(File_close)(&it->handle);
+    it->handle = MPI_FILE_NULL;
+    it->is_missing = true;
+    return MPI_ERR_IO;
+#else
+    return NATIVE(File_open)(it->comm, draft, mode, it->info, &it->handle);
+#endif
+}
+
 bool shim_open_native(struct native_open *it, const char *draft, bool is_protected) {
     int mode = is_protected ? it->mode & ~MPI_MODE_DELETE_ON_CLOSE : it->mode;
+    it->is_missing = false;
     it->is_too_long = draft && is_too_long(it, draft);
     if (it->is_too_long) return false;
     defer_handler(true);
-    it->code = NATIVE(File_open)(it->comm, draft ? draft : it->path, mode, it->info, &it->handle);
+    it->code = draft ? open_draft(it, draft, mode)
+                     : NATIVE(File_open)(it->comm, it->path, mode, it->info, &it->handle);
     defer_handler(false);
     return it->code == MPI_SUCCESS;
 }
@@ -64,12 +91,19 @@ static struct comm ranks_of(MPI_Comm comm) {
     return (struct comm){MPI_Comm_c2f(comm), rank, count};
 }
 
+/* The path as the operating system knows it. To OMPIO a prefix is a part of the name. */
+static const char *without_driver(const char *path) {
+    size_t length = path_driver_length(path);
+    struct stat found;
+    return length > 0 && stat(path, &found) != 0 ? path + length : path;
+}
+
 int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
               enum clobber clobber) {
     struct comm ranks = ranks_of(comm);
     /* For NC_NOCLOBBER, PnetCDF only looks at the path, where a file that is open may not be yet. */
     int mode = file->mode | (next_creation == NEW ? MPI_MODE_EXCL : 0);
-    int is_written = is_written_by_mpi(path);
+    int is_written = is_written_by_mpi(without_driver(path));
     PMPI_Allreduce(MPI_IN_PLACE, &is_written, 1, MPI_INT, MPI_LOR, comm);
     struct path_request request = {
         .job = file->job,
@@ -81,48 +115,66 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
         .is_written_by_mpi = is_written,
         .clobber = clobber,
     };
-    struct native_open native = {comm, path, mode, info, MPI_FILE_NULL, MPI_SUCCESS, false};
+    struct native_open native = {comm, path, mode, info, MPI_FILE_NULL, MPI_SUCCESS, false, false};
     int class = mpi_class(path_open(ranks, path, request, &native, &file->path));
     if (class != MPI_SUCCESS) return fail_without_file(class);
     /* The job has a draft by a shorter path, so the file could not be left to MPI. */
     if (native.is_too_long) return fail_without_file(MPI_ERR_BAD_FILE);
+    if (native.is_missing) return fail_without_file(native.code);
     file->handle = native.handle;
     if (file->path) {
         take_comm(file, comm);
         path_identify(file->path, &file->watch.device, &file->watch.inode);
         file->watch.descriptor = -1;
+        file->view = (struct path_view){.kind = WITHOUT_GAPS, .unit = 1};
         if (request.writes) file->watch.alarm = path_make_alarm(file->path);
         file->keeps_descriptor = request.writes && kept_descriptors < MOST_KEPT_DESCRIPTORS;
         kept_descriptors += file->keeps_descriptor;
         if (file->keeps_descriptor) path_keep_descriptor(file->path);
     }
     struct stat found;
+    path = without_driver(path);
     if (!file->path && request.writes && native.code == MPI_SUCCESS && stat(path, &found) == 0) {
         file->watch = (struct watch){.device = found.st_dev, .inode = found.st_ino};
         file->real_path = realpath(path, NULL);
     }
-    return call_deferred_handler(native.code);
+    return call_deferred_handler(native.code, false);
 }
 
 int before_access(struct file *file, struct transfer transfer, const int64_t *size) {
+    if (transfer.writes && !size) file->watch.may_write_later = true;
+    return prepare_access(file, transfer, size);
+}
+
+int prepare_access(struct file *file, struct transfer transfer, const int64_t *size) {
+    is_in_blocking_write = false;
     const struct comm *ranks = transfer.together ? &file->ranks : NULL;
     if (ranks) begin_collective(file);
     int class = mpi_class(path_before(file->path, ranks, transfer.writes, size));
     if (ranks) end_collective(file);
     being_changed = transfer.writes && class == MPI_SUCCESS ? &file->watch : NULL;
+    is_in_read = !transfer.writes && class == MPI_SUCCESS;
     bytes_written = 0;
     errno = 0;
     return conclude(file->handle, class);
 }
 
+int after_read(int code) {
+    is_in_read = false;
+    return code;
+}
+
 /* MPI's error class does not say whether a write was made in part: ROMIO gives MPI_ERR_IO for some bad
  * arguments too. Those make no system call. */
-int after_change(struct file *file, int code) {
+bool tells_of_failure(int code) {
     int number = errno, class = MPI_SUCCESS;
-    being_changed = NULL;
     if (code != MPI_SUCCESS) PMPI_Error_class(code, &class);
-    bool has_failed = file->watch.has_failed || class == MPI_ERR_NO_SPACE ||
-                      class == MPI_ERR_QUOTA || (class == MPI_ERR_IO && number != 0);
+    return class == MPI_ERR_NO_SPACE || class == MPI_ERR_QUOTA || (class == MPI_ERR_IO && number != 0);
+}
+
+int after_change(struct file *file, int code) {
+    being_changed = NULL;
+    bool has_failed = tells_of_failure(code) || file->watch.has_failed;
     path_after(file->path, code != MPI_SUCCESS, has_failed);
     return code;
 }
@@ -178,7 +230,8 @@ static int end_path(struct file *file, enum ending ending) {
     end_watch(&file->watch);
     path_free_alarm(file->watch.alarm);
     /* A program that has not waited for a nonblocking write may have closed the file under it. */
-    path_after(file->path, false, file->watch.has_failed || file->watch.running > 0);
+    bool is_unfinished = file->watch.running > 0 || file->watch.untold > 0;
+    path_after(file->path, false, file->watch.has_failed || is_unfinished);
     int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed, &is_in_place));
     file->path = NULL;
     kept_descriptors -= file->keeps_descriptor;
@@ -255,7 +308,7 @@ int finalize_path(struct file *file) {
 
 int delete_path(const char *path, MPI_Info info) {
     bool had_draft = false;
-    int class = mpi_class(path_delete(path, job_name(MPI_COMM_SELF), &had_draft));
+    int class = mpi_class(path_delete(path, family_name(MPI_COMM_SELF), &had_draft));
     if (class != MPI_SUCCESS) return fail_without_file(class);
     return had_draft ? MPI_SUCCESS : NATIVE(File_delete)(path, info);
 }

@@ -30,6 +30,10 @@ struct path_request {
     enum clobber clobber;
 };
 
+struct span {
+    uint64_t view, start, end;
+};
+
 enum ending { COMMIT, WITH_OTHERS, DELETE };
 
 /* The functions that return an int give a number for mpi_class(). Those that take ranks are
@@ -45,12 +49,17 @@ void path_identify(struct path_handle *handle, uint64_t *device, uint64_t *inode
 int path_before(struct path_handle *handle, const struct comm *ranks, bool writes,
                 const int64_t *size);
 void path_after(struct path_handle *handle, bool was_refused, bool has_failed);
+/* The same for a blocking write. `span` is null if it is not known. */
+void path_after_write(struct path_handle *handle, const struct comm *ranks, const struct span *span,
+                      bool was_refused, bool has_failed);
 void path_after_resize(struct path_handle *handle, struct comm ranks, bool is_empty);
 bool path_needs_sync(struct path_handle *handle, struct comm ranks, enum ending ending);
 /* An alarm tells the job's other handles that the draft lacks a write. Unlike the handle, it may be
  * used in the middle of any call. */
 struct path_alarm *path_make_alarm(struct path_handle *handle);
 void path_raise_alarm(const struct path_alarm *alarm);
+/* For a write that has found no room. Says whether a dead job's draft may have gone since. */
+bool path_free_room(const struct path_alarm *alarm);
 void path_free_alarm(struct path_alarm *alarm);
 void path_keep_descriptor(struct path_handle *handle);
 /* Syncs this rank's changes. If that fails, so does the close. */
@@ -64,5 +73,7 @@ int path_delete(const char *path, uint64_t job, bool *had_draft);
 bool path_is_open(const char *path, uint64_t job(void));
 /* Whether the job's bytes of the file are in a draft, and if so the path of that. */
 bool path_of_draft(const char *path, uint64_t job, char draft[4096]);
+/* The length of the path's prefix for ROMIO, such as "lustre:", or zero. */
+size_t path_driver_length(const char *path);
 
 #endif

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sheaf::drafts::{Departure, Session, decode, encode};
+use sheaf::drafts::{Departure, Session, Vouching, decode, encode};
 use sheaf::drafts::{Draft, DraftTicket, FIRST_REVISION, FileName, MAX_DEPTH, OpenFlags, RunId};
 use sheaf::{Piece, RankMemory, SheafError, Status};
 use sheaf_core::draft::Stage;
@@ -51,11 +51,15 @@ pub struct OpenDraft {
     options: OpenOptions,
     /// The open's hold on the draft, with which it commits. Only rank zero has it.
     owned: Option<Draft>,
+    /// What stands in for that hold on another rank, once that has had a handle of its own.
+    vouching: Option<Vouching>,
     stored: StoredBytes,
     buffer: WriteBuffer,
     ahead: ReadAhead,
     /// The checkpoint in `SHEAF_FROM` that the open has begun from, if it has.
     source: Option<Source>,
+    /// Whether this rank has told the store of a read from that.
+    has_noted_read: bool,
     /// Calls through handles that have outlasted the open fail.
     has_ended: bool,
 }
@@ -125,10 +129,12 @@ impl OpenDraft {
             name,
             options,
             owned,
+            vouching: None,
             buffer: WriteBuffer::new(stored.id()),
             stored,
             ahead: ReadAhead::default(),
             source: None,
+            has_noted_read: false,
             has_ended: false,
         }
     }
@@ -275,6 +281,17 @@ impl OpenDraft {
         }
     }
 
+    fn note_read_in_store(&mut self, source: Source) -> Result<()> {
+        // A job without a name is one whose ranks write only together.
+        if !self.has_noted_read && self.options.job != 0 {
+            let session = self.stored.session;
+            let job = Session::job_draft(self.options.job, &self.name, true);
+            session.wait(session.store().note_read(job, source))?;
+            self.has_noted_read = true;
+        }
+        Ok(())
+    }
+
     /// Collective. Whether every rank's `runs` are within a revision that it can read by itself.
     fn can_all_read_directly(&mut self, comm: Comm, runs: &dyn Access) -> Result<bool> {
         let is_direct = comm.agree(self.stored.can_read_directly())?;
@@ -362,6 +379,7 @@ impl OpenDraft {
         self.unless_ended()?;
         let stored = self.read_stored(comm, runs, memory.clone())?;
         if let Some(source) = self.source {
+            comm.lead(|| self.note_read_in_store(source))?;
             last_read::note(&self.name, source);
         }
         let above = [self.stored.overlay(), self.buffer.pending()];
@@ -500,19 +518,55 @@ impl OpenDraft {
         }
     }
 
+    /// Must come before a handle of this rank alone is used. If its close fails, no other can then commit.
+    pub fn vouch_alone(&mut self) -> Result<()> {
+        if self.owned.is_none() && self.vouching.is_none() {
+            self.vouching = self.stored.vouch()?;
+        }
+        Ok(())
+    }
+
+    /// Takes that back, at a close in which rank zero takes part.
+    pub fn retire_voucher(&mut self) {
+        if let Some(vouching) = self.vouching.take() {
+            self.stored.session.wait(vouching.retire());
+        }
+    }
+
+    /// Collective. Ends the draft for all its members, although this open has handles left.
+    pub fn spoil(&mut self, comm: Comm) {
+        self.vouching = None;
+        self.owned.iter_mut().for_each(Draft::stop_vouching);
+        let session = self.stored.session;
+        if comm.rank == 0 {
+            let departure = self.spoiling_departure();
+            // A store that has just missed a departure is not waited for again.
+            let is_told = !session.has_departures(&self.name)
+                && session.wait(session.store().depart(departure)).is_ok();
+            if !is_told {
+                session.remember_departure(&self.name, departure);
+                session.keep_departing(departure);
+            }
+        }
+        self.share_failure(comm);
+    }
+
+    fn spoiling_departure(&self) -> Departure {
+        Departure { owner: self.id(), draft: self.stored.revision().draft, discards: true }
+    }
+
     /// Collective, for an open that has failed. If the store may not know of that, every rank
     /// remembers it, since any of them may be the next to open the file.
     fn share_failure(&self, comm: Comm) {
         let session = self.stored.session;
         if comm.any(session.has_departures(&self.name)) {
-            let draft = self.stored.revision().draft;
-            let departure = Departure { owner: self.id(), draft, discards: true };
-            session.remember_departure(&self.name, departure);
+            session.remember_departure(&self.name, self.spoiling_departure());
         }
     }
 
     fn take_owned(&mut self) -> Option<Draft> {
         self.has_ended = true;
+        self.vouching = None;
         self.stored.session.release_memory();
         self.owned.take()
     }

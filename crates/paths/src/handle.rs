@@ -3,19 +3,25 @@
 //! Invariant: MPI changes a draft only once that is apart from the file, or has been committed.
 
 use std::fs::File;
-use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{io, thread};
 
 use rustix::fs::OFlags;
-use std::sync::atomic::{AtomicU64, Ordering};
-
 use sheaf_core::comm::Comm;
+use sheaf_core::timeouts;
 
 use crate::closing::{self, Changes, Ended, Ending, IN_PLACE};
 use crate::copy::{Copy, Work, copy_share};
+use crate::debts::{Debts, Span};
+use crate::descriptors::Spare;
+use crate::entry::Status;
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
-use crate::place::{Note, Place};
+use crate::original::Hold;
+use crate::place::{Note, Place, random};
 use crate::record::{Access, Draft, Locked, Record, Stage, Wait};
 use crate::rivals::{self, conflict};
+use crate::room::Claim;
 
 /// How many handles this process has ended. Any of those may have committed a draft that others share.
 static ENDS: AtomicU64 = AtomicU64::new(0);
@@ -37,8 +43,18 @@ pub struct Handle {
     is_unsynced: bool,
     /// This rank's own descriptor of the draft, if it keeps one.
     descriptor: Option<File>,
+    /// Shows other jobs that this rank is alive, if the draft is an original.
+    hold: Option<Hold>,
+    /// The copy that took the file's name at the open, until this handle's first change.
+    stand_in: Option<(File, Spare)>,
+    _claim: Option<Arc<Claim>>,
     /// Why a change has failed, if one has.
     loss: Option<ErrorKind>,
+    debts: Debts,
+    /// The number of the note that keeps other handles from committing while there are debts.
+    debts_note: u64,
+    /// Whether this handle has emptied a draft that lacked a write.
+    has_excused_loss: bool,
     /// Whether the draft has been left without the file's tail, for a resize that is yet to be made.
     has_cut_early: bool,
     is_kept_for_user: bool,
@@ -59,6 +75,11 @@ impl Alarm {
     pub fn raise(&self) {
         self.place.make_note(self.draft, Note::Flawed).ok();
     }
+
+    /// Follows a write that has found no room. Says whether this rank or another may have freed some.
+    pub fn free_room(&self) -> bool {
+        rivals::clear_early(&self.place, self.draft).unwrap_or(false)
+    }
 }
 
 impl Handle {
@@ -74,7 +95,13 @@ impl Handle {
             has_changed: false,
             is_unsynced: false,
             descriptor: None,
+            hold: None,
+            stand_in: None,
+            _claim: (stage == Stage::Hollow).then(|| Claim::new(place, draft)),
             loss: None,
+            debts: Debts::default(),
+            debts_note: random(),
+            has_excused_loss: false,
             has_cut_early: false,
             is_kept_for_user: false,
             ends_at_last_look: None,
@@ -85,6 +112,14 @@ impl Handle {
     /// `number` stands in for the draft's, and is the same on all ranks.
     pub(crate) fn without_draft(place: &Place, job: u64, number: u64) -> Self {
         Self { has_draft: false, ..Self::new(place, job, number, false, Stage::Removed) }
+    }
+
+    /// Only one process of the job `stamps`, since each time may be a request to a server.
+    pub(crate) fn keep_hold(&mut self, hold: Option<Hold>, stamps: bool) {
+        self.hold = hold;
+        if stamps && let Some(hold) = &mut self.hold {
+            hold.start_stamping();
+        }
     }
 
     pub(crate) fn note_change(&mut self) {
@@ -136,6 +171,7 @@ impl Handle {
         let changes = access != Access::Read;
         if changes {
             self.note_change();
+            self.look_for_removal().ok();
         }
         let ready = match comm {
             Some(comm) if !self.agreed_stage.allows(access) => {
@@ -176,20 +212,63 @@ impl Handle {
     /// Notes how MPI's change or sync has ended. One that was `refused`, as for a bad argument, has
     /// changed nothing. One that `has_failed` in the file system may have been made in part.
     pub fn after(&mut self, was_refused: bool, has_failed: bool) {
+        self.hold.as_ref().inspect(|hold| hold.stamp());
         let has_cut_early = std::mem::take(&mut self.has_cut_early);
         if self.writes && (has_failed || (was_refused && has_cut_early)) {
             self.note_loss(ErrorKind::Io);
         }
     }
 
+    /// Follows a blocking write of `span`, by all the ranks of `comm` or else by this one alone. If
+    /// it has failed in the file system, the program can make that good by writing the span again.
+    pub fn after_write(
+        &mut self,
+        comm: Option<Comm>,
+        span: Option<Span>,
+        was_refused: bool,
+        has_failed: bool,
+    ) {
+        // Any rank may have been writing any other's bytes.
+        let comm = comm.unwrap_or(Comm::ALONE);
+        let [was_refused, has_failed] = comm.any_each([was_refused, has_failed]);
+        // The error may be an earlier write's, which only a descriptor from before is told again.
+        let span = span.filter(|_| self.writes && self.descriptor.is_some());
+        let note = self.debts_note;
+        match span {
+            Some(span) if has_failed => {
+                self.debts.add(span);
+                if !self.debts.is_empty() {
+                    self.place.make_note_of(self.draft, note, Note::Flawed).ok();
+                }
+            }
+            Some(span) if !was_refused && !self.debts.is_empty() => {
+                self.debts.repay(span);
+                if self.debts.is_empty() {
+                    self.place.note(note, Note::Flawed).remove().ok();
+                }
+            }
+            _ => {}
+        }
+        self.after(was_refused, has_failed && span.is_none());
+    }
+
+    fn loss(&self) -> Option<ErrorKind> {
+        self.loss.or((!self.debts.is_empty()).then_some(ErrorKind::Io))
+    }
+
     /// Follows a resize. A draft that `is_empty` now lacks no write, so a save that has failed can be
     /// made again. Other handles that have lost a write still fail their own closes.
     pub fn after_resize(&mut self, comm: Comm, is_empty: bool) {
-        if comm.any(!is_empty) {
+        let is_flawless = || self.place.flaws(self.draft).is_ok_and(|flaws| flaws.is_empty());
+        let is_noted = is_empty && comm.rank == 0 && !is_flawless();
+        let [has_bytes, has_lost] = comm.any_each([!is_empty, is_noted || self.loss().is_some()]);
+        if has_bytes || !has_lost {
             return;
         }
+        self.has_excused_loss = true;
         // No rank returns before this, or the note of its next failure could be removed.
-        comm.lead(|| self.place.note(self.draft, Note::Flawed).remove().map_err(Error::from)).ok();
+        comm.lead(|| self.place.remove_flaws(self.draft).map_err(Error::from)).ok();
+        self.debts = Debts::default();
         self.loss = None;
     }
 
@@ -209,11 +288,46 @@ impl Handle {
     pub(crate) fn separate_at_once(&mut self, comm: Comm) -> Result<()> {
         self.separate(comm, Access::Write)?;
         self.agreed_stage = self.stage;
+        if self.stage == Stage::Apart {
+            self.stand_in = self.place.file().open_as(OFlags::PATH).ok().zip(Spare::take());
+        }
+        Ok(())
+    }
+
+    /// A file that was unlinked before its first change stays gone, as a scratch file must. One that
+    /// goes later is made again, since its user may have meant only the previous version.
+    fn look_for_removal(&mut self) -> Result<()> {
+        let Some((stand_in, _)) = self.stand_in.take() else { return Ok(()) };
+        // A file that was renamed has its link still.
+        if Status::of(&stand_in)?.links > 0 || !self.place.is_missing() {
+            return Ok(());
+        }
+        let mut locked = Locked::take(&self.place, self.job)?;
+        let found = self.place.draft(self.draft).version()?;
+        if let Some(draft) = locked.record.draft(self.draft)
+            && draft.stage == Stage::Apart
+            && found.zip(draft.base).is_some_and(|(found, base)| found.looks_like(base))
+        {
+            closing::discard(&self.place, draft)?;
+            locked.save()?;
+        }
         Ok(())
     }
 
     /// Copies the file, so that the draft and the file are apart, unless another process has done so.
     fn separate(&mut self, comm: Comm, access: Access) -> Result<()> {
+        for pause in timeouts::PATH_FAULT_PAUSES {
+            self.try_to_separate(comm, access, true)?;
+            if self.stage.allows(access) {
+                return Ok(());
+            }
+            thread::sleep(pause);
+        }
+        self.try_to_separate(comm, access, false)
+    }
+
+    /// If it `may_repeat`, a fault leaves a linked draft as it was.
+    fn try_to_separate(&mut self, comm: Comm, access: Access, may_repeat: bool) -> Result<()> {
         // A rank that is still in an independent call may need the lock before it can come here.
         comm.barrier();
         let place = &self.place.clone();
@@ -254,6 +368,9 @@ impl Handle {
                 Err(error) if draft.stage == Stage::Hollow => return Err(error),
                 // The draft is the file's own inode, so the program can go on as without Sheaf.
                 Err(error) if error.kind != ErrorKind::Conflict && place.holds(draft.inode)? => {
+                    if may_repeat && error.kind == ErrorKind::Io {
+                        return Ok([Stage::Linked as u64]);
+                    }
                     self.obstacle = error.message.or_else(|| Some("a rank cannot copy it".into()));
                     draft.is_unprotected = true;
                     Stage::InPlace
@@ -357,6 +474,12 @@ impl Handle {
         Ok(())
     }
 
+    /// Whether the program has emptied the draft after a failure only to free its room. That is no save.
+    fn is_given_up(&self) -> bool {
+        let found = || self.place.draft(self.draft).version().ok().flatten();
+        self.has_excused_loss && found().is_none_or(|found| found.size == 0)
+    }
+
     /// Ends the open, once it has been synced for the last time.
     ///
     /// # Errors
@@ -369,9 +492,11 @@ impl Handle {
             return Ok(Ended::default());
         }
         let [has_changed, is_unsynced] = comm.any_each([self.has_changed, self.is_unsynced]);
-        let loss = comm.agree(self.loss.map_or(Ok(()), |kind| Err(kind.because(""))));
+        let loss = comm.agree(self.loss().map_or(Ok(()), |kind| Err(kind.because(""))));
         let changes = if let Err(Error { kind, .. }) = loss {
             Changes::Flawed(kind, "a write or a sync has failed")
+        } else if comm.rank == 0 && self.is_given_up() {
+            Changes::Flawed(ErrorKind::Io, "a write has failed, and it was then left empty")
         } else if is_unsynced {
             Changes::Flawed(ErrorKind::Io, "it was still open at MPI_Finalize, and was not synced")
         } else if has_changed {
