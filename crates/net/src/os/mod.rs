@@ -28,6 +28,7 @@ mod no_journal;
 mod private_dir;
 mod private_file;
 mod reader;
+mod readers;
 mod replace;
 mod rights;
 mod runtime;
@@ -39,6 +40,7 @@ mod tls;
 #[cfg(debug_assertions)]
 mod traps;
 mod usage;
+mod way;
 mod write_turn;
 mod writer;
 

@@ -14,6 +14,7 @@ mod people;
 mod removals;
 pub mod rivals;
 pub mod troubled_closes;
+pub mod unrecorded;
 
 use std::num::NonZero;
 use std::sync::Arc;
@@ -109,6 +110,8 @@ pub fn start_folder(world: &Arc<World>) {
     );
     world.folder.skews.lock().insert(lane, skew);
     *world.folder.evictions.lock() = rng.pick(&[0, 1, 2]);
+    // A file system that has the call is local, and so has no cache that could be stale.
+    *world.folder.has_exchange.lock() = lifetime.is_zero();
     world.start_folder(caching);
 }
 

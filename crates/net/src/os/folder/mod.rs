@@ -9,21 +9,24 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustix::fs::{self, AtFlags, FileType, OFlags, StatxFlags};
+use rustix::fs::{self, AtFlags, FileType, OFlags, RenameFlags, StatxFlags};
 use rustix::io::Errno;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::Stamp;
 
 use super::beneath::{Dir, FILE_MODE, check_regular, file_type, identity};
 use super::client_cache::ClientCache;
-use super::file_io::{FileIo, LUSTRE};
+use super::file_io::{FileIo, LUSTRE, is_lustre, lost_write};
 use super::flush::flushing;
 use super::mount_check::MountCheck;
+use super::nested_stores::TakenTurn;
 use super::no_journal::sync_removal;
+use super::readers::OsReaders;
 use super::write_turn::{Turn, wait_for_turn};
-use super::{descriptor_limit, guest, marks, nested_stores, private_file, replace, rights};
+use super::{descriptor_limit, guest, marks, nested_stores, private_file, replace, rights, way};
 use crate::{
-    Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, SharedWrites, parent_dir, within_from,
+    Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, Readers, SharedWrites, TurnElsewhere,
+    parent_dir, within_from,
 };
 
 /// A call that takes longer is logged.
@@ -206,7 +209,12 @@ impl FileSystem for OsFolder {
         let write = move |root: &Dir, path: &str| {
             let mut file = root.create(path, OFlags::empty(), FILE_MODE)?;
             file.write_all(&contents)?;
-            file.sync_all()
+            file.sync_all()?;
+            // As for any other file, Lustre may have told another process that the write was lost.
+            if is_lustre(root) && read_whole(root, path)? != contents {
+                return Err(lost_write());
+            }
+            Ok(())
         };
         self.change(path, write).await
     }
@@ -277,6 +285,12 @@ impl FileSystem for OsFolder {
         self.look(path, marks::stamp).await
     }
 
+    async fn watch_readers(&self, dir: &str) -> Option<Box<dyn Readers>> {
+        let host = self.host.clone();
+        let watch = move |root: &Dir, dir: &str| OsReaders::watch(host, root, dir);
+        Some(Box::new(self.look(dir, watch).await.ok()?))
+    }
+
     async fn set_mark(&self, path: &str, mark: Vec<u8>) -> io::Result<()> {
         self.change(path, move |root: &Dir, path: &str| marks::set(root, path, &mark)).await
     }
@@ -289,11 +303,19 @@ impl FileSystem for OsFolder {
         self.change(path, replace::check).await
     }
 
-    async fn turn_elsewhere(&self, file: &str) -> io::Result<Option<String>> {
+    async fn turn_elsewhere(&self, file: &str) -> io::Result<Option<TurnElsewhere>> {
         let cache = self.cache.clone();
         let root = self.root.clone();
         let find = move |_: &Dir, file: &str| nested_stores::taken_turn(&cache, &root, file);
-        Ok(self.look(file, find).await?.map(|turn| turn.display().to_string()))
+        let Some(turn) = self.look(file, find).await? else { return Ok(None) };
+        let TakenTurn { store, file, holder, is_above, is_trusted } = turn;
+        let store = Self { root: store, from: None, mount_check: Arc::default(), ..self.clone() };
+        Ok(Some(TurnElsewhere { store: Arc::new(store), file, holder, is_above, is_trusted }))
+    }
+
+    async fn sync_way_to(&self, path: &str) -> io::Result<()> {
+        let root = self.root.clone();
+        self.change(path, move |dir: &Dir, path: &str| way::sync(dir, &root, path)).await
     }
 
     async fn link(&self, from: &str, to: &str) -> io::Result<()> {
@@ -316,6 +338,17 @@ impl FileSystem for OsFolder {
             Ok(())
         };
         self.change(from, rename).await
+    }
+
+    async fn may_exchange(&self) -> bool {
+        let cache = self.cache.clone();
+        self.look("", move |root: &Dir, _: &str| cache.is_local(root)).await.unwrap_or(false)
+    }
+
+    async fn exchange(&self, a: &str, b: &str) -> io::Result<()> {
+        check_changeable(b)?;
+        let b = b.to_owned();
+        self.change(a, move |root: &Dir, a: &str| exchange(root, a, &b)).await
     }
 
     async fn remove(&self, path: &str) -> io::Result<()> {
@@ -384,6 +417,18 @@ fn rename(root: &Dir, from: &str, to: &str) -> io::Result<()> {
     let (from_dir, from) = root.parent_of(from)?;
     let (to_dir, to) = root.parent_of(to)?;
     fs::renameat(from_dir, from, to_dir, to).map_err(as_not_empty)
+}
+
+fn exchange(root: &Dir, a: &str, b: &str) -> io::Result<()> {
+    let (a_dir, a) = root.parent_of(a)?;
+    let (b_dir, b) = root.parent_of(b)?;
+    fs::renameat_with(a_dir, a, b_dir, b, RenameFlags::EXCHANGE).map_err(|errno| match errno {
+        // Some containers forbid the call with `EPERM`. If the names are the cause, a rename says so.
+        Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP | Errno::PERM => {
+            io::Error::new(ErrorKind::Unsupported, errno)
+        }
+        _ => errno.into(),
+    })
 }
 
 fn unlink(root: &Dir, path: &str, flags: AtFlags) -> io::Result<()> {
