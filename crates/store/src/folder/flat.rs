@@ -241,7 +241,7 @@ impl Change {
             // If this user may not replace the file either, the turn is left to one who may.
             self.check_replace().await?;
             // The right may have come back between those two looks, and the holder's with it.
-            if !self.may_finish().await? {
+            if !self.may_finish(number).await? {
                 return Ok(false);
             }
         }

@@ -284,10 +284,9 @@ impl Backend for InFolder {
         let warn = |refusal: Refusal| async move {
             let Some(ranks) = context.ledger.ranks() else { return std::future::pending().await };
             let incarnation = refusal.code();
-            let warning =
-                RollCall { call: id.call, incarnation, is_warning: true, is_notice: false };
+            let warning = RollCall { call: id.call, incarnation, is_warning: true };
             if !context.host.has_bug(InjectedBug::NoRollCall) {
-                ranks.call_roll(warning).await;
+                ranks.call_roll(id, warning).await;
             }
         };
         let outcome = match self.why_unrecorded(id.run) {
