@@ -114,7 +114,10 @@ impl Save {
     }
 }
 
-async fn read_through(reader: &dyn SegmentReader, segment: &Segment) -> Result<(), SheafError> {
+pub(super) async fn read_through(
+    reader: &dyn SegmentReader,
+    segment: &Segment,
+) -> Result<(), SheafError> {
     for entry in reader.entries(segment).await? {
         read_entry(reader, &entry).await?;
     }

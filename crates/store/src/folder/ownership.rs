@@ -335,6 +335,12 @@ impl Change {
         if self.is_unchanged(stamp, &self.mark_on(&image).await?, &image).await? {
             return Ok(());
         }
+        self.check_image(kept).await
+    }
+
+    /// Fails unless the image of `kept` has all its bytes. This reads it, since no mark shows rot.
+    pub(super) async fn check_image(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {
+        let image = self.image_of(kept.number, kept.attempt);
         let error = match self.folder.has_bytes_of(&image, kept).await {
             Ok(true) => return Ok(()),
             Ok(false) => Status::Corrupt

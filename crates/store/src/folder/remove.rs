@@ -14,6 +14,7 @@ use sheaf_net::Step;
 use super::Folder;
 use super::change::{Change, prepared_tickets};
 use super::flat::Commit;
+use super::inherited::read_through;
 use super::objects::for_all;
 
 impl Folder {
@@ -163,6 +164,8 @@ impl Change {
                 return Err(self.foreign_target());
             }
             self.stage_checkpoint(&kept).await?;
+        } else {
+            self.check_segments(&kept).await?;
         }
         self.take_turn(|_| ready(Ok(()))).await?;
         if !self.is_removal_due(Some(number), seen).await? {
@@ -241,9 +244,23 @@ impl Change {
 
     async fn stage_checkpoint(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {
         self.check_replace().await?;
-        self.check_unedited(kept).await?;
+        // Other programs will read it without checksums.
+        self.check_image(kept).await?;
         self.stage_lists(&kept.arrays).await?;
         self.stage_image(&self.image_of(kept.number, kept.attempt)).await
+    }
+
+    /// Reads all of `kept` against its checksums, since the newer checkpoints may be the only whole ones.
+    async fn check_segments(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {
+        let reader = self.folder.reader(&kept.root.dir);
+        let read_all = async {
+            for segment in reader.manifest(&kept.root).await?.segments().values() {
+                read_through(&*reader, segment).await?;
+            }
+            Ok(())
+        };
+        let Err(error) = read_all.await else { return Ok(()) };
+        Err(self.checkpoints.explain((kept.number, Some(kept.attempt)), &error).await?)
     }
 
     async fn description_of(
