@@ -188,9 +188,19 @@ impl Attempt<'_> {
             unread.retain(|part| !found_intact.contains(part));
             // Reading may take minutes, for which a save that lacks servers must not wait.
             if unconfirmed.is_empty() && !unread.is_empty() {
-                unconfirmed = servers.scrub(unread.iter().copied()).await;
-                unread.retain(|part| !unconfirmed.contains_key(&(part.server, part.object)));
-                found_intact.extend(unread);
+                let read = async {
+                    let damaged = servers.scrub(unread.iter().copied()).await;
+                    let is_intact =
+                        |part: &&Part| !damaged.contains_key(&(part.server, part.object));
+                    found_intact.extend(unread.iter().filter(is_intact));
+                    damaged
+                };
+                // Nor must a save that loses its servers meanwhile.
+                unconfirmed = tokio::select! {
+                    biased;
+                    damaged = read => damaged,
+                    lost = self.until_too_few_servers(&parts, spent) => lost,
+                };
                 // A server may have lost its disk while the others were reading.
                 if unconfirmed.is_empty() {
                     unconfirmed = confirm().await;
@@ -199,6 +209,23 @@ impl Attempt<'_> {
             lacking = self.unless_ignored(unconfirmed);
         }
         Event::Confirmed { lacking, down: servers.down() }
+    }
+
+    /// Ends only once more servers are out than parity covers, with the `parts` that are then lacking.
+    async fn until_too_few_servers(&self, parts: &[&Part], spent: Duration) -> UnconfirmedParts {
+        let Context { host, cluster, servers, .. } = self.context;
+        let tick = timeouts::stuck_attempt_tick(cluster);
+        loop {
+            host.sleep(tick).await;
+            // A server that has done its reading is asked nothing else, so its death would not show.
+            host.timeout(tick, servers.health()).await;
+            if servers.are_short(self.policy.parity) {
+                let lacking = servers.confirm_after(parts.iter().map(|part| **part), spent).await;
+                if !lacking.is_empty() {
+                    return lacking;
+                }
+            }
+        }
     }
 
     /// Those of the sorted `parts` that share a failure domain with others of their groups.
