@@ -17,7 +17,6 @@ And a stranger could stop a store that its group may write, with a turn of his m
 
 **Cost.** A few lookups in each commit, for each level of the path. A dead job's turn in the other store delays one save by 2 or 4 s.
 
-**Still open.** If the store's group may write it, Sheaf cannot tell the rights of a user whom the machine does not know, or of any other user where there is an access list.
-Such a user's turn is not finished, since that could replace a flat file. Saves are refused while it is there: `interfaces/turn_of_an_unknown_user_above_a_store_stops_its_saves`.
+A stranger whose rights cannot be told from modes has [an entry of his own](strangers-turn-above-a-store.md).
 
 **Found by.** The outside review, and what is under "Attacked" by a review of the fix.
