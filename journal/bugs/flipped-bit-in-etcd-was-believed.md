@@ -8,7 +8,7 @@
 
 **Test.** `servers/flipped_bit_in_etcd_is_believed`; `a_damaged_record_is_never_believed_and_a_recovery_replaces_it`; every flipped bit, in `format/src/checked.rs`.
 
-**Cost.** A new stored kind, `Y`, of 7 bytes a record. Earlier builds cannot read it. Their records are still read, unchecked until they next change. The time for the checksums was not measured.
+**Cost.** A new stored kind, `Y`, of 7 bytes a record. Earlier builds cannot read it. Their records get checksums [in the upgrade](old-catalog-was-used-before-its-upgrade.md). The time for the checksums was not measured.
 
 **Reviewed.** A cluster that the earlier build had stored was upgraded, changed, restarted and recovered, with both kinds of catalog, and was never called outdated without cause.
 Bits were also flipped beside the value. One [hid a file](flipped-key-in-etcd-hid-a-file.md), which is mended. Others [split the members](flipped-version-in-etcd-splits-the-members.md), which is open in part.

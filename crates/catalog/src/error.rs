@@ -41,6 +41,13 @@ pub enum CatalogError {
     /// Its folder is full, read-only or damaged. That will not pass by itself.
     #[error(transparent)]
     Refused(SheafError),
+    /// An earlier build has written it, and may still be using it.
+    #[error(
+        "the catalog is that of an earlier version of Sheaf, and is left as it is until a quorum of \
+         servers runs this one. Use the cluster's version, or upgrade all hosts. If that has been \
+         done and this lasts, run `sheaf recover`"
+    )]
+    EarlierVersion,
 }
 
 impl From<LinkError> for CatalogError {

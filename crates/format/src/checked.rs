@@ -7,8 +7,8 @@
 //! etcd's database has no checksums, so each record carries one. It is little-endian, of 32 bits.
 //! It covers the key too, since a damaged key would give one file another's checkpoints.
 //!
-//! Earlier builds stored the bare value. That is still read, and gets a checksum when it next
-//! changes. No one flipped bit turns the kind `Y` into the kind of such a value.
+//! Earlier builds stored the bare value. That is still read, until the catalog's upgrade gives it a
+//! checksum. No one flipped bit turns the kind `Y` into the kind of such a value.
 
 use sheaf_core::codec::{Malformed, checksum};
 
@@ -44,17 +44,19 @@ pub fn unwrap<'a>(key: &str, stored: &'a [u8]) -> Result<&'a [u8], FormatError> 
         [MAGIC, KIND, found, ..] if found > VERSION => {
             Err(FormatError::TooNew { name: NAME, found, known: VERSION })
         }
-        [MAGIC, kind, ..] if BARE_KINDS.contains(&kind) => Ok(stored),
+        _ if is_bare(stored) => Ok(stored),
         _ => damaged("header"),
     }
 }
 
 /// The bytes that tell what was `stored` from any other value: its checksum, if it has one.
 pub fn label(stored: &[u8]) -> &[u8] {
-    match stored {
-        [MAGIC, kind, ..] if BARE_KINDS.contains(kind) => stored,
-        _ => stored.get(3..7).unwrap_or(stored),
-    }
+    if is_bare(stored) { stored } else { stored.get(3..7).unwrap_or(stored) }
+}
+
+/// Whether an earlier build has `stored` this, without a checksum.
+pub fn is_bare(stored: &[u8]) -> bool {
+    matches!(stored, [MAGIC, kind, ..] if BARE_KINDS.contains(kind))
 }
 
 #[cfg(test)]

@@ -131,6 +131,7 @@ impl Server {
             };
             match found {
                 Err(CatalogError::Outdated(_)) => Err(self.report_outdated(position).await),
+                Err(CatalogError::EarlierVersion) => Err(self.take_over_catalog().await),
                 found => found.map_err(|_| ServerError::OutOfTouch),
             }
         };
@@ -244,6 +245,23 @@ impl Server {
 
     pub(crate) async fn latest_cluster(&self) -> Arc<Cluster> {
         self.host.latest_cluster().await.unwrap_or_else(|| self.cluster.clone())
+    }
+
+    /// Tries to take over the catalog of an earlier build. The next update finds out how it went.
+    async fn take_over_catalog(&self) -> ServerError {
+        let cluster = self.latest_cluster().await;
+        let peers = Servers::new(&self.host, &cluster, 0, 1);
+        let answers = peers.copy_positions(timeouts::copy_position_answer(&cluster)).await;
+        let upgraded = answers.into_keys().chain([self.id]).collect();
+        if let Err(why) = self.copy.ledger.take_over(&cluster.id, &upgraded).await
+            && self.is_explanation_due()
+        {
+            tracing::warn!(
+                server = self.id.0,
+                "cannot take over an earlier version's catalog: {why}"
+            );
+        }
+        ServerError::OutOfTouch
     }
 
     /// Stops all use of a catalog that has lost changes, unless it is another cluster's.

@@ -30,13 +30,18 @@ impl Ledger {
         Ok(Transaction::new(items, incarnation))
     }
 
-    /// Reads the head and the selected records, unless the catalog is known to be outdated.
+    /// Reads the head and the selected records, unless the catalog is known to be outdated, or has
+    /// yet to be [taken over](super::upgrade).
     pub(super) async fn read_if_current(
         &self,
         selectors: &[Selector],
     ) -> Result<Transaction, CatalogError> {
         let found = self.read(selectors).await?;
-        found.head()?.outdated.map_or(Ok(found), |why| Err(CatalogError::Outdated(why)))
+        match found.head()?.outdated {
+            Some(why) => Err(CatalogError::Outdated(why)),
+            None if found.is_of_earlier_build() => Err(CatalogError::EarlierVersion),
+            None => Ok(found),
+        }
     }
 
     /// Applies `rule` to `keys` atomically, trying again for as long as others get in between.

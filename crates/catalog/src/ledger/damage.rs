@@ -59,7 +59,7 @@ impl Ledger {
         Ok(is_split.then(|| "its members disagree on the version of some record".into()))
     }
 
-    /// Gives a catalog from an earlier build its tally, unless another change comes in between.
+    /// Gives a head that lacks it its tally, unless another change comes in between.
     pub(super) async fn add_tally(&self) -> Result<(), CatalogError> {
         let mut found = self.read_if_current(&[Key::all_files(), Key::all_runs()]).await?;
         let run_bytes = Some(found.run_bytes());

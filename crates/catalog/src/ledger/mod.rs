@@ -27,6 +27,7 @@ mod retry;
 mod runs;
 mod settings;
 mod transaction;
+mod upgrade;
 mod verification;
 
 use std::sync::Arc;

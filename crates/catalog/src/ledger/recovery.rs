@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use sheaf_core::catalog_log::{Head, History, LogEntry, LogPosition, Policy, generation_after};
+use sheaf_format::checked;
 
 use super::transaction::Transaction;
 use super::{Ledger, damage};
@@ -41,9 +42,14 @@ impl Ledger {
         incarnation: u64,
         positions: &[LogPosition],
     ) -> Result<bool, CatalogError> {
-        let head = self.read_head_unless_damaged().await?.head()?;
+        let found = self.read_head_unless_damaged().await?;
+        let head = found.head()?;
         head.require_cluster(cluster).map_err(CatalogError::Foreign)?;
-        if head.outdated.is_some() || self.find_lost_record().await?.is_some() {
+        // Nothing shows that records without checksums are undamaged.
+        if head.outdated.is_some()
+            || found.is_of_earlier_build()
+            || self.find_lost_record().await?.is_some()
+        {
             return Ok(false);
         }
         let found = match self.read(&[replaced(), left()].concat()).await {
@@ -140,7 +146,12 @@ impl Recovery<'_> {
     /// Writes one page of a server's copy.
     pub async fn restore(&self, records: &[(String, bytes::Bytes)]) -> Result<(), CatalogError> {
         let records = records.iter().filter(|(key, _)| is_replicated(key));
-        let writes = || records.clone().map(|(key, value)| (key.clone(), Some(value.to_vec())));
+        // A copy keeps a record of an earlier build as it was, until that next changes.
+        let stored = |key: &str, value: &[u8]| match checked::is_bare(value) {
+            true => checked::wrap(key, value),
+            false => value.to_vec(),
+        };
+        let writes = || records.clone().map(|(key, value)| (key.clone(), Some(stored(key, value))));
         self.step(|transaction| transaction.changed.extend(writes())).await
     }
 

@@ -18,12 +18,11 @@ impl Ledger {
         timeout: Duration,
         ask: impl Fn() -> F,
     ) -> Result<T, SheafError> {
-        self.retry_while(
-            timeout,
-            |error| matches!(error, CatalogError::Unreachable(_) | CatalogError::NoQuorum),
-            ask,
-        )
-        .await
+        let may_pass = |error: &CatalogError| {
+            use CatalogError::{EarlierVersion, NoQuorum, Unreachable};
+            matches!(error, Unreachable(_) | NoQuorum | EarlierVersion)
+        };
+        self.retry_while(timeout, may_pass, ask).await
     }
 
     /// As [`Self::retry_for`], and an outdated catalog gets the same time to be recovered.

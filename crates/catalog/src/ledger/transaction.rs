@@ -122,6 +122,11 @@ impl Transaction {
         Ok(self.get(&Key::head())?.unwrap_or_default())
     }
 
+    /// Whether the head has no checksum.
+    pub fn is_of_earlier_build(&self) -> bool {
+        self.values.get(&Key::head().0).is_some_and(|stored| checked::is_bare(stored))
+    }
+
     /// The incarnation, as roll calls count them. A recovery loses every outcome that has no copies,
     /// although the catalog runs on, so it begins another.
     pub fn era(&self) -> Result<u64, CatalogError> {

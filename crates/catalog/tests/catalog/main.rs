@@ -8,6 +8,7 @@ mod ledger;
 mod load;
 mod meaning;
 mod rig;
+mod upgrade;
 
 use std::sync::Arc;
 
@@ -45,6 +46,9 @@ fn main() {
         ledger::nor_is_such_a_commit_read_through_a_draft,
         ledger::a_call_never_takes_over_what_an_earlier_one_holds,
         ledger::a_late_copy_of_a_recovery_step_removes_nothing_that_was_restored,
+        upgrade::an_old_catalog_is_left_alone_until_a_quorum_is_upgraded,
+        upgrade::a_flipped_bit_in_one_members_old_record_gets_no_checksum,
+        upgrade::a_recovery_gives_old_records_their_checksums,
         embedded::a_failed_write_ends_the_process,
         embedded::many_clients_may_connect_at_once,
         embedded::an_empty_folder_is_refused,
@@ -58,6 +62,7 @@ fn main() {
         meaning::a_folder_that_is_not_ours_is_refused,
         meaning::a_wrong_key_is_denied,
         meaning::a_catalog_that_is_put_back_is_another_incarnation,
+        upgrade::an_old_catalog_is_left_alone_until_a_quorum_is_upgraded,
         etcd::each_member_may_die,
         etcd::each_member_may_pause,
         etcd::each_member_may_lose_its_disk,

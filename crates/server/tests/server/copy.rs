@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
-use sheaf_catalog::CatalogError;
+use sheaf_catalog::{Catalog, CatalogError, Item, Selector, Swap};
 use sheaf_core::message::server::{Delete, DescribeCopy, ExpectServer, FetchCopy, ServerError};
 use sheaf_core::{RunId, ServerId};
+use sheaf_format::checked;
 use tokio::time::{sleep, timeout};
 
 use crate::rig::{FlakyCatalog, Rig, Running, STRIPE, Site, object, seconds};
@@ -171,4 +172,21 @@ async fn one_server_that_has_lost_its_copy_takes_it_again_and_sets_nothing_aside
     let rig = rig.restart().await;
     rig.copy_a_change().await.unwrap();
     assert!(!rig.health().await.has_set_aside);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_takes_over_the_catalog_of_an_earlier_build() {
+    let rig = Rig::new().await;
+    let Site { catalog, host, .. } = &rig.site;
+    let items = catalog.read(&[Selector::Prefix(String::new())]).await.unwrap();
+    let bare = |Item { key, value, .. }| {
+        let value = checked::unwrap(&key, &value).unwrap().to_vec();
+        (key, Some(value))
+    };
+    let write = items.into_iter().map(bare).collect();
+    catalog.swap(&Swap { expect: Vec::new(), write }).await.unwrap();
+    assert_eq!(catalog.ledger(host).peek_policy().await, Err(CatalogError::EarlierVersion));
+
+    sleep(seconds(60.0)).await;
+    rig.copy_a_change().await.unwrap();
 }
