@@ -3,9 +3,9 @@
 use async_trait::async_trait;
 use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage};
 use sheaf_core::image::Part;
-use sheaf_core::{FileName, RunId, SheafError};
+use sheaf_core::{AttemptId, Checkpoint, FileName, RunId, SheafError};
 use sheaf_net::InjectedBug;
-use sheaf_store::SegmentWriter;
+use sheaf_store::{SegmentWriter, Voucher};
 
 use crate::Context;
 use crate::attempt::Attempt;
@@ -53,6 +53,14 @@ pub trait Drafts: Send + Sync {
         job: JobDraft,
     ) -> Result<Revision, SheafError>;
 
+    /// Notes that a `job` has `read` a checkpoint in `SHEAF_FROM`, from which its next draft is to begin.
+    async fn note_read(
+        &self,
+        context: &Context,
+        job: JobDraft,
+        read: (Checkpoint, AttemptId),
+    ) -> Result<(), SheafError>;
+
     /// Notes that `owner` has reached a `stage`.
     async fn note_stage(
         &self,
@@ -87,8 +95,14 @@ pub trait Drafts: Send + Sync {
         discards: bool,
     ) -> Result<(), SheafError>;
 
+    /// The voucher `id` for the draft in `dir`, if a close can fail without ending its draft.
+    fn voucher(&self, dir: &str, id: RunId) -> Option<Voucher>;
+
     /// Ends a draft whose file has no checkpoint, and says whether there was one.
     async fn end_new_draft(&self, context: &Context, draft: RunId) -> Result<bool, SheafError>;
+
+    /// Frees the drafts that dead jobs have left of a `file` which has been removed.
+    async fn free_dead_drafts(&self, context: &Context, file: &FileName) -> Result<(), SheafError>;
 
     /// Whether an error of `owner` is due to the end of its draft, so that no retry can help.
     async fn has_lost_draft(&self, owner: RunId, draft: RunId) -> bool;

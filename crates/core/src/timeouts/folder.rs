@@ -6,6 +6,10 @@ use std::time::Duration;
 /// has the turn for a few round trips, so a holder that takes this long has most likely died.
 pub const FOLDER_TURN: Duration = Duration::from_secs(2);
 
+/// How long a process waits while another of its machine writes the same file on Lustre. Any user can
+/// pretend to be that one.
+pub const FOLDER_WRITE_TURN: Duration = Duration::from_secs(10);
+
 /// The coarsest grain of a file's times. Lustre keeps only whole seconds.
 pub const FOLDER_TIME_GRAIN: Duration = Duration::from_secs(1);
 
@@ -45,3 +49,7 @@ pub const FOLDER_IDLE_RUN: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 /// The longest pause of an open that has lost a race to change its draft's record. A change takes one
 /// sync, and the pause only keeps many opens from all writing in vain at once.
 pub const FOLDER_SWAP_PAUSE: Duration = Duration::from_millis(100);
+
+/// The longest pause between two looks of a voucher for a question. A close of a shared draft may wait
+/// that long, and every open for writing lists a directory that often.
+pub const FOLDER_VOUCHER_PAUSE: Duration = Duration::from_millis(500);

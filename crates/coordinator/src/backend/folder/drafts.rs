@@ -9,9 +9,9 @@ use sheaf_core::draft::{JobDraft, Revision, Stage, given_up};
 use sheaf_core::folder::{Format, Found, record_of};
 use sheaf_core::image::{Part, Root};
 use sheaf_core::records::{File, KeptCheckpoint};
-use sheaf_core::{FileName, RunId, SheafError, Status, timeouts};
+use sheaf_core::{AttemptId, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
 use sheaf_net::{Backoff, within_from};
-use sheaf_store::{SegmentWriter, StoredDraft};
+use sheaf_store::{SegmentWriter, StoredDraft, Voucher};
 
 use super::{InFolder, retrying};
 use crate::Context;
@@ -129,7 +129,7 @@ impl InFolder {
         // could begin, commit and end in between, and the next would begin from an outdated base.
         let shared = match start.job {
             Some(job) if job.writes => {
-                Some(owner.retrying(|| self.folder.make_draft(job.id, owner.id)).await?)
+                Some(owner.retrying(|| self.folder.make_draft(job.id, owner.id, start.real)).await?)
             }
             Some(job) => owner.retrying(|| self.folder.draft(job.id)).await?,
             None => None,
@@ -144,7 +144,12 @@ impl InFolder {
         let newest = self.newest(owner, start.real).await?;
         // An open that joins a draft, or empties the file, inherits nothing from `SHEAF_FROM`.
         let joins = shared.as_ref().is_some_and(|shared| shared.record.draft.is_some());
-        let read = owner.last_read.filter(|_| !joins && !start.flags.truncate);
+        let inherits = !joins && !start.flags.truncate && !newest.exists();
+        let mut read = owner.last_read.filter(|_| inherits);
+        if let Some(job) = start.job.filter(|job| job.writes && inherits) {
+            // None of the open's ranks need have taken part in the job's last read.
+            read = read.max(owner.retrying(|| self.folder.last_read(job.id)).await?);
+        }
         let parent = match newest.exists() {
             true => newest.record.clone(),
             false => {
@@ -171,7 +176,8 @@ impl InFolder {
             }
             Some(shared) if id != run => self.begin_in(owner, &shared, &start, record).await?,
             _ => {
-                let own = owner.retrying(|| self.folder.make_draft(run, owner.id)).await?;
+                let own =
+                    owner.retrying(|| self.folder.make_draft(run, owner.id, start.real)).await?;
                 self.begin_in(owner, &own, &start, record).await?
             }
         };
@@ -187,8 +193,13 @@ impl InFolder {
         mut record: File,
     ) -> Result<Try, SheafError> {
         owner.retrying(|| draft.close_like(start.real)).await?;
+        if owner.format() == Format::Flat {
+            owner.retrying(|| draft.close_like_flat(start.real)).await?;
+        }
         let first = &mut record.checkpoints[0];
-        if within_from(&first.root.dir).is_some() {
+        if first.is_unknown() {
+            // It has no objects.
+        } else if within_from(&first.root.dir).is_some() {
             // A link into another's folder would change it, and would not stand alone.
             owner.target = draft.dir().into();
             let source = owner.manifest(&first.root).await?;
@@ -199,7 +210,7 @@ impl InFolder {
             let is_base = |held: &&KeptCheckpoint| held.root == first.root;
             let damaged = start.held.filter(is_base).filter(|_| why.status == Status::Corrupt);
             let Some(damaged) = damaged.filter(|_| writes) else { return Ok(Try::Unlinked(why)) };
-            if let Err(why) = self.inherit_what_is_left(start.real, damaged, draft, why).await {
+            if let Err(why) = self.inherit_what_is_left(start, damaged, draft, why).await {
                 return Ok(Try::Unlinked(why));
             }
         }
@@ -210,18 +221,21 @@ impl InFolder {
     /// file. What is lost then looks cut short, so only a read or a close that needs it fails.
     async fn inherit_what_is_left(
         &self,
-        file: &FileName,
+        start: &DraftStart<'_>,
         damaged: &KeptCheckpoint,
         draft: &StoredDraft,
         damage: SheafError,
     ) -> Result<(), SheafError> {
         let root = &damaged.root;
         let objects = match self.folder.objects_of(root).await {
+            Err(error) if error.status == Status::Corrupt && start.may_start_afresh() => {
+                root.parts.iter().map(|part| part.object).collect()
+            }
             Err(error) if error.status == Status::Corrupt => return Err(damage),
             objects => objects?,
         };
         self.folder.link_what_is_left(&root.dir, draft.dir(), objects.into_iter()).await?;
-        self.folder.checkpoints(file)?.make_durable().await
+        self.folder.checkpoints(start.real)?.make_durable().await
     }
 
     /// Links the objects at `root` into `draft`. They are those of the `newest` checkpoint of `file`,
@@ -387,6 +401,15 @@ impl Drafts for InFolder {
         }
     }
 
+    async fn note_read(
+        &self,
+        context: &Context,
+        job: JobDraft,
+        read: (Checkpoint, AttemptId),
+    ) -> Result<(), SheafError> {
+        retrying(context, || self.folder.note_read(job.id, read)).await
+    }
+
     async fn note_stage(
         &self,
         owner: &Attempt<'_>,
@@ -439,6 +462,10 @@ impl Drafts for InFolder {
         retrying(context, &leave).await
     }
 
+    fn voucher(&self, dir: &str, id: RunId) -> Option<Voucher> {
+        Some(self.folder.voucher(dir, id))
+    }
+
     async fn end_new_draft(&self, context: &Context, draft: RunId) -> Result<bool, SheafError> {
         let rule = |record: &mut File| {
             if record.is_draft_of_new_file() {
@@ -452,6 +479,11 @@ impl Drafts for InFolder {
         };
         retrying(context, || found.update(rule)).await?;
         Ok(true)
+    }
+
+    async fn free_dead_drafts(&self, context: &Context, file: &FileName) -> Result<(), SheafError> {
+        let lease = timeouts::lease(timeouts::silence_without_job(&context.cluster));
+        self.folder.evict_drafts_of(file, lease).await
     }
 
     /// The directory in which its ranks write has gone with it.
