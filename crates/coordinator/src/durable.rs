@@ -188,9 +188,19 @@ impl Attempt<'_> {
             unread.retain(|part| !found_intact.contains(part));
             // Reading may take minutes, for which a save that lacks servers must not wait.
             if unconfirmed.is_empty() && !unread.is_empty() {
-                unconfirmed = servers.scrub(unread.iter().copied()).await;
-                unread.retain(|part| !unconfirmed.contains_key(&(part.server, part.object)));
-                found_intact.extend(unread);
+                let read = async {
+                    let damaged = servers.scrub(unread.iter().copied()).await;
+                    let is_intact =
+                        |part: &&Part| !damaged.contains_key(&(part.server, part.object));
+                    found_intact.extend(unread.iter().filter(is_intact));
+                    damaged
+                };
+                // Nor must a save that loses its servers meanwhile.
+                unconfirmed = tokio::select! {
+                    biased;
+                    damaged = read => damaged,
+                    lost = self.until_too_few_servers(&parts, spent) => lost,
+                };
                 // A server may have lost its disk while the others were reading.
                 if unconfirmed.is_empty() {
                     unconfirmed = confirm().await;
@@ -201,6 +211,23 @@ impl Attempt<'_> {
         Event::Confirmed { lacking, down: servers.down() }
     }
 
+    /// Ends only once more servers are out than parity covers, with the `parts` that are then lacking.
+    async fn until_too_few_servers(&self, parts: &[&Part], spent: Duration) -> UnconfirmedParts {
+        let Context { host, cluster, servers, .. } = self.context;
+        let tick = timeouts::stuck_attempt_tick(cluster);
+        loop {
+            host.sleep(tick).await;
+            // A server that has done its reading is asked nothing else, so its death would not show.
+            host.timeout(tick, servers.health()).await;
+            if servers.are_short(self.policy.parity) {
+                let lacking = servers.confirm_after(parts.iter().map(|part| **part), spent).await;
+                if !lacking.is_empty() {
+                    return lacking;
+                }
+            }
+        }
+    }
+
     /// Those of the sorted `parts` that share a failure domain with others of their groups.
     async fn crowded(&self, machine: &MakeDurable, parts: &[&Part]) -> UnconfirmedParts {
         let roster = self.policy.roster.shared_domains();
@@ -208,8 +235,9 @@ impl Attempt<'_> {
             return UnconfirmedParts::new();
         }
         let is_wanted = |segment: &Arc<Segment>| {
-            let attempt = segment.id.attempt;
-            let is_old = self.inherits_from.contains(&attempt) || machine.is_repair();
+            // A segment that an earlier round has rebuilt has a new name, and most of its old groups.
+            let is_inherited = |part: &Part| self.inherits_from.contains(&part.object.attempt);
+            let is_old = segment.parts.iter().any(is_inherited) || machine.is_repair();
             // A repair may have given up on the segment, whose parts then need no confirming.
             is_old && segment.parts.iter().all(|part| parts.binary_search(&part).is_ok())
         };

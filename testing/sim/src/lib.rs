@@ -119,6 +119,10 @@ pub enum Scenario {
     LateRestart,
     /// A person edits, moves, links and replaces a flat file, at any step of the jobs.
     FlatUser,
+    /// As `FlatUser`, and always just as Sheaf asks for a change to that name.
+    FlatRace,
+    /// A folder fails every call for minutes, and a rank may be lost as a refusal spreads.
+    Unrecorded,
     /// A purge takes the links that a close has made to its draft's files.
     PurgedClose,
     /// A purge takes all the files of a draft's base, which was committed as the draft began.
@@ -227,6 +231,8 @@ pub fn simulate(
         Scenario::Flat
         | Scenario::FlatCloses
         | Scenario::FlatUser
+        | Scenario::FlatRace
+        | Scenario::Unrecorded
         | Scenario::LateRestart
         | Scenario::ClosedAfterCommit
         | Scenario::RetriedClose => cluster = folder::draw_cluster(&rng, Format::Flat),

@@ -10,6 +10,7 @@ mod open_checkpoint;
 mod recover;
 mod redundancy;
 mod verify;
+mod vouching;
 
 use std::collections::BTreeMap;
 use std::num::NonZero;
@@ -29,6 +30,7 @@ use sheaf_core::{
 };
 use sheaf_net::Host;
 pub use verify::VerifyReport;
+pub use vouching::Vouching;
 
 use crate::Context;
 use crate::attempt::Attempt;
@@ -53,6 +55,16 @@ impl StoreClient {
 
     pub(crate) fn within(context: Context) -> Self {
         let context = context.or_with_aggregators(Cluster::with_aggregators_in_servers);
+        Self { pool: Arc::new(AggregatorPool::new(&context, Vec::new())), context }
+    }
+
+    /// This client if any of its aggregators answers, and otherwise one that has the servers rebuild.
+    pub(crate) async fn able_to_rebuild(&self) -> Self {
+        if self.pool.any_answers().await {
+            return self.clone();
+        }
+        let cluster = Arc::new(self.context.cluster.with_aggregators_in_servers());
+        let context = Context { cluster, ..self.context.clone() };
         Self { pool: Arc::new(AggregatorPool::new(&context, Vec::new())), context }
     }
 

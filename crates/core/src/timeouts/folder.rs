@@ -10,6 +10,10 @@ pub const FOLDER_TURN: Duration = Duration::from_secs(2);
 /// that one. A holder does a few small syncs.
 pub const EXPORT_TURN: Duration = Duration::from_secs(5);
 
+/// How long a process waits while another of its machine writes the same file on Lustre. Any user can
+/// pretend to be that one.
+pub const FOLDER_WRITE_TURN: Duration = Duration::from_secs(10);
+
 /// The coarsest grain of a file's times. Lustre keeps only whole seconds.
 pub const FOLDER_TIME_GRAIN: Duration = Duration::from_secs(1);
 
@@ -22,6 +26,13 @@ pub const FOLDER_WAIT_LOG: Duration = Duration::from_secs(10);
 /// How long a read that has succeeded waits for room to record that, before it fails instead. That is
 /// enough to empty the trash.
 pub const FOLDER_ROOM_FOR_SUCCESS: Duration = Duration::from_secs(10);
+
+/// For how long the record of a call's outcome must fail before the call is refused without one. That is
+/// longer than any outage that a job must survive, and ends within 60 s a call that has itself retried.
+pub const FOLDER_UNRECORDED: Duration = Duration::from_secs(22);
+
+/// Failed renewals of a lease that are no further apart count as one outage. One is due every 4 s.
+pub const FOLDER_FAILURE_GAP: Duration = Duration::from_secs(5);
 
 /// For how long the read of a description must fail as on a bad disk before it counts as damaged. It is
 /// the longest outage that a job is promised to survive.
@@ -42,3 +53,7 @@ pub const FOLDER_IDLE_RUN: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 /// The longest pause of an open that has lost a race to change its draft's record. A change takes one
 /// sync, and the pause only keeps many opens from all writing in vain at once.
 pub const FOLDER_SWAP_PAUSE: Duration = Duration::from_millis(100);
+
+/// The longest pause between two looks of a voucher for a question. A close of a shared draft may wait
+/// that long, and every open for writing lists a directory that often.
+pub const FOLDER_VOUCHER_PAUSE: Duration = Duration::from_millis(500);

@@ -3,6 +3,7 @@
 //! This code runs inside other people's programs. It raises no `SIGPIPE`, installs no signal
 //! handler, prints nothing, and leaves no descriptor open across `exec`.
 
+mod access_list;
 mod address;
 mod beneath;
 mod client_cache;
@@ -27,6 +28,7 @@ mod no_journal;
 mod private_dir;
 mod private_file;
 mod reader;
+mod readers;
 mod replace;
 mod rights;
 mod runtime;
@@ -38,6 +40,7 @@ mod tls;
 #[cfg(debug_assertions)]
 mod traps;
 mod usage;
+mod way;
 mod write_turn;
 mod writer;
 

@@ -26,6 +26,7 @@ use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Statu
 use sheaf_net::{Backoff, InjectedBug, Step};
 
 use super::afresh::unless_absent;
+use super::displace::is_displaced;
 use super::flat::{Commit, Staged, sort_for_deletion};
 use super::runs::{Proposal, Verdict};
 use super::{Checkpoints, Folder};
@@ -130,12 +131,12 @@ impl Folder {
         }
     }
 
-    /// Frees the turn if `holder` has it. `checkpoints` is the directory that it may have removed from.
+    /// Frees the turn if `holder` has it. `checkpoints` are those of its file, if that is known.
     async fn end_turn_in(
         &self,
         work: &str,
         holder: Ticket,
-        checkpoints: Option<&str>,
+        checkpoints: Option<&Checkpoints>,
     ) -> Result<(), SheafError> {
         /// A round fails only if the holder has removed another checkpoint meanwhile.
         const ROUNDS: usize = 64;
@@ -146,16 +147,23 @@ impl Folder {
                 names.into_iter().partition(|name| name.starts_with(REMOVED));
             if let Some(checkpoints) = checkpoints.filter(|_| !removed.is_empty()) {
                 // Otherwise a power cut could bring a checkpoint back with half of its files deleted.
-                self.refresh(checkpoints).await?;
-                self.sync_unless_removed(checkpoints).await?;
+                self.refresh(&checkpoints.dir).await?;
+                self.sync_unless_removed(&checkpoints.dir).await?;
             }
             for name in removed {
-                self.rename_once(&format!("{dir}/{name}"), &self.new_trash(work)).await?;
+                let path = format!("{dir}/{name}");
+                // The turn may be closed to others, and the trash is not. A mere file need not go there.
+                let is_closed = self.files.close_like(&path, &dir).await.is_ok();
+                if is_closed || self.files.remove(&path).await.is_err() {
+                    self.rename_once(&path, &self.new_trash(work)).await?;
+                }
             }
             sort_for_deletion(&mut staged);
             for name in staged {
                 let path = format!("{dir}/{name}");
-                if unless_absent(self.files.remove(&path).await).is_err() {
+                if is_displaced(&name) {
+                    self.clear_displaced(&dir, &name, checkpoints.map(|it| &it.file)).await?;
+                } else if unless_absent(self.files.remove(&path).await).is_err() {
                     self.rename_once(&path, &self.new_trash(work)).await?;
                 }
             }
@@ -292,10 +300,10 @@ impl Change {
         error
     }
 
-    /// Waits for the turn. `is_wanted` is asked before another change is aborted for it.
+    /// Waits for the turn. `is_wanted` is asked about a holder before that is ended.
     pub(super) async fn take_turn<F: Future<Output = Result<(), SheafError>>>(
         &self,
-        is_wanted: impl Fn() -> F,
+        is_wanted: impl Fn(Change) -> F,
     ) -> Result<(), SheafError> {
         let Self { folder, .. } = self;
         let (own, turn) = (format!("{}/{TURN}", self.dir()), format!("{}/{TURN}", self.work));
@@ -339,29 +347,14 @@ impl Change {
             let holder = folder.change(&self.checkpoints.file, ticket)?;
             let is_decided = !folder.exists(&holder.dir()).await?;
             if is_decided || now >= since + timeouts::FOLDER_TURN {
-                is_wanted().await?;
+                is_wanted(holder.clone()).await?;
                 holder.overtake().await?;
             } else {
                 backoff.wait(&folder.host).await;
             }
         }
         folder.host.step(Step::TurnTaken).await;
-        self.check_no_turn_elsewhere().await
-    }
-
-    /// Fails while the file is being changed through a store above or below this one. That change
-    /// cannot be ended from here, so this one can only be tried again.
-    async fn check_no_turn_elsewhere(&self) -> Result<(), SheafError> {
-        let file = self.checkpoints.file.as_str();
-        let found = self.folder.files.turn_elsewhere(file).await;
-        let Some(turn) = found.map_err(self.folder.cannot("look for changes to", file))? else {
-            return Ok(());
-        };
-        Err(Status::Unavailable.because(format!(
-            "another job is changing {} through another SHEAF_STORE. Use one store for a file. If \
-             that job has ended, delete {turn}",
-            self.folder.files.show(file)
-        )))
+        self.wait_for_other_stores(is_wanted).await
     }
 
     /// Brings another's change to its end, and frees the turn if it has that.
@@ -502,7 +495,7 @@ impl Change {
 
     /// Frees the turn, if this change has it. The change must have been [settled](Self::settle).
     pub(super) async fn end_turn(&self) -> Result<(), SheafError> {
-        self.folder.end_turn_in(&self.work, self.ticket, Some(&self.checkpoints.dir)).await
+        self.folder.end_turn_in(&self.work, self.ticket, Some(&self.checkpoints)).await
     }
 
     /// Ends the turn and frees the space, for a change that has been settled.

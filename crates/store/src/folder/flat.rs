@@ -1,11 +1,11 @@
 //! Making a flat checkpoint the ordinary file that has its name.
 //!
 //! Before a change takes its turn, it *stages* a link to the image in its directory in the turn.
-//! After the commit, whoever settles the change renames that link to the file's own name. That can
-//! happen only once, and only before the turn ends. So an older checkpoint never replaces a newer.
+//! After the commit, whoever settles the change gives the file's own name to that image. That can
+//! happen only while it is staged, and so before the turn ends. So an older checkpoint never replaces a newer.
 //!
-//! The name is its user's too. So [`Change::rename_flat`] makes every rename onto it or away from it,
-//! and only straight after it has found that the file there is Sheaf's own.
+//! The name is its user's too. So it is changed [in one place](super::displace), and only straight
+//! after a look has found that the file there is Sheaf's own.
 //!
 //! Two files cannot be replaced at one stroke. So if the list of arrays changes, it is first replaced
 //! by one that is true of both files. A crash may leave that one, but never one that is wrong.
@@ -93,6 +93,8 @@ impl Change {
         match self.folder.read(&self.arrays_path()).await {
             // It is something else, such as a symbolic link, and is replaced like any other.
             Err(error) if error.status == Status::Corrupt => Ok(Some(Vec::new())),
+            // Another user's restart has made it, with his umask.
+            Err(error) if error.status == Status::Denied => Ok(Some(Vec::new())),
             shown => shown,
         }
     }
@@ -107,7 +109,8 @@ impl Change {
         let stage = async {
             for (name, list) in [(ARRAYS_BETWEEN, &lists.between), (ARRAYS_AFTER, &lists.after)] {
                 let Some(list) = list else { continue };
-                folder.files.write_new(&format!("{dir}/{name}"), list.clone()).await?;
+                let path = format!("{dir}/{name}");
+                folder.files.write_like(&path, &self.arrays_path(), list.clone()).await?;
             }
             // Otherwise a power cut could keep the staged image, and lose the list that must go first.
             if lists.between.is_some() {
@@ -158,6 +161,11 @@ impl Change {
     pub(super) async fn is_out_of_date(&self, newest: &KeptCheckpoint) -> Result<bool, SheafError> {
         let Some(stamp) = self.target_stamp().await? else { return Ok(true) };
         if self.is_linked_to(&self.image_of(newest.number, newest.attempt)).await? {
+            // A job that only reads must not replace a list merely because it is private.
+            let listed = self.folder.read(&self.arrays_path()).await;
+            if listed.is_err_and(|error| error.status == Status::Denied) {
+                return Ok(false);
+            }
             let shown = self.shown_list().await?;
             return Ok(arrays::replacements(shown.as_deref(), &newest.arrays).after.is_some());
         }
@@ -237,11 +245,11 @@ impl Change {
         if staged.is_empty() {
             return Ok(true);
         }
-        if commit == Commit::Found && !self.may_finish().await? {
+        if commit == Commit::Found && !self.may_finish(number).await? {
             // If this user may not replace the file either, the turn is left to one who may.
             self.check_replace().await?;
             // The right may have come back between those two looks, and the holder's with it.
-            if !self.may_finish().await? {
+            if !self.may_finish(number).await? {
                 return Ok(false);
             }
         }
@@ -250,6 +258,10 @@ impl Change {
             return Ok(false);
         }
         if commit == Commit::Found {
+            // It keeps its staged name for a moment after it has the file's, and may be its user's by now.
+            if staged.iter().any(|name| name == IMAGE) && self.is_edited(number).await? {
+                return Ok(false);
+            }
             self.allow_for_purge(number, &mut staged).await?;
         }
         let is_staged = |name: &str| staged.iter().any(|it| it == name);
@@ -260,35 +272,25 @@ impl Change {
             if has_lists && name != ARRAYS_BETWEEN {
                 folder.sync_dir(parent).await?;
             }
-            let from = format!("{dir}/{name}");
             if name != IMAGE {
-                folder.rename_once(&from, &list).await?;
-            } else if !self.rename_flat(&from, self.target()).await? {
+                folder.rename_once(&format!("{dir}/{name}"), &list).await?;
+            } else if !self.put_image_in_place().await? {
                 return Ok(false);
             }
         }
         Ok(true)
     }
 
-    /// As `rename_once`, where either name is the flat file's. It gives false, and renames nothing, if
-    /// that file is not Sheaf's own.
-    async fn rename_flat(&self, from: &str, to: &str) -> Result<bool, SheafError> {
-        let folder = &self.folder;
-        let mut is_last_try = false;
-        // Nothing may come between the look and the rename, since a person can take the name at any time.
-        while self.owns_target().await? {
-            let Err(error) = folder.files.rename(from, to).await else { return Ok(true) };
-            // The try may have been refused from the cache, or its reply may have been lost.
-            if !folder.exists(from).await? {
-                return Ok(true);
-            }
-            if is_last_try {
-                return Err(folder.write_error("rename to", to, &error));
-            }
-            is_last_try = true;
-            folder.refresh(parent_dir(to)).await?;
+    /// Whether the image of checkpoint `number` has been edited.
+    async fn is_edited(&self, number: Checkpoint) -> Result<bool, SheafError> {
+        let found = self.checkpoints.get(number).await?;
+        let Some(description) = found.and_then(|found| found.description.ok()) else {
+            return Ok(false);
+        };
+        match self.check_unedited(&description.checkpoint).await {
+            Err(error) if error.status == Status::Corrupt => Ok(true),
+            checked => checked.map(|()| false),
         }
-        Ok(false)
     }
 
     /// Takes the ordinary file away, and the list of its arrays.
@@ -300,9 +302,7 @@ impl Change {
         if !matches!(kind, Ok(None | Some(FileKind::Directory))) {
             self.remove(&list, "arrays").await?;
         }
-        if self.target_stamp().await?.is_some() {
-            self.rename_flat(self.target(), &self.removed_as(IMAGE)).await?;
-        }
+        self.take_image_away().await?;
         folder.sync_dir(parent).await
     }
 }

@@ -14,6 +14,7 @@ use sheaf_net::Step;
 use super::Folder;
 use super::change::{Change, prepared_tickets};
 use super::flat::Commit;
+use super::inherited::read_through;
 use super::objects::for_all;
 
 impl Folder {
@@ -144,8 +145,8 @@ impl Change {
     async fn remove_all(&self, seen: &File) -> Result<(), SheafError> {
         self.check_removable(None).await?;
         // A command that has found no file only clears up, and must not abort the file's first save.
-        let may_overtake = async || match *seen == File::default() {
-            true => self.check_no_save_has_turn().await,
+        let may_overtake = async |holder: Change| match *seen == File::default() {
+            true => holder.check_no_save_has_turn().await,
             false => Ok(()),
         };
         self.take_turn(&may_overtake).await?;
@@ -176,8 +177,10 @@ impl Change {
                 return Err(self.foreign_target());
             }
             self.stage_checkpoint(&kept).await?;
+        } else {
+            self.check_segments(&kept).await?;
         }
-        self.take_turn(|| ready(Ok(()))).await?;
+        self.take_turn(|_| ready(Ok(()))).await?;
         if !self.is_removal_due(Some(number), seen).await? {
             return Ok(());
         }
@@ -187,8 +190,15 @@ impl Change {
         if format == Format::Flat && !self.publish(number, kept.attempt, Commit::Own).await? {
             return Err(self.foreign_target());
         }
-        let newer = self.checkpoints.numbers().await?.into_iter().filter(|it| *it > number);
-        self.remove_in_order(newer.rev().collect()).await?;
+        let mut newer = self.checkpoints.numbers().await?;
+        newer.retain(|it| *it > number);
+        self.remove_in_order(newer.iter().rev().copied().collect()).await?;
+        if format == Format::Flat {
+            let disown = async |number: Checkpoint| {
+                self.disown_images_in(&self.removed_as(&number.to_string())).await
+            };
+            for_all(newer, disown).await?;
+        }
         // If another has ended the turn, what was staged has been deleted and not renamed.
         self.check_turn().await
     }
@@ -222,15 +232,15 @@ impl Change {
     async fn publish_again(&self, newest: &KeptCheckpoint) -> Result<(), SheafError> {
         let busy = || Status::Conflict.because("another job is changing the file");
         // A job that only reads must not abort one that saves.
-        let is_free = async || {
-            let holder = self.folder.holder_in(self.work()).await?;
-            let prepared = self.folder.list(self.work()).await?;
+        let is_free = async |through: Change| {
+            let holder = through.folder.holder_in(through.work()).await?;
+            let prepared = through.folder.list(through.work()).await?;
             let undecided = prepared_tickets(&prepared).find(|ticket| Some(*ticket) == holder);
             let Some(holder) = undecided else { return Ok(()) };
             // Only a save is announced. A `sheaf rm` that has had its time is dead, or will try again.
-            self.folder.announced_file(holder).await?.map_or(Ok(()), |_| Err(busy()))
+            through.folder.announced_file(holder).await?.map_or(Ok(()), |_| Err(busy()))
         };
-        is_free().await?;
+        is_free(self.clone()).await?;
         self.stage_checkpoint(newest).await?;
         self.take_turn(&is_free).await?;
         let found = self.checkpoints.newest().await?.as_ref().map(Found::identity);
@@ -247,9 +257,27 @@ impl Change {
 
     async fn stage_checkpoint(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {
         self.check_replace().await?;
-        self.check_unedited(kept).await?;
+        // Other programs will read it without checksums.
+        self.check_image(kept).await?;
         self.stage_lists(&kept.arrays).await?;
-        self.stage_image(&self.image_of(kept.number, kept.attempt)).await
+        let image = self.image_of(kept.number, kept.attempt);
+        // The file may have been closed to others since that image had its name.
+        let restricted = self.folder.files.restrict_like(&image, self.target()).await;
+        restricted.map_err(self.folder.cannot("close", &image))?;
+        self.stage_image(&image).await
+    }
+
+    /// Reads all of `kept` against its checksums, since the newer checkpoints may be the only whole ones.
+    async fn check_segments(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {
+        let reader = self.folder.reader(&kept.root.dir);
+        let read_all = async {
+            for segment in reader.manifest(&kept.root).await?.segments().values() {
+                read_through(&*reader, segment).await?;
+            }
+            Ok(())
+        };
+        let Err(error) = read_all.await else { return Ok(()) };
+        Err(self.checkpoints.explain((kept.number, Some(kept.attempt)), &error).await?)
     }
 
     async fn description_of(
@@ -266,7 +294,7 @@ impl Change {
     }
 
     /// The abort comes first when another ends a turn, so this notices that in time.
-    async fn check_turn(&self) -> Result<(), SheafError> {
+    pub(super) async fn check_turn(&self) -> Result<(), SheafError> {
         if self.folder.exists(&self.dir()).await? {
             return Ok(());
         }
