@@ -6,6 +6,7 @@
 mod access_list;
 mod address;
 mod beneath;
+mod bind_mounts;
 mod client_cache;
 mod cluster_file;
 mod credentials;

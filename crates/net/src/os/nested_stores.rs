@@ -24,6 +24,7 @@ use sheaf_core::FileName;
 use sheaf_core::folder::{OWN_DIR, Ticket, turn_dir};
 
 use super::beneath::Dir;
+use super::bind_mounts::wider_paths_to;
 use super::client_cache::ClientCache;
 use super::rights::ACCESS_LIST;
 use crate::{if_present, parent_dir};
@@ -60,11 +61,21 @@ struct Holder {
 /// in `root`.
 pub fn taken_turn(cache: &ClientCache, root: &Path, file: &str) -> io::Result<Option<TakenTurn>> {
     let root = root.canonicalize()?;
+    for root in std::iter::once(root.clone()).chain(wider_paths_to(&root)) {
+        if let Some(turn) = taken_on_the_way(cache, &root, file)? {
+            return Ok(Some(turn));
+        }
+    }
+    Ok(None)
+}
+
+/// As [`taken_turn`], in the stores that lie on this one path to the file.
+fn taken_on_the_way(cache: &ClientCache, root: &Path, file: &str) -> io::Result<Option<TakenTurn>> {
     let own = root.metadata()?;
     let path = root.join(file);
     leave_proof(cache, &root, file)?;
     let may_write_here = |user: u32| {
-        let dirs = path.ancestors().skip(1).take_while(|dir| dir.starts_with(&root));
+        let dirs = path.ancestors().skip(1).take_while(|dir| dir.starts_with(root));
         dirs.map(|dir| may_write(user, dir)).max().unwrap_or(MayWrite::No)
     };
     for store in path.ancestors().skip(1).filter(|store| *store != root) {

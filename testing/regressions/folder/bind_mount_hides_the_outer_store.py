@@ -1,0 +1,5 @@
+#!/usr/bin/python3
+"""Promises 4 and 34: two saves never both commit over one base, and an older one never replaces a flat file. The inner of two stores is named by a bind mount."""
+from bound import *
+
+verdict(*both_save(hides_outer=False))
