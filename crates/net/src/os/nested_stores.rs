@@ -61,6 +61,7 @@ struct Holder {
 /// in `root`.
 pub fn taken_turn(cache: &ClientCache, root: &Path, file: &str) -> io::Result<Option<TakenTurn>> {
     let root = root.canonicalize()?;
+    leave_proof(cache, &root, file)?;
     for root in std::iter::once(root.clone()).chain(wider_paths_to(&root)) {
         if let Some(turn) = taken_on_the_way(cache, &root, file)? {
             return Ok(Some(turn));
@@ -73,7 +74,6 @@ pub fn taken_turn(cache: &ClientCache, root: &Path, file: &str) -> io::Result<Op
 fn taken_on_the_way(cache: &ClientCache, root: &Path, file: &str) -> io::Result<Option<TakenTurn>> {
     let own = root.metadata()?;
     let path = root.join(file);
-    leave_proof(cache, &root, file)?;
     let may_write_here = |user: u32| {
         let dirs = path.ancestors().skip(1).take_while(|dir| dir.starts_with(root));
         dirs.map(|dir| may_write(user, dir)).max().unwrap_or(MayWrite::No)
