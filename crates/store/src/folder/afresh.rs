@@ -62,6 +62,9 @@ impl Folder {
     }
 
     /// Renames `from`, unless it has gone. Afterwards it has certainly gone, whoever has taken it.
+    ///
+    /// If another client takes `from` away just then, ceph-fuse never answers a lookup of `to` again.
+    /// So where processes race for `from`, each has a `to` of its own, and finds that only in a listing.
     pub(super) async fn rename_once(&self, from: &str, to: &str) -> Result<(), SheafError> {
         // The first try may have been refused from the cache, or its reply may have been lost.
         if self.files.rename(from, to).await.is_ok() || !self.exists(from).await? {

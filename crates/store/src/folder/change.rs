@@ -183,9 +183,7 @@ impl Folder {
 
     /// Aborts a change of a file whose name is not known. Its own run still finds its outcome.
     pub(super) async fn abort_in(&self, work: &str, ticket: Ticket) -> Result<(), SheafError> {
-        let (prepared, trash) =
-            (format!("{work}/{PREPARED}{ticket}"), format!("{work}/{TRASH}{ticket}"));
-        self.rename_once(&prepared, &trash).await
+        self.rename_once(&format!("{work}/{PREPARED}{ticket}"), &self.new_trash(work)).await
     }
 
     /// Says why a change is about to be aborted, where another may be the first to record the failure

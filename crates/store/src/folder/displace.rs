@@ -61,8 +61,12 @@ impl Folder {
     ) -> Result<(), SheafError> {
         let expected = expected_at(name);
         // Otherwise a late call could put another file there between the look and the deletion.
-        let path = format!("{dir}/{}", self.displaced_name(CLOSED, expected));
+        let closed = self.displaced_name(CLOSED, expected);
+        let path = format!("{dir}/{closed}");
         self.rename_once(&format!("{dir}/{name}"), &path).await?;
+        if !self.list(dir).await?.contains(&closed) {
+            return Ok(());
+        }
         let Some(stamp) = self.stamp(&path).await? else { return Ok(()) };
         if expected.split('.').any(|version| version == stamp.version()) {
             let removed = unless_absent(self.files.remove(&path).await);

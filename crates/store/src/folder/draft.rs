@@ -179,7 +179,7 @@ impl Folder {
         let trash = format!("{DRAFTS_DIR}/{TRASH}{:016x}", self.host.random());
         self.rename_once(dir, &trash).await?;
         let folder = self.clone();
-        self.in_background_quietly(async move { folder.remove_tree(&trash).await });
+        self.in_background_quietly(async move { folder.empty_draft_trash().await });
         Ok(())
     }
 

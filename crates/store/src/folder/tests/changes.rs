@@ -44,6 +44,24 @@ fn a_holder_that_pauses_loses_its_turn_and_can_then_neither_commit_nor_remove() 
 }
 
 #[test]
+fn two_that_abort_one_change_use_different_names_in_the_trash() {
+    let temp = TempFolder::new();
+    temp.run(async {
+        let change = temp.prepare(1, Segments).await.save.change;
+        let mut names = Vec::new();
+        for _ in 0..2 {
+            temp.folder.abort_in(change.work(), change.ticket).await.unwrap();
+            let listed = temp.folder.list(change.work()).await.unwrap();
+            let trash = listed.into_iter().find(|name| name.starts_with("trash-")).unwrap();
+            let path = format!("{}/{trash}", change.work());
+            temp.folder.files.rename(&path, &change.dir()).await.unwrap();
+            names.push(trash);
+        }
+        assert_ne!(names[0], names[1]);
+    });
+}
+
+#[test]
 fn a_save_that_was_given_up_cannot_commit() {
     let temp = TempFolder::new();
     temp.run(async {
