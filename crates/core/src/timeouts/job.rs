@@ -41,6 +41,11 @@ pub fn long_pause(silence: Duration) -> Duration {
     job_link_silence(silence) / 3
 }
 
+/// The same for a leader that was cut off. Shorter cuts together delay that news by this much at most.
+pub fn long_cut(silence: Duration) -> Duration {
+    job_link_silence(silence) / 4
+}
+
 /// A listener that has had to turn connections away for this long fails the join. A rank that is
 /// turned away keeps trying for one `silence`, so by then it has given up.
 pub fn shut_out(silence: Duration) -> Duration {
@@ -67,10 +72,6 @@ pub const NAME_REFUSES: Duration = Duration::from_secs(1);
 
 /// After a rank has joined with bad settings, the rest get this long to arrive and be told.
 pub const FAILED_JOIN_LINGER: Duration = Duration::from_secs(5);
-
-/// How long a [notice](crate::tree::Attendance) tries to reach a rank. By default, one that is silent
-/// for longer counts as dead.
-pub const NOTICE: Duration = Duration::from_secs(20);
 
 /// How long leaving waits for the other ranks, so that the run's record can be removed.
 pub const LEAVE: Duration = Duration::from_secs(5);
