@@ -251,6 +251,21 @@ checked! {
         && !matches!(&segment.index, Index::Stored(blob) if blob.length() > MAX_INDEX)
 }
 
+impl Segment {
+    /// About how much memory it takes.
+    pub fn footprint(&self) -> usize {
+        let index = match &self.index {
+            Index::Inline(encoded) => encoded.len(),
+            Index::Stored(Blob::File(span)) => size_of_val(&span.checksums[..]),
+            Index::Stored(Blob::Groups(groups)) => {
+                let stripes = groups.iter().map(|group| size_of_val(&group.stripes[..]));
+                size_of_val(&groups[..]) + stripes.sum::<usize>()
+            }
+        };
+        size_of::<Self>() + index + size_of_val(&self.parts[..])
+    }
+}
+
 /// Layers of bands, the newest first. The hulls of a layer's bands are sorted and disjoint.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -304,6 +319,13 @@ impl Manifest {
     /// About how many bytes a reader of the whole image would fetch.
     pub fn estimated_bytes(&self) -> u64 {
         self.bands().map(Band::estimated_bytes).sum()
+    }
+
+    /// About how much memory it takes, if `weight` gives that of each segment.
+    pub fn footprint(&self, weight: impl Fn(&Segment) -> usize) -> usize {
+        let bands = self.bands().map(|band| size_of::<Band>() + size_of_val(band.ranges()));
+        let members = self.named().map(|segment| size_of::<Member>() + weight(segment));
+        bands.chain(members).sum()
     }
 
     /// The most that the segments which meet any one offset weigh together.

@@ -9,6 +9,7 @@
 mod degraded_files;
 mod idle_runs;
 mod leases;
+mod manifest_batch;
 mod owner;
 mod repair;
 mod round_timer;

@@ -4,8 +4,10 @@
 //! checkpoints durable, which rebuilds what they lack, and commits by pointing each checkpoint at
 //! its new manifest. A checkpoint of which nothing was mended keeps its old one, because whoever
 //! holds it takes a new manifest as a reason to try again.
+//!
+//! A file whose manifests do not fit in one [`ManifestBatch`] takes several such attempts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
@@ -15,6 +17,7 @@ use sheaf_core::snapshot::Snapshot;
 use sheaf_core::{FileName, ServerId, SheafError, Status, timeouts};
 
 use super::degraded_files::DegradedFiles;
+use super::manifest_batch::ManifestBatch;
 use super::round_timer::Round;
 use crate::attempt::Attempt;
 use crate::{Context, StoreClient};
@@ -128,25 +131,39 @@ impl<'a> Repairer<'a> {
             )));
         }
         tracing::info!(event = "degraded", file = %name, ?servers, "repairing");
-        let (attempt, holds) = client.begin_attempt(name, Purpose::Repair).await?;
-        let mut attempt = Attempt { yielding: Some(self.jobs_are_busy), ..attempt };
-        let repaired = rebuild_and_commit(&mut attempt, name, holds).await;
-        self.client.end_attempt(attempt.id, repaired).await
+        let mut has_mended = false;
+        // A checkpoint that is passed over because the file has changed is left for the next round.
+        let mut done = 0;
+        loop {
+            let (attempt, holds) = client.begin_attempt(name, Purpose::Repair).await?;
+            let mut attempt = Attempt { yielding: Some(self.jobs_are_busy), ..attempt };
+            let count = holds.len();
+            let mut left: VecDeque<_> = holds.into_iter().skip(done).collect();
+            let repaired = rebuild_and_commit(&mut attempt, name, &mut left).await;
+            has_mended |= self.client.end_attempt(attempt.id, repaired).await?;
+            if left.is_empty() {
+                return Ok(has_mended);
+            }
+            done = count - left.len();
+        }
     }
 }
 
+/// Takes one batch of checkpoints from the front of `holds`, and repairs them.
 /// A checkpoint whose manifest cannot be read is logged and left, and the others are repaired.
 /// Says whether anything was mended.
 async fn rebuild_and_commit(
     attempt: &mut Attempt<'_>,
     name: &FileName,
-    holds: Vec<KeptCheckpoint>,
+    holds: &mut VecDeque<KeptCheckpoint>,
 ) -> Result<bool, SheafError> {
     let began = attempt.context.host.now();
     let lease = attempt.lease();
-    let (mut readable, mut manifests) = (Vec::new(), Vec::new());
+    let (mut readable, mut manifests) = (Vec::new(), ManifestBatch::default());
     let rebuild = async {
-        for held in holds {
+        while !manifests.is_full()
+            && let Some(held) = holds.pop_front()
+        {
             match attempt.context.reader(&held.root).manifest(&held.root).await {
                 Ok(manifest) => {
                     readable.push(held);
@@ -158,7 +175,7 @@ async fn rebuild_and_commit(
                 }
             }
         }
-        let restored = attempt.restore_redundancy(manifests).await?;
+        let restored = attempt.restore_redundancy(manifests.into_manifests()).await?;
         let mut mended = Vec::new();
         for (held, new) in readable.into_iter().zip(restored) {
             if new.has_new_segments || lacks_parts(attempt, &held.root).await {
