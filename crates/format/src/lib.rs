@@ -32,6 +32,7 @@ mod outcome;
 pub mod server;
 
 use prost::Message;
+use prost::bytes::Buf;
 use sheaf_core::codec::Malformed;
 
 pub use crate::image::encode_index;
@@ -95,25 +96,31 @@ pub trait Stored: Sized {
     /// # Errors
     /// If `bytes` are damaged, are another kind of value, or have a version that is not known.
     fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        let damaged = |why| FormatError::Damaged(Self::NAME, why);
-        match *bytes {
-            [MAGIC, kind, version, ..] if kind != Self::KIND || version == 0 => {
-                Err(damaged(Malformed("header")))
-            }
-            [MAGIC, _, found, ..] if found > Self::VERSION => {
-                Err(FormatError::TooNew { name: Self::NAME, found, known: Self::VERSION })
-            }
-            [MAGIC, _, _, ref body @ ..] => {
-                let schema = Message::decode(body).map_err(|_| Malformed("message"));
-                schema.and_then(Self::from_schema).map_err(damaged)
-            }
-            _ => Err(FormatError::NoHeader(Self::NAME)),
-        }
+        decode_from(bytes)
     }
 
     /// How many bytes [`Self::encode`] gives.
     fn stored_size(&self) -> usize {
         self.encode().len()
+    }
+}
+
+/// [`Stored::decode`]. If `bytes` is a `Bytes`, the schema's `Bytes` fields share its memory.
+fn decode_from<T: Stored>(mut bytes: impl Buf) -> Result<T, FormatError> {
+    let damaged = |why| FormatError::Damaged(T::NAME, why);
+    match *bytes.chunk() {
+        [MAGIC, kind, version, ..] if kind != T::KIND || version == 0 => {
+            Err(damaged(Malformed("header")))
+        }
+        [MAGIC, _, found, ..] if found > T::VERSION => {
+            Err(FormatError::TooNew { name: T::NAME, found, known: T::VERSION })
+        }
+        [MAGIC, _, _, ..] => {
+            bytes.advance(3);
+            let schema = Message::decode(bytes).map_err(|_| Malformed("message"));
+            schema.and_then(T::from_schema).map_err(damaged)
+        }
+        _ => Err(FormatError::NoHeader(T::NAME)),
     }
 }
 

@@ -14,6 +14,7 @@
 use std::io;
 use std::ops::Range;
 
+use bytes::Bytes;
 use sheaf_core::catalog_log::{Changes, LogPosition};
 use sheaf_format::server::CopyRecord;
 
@@ -32,6 +33,8 @@ const MAX_RESERVE: u64 = 4 << 20;
 /// What the server stores is measured again once a quarter of it, and at least this much, has
 /// been written or deleted.
 const MEASURE_EVERY: u64 = 4 << 20;
+/// A large catalog is written and read in steps of this many bytes, since the disk copies each.
+const STEP: usize = 4 << 20;
 
 /// What is known of the two files. Every method blocks.
 #[derive(Default)]
@@ -139,7 +142,7 @@ impl CopyFiles {
         let framed = record.frame(disk.alignment());
         let end = |room: &Range<u64>| room.start + framed.len() as u64;
         if let Some(room) = self.room.take().filter(|room| end(room) <= room.end) {
-            disk.write(NAMES[self.current], room.start, &framed)?;
+            write(disk, NAMES[self.current], room.start, &framed)?;
             disk.sync(NAMES[self.current])?;
             read_back(disk, NAMES[self.current], room.start, &framed)?;
             self.room = Some(end(&room)..room.end);
@@ -158,7 +161,7 @@ impl CopyFiles {
         if is_new {
             disk.create(NAMES[other])?;
         }
-        disk.write(NAMES[other], 0, &framed)?;
+        write(disk, NAMES[other], 0, &framed)?;
         let length = framed.len() as u64;
         let wanted = capacity(disk, length) + self.reserve;
         // On a full disk, the room that the file has already must do.
@@ -185,9 +188,16 @@ fn is_lost(disk: &dyn Disk, name: &str) -> io::Result<bool> {
     Ok(read(disk, NAMES[0])?.serial > 1)
 }
 
+fn write(disk: &dyn Disk, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    let mut steps = (offset..).step_by(STEP).zip(bytes.chunks(STEP));
+    steps.try_for_each(|(offset, step)| disk.write(name, offset, step))
+}
+
 fn read_back(disk: &dyn Disk, name: &str, offset: u64, written: &[u8]) -> io::Result<()> {
-    if disk.read(name, offset, written.len() as u64)? != written {
-        return Err(damage("the copy of the catalog does not read as it was written"));
+    for (offset, step) in (offset..).step_by(STEP).zip(written.chunks(STEP)) {
+        if disk.read(name, offset, step.len() as u64)? != step {
+            return Err(damage("the copy of the catalog does not read as it was written"));
+        }
     }
     Ok(())
 }
@@ -212,7 +222,8 @@ fn reserve_for(disk: &dyn Disk) -> io::Result<u64> {
 /// Pads a file with zeros until it has at least `length` bytes.
 fn grow(disk: &dyn Disk, name: &str, length: u64) -> io::Result<()> {
     let end = disk.stat(name)?.length.next_multiple_of(disk.alignment());
-    if end < length { disk.write(name, end, &vec![0; (length - end) as usize]) } else { Ok(()) }
+    let zeros = |offset| vec![0; STEP.min((length - offset) as usize)];
+    (end..length).step_by(STEP).try_for_each(|offset| disk.write(name, offset, &zeros(offset)))
 }
 
 fn read(disk: &dyn Disk, name: &str) -> io::Result<CopyFile> {
@@ -222,25 +233,19 @@ fn read(disk: &dyn Disk, name: &str) -> io::Result<CopyFile> {
 /// Adds up a file's records, as far as they are whole and follow each other, or up to `last`.
 fn read_until(disk: &dyn Disk, name: &str, last: Option<LogPosition>) -> io::Result<CopyFile> {
     let length = if_present(disk.stat(name))?.map_or(0, |stat| stat.length);
-    let file = match length - length % disk.alignment() {
-        0 => Default::default(),
-        length => match disk.read(name, 0, length) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => Default::default(),
-            file => file?,
-        },
-    };
-    let unusable = |error| {
-        io::Error::other(format!(
-            "another version of Sheaf wrote its file {name}, which is left as it is: {error}"
-        ))
-    };
-    let mut records = CopyRecord::unframe(&file, disk.alignment());
-    let first = records.next().transpose().map_err(unusable)?;
-    let Some(CopyRecord { serial, changes: mut catalog }) = first else {
+    let unread = 0..length - length % disk.alignment();
+    match add_up(Records { disk, name, ahead: Bytes::new(), unread }, last) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(CopyFile::default()),
+        file => file,
+    }
+}
+
+fn add_up(mut records: Records, last: Option<LogPosition>) -> io::Result<CopyFile> {
+    let Some(CopyRecord { serial, changes: mut catalog }) = records.read_next()? else {
         return Ok(CopyFile::default());
     };
-    for record in records {
-        let (record, position) = (record.map_err(unusable)?, catalog.history.position());
+    while let Some(record) = records.read_next()? {
+        let position = catalog.history.position();
         if record.serial != serial
             || record.changes.since != Some(position)
             || last == Some(position)
@@ -250,4 +255,69 @@ fn read_until(disk: &dyn Disk, name: &str, last: Option<LogPosition>) -> io::Res
         catalog.extend(record.changes);
     }
     Ok(CopyFile { serial, catalog })
+}
+
+/// Reads a file's records in turn. The file may be twice as large as the whole catalog.
+struct Records<'a> {
+    disk: &'a dyn Disk,
+    name: &'a str,
+    /// What has been read and not yet used. It ends where `unread` starts.
+    ahead: Bytes,
+    unread: Range<u64>,
+}
+
+impl Records<'_> {
+    fn read_next(&mut self) -> io::Result<Option<CopyRecord>> {
+        let (name, alignment) = (self.name, self.disk.alignment());
+        // First the record's length, and then all of the record.
+        self.read_ahead(CopyRecord::HEADER as u64)?;
+        self.read_ahead(CopyRecord::framed_length(&self.ahead, alignment).unwrap_or(0))?;
+        CopyRecord::take_first(&mut self.ahead, alignment).transpose().map_err(|error| {
+            io::Error::other(format!(
+                "another version of Sheaf wrote its file {name}, which is left as it is: {error}"
+            ))
+        })
+    }
+
+    /// Has at least `wanted` bytes ahead, if the file has so many left.
+    fn read_ahead(&mut self, wanted: u64) -> io::Result<()> {
+        let start = self.unread.start - self.ahead.len() as u64;
+        if (self.unread.start + 1..=self.unread.end).contains(&(start + wanted)) {
+            let length = wanted.max(STEP as u64).min(self.unread.end - start);
+            self.ahead = self.disk.read(self.name, start, length)?;
+            self.unread.start = start + length;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sheaf_core::catalog_log::History;
+
+    use super::*;
+    use crate::disk::MemoryDisk;
+
+    /// Change number `index`, which adds a record of so many `bytes`.
+    fn change(index: u64, since: Option<LogPosition>, bytes: usize) -> Changes {
+        let history = History { generation: 1, index, nonces: [index].into() };
+        let records = [(format!("files/{index}"), Some(vec![index as u8; bytes]))].into();
+        Changes { since, history, policy: None, records }
+    }
+
+    #[test]
+    fn records_that_span_steps_are_read_as_they_were_stored() {
+        let disk = MemoryDisk::default().mount();
+        let (mut files, _) = CopyFiles::open(&*disk).unwrap();
+        let mut expected = change(1, None, 2 * STEP + 5);
+        files.store(&*disk, expected.clone()).unwrap();
+        // The last of these finds the file full.
+        for (index, bytes) in (2..).zip([10, STEP / 2, STEP / 2, 0, STEP / 2, STEP + 1]) {
+            let next = change(index, Some(expected.history.position()), bytes);
+            files.store(&*disk, next.clone()).unwrap();
+            expected.extend(next);
+            assert!(files.read(&*disk).unwrap() == expected, "after change {index}");
+        }
+        assert!(CopyFiles::open(&*disk).unwrap().1 == expected);
+    }
 }

@@ -109,6 +109,9 @@ impl Ledger {
 
     /// Brings `snapshot` up to date, at a cost that depends only on what has changed. The servers
     /// are not asked: see [`Self::make_durable`].
+    ///
+    /// The files that it reads have no arrays or attributes. Those can be most of the catalog, and
+    /// the maintenance server keeps two snapshots for as long as it runs.
     pub async fn update(&self, snapshot: &mut Snapshot) -> Result<SnapshotUpdate, CatalogError> {
         let (since, selectors) = (snapshot.head.position, [[Key::all_open()], [Key::all_files()]]);
         let is_file = |key: &str| file_of(key).is_some();
@@ -118,7 +121,7 @@ impl Ledger {
             Err(CatalogError::Outdated(_)) => read(LogPosition::default()).await?,
             reading => reading?,
         };
-        let (mut files, open) = (reading.found.files()?, reading.found.open()?);
+        let (mut files, open) = (reading.found.files_without_arrays()?, reading.found.open()?);
         let mut update = SnapshotUpdate {
             is_whole: reading.is_whole,
             ended: reading.ended(),

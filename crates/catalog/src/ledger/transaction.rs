@@ -243,7 +243,20 @@ impl Transaction {
     }
 
     pub fn files(&self) -> Result<BTreeMap<FileName, File>, CatalogError> {
-        self.under(FILES, |name| FileName::try_from(name.to_owned()).ok()).collect()
+        self.each_file().collect()
+    }
+
+    /// As [`Self::files`], but the checkpoints have no arrays or attributes.
+    pub fn files_without_arrays(&self) -> Result<BTreeMap<FileName, File>, CatalogError> {
+        let strip = |(name, mut file): (FileName, File)| {
+            file.checkpoints.iter_mut().for_each(|kept| kept.arrays = Default::default());
+            (name, file)
+        };
+        self.each_file().map(|found| found.map(strip)).collect()
+    }
+
+    fn each_file(&self) -> impl Iterator<Item = Result<(FileName, File), CatalogError>> {
+        self.under(FILES, |name| FileName::try_from(name.to_owned()).ok())
     }
 
     pub fn runs(&self) -> Result<Vec<(RunId, Run)>, CatalogError> {

@@ -1,6 +1,8 @@
 //! The catalog's log of changes, and the servers' copies of the catalog.
 
 use prost::Message;
+use prost::bytes::Bytes;
+use prost::encoding::{WireType, encode_key, encode_varint};
 use sheaf_core::ServerId;
 use sheaf_core::catalog_log::{
     Changes, Head, History, KEPT_CHANGES, LogEntry, LogPosition, Policy,
@@ -9,10 +11,10 @@ use sheaf_core::codec::Malformed;
 use sheaf_core::roster::Roster;
 use sheaf_core::tally::Tally;
 
-use crate::Stored;
 use crate::fields::{UNLIMITED, checked, decode_list, encode_list, optional};
 use crate::ids::AttemptSchema;
 use crate::server::CopyRecord;
+use crate::{Stored, with_header};
 
 #[derive(Clone, Copy, Message)]
 pub struct PositionSchema {
@@ -235,8 +237,25 @@ pub struct CopyRecordSchema {
     #[prost(message, optional, tag = 6)]
     policy: Option<PolicySchema>,
     /// A list of [`KeyValueSchema`].
-    #[prost(bytes, tag = 7)]
-    records: Vec<u8>,
+    #[prost(bytes = "bytes", tag = 7)]
+    records: Bytes,
+}
+
+impl CopyRecord {
+    /// `prefix`, and then what [`Stored::encode`] gives. That makes two copies of the records, which
+    /// may take tens of megabytes, and this makes one.
+    pub(crate) fn encode_after(&self, prefix: &[u8]) -> Vec<u8> {
+        let mut schema = self.to_schema();
+        let mut encoded = Vec::from(std::mem::take(&mut schema.records));
+        let mut front = [prefix, &with_header::<Self>(&schema)].concat();
+        // The records are the last field, which is left out if it is empty.
+        if !encoded.is_empty() {
+            encode_key(7, WireType::LengthDelimited, &mut front);
+            encode_varint(encoded.len() as u64, &mut front);
+        }
+        encoded.splice(..0, front);
+        encoded
+    }
 }
 
 impl Stored for CopyRecord {
@@ -246,7 +265,10 @@ impl Stored for CopyRecord {
 
     fn to_schema(&self) -> CopyRecordSchema {
         let Changes { since, history, policy, records } = &self.changes;
-        let records = records.clone().into_iter().map(|(key, value)| KeyValueSchema { key, value });
+        // One at a time, since the whole catalog takes tens of megabytes.
+        let records = records
+            .iter()
+            .map(|(key, value)| KeyValueSchema { key: key.clone(), value: value.clone() });
         CopyRecordSchema {
             serial: self.serial,
             since: since.map(Into::into),
@@ -254,7 +276,7 @@ impl Stored for CopyRecord {
             index: history.index,
             nonces: history.nonces.iter().copied().collect(),
             policy: policy.as_ref().map(Into::into),
-            records: encode_list(records),
+            records: encode_list(records).into(),
         }
     }
 

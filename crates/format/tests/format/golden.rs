@@ -137,7 +137,8 @@ impl Golden {
         let changes = Changes { since: Some(position), history, policy, records };
         let copy = CopyRecord { serial: 9, changes };
         let stored = self.read("copy-framed", &copy.frame(GEOMETRY.alignment));
-        let found: Vec<_> = CopyRecord::unframe(&stored, GEOMETRY.alignment).collect();
+        let found: Vec<_> =
+            CopyRecord::unframe(stored.clone().into(), GEOMETRY.alignment).collect();
         assert_eq!(found, [Ok(copy.clone())]);
         self.check("copy", copy);
 
