@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -21,13 +22,14 @@ const FRESH: u8 = if cfg!(debug_assertions) { 0xa5 } else { 0 };
 /// The stripes of the smallest windows that are stored in bulk: those of a rank through MPI-IO.
 const LEAST_STRIPE: usize = 128 << 10;
 
-static POOL: Mutex<Pool> = Mutex::new(Pool { idle: BTreeMap::new(), mapped: 0, limit: 0 });
+static POOL: Mutex<Pool> =
+    Mutex::new(Pool { idle: BTreeMap::new(), mapped: 0, retained: 0, withheld: 0 });
 
 /// Lets this process keep idle buffers while all its buffers together take at most `bytes`.
 /// The limit only ever rises.
 pub fn retain_buffers(bytes: usize) {
     let mut pool = POOL.lock();
-    pool.limit = pool.limit.max(bytes);
+    pool.retained = pool.retained.max(bytes);
 }
 
 /// Gives the buffers that are idle now back to the kernel.
@@ -43,10 +45,29 @@ struct Pool {
     idle: BTreeMap<usize, VecDeque<Pages>>,
     /// Bytes in idle and busy buffers together.
     mapped: usize,
-    limit: usize,
+    /// See [`retain_buffers`].
+    retained: usize,
+    /// What all budgets together [withhold](Budget::withhold).
+    withheld: usize,
 }
 
 impl Pool {
+    fn limit(&self) -> usize {
+        self.retained.saturating_sub(self.withheld)
+    }
+
+    /// Takes out idle buffers until the rest are within the limit. Drop them without the lock.
+    fn evict(&mut self) -> Vec<Pages> {
+        let mut evicted = Vec::new();
+        while self.mapped > self.limit() {
+            let fullest = self.idle.iter_mut().max_by_key(|(size, idle)| *size * idle.len());
+            let Some(pages) = fullest.and_then(|(_, idle)| idle.pop_front()) else { break };
+            self.mapped -= pages.len();
+            evicted.push(pages);
+        }
+        evicted
+    }
+
     fn take(size: usize) -> Result<Pages, NoMemory> {
         Self::take_once(size).or_else(|_| {
             // Idle buffers of other sizes may be all that is in the way.
@@ -56,14 +77,13 @@ impl Pool {
     }
 
     fn take_once(size: usize) -> Result<Pages, NoMemory> {
-        let mut evicted = Vec::new();
         let mut pool = POOL.lock();
         if let Some(pages) = pool.idle.get_mut(&size).and_then(VecDeque::pop_back) {
             return Ok(pages);
         }
         // A stripe in small pages is scattered in memory, and a disk moves it at as little as half the
         // speed. So stripes are cut from a huge page, if the pool can keep the rest of that.
-        if (LEAST_STRIPE..HUGE_PAGE).contains(&size) && pool.mapped + HUGE_PAGE <= pool.limit {
+        if (LEAST_STRIPE..HUGE_PAGE).contains(&size) && pool.mapped + HUGE_PAGE <= pool.limit() {
             let mut parts = Pages::parts_of_huge_page(size)?;
             let first = parts.pop().expect("a huge page has several parts");
             pool.mapped += HUGE_PAGE;
@@ -71,19 +91,14 @@ impl Pool {
             return Ok(first);
         }
         pool.mapped += size;
-        while pool.mapped > pool.limit {
-            let fullest = pool.idle.iter_mut().max_by_key(|(size, idle)| *size * idle.len());
-            let Some(pages) = fullest.and_then(|(_, idle)| idle.pop_front()) else { break };
-            pool.mapped -= pages.len();
-            evicted.push(pages);
-        }
+        let evicted = pool.evict();
         drop((pool, evicted));
         Pages::new(size).inspect_err(|_| POOL.lock().mapped -= size)
     }
 
     fn give_back(pages: Pages) {
         let mut pool = POOL.lock();
-        if pool.mapped <= pool.limit {
+        if pool.mapped <= pool.limit() {
             pool.idle.entry(pages.len()).or_default().push_back(pages);
         } else {
             pool.mapped -= pages.len();
@@ -200,6 +215,7 @@ impl Drop for Buffer {
 pub struct Budget {
     free: Arc<Semaphore>,
     total: usize,
+    withheld: Arc<AtomicUsize>,
 }
 
 /// Bytes borrowed from a [`Budget`], and returned when this is dropped.
@@ -224,18 +240,40 @@ impl Budget {
     /// A budget of `total` bytes.
     pub fn new(total: usize) -> Self {
         let total = total.min(u32::MAX as usize);
-        Self { free: Arc::new(Semaphore::new(total)), total }
+        Self { free: Arc::new(Semaphore::new(total)), total, withheld: Arc::default() }
+    }
+
+    /// How many bytes it was made with.
+    pub fn total(&self) -> usize {
+        self.total
+    }
+
+    /// From now on lends `bytes` fewer than its total, and has the process keep that much less in
+    /// idle buffers. What has been lent stays so. Set it back to zero before the budget is dropped.
+    pub fn withhold(&self, bytes: usize) {
+        let mut pool = POOL.lock();
+        pool.withheld = pool.withheld - self.withheld.swap(bytes, Relaxed) + bytes;
+        let evicted = pool.evict();
+        drop((pool, evicted));
+    }
+
+    /// What is withheld raises the price of the rest. If it were taken out of the semaphore, somebody
+    /// who is already waiting for more than the rest would wait for ever.
+    fn price(&self, bytes: usize) -> usize {
+        let rest = self.total.saturating_sub(self.withheld.load(Relaxed));
+        if rest == self.total { bytes } else { bytes.saturating_mul(self.total) / rest.max(1) }
     }
 
     /// Waits for `bytes`. Asking for more than there is waits for all of it.
     pub async fn reserve(&self, bytes: usize) -> Permit {
-        let permit = self.free.clone().acquire_many_owned(bytes.min(self.total) as u32).await;
+        let price = self.price(bytes).min(self.total);
+        let permit = self.free.clone().acquire_many_owned(price as u32).await;
         Permit { _bytes: permit.expect("a budget is never closed") }
     }
 
     /// Takes `bytes` if they are free now.
     pub fn try_reserve(&self, bytes: usize) -> Option<Permit> {
-        let permit = self.free.clone().try_acquire_many_owned(bytes.try_into().ok()?);
+        let permit = self.free.clone().try_acquire_many_owned(self.price(bytes).try_into().ok()?);
         Some(Permit { _bytes: permit.ok()? })
     }
 
