@@ -17,12 +17,15 @@ mod local;
 mod memory;
 mod meter;
 mod nodes;
+mod overhead;
 mod pipeline;
 mod resources;
 mod save;
 mod shared;
 mod stall;
 mod standalone;
+mod turns;
+mod waiting;
 mod walker;
 
 pub use crate::hosted::{in_leader, in_server};

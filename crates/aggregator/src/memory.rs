@@ -6,6 +6,10 @@ use sheaf_core::Cluster;
 use sheaf_core::cluster::AggregatorConfig;
 use sheaf_net::Budget;
 
+use crate::overhead::Overhead;
+use crate::turns::Turns;
+use crate::waiting::WaitingRoom;
+
 /// The stripes' worth of memory in which each task holds the indexes that it reads.
 pub const INDEX_STRIPES: u64 = 6;
 
@@ -20,14 +24,18 @@ pub enum Size {
 
 #[derive(Clone)]
 pub struct MemoryBudgets {
-    /// One unit for each task, which covers its piece lists, and [`INDEX_STRIPES`].
-    pub tasks: Budget,
+    /// Tasks that have no turn yet. Nothing waits for this.
+    pub waiting: WaitingRoom,
+    /// One turn for each task, which covers its piece lists, and [`INDEX_STRIPES`].
+    pub tasks: Turns,
     /// Windows, with their descriptions and parity.
     pub windows: Budget,
     /// Bytes on their way into or out of a window.
     pub transit: Budget,
     /// Piece lists that are kept from call to call. Nothing waits for this.
     pub listings: Budget,
+    /// What runs and their links take, which comes out of `windows` and `transit`.
+    pub overhead: Overhead,
 }
 
 impl MemoryBudgets {
@@ -51,16 +59,19 @@ impl MemoryBudgets {
 
     fn with(tasks: usize, [windows, transit, listings]: [usize; 3]) -> Self {
         sheaf_net::retain_buffers(windows + transit);
+        let (windows, transit) = (Budget::new(windows), Budget::new(transit));
         Self {
-            tasks: Budget::new(tasks),
-            windows: Budget::new(windows),
-            transit: Budget::new(transit),
+            overhead: Overhead::out_of([windows.clone(), transit.clone()]),
+            waiting: WaitingRoom::new(),
+            tasks: Turns::new(tasks),
+            windows,
+            transit,
             listings: Budget::new(listings),
         }
     }
 
     /// Whether one of the budgets that tasks wait for has nothing left.
     pub fn is_exhausted(&self) -> bool {
-        [&self.tasks, &self.windows, &self.transit].into_iter().any(Budget::is_exhausted)
+        self.tasks.is_exhausted() || self.windows.is_exhausted() || self.transit.is_exhausted()
     }
 }

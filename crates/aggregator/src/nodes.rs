@@ -3,8 +3,8 @@
 //! Whatever goes wrong here is an [`AggregatorError::Node`] or an [`AggregatorError::Unreachable`].
 //! Only the job can say that a node is dead.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,8 +17,14 @@ use sheaf_net::{Budget, Host, Link, LinkError, Peer};
 
 use crate::listings::Listings;
 use crate::local::{HomeNode, LocalNode, NodeRequest};
+use crate::overhead::{Charge, Overhead};
 use crate::pipeline::few_at_a_time;
 use crate::stall::StallDetector;
+
+/// What a link takes, with its node's share of each running task. About 27 KB were measured.
+const LINK_BYTES: usize = 28 << 10;
+/// What a node takes that has not been dialled, with its name and address.
+const NODE_BYTES: usize = size_of::<LeaderLink>() + 192;
 
 /// The node leaders of one run. Each is dialled when it is first needed.
 pub struct Nodes {
@@ -26,6 +32,9 @@ pub struct Nodes {
     suspect_after: Duration,
     leaders: Vec<LeaderLink>,
     pub stalls: StallDetector,
+    overhead: Overhead,
+    /// For `leaders`, and for the coordinator's link.
+    _charge: Charge,
 }
 
 struct LeaderLink {
@@ -38,6 +47,8 @@ struct LeaderLink {
     /// Whether the leader is asked for whole windows. It is not if it is in this process, or has
     /// said that it cannot share memory.
     takes_windows: AtomicBool,
+    /// For the link, from when it is first dialled.
+    charge: OnceLock<Charge>,
 }
 
 /// The error for a node that has sent more or fewer bytes than were asked for.
@@ -47,7 +58,13 @@ pub fn wrong_length(node: NodeId) -> AggregatorError {
 
 impl Nodes {
     /// The `nodes`, as seen from `home`.
-    pub fn new(host: &Host, cluster: &Cluster, nodes: &[Node], home: &HomeNode) -> Self {
+    pub fn new(
+        host: &Host,
+        cluster: &Cluster,
+        nodes: &[Node],
+        home: &HomeNode,
+        overhead: &Overhead,
+    ) -> Self {
         let leader = |node @ Node { name, address }: &Node| LeaderLink {
             name: name.clone(),
             peer: Peer::new(host, address, timeouts::link_silence(cluster)),
@@ -55,12 +72,15 @@ impl Nodes {
             is_remote: *name != home.name,
             listings: Mutex::default(),
             takes_windows: AtomicBool::new(home.local_node(node).is_none()),
+            charge: OnceLock::new(),
         };
         Self {
             host: host.clone(),
             suspect_after: timeouts::suspect_after(cluster),
             leaders: nodes.iter().map(leader).collect(),
             stalls: StallDetector::default(),
+            overhead: overhead.clone(),
+            _charge: overhead.charge(LINK_BYTES + nodes.len() * NODE_BYTES),
         }
     }
 
@@ -172,7 +192,7 @@ impl Nodes {
         request: R,
         bulk: Vec<Bytes>,
     ) -> Result<(R::Answer, Bytes), AggregatorError> {
-        let LeaderLink { name, peer, local, .. } = self.leader(node)?;
+        let LeaderLink { name, peer, local, charge, .. } = self.leader(node)?;
         let message = |why: String| format!("node {name} does not serve its pieces: {why}");
         let to_error = |refusal: NotMoved| match refusal {
             NotMoved::Stale(stale) => AggregatorError::Node(message(stale.to_string())),
@@ -183,6 +203,7 @@ impl Nodes {
         if let Some(local) = local {
             return request.ask_directly(&**local, bulk).await.map_err(to_error);
         }
+        charge.get_or_init(|| self.overhead.charge(LINK_BYTES));
         match peer.exchange(&request, bulk).await {
             Ok((Ok(answer), bulk)) => Ok((answer, bulk)),
             Ok((Err(refusal), _)) => Err(to_error(refusal.into())),

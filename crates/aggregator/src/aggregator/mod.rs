@@ -1,5 +1,6 @@
 //! Answering a coordinator: admitting its tasks, running them, and preempting them.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -7,8 +8,8 @@ use parking_lot::Mutex;
 use sheaf_core::image::{LostParts, Segment};
 use sheaf_core::message::aggregator::{AggregatorError, Done, Introduce, RunTask, Task};
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
-use sheaf_core::{NodeId, SheafError, Status, Traffic};
-use sheaf_net::{Incoming, Link, Permit, Step};
+use sheaf_core::{NodeId, SheafError, Status, Traffic, timeouts};
+use sheaf_net::{Incoming, Link, Step};
 use sheaf_store::{OthersWait, SegmentReader, SegmentWriter};
 
 use crate::local::HomeNode;
@@ -16,6 +17,7 @@ use crate::meter::{ByteCounter, Meter};
 use crate::nodes::Nodes;
 use crate::resources::Resources;
 use crate::stall::TaskGuard;
+use crate::turns::Turn;
 use crate::walker::Walker;
 use crate::{load, save};
 
@@ -50,8 +52,8 @@ impl Aggregator {
 
     /// Remembers a run's nodes until its coordinator's link closes.
     pub async fn introduce(self: Arc<Self>, Incoming { request, link, .. }: Incoming<Introduce>) {
-        let Resources { host, cluster, .. } = &*self.resources;
-        let nodes = Nodes::new(host, cluster, &request.0, &self.home);
+        let Resources { host, cluster, memory, .. } = &*self.resources;
+        let nodes = Nodes::new(host, cluster, &request.0, &self.home, &memory.overhead);
         let mut runs = self.runs.lock();
         if runs.iter().any(|(known, _)| *known == link) {
             return;
@@ -98,7 +100,7 @@ impl Aggregator {
         counter: ByteCounter,
     ) -> Result<Done, AggregatorError> {
         let holders = nodes.holders(&request.task);
-        let _admitted = self.admit(nodes, &holders).await?;
+        let (_counted, turn) = self.admit(request, nodes, &holders).await?;
         let task = async {
             let walker = |cell| {
                 let reader = self.resources.reader(request, self.others_have_tasks(nodes));
@@ -124,21 +126,43 @@ impl Aggregator {
                 Err(AggregatorError::Preempted)
             }
             done = task => done.inspect(|_| nodes.stalls.task_succeeded()),
+            () = turn.until_recalled() => Err(AggregatorError::Busy),
         }
     }
 
-    /// Waits until none of a task's `holders` is suspect, and there is memory for the task.
+    /// As [`Self::wait_for_turn`], but refuses a task that must wait and has no room to do so.
     async fn admit<'a>(
         &self,
+        request: &RunTask,
         nodes: &'a Nodes,
         holders: &[NodeId],
-    ) -> Result<(TaskGuard<'a>, Permit), AggregatorError> {
+    ) -> Result<(TaskGuard<'a>, Turn), AggregatorError> {
+        let is_first_of_run = !nodes.stalls.wants_memory();
+        let mut admitted = pin!(self.wait_for_turn(request, nodes, holders));
+        if let Some(admitted) = admitted.as_mut().now_or_never() {
+            return admitted;
+        }
+        let room = self.resources.memory.waiting.enter(&request.task, is_first_of_run);
+        let _room = room.ok_or(AggregatorError::Busy)?;
+        admitted.await
+    }
+
+    /// Waits until none of a task's `holders` is suspect, and there is memory for the task.
+    async fn wait_for_turn<'a>(
+        &self,
+        request: &RunTask,
+        nodes: &'a Nodes,
+        holders: &[NodeId],
+    ) -> Result<(TaskGuard<'a>, Turn), AggregatorError> {
+        let Resources { host, cluster, memory, .. } = &*self.resources;
+        let is_small = request.goal <= cluster.group_bytes();
+        let patience = timeouts::turn_wait(cluster);
         loop {
             nodes.ping_suspects(holders).await?;
-            let admitted =
-                (nodes.stalls.count_task(), self.resources.memory.tasks.reserve(1).await);
+            let counted = nodes.stalls.count_task();
+            let turn = memory.tasks.take(host, request.attempt.run, is_small, patience).await;
             if nodes.stalls.suspects_among(holders).is_empty() {
-                return Ok(admitted);
+                return Ok((counted, turn));
             }
         }
     }

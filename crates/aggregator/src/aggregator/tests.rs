@@ -5,18 +5,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use sheaf_core::band::Band;
 use sheaf_core::extents::Extents;
-use sheaf_core::image::{Blob, Group, Index, Stripe};
+use sheaf_core::image::{Blob, Group, Index, Manifest, Stripe};
 use sheaf_core::message::aggregator::Cell;
 use sheaf_core::message::job::{List, ListVersion, Listed, Listing, Node, NotMoved, Pull, Stale};
 use sheaf_core::message::watch::TaskKind;
 use sheaf_core::plan::NodeSet;
-use sheaf_core::testing::{cluster, object, segment};
-use sheaf_core::{AggregatorId, AttemptId, ByteRange, Call, Epoch, Rank, RunId, ServerId, Status};
+use sheaf_core::testing::{attempt, cluster, object, segment};
+use sheaf_core::{
+    AggregatorId, AttemptId, ByteRange, Call, Cluster, Epoch, Rank, RunId, ServerId, Status,
+};
 use sheaf_net::testing::TestMachine;
-use sheaf_net::{Address, Answer, Host, Peer, Router};
+use sheaf_net::{Address, Answer, Budget, Host, Peer, Router};
 
 use super::*;
+use crate::memory::MemoryBudgets;
 
 const MINUTE: Duration = Duration::from_secs(60);
 const CELL: ByteRange = ByteRange::new(0, 100);
@@ -26,6 +30,8 @@ const CELL: ByteRange = ByteRange::new(0, 100);
 enum Leader {
     /// Its one rank has this range. It sends one byte too few when it is pulled from.
     Lists(u64, u64),
+    /// It lists one byte at a time, and takes a third of a second over each.
+    Crawls,
     Paused,
     HasLeftTheCall,
     Dead,
@@ -35,6 +41,14 @@ impl Leader {
     async fn list(self: Arc<Self>, incoming: Incoming<List>) -> Result<Listed, Stale> {
         let (start, end) = match *self {
             Self::Lists(start, end) => (start, end),
+            Self::Crawls => {
+                tokio::time::sleep(Duration::from_millis(300)).await;
+                let start = incoming.request.range.start;
+                let mut extents = Extents::default();
+                extents.push(ByteRange::new(start, start + 1));
+                let listing = Listing { until: start + 1, ranks: vec![(Rank(0), extents)] };
+                return Ok(Listed::Changed(ListVersion(1), listing));
+            }
             Self::Paused => pending().await,
             Self::HasLeftTheCall | Self::Dead => return Err(Stale),
         };
@@ -69,6 +83,8 @@ struct Run {
     id: RunId,
     link: Link,
     nodes: NodeSet,
+    /// The bytes of each of its calls.
+    goal: u64,
     _peer: Peer,
 }
 
@@ -77,7 +93,7 @@ impl Run {
         tokio::task::yield_now().await;
         let peer = Peer::new(host, "n0:1", MINUTE);
         let (id, link) = (RunId(host.random()), peer.link().await.unwrap());
-        Self { id, link, nodes: NodeSet::default(), _peer: peer }
+        Self { id, link, nodes: NodeSet::default(), goal: CELL.len(), _peer: peer }
     }
 
     async fn on(host: &Host, leaders: &[Leader]) -> Self {
@@ -112,7 +128,7 @@ impl Run {
             source: String::new(),
             target: String::new(),
             task: Arc::new(kind(cell)),
-            goal: CELL.len(),
+            goal: self.goal,
         };
         self.link.call(&request).await.unwrap()
     }
@@ -184,6 +200,94 @@ async fn a_paused_job_that_is_alone_keeps_its_tasks_until_they_are_withdrawn() {
     host.sleep(Duration::from_secs(1)).await;
     let totals = paused.link.call(&ProbeAggregator).await.unwrap().totals[TaskKind::Save as usize];
     assert_eq!((totals.running, totals.withdrawn, totals.failed), (0, 6, 0));
+}
+
+/// Has `jobs` large calls crawl through all six turns, and another call with this `goal` come later.
+/// Gives the time at which that is done, and how many of the crawling tasks were ended for it.
+async fn beside_crawling_jobs(jobs: usize, goal: u64) -> (Duration, usize) {
+    let host = start_aggregator();
+    let mut crawling = Vec::new();
+    for _ in 0..jobs {
+        crawling.push(Run { goal: 1 << 40, ..Run::on(&host, &[Leader::Crawls]).await });
+    }
+    let other = Run { goal, ..Run::on(&host, &[Leader::Lists(0, 100)]).await };
+    // Each is a call of its own, so that none can use the lists that another has fetched.
+    let tasks = (0..6).map(|call| crawling[call % jobs].task(call as u64, Task::Check));
+    let later = async {
+        host.sleep(Duration::from_millis(1)).await;
+        other.task(1, Task::Check).await.unwrap();
+        host.now()
+    };
+    let (results, done_at) = tokio::join!(join_all(tasks), later);
+    let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+    assert!(errors.iter().all(|error| *error == AggregatorError::Busy), "{errors:?}");
+    (done_at, errors.len())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crawling_job_with_several_turns_gives_one_to_a_job_with_none() {
+    let (done_at, ended) = beside_crawling_jobs(3, 1 << 40).await;
+    assert!(done_at < Duration::from_secs(2) && ended == 1, "{done_at:?}, {ended}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crawling_job_gives_its_only_turn_to_a_small_call() {
+    let (done_at, ended) = beside_crawling_jobs(6, CELL.len()).await;
+    assert!(done_at < Duration::from_secs(2) && ended == 1, "{done_at:?}, {ended}");
+}
+
+/// Otherwise seven large calls could end each other's tasks for ever.
+#[tokio::test(start_paused = true)]
+async fn a_job_keeps_its_only_turn_against_a_large_call() {
+    assert_eq!(beside_crawling_jobs(6, 1 << 40).await.1, 0);
+}
+
+/// A task whose image takes a MiB.
+fn load_from_large_image(cell: Cell) -> Task {
+    let index = Index::Inline(vec![0; 1 << 20].into());
+    let large = Segment { index, ..Segment::clone(&segment(0, CELL, CELL.len())) };
+    let elsewhere = Segment { hull: ByteRange::new(200, 300), ..large };
+    Task::Load(Cell { image: Manifest::of([vec![Band::whole(elsewhere.into())]]), ..cell })
+}
+
+#[tokio::test(start_paused = true)]
+async fn tasks_that_have_no_room_to_wait_in_are_refused() {
+    let host = start_aggregator();
+    let paused = Run::on(&host, &[Leader::Paused]).await;
+    let later = async {
+        host.sleep(Duration::from_millis(1)).await;
+        let tasks = (0..10).map(|_| host.timeout(MINUTE, paused.task(1, load_from_large_image)));
+        join_all(tasks).await
+    };
+    let (_, results) = tokio::join!(host.timeout(MINUTE * 2, paused.fill_memory()), later);
+    let is_refused = |result: &&Option<_>| matches!(result, Some(Err(AggregatorError::Busy)));
+    assert_eq!(results.iter().filter(is_refused).count(), 7);
+}
+
+/// How many MiB of windows and parcels `memory` would lend.
+fn lendable(memory: &MemoryBudgets) -> usize {
+    let lend = |budget: &Budget| Vec::from_iter(std::iter::from_fn(|| budget.try_reserve(1 << 20)));
+    lend(&memory.windows).len() + lend(&memory.transit).len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn links_to_thousands_of_nodes_come_out_of_the_budgets_for_data() {
+    let host = Host::new(TestMachine::new(1));
+    let cluster = Cluster { stripe: 1 << 20, ..cluster(3, 1) };
+    let memory = MemoryBudgets::within(256, &cluster);
+    for (count, expected) in [(500, 128..=128), (2048, 80..=88), (6250, 30..=32)] {
+        let node = |index| Node { name: format!("node{index}"), address: format!("n{index}:2") };
+        let all = Vec::from_iter((0..count).map(node));
+        let nodes = Nodes::new(&host, &cluster, &all, &HomeNode::default(), &memory.overhead);
+        for node in 0..count {
+            let request = Pull { attempt: attempt(1), ranks: Vec::new() };
+            nodes.ask(NodeId(node), request, Vec::new()).await.unwrap_err();
+        }
+        assert!(expected.contains(&lendable(&memory)), "{count}: {}", lendable(&memory));
+        // Whoever asks for more than is left does not wait for ever.
+        assert!(memory.windows.reserve(70 << 20).now_or_never().is_some());
+    }
+    assert_eq!(lendable(&memory), 128);
 }
 
 /// A task that must read from server 0, or else from server 1.

@@ -236,14 +236,16 @@ impl Dispatch<'_, '_> {
             AggregatorError::Unreachable(node, _) => {
                 self.schedule.could_not_reach(grant.epoch, node, now)
             }
+            AggregatorError::Busy => self.schedule.turned_away(grant.epoch, now),
             _ => self.schedule.failed(grant.epoch, now),
         };
         if matches!(error, AggregatorError::NotSent(..)) {
             revoked.extract_if(.., |it| *it == grant).for_each(|it| self.schedule.fenced(it));
         }
         self.revoke(revoked, Some(&error));
-        // The job's own nodes have stalled, which is for the job's tree to judge.
-        if error == AggregatorError::Preempted {
+        // The job's own nodes have stalled, which is for the job's tree to judge, or the task only
+        // has to wait for others.
+        if matches!(error, AggregatorError::Preempted | AggregatorError::Busy) {
             return Ok(());
         }
         let may_go_on = self.may_go_on(grant, &error);

@@ -142,6 +142,10 @@ pub enum AggregatorError {
     /// A node had no memory for its bytes. No other aggregator would fare better.
     #[error("{0}")]
     NodeHasNoMemory(String),
+    /// The aggregator had no room for this task, or has ended it to give another job a turn. The
+    /// run's other tasks go on.
+    #[error("the aggregator is busy with other tasks")]
+    Busy,
     /// The coordinator's link failed before the task was sent, so there is nothing to fence. This
     /// is never sent itself: only the coordinator can know it.
     #[serde(skip)]

@@ -109,6 +109,12 @@ pub fn job_stall(cluster: &Cluster) -> Duration {
     job_stall_tick(cluster) * 4
 }
 
+/// A job that has waited this long without a turn at an aggregator takes one from another job. That
+/// is longer than [`job_stall`], so that a job which has stalled gives way before one that has not.
+pub fn turn_wait(cluster: &Cluster) -> Duration {
+    job_stall(cluster) * 2
+}
+
 /// The last server to sync gets at least this much longer than the others, before its stripes are
 /// rebuilt elsewhere. Healthy syncs differ by less.
 pub const LATE_SEAL_GRACE: Duration = Duration::from_millis(200);

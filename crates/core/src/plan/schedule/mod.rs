@@ -313,6 +313,17 @@ impl Schedule {
         }
     }
 
+    /// A grant has failed because its aggregator is busy. Gives only that grant, which the caller must
+    /// withdraw and fence: if the others were revoked too, a crowded aggregator might finish none.
+    pub fn turned_away(&mut self, epoch: Epoch, now: Duration) -> Vec<Grant> {
+        let Some(grant) = self.revoke(epoch) else { return Vec::new() };
+        // Grants that were made together are turned away together, and count once.
+        if self.aggregators[grant.aggregator].rests_until <= now {
+            self.back_off(grant.aggregator, now);
+        }
+        vec![grant]
+    }
+
     /// Gives an aggregator no task for a while, and then one at a time until it has finished one.
     pub fn back_off(&mut self, aggregator: usize, now: Duration) {
         let aggregator = &mut self.aggregators[aggregator];

@@ -82,3 +82,17 @@ fn a_slow_aggregator_is_raced_and_then_fenced() {
     assert_eq!(rivals[0].epoch, Epoch(1));
     assert!(schedule.is_done());
 }
+
+#[test]
+fn a_busy_aggregator_keeps_its_other_grants() {
+    let mut schedule = Schedule::new(&[1; 3], vec![vec![0, 1, 2]], 3, Epoch(0));
+    assert_eq!(grants(&mut schedule, at(0)).len(), 3);
+    for epoch in [Epoch(2), Epoch(3)] {
+        let revoked = schedule.turned_away(epoch, at(10));
+        assert_eq!(Vec::from_iter(revoked.iter().map(|grant| grant.epoch)), [epoch]);
+        schedule.fenced(revoked[0]);
+    }
+    assert_eq!(schedule.finished(Epoch(1), at(20)), Some(vec![]));
+    assert_eq!(grants(&mut schedule, at(20)), []);
+    assert_eq!(grants(&mut schedule, at(110)), [(0, 1, 4), (0, 2, 5)]);
+}

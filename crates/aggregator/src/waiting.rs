@@ -1,0 +1,42 @@
+//! Bounding the memory of tasks that cannot start yet.
+//!
+//! A task comes with its cell's image, which may take megabytes, and any number of jobs may send
+//! tasks. One that finds no room to wait in is refused, and its coordinator grants it again later.
+
+use sheaf_core::image::Segment;
+use sheaf_core::message::aggregator::Task;
+use sheaf_net::{Budget, Permit};
+
+/// The bytes in each half of the room.
+const HALF: usize = 4 << 20;
+/// About what answering a request takes, without its task.
+const OVERHEAD: usize = 8 << 10;
+
+/// Its clones share their room.
+#[derive(Clone)]
+pub struct WaitingRoom {
+    /// For a run's first task, so that a few large jobs cannot keep all others out.
+    first: Budget,
+    further: Budget,
+}
+
+impl WaitingRoom {
+    pub fn new() -> Self {
+        Self { first: Budget::new(HALF), further: Budget::new(HALF) }
+    }
+
+    /// Room for `task`, if there is any. A task that is larger than its half waits there alone.
+    pub fn enter(&self, task: &Task, is_first_of_run: bool) -> Option<Permit> {
+        let half = if is_first_of_run { &self.first } else { &self.further };
+        half.try_reserve((OVERHEAD + footprint(task)).min(HALF))
+    }
+}
+
+fn footprint(task: &Task) -> usize {
+    match task {
+        Task::Save(cell) | Task::Load(cell) | Task::Check(cell) => {
+            cell.image.footprint(Segment::footprint) + cell.nodes.iter().take(HALF).count() * 8
+        }
+        Task::Rebuild(segment, lost) => segment.footprint() + lost.len() * 64,
+    }
+}

@@ -1,0 +1,16 @@
+# Many nodes broke the aggregator's memory
+
+**Showed.** With one job on 4,096 nodes, an aggregator peaked at 274 MB, of 256.
+
+**Found by.** The outside review.
+
+**Cause.** Each node that it pulled from took about 27 KB, which no budget counted.
+
+**Fix.** Runs and their links are counted (`aggregator/overhead.rs`). What passes 16 MiB comes out of the budgets for windows and transit, and out of the idle buffers,
+down to a quarter of each. Nothing waits for that, and a request for more than is left still gets its turn. Closing idle links lost: it would take a handshake for each parcel.
+
+**Open.** That quarter is reached at about 4,000 links, and by estimate the limit is passed at about 7,000, counted over all jobs that are joined. Then the aggregator needs a higher `memory_mb`.
+
+**Test.** `links_to_thousands_of_nodes_come_out_of_the_budgets_for_data`; `servers/many_nodes_break_aggregator_memory`, which must run alone.
+
+**Cost.** With more than about 550 links an aggregator has fewer windows on their way, and two at the least. Not measured.

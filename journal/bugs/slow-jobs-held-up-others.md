@@ -1,0 +1,16 @@
+# Slow jobs held up others
+
+**Showed.** Beside three large saves from nodes with 100 Mbit/s, a save of 4 MiB had not ended after 45 s.
+
+**Found by.** The outside review.
+
+**Cause.** An aggregator's six turns went to whoever came first, and were held for a whole cell.
+
+**Fix.** A free turn goes to the job that has fewest. A job that has had none for a second ends the newest task of the job that has most, if that has several.
+A call of at most one group may also end a large call's only task. The oldest task is never ended (`aggregator/turns.rs`).
+
+**Open.** If six slow jobs have one turn each, a large call waits for one of their cells. If it could end those tasks, seven large calls might end each other's for ever.
+
+**Test.** `outages/slow_jobs_hold_up_others`; the tests of crawling jobs in `aggregator/tests.rs`.
+
+**Cost.** The work of a task that is ended is done again. Not measured.
