@@ -17,9 +17,12 @@
 
 /* How long a write is tried again while the file system says EAGAIN or EINTR: ten seconds. */
 enum { PAUSE_MICROSECONDS = 1000, MOST_PAUSES = 10000 };
+/* The same while room is being freed, perhaps by another rank: two seconds for all of a handle's writes. */
+enum { MOST_PAUSES_FOR_ROOM = 2000 };
 
 _Thread_local struct watch *being_changed;
 _Thread_local uint64_t bytes_written;
+_Thread_local bool is_in_read, is_in_blocking_write, has_write_failed;
 
 static struct watch *_Atomic watches;
 static pthread_rwlock_t watches_lock = PTHREAD_RWLOCK_INITIALIZER;
@@ -69,9 +72,48 @@ static void spoil(struct watch *watch, int descriptor __attribute__((unused))) {
     path_raise_alarm(watch->alarm);
 }
 
+static _Thread_local bool is_of_this_call, may_be_of_another;
+
+static void find_owner(struct watch *watch, int descriptor __attribute__((unused))) {
+    is_of_this_call |= is_in_blocking_write && watch == being_changed;
+    may_be_of_another |= watch->may_write_later;
+}
+
+/* The program can repeat a blocking write. But MPI may carry on a nonblocking one during any call. */
+static void note_failed_write(int descriptor) {
+    is_of_this_call = may_be_of_another = false;
+    visit_watches(descriptor, find_owner);
+    if (!is_of_this_call || may_be_of_another) {
+        visit_watches(descriptor, spoil);
+    } else if (!has_write_failed) {
+        has_write_failed = true;
+        being_changed->untold++;
+    }
+}
+
 /* After a call that has failed with errno, pauses and says whether to make it again. */
 static bool is_worth_repeating(int *pauses) {
     if ((errno != EINTR && errno != EAGAIN) || ++*pauses > MOST_PAUSES) return false;
+    usleep(PAUSE_MICROSECONDS);
+    return true;
+}
+
+static _Thread_local bool has_freed_room;
+
+static void free_room(struct watch *watch, int descriptor __attribute__((unused))) {
+    has_freed_room |= path_free_room(watch->alarm) && watch->pauses_for_room++ < MOST_PAUSES_FOR_ROOM;
+}
+
+static bool is_lack_of_room(int number) {
+    return number == ENOSPC || number == EDQUOT;
+}
+
+/* As is_worth_repeating, for a write. */
+static bool may_succeed_again(int descriptor, int *pauses) {
+    if (!is_lack_of_room(errno)) return is_worth_repeating(pauses);
+    has_freed_room = false;
+    visit_watches(descriptor, free_room);
+    if (!has_freed_room) return false;
     usleep(PAUSE_MICROSECONDS);
     return true;
 }
@@ -109,12 +151,13 @@ static ssize_t finish(struct write asked, ssize_t written) {
     if (!watches || (written >= 0 && (size_t)written >= length_of(asked))) return written;
     if (!is_draft(asked.descriptor)) return written;
     size_t done = 0;
-    for (int pauses = 0; written > 0 || (written < 0 && is_worth_repeating(&pauses));) {
+    int pauses = 0;
+    while (written > 0 || (written < 0 && may_succeed_again(asked.descriptor, &pauses))) {
         if (written > 0) done += written;
         if (done == length_of(asked)) return done;
         written = write_more(asked, done);
     }
-    visit_watches(asked.descriptor, spoil);
+    note_failed_write(asked.descriptor);
     return done > 0 ? (ssize_t)done : written;
 }
 
@@ -165,6 +208,22 @@ WATCH_CHANGE(fdatasync, (int file), (file))
 WATCH_CHANGE(ftruncate, (int file, off_t size), (file, size))
 WATCH_CHANGE(ftruncate64, (int file, off64_t size), (file, size))
 
+/* To write pieces with gaps, MPI first reads the gaps. If that fails it drops the write, and
+ * MPICH's MPI_File_iwrite_all does not tell. That call may read in any later wait, so every failure
+ * counts unless the program itself is reading.
+ *
+ * MPI calls pread. This library's copy calls pread64, and copes with its own failures. */
+ssize_t watched_pread(int file, void *bytes, size_t size, off_t at) __asm__("pread");
+ssize_t watched_pread(int file, void *bytes, size_t size, off_t at) {
+    for (int pauses = 0;;) {
+        ssize_t length = NEXT(pread)(file, bytes, size, at);
+        if (length >= 0 || is_in_read || !is_draft(file)) return length;
+        if (is_worth_repeating(&pauses)) continue;
+        visit_watches(file, spoil);
+        return length;
+    }
+}
+
 /* Nonblocking writes. */
 
 /* Another handle on the same draft may have writes under way when this one is closed. */
@@ -197,8 +256,13 @@ static void count_end(struct watch *watch, int descriptor) {
         if (number == EINPROGRESS || !IS_WRITE(block)) return number;                              \
         struct iovec part = {(void *)block->aio_buf, block->aio_nbytes};                           \
         struct write asked = {block->aio_fildes, &part, 1, block->aio_offset};                     \
-        if (number) visit_watches(asked.descriptor, spoil);                                        \
-        else block->__return_value = finish(asked, block->__return_value);                         \
+        if (number && !is_lack_of_room(number)) {                                                  \
+            visit_watches(asked.descriptor, spoil);                                                \
+            return number;                                                                         \
+        }                                                                                          \
+        if (number) errno = number;                                                                \
+        block->__return_value = finish(asked, block->__return_value);                              \
+        if (block->__return_value >= 0) number = block->__error_code = 0;                          \
         return number;                                                                             \
     }                                                                                              \
     ssize_t watched_aio_return##suffix(struct aiocb##suffix *block) __asm__("aio_return" #suffix); \
