@@ -20,10 +20,30 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_core::extents::Extents;
-use sheaf_core::folder::{FROM_DIR, Stamp};
-use sheaf_core::{SheafError, Status};
+use sheaf_core::folder::{FROM_DIR, Stamp, Ticket};
+use sheaf_core::{FileName, SheafError, Status};
 
 use crate::Buffer;
+
+/// A turn that a change has in a store above or below this one.
+pub struct TurnElsewhere {
+    /// That store.
+    pub store: Arc<dyn FileSystem>,
+    /// The name by which it knows the same file.
+    pub file: FileName,
+    /// The change that has the turn.
+    pub holder: Ticket,
+    /// Whether that store is the outer one.
+    pub is_above: bool,
+    /// Whether the holder's user is known to be one who may write here. Only then may it be finished.
+    pub is_trusted: bool,
+}
+
+/// The programs on this machine that read the files of one directory.
+pub trait Readers: Send {
+    /// Whether any has finished reading a file whose name has this `ending`, since the watch began.
+    fn have_read(self: Box<Self>, ending: &str) -> bool;
+}
 
 /// How a file is opened.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -112,6 +132,10 @@ pub trait FileSystem: Send + Sync {
     async fn is_same_file(&self, a: &str, b: &str) -> io::Result<bool>;
     /// The stamp of whatever is at `path`.
     async fn stamp(&self, path: &str) -> io::Result<Stamp>;
+    /// Begins to watch who reads the files in `dir`, if this machine can.
+    async fn watch_readers(&self, _dir: &str) -> Option<Box<dyn Readers>> {
+        None
+    }
     /// Attaches a few bytes to a file, apart from its contents. Not every file system can, and then
     /// this does nothing.
     async fn set_mark(&self, path: &str, mark: Vec<u8>) -> io::Result<()>;
@@ -120,16 +144,24 @@ pub trait FileSystem: Send + Sync {
     /// Fails as a rename of one of Sheaf's own files onto `path` would, or the sync of its
     /// directory. It changes nothing.
     async fn check_replace(&self, path: &str) -> io::Result<()>;
-    /// The turn of `file` in a store above or below this one, as a user would write it, if a change
-    /// has that. Such a store knows the same file by another name.
-    async fn turn_elsewhere(&self, _file: &str) -> io::Result<Option<String>> {
+    /// The turn of `file` in a store above or below this one, if a change has that.
+    async fn turn_elsewhere(&self, _file: &str) -> io::Result<Option<TurnElsewhere>> {
         Ok(None)
+    }
+    /// Makes the names that lead to `path` durable, as far as they exist, and those that lead to the
+    /// folder itself. They may be new, and whoever has made them need not have synced them.
+    async fn sync_way_to(&self, _path: &str) -> io::Result<()> {
+        Ok(())
     }
     /// Gives a file a second name, which must be new.
     async fn link(&self, from: &str, to: &str) -> io::Result<()>;
     /// Moves a name atomically. A file replaces any file at `to`. A directory replaces only an
     /// empty one, and otherwise fails with `DirectoryNotEmpty`. Two names of one file both stay.
     async fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Whether [`Self::exchange`] may work here. If so, no call is ever carried out twice.
+    async fn may_exchange(&self) -> bool;
+    /// Exchanges two names atomically. Both must exist. It may still fail with `Unsupported`.
+    async fn exchange(&self, a: &str, b: &str) -> io::Result<()>;
     /// Removes a file's name.
     async fn remove(&self, path: &str) -> io::Result<()>;
     /// Makes a directory, whose parent must exist.
