@@ -13,7 +13,7 @@ use super::claim::Contender;
 use super::transaction::Transaction;
 use super::{Ledger, damage};
 use crate::keys::{FILES, Key};
-use crate::{CatalogError, Selector, Swap};
+use crate::{CatalogError, Selector, Swap, Version};
 
 /// A state of the catalog that the servers must confirm before a rule's result is used.
 pub(super) struct Unconfirmed {
@@ -134,20 +134,22 @@ impl Ledger {
                 return Ok((result, needs.map(|needs| Unconfirmed { head, written, needs })));
             }
             if is_logged && contender.note_loss(self.host.now()) && claim.is_none() {
-                contender.own_claim = Some(self.post_claim().await?);
-            } else {
-                backoff.wait(&self.host).await;
+                let nonce = self.host.random();
+                contender.own_claim = Some(nonce);
+                if self.post_claim(nonce).await? {
+                    continue;
+                }
             }
+            backoff.wait(&self.host).await;
         }
     }
 
-    /// Gives the claim's nonce. It expects nothing, or it could lose just as the change does.
-    async fn post_claim(&self) -> Result<u64, CatalogError> {
+    /// Fails if there is a claim already. Otherwise a crowd of losers would each cost a synced write.
+    async fn post_claim(&self, nonce: u64) -> Result<bool, CatalogError> {
         let key = Key::claim().0;
-        let claim = LogEntry { nonce: self.host.random(), ..LogEntry::default() };
-        let stored = checked::wrap(&key, &claim.encode());
-        self.catalog.swap(&Swap { expect: Vec::new(), write: vec![(key, Some(stored))] }).await?;
-        Ok(claim.nonce)
+        let stored = checked::wrap(&key, &LogEntry { nonce, ..LogEntry::default() }.encode());
+        let expect = vec![(key.clone(), Version::ABSENT)];
+        self.catalog.swap(&Swap { expect, write: vec![(key, Some(stored))] }).await
     }
 
     /// Adds `entry` to the log, and moves `head` on to it.
