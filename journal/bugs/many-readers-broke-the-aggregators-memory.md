@@ -10,7 +10,7 @@
 Its coordinator revokes only that grant, and tries again after 0.1 to 2 s.
 
 **Open.** The script stays in `open.txt` until it is shown to be steady. On an overloaded machine some of its reads failed, in a build that also had
-[claims on the catalog](busy-jobs-starved-a-distant-one.md). It has not been run since those were taken out.
+[claims on the catalog](busy-jobs-starved-a-distant-one.md). It has been run once since those were taken out, and held.
 
 **Test.** `servers/many_readers_break_aggregator_memory`, which now peaks at about 135 MB; `tasks_that_have_no_room_to_wait_in_are_refused`, `a_busy_aggregator_keeps_its_other_grants`.
 
