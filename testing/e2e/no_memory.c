@@ -11,6 +11,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #define CHECK(holds) \
@@ -98,6 +99,41 @@ static void report(const char *what, int status) {
     CHECK(write(STDOUT_FILENO, line, length) == length);
 }
 
+/* Whether the process listens on a local socket, as a node's leader does. */
+static int leads(int pid) {
+    enum { LISTENING = 0x10000, DESCRIPTORS = 64 };
+    unsigned long own[DESCRIPTORS] = {0}, flags, inode;
+    char path[64], line[512];
+    struct stat found;
+    for (int at = 0; at < DESCRIPTORS; at++) {
+        snprintf(path, sizeof path, "/proc/%d/fd/%d", pid, at);
+        if (stat(path, &found) == 0 && S_ISSOCK(found.st_mode)) own[at] = found.st_ino;
+    }
+    FILE *sockets = fopen("/proc/net/unix", "r");
+    int is_listening = 0;
+    while (fgets(line, sizeof line, sockets)) {
+        if (sscanf(line, "%*s %*s %*s %lx %*s %*s %lu", &flags, &inode) != 2) continue;
+        for (int at = 0; at < DESCRIPTORS; at++)
+            is_listening |= flags == LISTENING && inode && own[at] == inode;
+    }
+    fclose(sockets);
+    return is_listening;
+}
+
+/* The first rank of a node to join leads it. The even one leaves its id in a link for the other. */
+static void let_even_ranks_lead(void) {
+    int own = atoi(getenv("SHEAF_RANK"));
+    char link[64], pid[16] = "";
+    snprintf(link, sizeof link, "leader-%d", own / 2);
+    if (own % 2 == 0) {
+        snprintf(pid, sizeof pid, "%d", getpid());
+        CHECK(symlink(pid, link) == 0);
+        return;
+    }
+    while (readlink(link, pid, sizeof pid - 1) < 0 || !leads(atoi(pid))) usleep(10000);
+    CHECK(unlink(link) == 0);
+}
+
 int main(int argc, char **argv) {
     CHECK(argc == 5);
     resource = strcmp(argv[1], "as") == 0 ? RLIMIT_AS : RLIMIT_DATA;
@@ -105,8 +141,7 @@ int main(int argc, char **argv) {
     rlim_t kib = atol(argv[3]);
     size_t scale = atol(argv[4]);
     set_limit(FAR);
-    /* The first rank of a node to join leads it, so the even ones nearly always do. */
-    if (atoi(getenv("SHEAF_RANK")) % 2) usleep(50000);
+    let_even_ranks_lead();
     CHECK(sheaf_join(&job) == SHEAF_OK);
     rank = sheaf_rank(job);
     ranks = sheaf_size(job);
@@ -130,6 +165,8 @@ int main(int argc, char **argv) {
         return sheaf_leave(job);
     }
     if (victim == rank || victim == EVERY_RANK) set_limit(mapped_bytes() + (kib << 10));
+    /* A collective call, so that no list reaches a leader before that has its limit. */
+    next_number("small");
     for (int step = 0; step < KINDS; step++, number++) {
         /* Each kind comes first in some runs, when the library has yet to start its threads. */
         switch ((step + kib) % KINDS) {
