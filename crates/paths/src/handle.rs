@@ -50,6 +50,8 @@ pub struct Handle {
     _claim: Option<Arc<Claim>>,
     /// Why a change has failed, if one has.
     loss: Option<ErrorKind>,
+    /// Whether a failed write would go unnoticed. Emptying the draft does not mend that.
+    is_unwatched: bool,
     debts: Debts,
     /// The number of the note that keeps other handles from committing while there are debts.
     debts_note: u64,
@@ -99,6 +101,7 @@ impl Handle {
             stand_in: None,
             _claim: (stage == Stage::Hollow).then(|| Claim::new(place, draft)),
             loss: None,
+            is_unwatched: false,
             debts: Debts::default(),
             debts_note: random(),
             has_excused_loss: false,
@@ -136,7 +139,8 @@ impl Handle {
     /// watch for failed writes, so the close of a handle that writes then fails.
     pub fn identify(&mut self) -> Option<(u64, u64)> {
         let found = self.place.draft(self.draft).status().ok().flatten();
-        self.after(false, found.is_none());
+        self.is_unwatched = found.is_none();
+        self.after(false, false);
         found.map(|found| (found.device, found.version.inode))
     }
 
@@ -214,7 +218,7 @@ impl Handle {
     pub fn after(&mut self, was_refused: bool, has_failed: bool) {
         self.hold.as_ref().inspect(|hold| hold.stamp());
         let has_cut_early = std::mem::take(&mut self.has_cut_early);
-        if self.writes && (has_failed || (was_refused && has_cut_early)) {
+        if self.writes && (has_failed || self.is_unwatched || (was_refused && has_cut_early)) {
             self.note_loss(ErrorKind::Io);
         }
     }
