@@ -5,14 +5,15 @@
 //! - A close that fails leaves the previous file at that name, or says that it could not.
 //! - A draft that lacks a write is never committed. It stays in sight, like a dead job's.
 
-use std::{fs, io};
+use std::{fs, io, thread};
 
 use rustix::fs::OFlags;
 use sheaf_core::comm::Comm;
+use sheaf_core::timeouts;
 
 use crate::copy::{Copy, copy_share};
 use crate::entry::{Status, Version};
-use crate::error::{Error, ErrorKind, Result, if_present, insist};
+use crate::error::{Error, ErrorKind, Result, if_present, insist, may_pass};
 use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Locked, Record, Stage};
 use crate::rivals::{self, Overtaken, conflict, is_base};
@@ -70,6 +71,10 @@ pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes)
             return if changes == Changes::None { Ok(false) } else { Err(conflict()) };
         };
         draft.handles -= 1;
+        // If the original cannot have its name back now, the next job needs it, as after a crash.
+        let is_displaced = draft.stage == Stage::Linked
+            && draft.handles == 0
+            && undo_separation(place, draft).is_err_and(|error| error.kind != ErrorKind::Conflict);
         if draft.stage == Stage::InPlace && changes != Changes::None {
             // The handle may have made all its changes before another committed them.
             let has_changed = || place.version().is_ok_and(|found| found != draft.base);
@@ -82,7 +87,7 @@ pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes)
         let outcome = settle(place, draft, ending, changes, &own);
         // A close that has failed must not be made good, in part, by another handle's.
         draft.is_spoiled |= outcome.is_err();
-        let is_worth_keeping = draft.stage == Stage::Apart && draft.is_spoiled;
+        let is_worth_keeping = is_displaced || (draft.stage == Stage::Apart && draft.is_spoiled);
         if draft.handles == 0 && !is_worth_keeping {
             place.note(id, Note::StandIn).remove().ok();
             place.remove_draft(id);
@@ -172,6 +177,19 @@ fn give_back(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<bool> {
     Ok(false)
 }
 
+/// A copy may have taken the file's name just before a fault, of which the record knows nothing. The
+/// draft is about to go, and is the only name here of the inode that has the file's links and owner.
+fn undo_separation(place: &Place, draft: &Draft) -> Result<()> {
+    let Some((copy, _)) = rivals::stand_in_of(place, draft.id) else { return Ok(()) };
+    let entry = place.draft(draft.id);
+    let original = entry.version()?.ok_or_else(conflict)?;
+    let is_copy = |found: Option<Version>| {
+        found.is_some_and(|it| it.inode == copy && it.looks_like(original))
+    };
+    rivals::replace(place, draft.id, &entry, draft.inode, is_copy)?;
+    Ok(place.dir.sync_dir()?)
+}
+
 /// Gives the draft the file's name. `own` has the numbers of the job and of its drafts.
 fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
     if draft.is_spoiled || !place.flaws(draft.id)?.is_empty() {
@@ -188,7 +206,11 @@ fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
     let previous = place.note(draft.id, Note::Previous);
     let kept =
         insist(|| previous.remove().and_then(|()| if_present(place.file().link_to(&previous))));
-    let published = publish(place, draft, kept.map(|kept| kept.is_some()));
+    let published = match kept {
+        // The file system is failing, and a rename could not be taken back.
+        Err(error) if may_pass(&error) => Err(error.into()),
+        kept => publish(place, draft, kept.map(|kept| kept.is_some())),
+    };
     // ceph-fuse loses sight of the other names of a file that is renamed over.
     place.hidden_dir().find_lost_names();
     previous.remove().ok();
@@ -212,9 +234,18 @@ fn publish(place: &Place, draft: &mut Draft, has_previous: io::Result<bool>) -> 
         draft.stage = Stage::InPlace;
         return Ok(overtaken);
     };
-    if has_previous.is_ok_and(|has_previous| take_back(place, draft, has_previous).is_ok()) {
-        place.dir.sync_dir().ok();
-        return Err(error);
+    // The fault may pass. Either way out is better than an error that leaves the new file in place.
+    for pause in timeouts::PATH_FAULT_PAUSES {
+        if has_previous.as_ref().is_ok_and(|&has_one| take_back(place, draft, has_one).is_ok()) {
+            place.dir.sync_dir().ok();
+            return Err(error);
+        }
+        thread::sleep(pause);
+        // The way back may have been taken, although that has reported an error.
+        if place.holds(draft.inode).unwrap_or(false) && place.dir.sync_dir().is_ok() {
+            draft.stage = Stage::InPlace;
+            return Ok(overtaken);
+        }
     }
     draft.stage = Stage::InPlace;
     let advice = "The previous file could not be put back, and a loss of power may leave either";

@@ -1,0 +1,16 @@
+# On ordinary paths, a fault parted a file's hard links for good
+
+**Showed.** A copy took the file's name before the first write, and the folder's sync failed. The write and the close failed. No later save reached the file's other name.
+
+**Found by.** A tester of the clients. Failing 3 or 12 calls in a row, at each of a save's 217, showed where.
+
+**Cause.** The job's record did not know of the copy, so the close removed the draft, which was the original's last name there.
+
+**Fix.** That close gives the original its name back. If it cannot, the draft stays, for the next job to [take back](paths-crash-parts-links.md).
+
+**Test.** `paths/failed_copy_parts_links`.
+
+**Cost.** One more look at the close of a linked draft that was never changed. Not measured.
+
+**Still open.** After a close that fails with writes made, the other name has those writes until the next save, as after a crash (`paths/failed_close_shows_under_a_second_link`).
+The close could copy the previous bytes back, but would do so twice over on a file system that has just failed. That was not tried, for lack of time.
