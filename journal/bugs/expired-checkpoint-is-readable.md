@@ -6,7 +6,7 @@
 
 **Cause.** Such a checkpoint was moved to the trash with the mode that it had.
 
-**Fix.** It is first closed like the turn that it leaves. A colleague's checkpoint cannot be changed, and keeps its mode.
+**Fix.** It is first closed like the turn that it leaves. A colleague's checkpoint [needs more](colleagues-checkpoint-in-the-trash.md).
 
 **Test.** `interfaces/expired_checkpoint_of_a_closed_directory_is_readable`.
 

@@ -153,7 +153,13 @@ impl Folder {
                 let path = format!("{dir}/{name}");
                 // The turn may be closed to others, and the trash is not. A mere file need not go there.
                 let is_closed = self.files.close_like(&path, &dir).await.is_ok();
-                if is_closed || self.files.remove(&path).await.is_err() {
+                if is_closed {
+                    self.rename_once(&path, &self.new_trash(work)).await?;
+                } else if self.files.remove(&path).await.is_err()
+                    && self.wrap_as_trash(work, &dir, &name).await.is_err()
+                {
+                    // There may be no room for another directory until this has gone.
+                    self.remove_tree(&path).await.ok();
                     self.rename_once(&path, &self.new_trash(work)).await?;
                 }
             }
@@ -172,6 +178,15 @@ impl Folder {
             }
         }
         Err(self.write_error("remove", &dir, &ErrorKind::DirectoryNotEmpty.into()))
+    }
+
+    /// Moves `name` out of the turn `dir`, into trash that is as closed. Only the owner of a
+    /// checkpoint can close that itself.
+    async fn wrap_as_trash(&self, work: &str, dir: &str, name: &str) -> Result<(), SheafError> {
+        let trash = self.new_trash(work);
+        self.make_own_dir(&trash).await?;
+        self.files.close_like(&trash, dir).await.map_err(self.cannot("close", &trash))?;
+        self.rename_once(&format!("{dir}/{name}"), &format!("{trash}/{name}")).await
     }
 
     fn new_trash(&self, work: &str) -> String {
