@@ -6,7 +6,7 @@
 
 **Cause.** The list of files leaves out one that is closed, and a lookup believed that list.
 
-**Fix.** Before it says that there is no such file, a lookup asks for it by name, and gives `EIO` if that is denied. A plain directory that is closed is still not shown.
+**Fix.** Before it says that there is no such file, a lookup asks for it by name, and gives `EIO` if that is denied. A plain directory that is closed was [a twin](mount-takes-a-closed-directory-for-absent.md).
 
 **Test.** `interfaces/mount_takes_a_closed_file_for_absent`.
 

@@ -115,6 +115,11 @@ impl Store {
         let Ok(name) = FileName::new(path) else { return Ok(None) };
         match self.newest(&name).await {
             Err(closed) if closed.status == sheaf_core::Status::Denied => Err(closed),
+            // Its directory can be entered, but not listed.
+            Ok(Some(newest)) => Ok(Some(InodeTarget::File(newest))),
+            _ if self.client().await.may_hide_files(&name).await => {
+                Ok(Some(InodeTarget::Directory(path.to_owned())))
+            }
             _ => Ok(None),
         }
     }

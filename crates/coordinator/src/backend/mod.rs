@@ -191,6 +191,9 @@ pub trait Backend: Drafts {
     /// Every file that has a checkpoint.
     async fn files(&self, context: &Context) -> Result<BTreeMap<FileName, File>, SheafError>;
 
+    /// Whether files may lie below `path` that are closed to this user, and so are not listed.
+    async fn may_hide_files(&self, path: &FileName) -> bool;
+
     /// A file's record, which is empty if there is no such file.
     async fn file(&self, context: &Context, name: &FileName) -> Result<File, SheafError>;
 

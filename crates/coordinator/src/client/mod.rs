@@ -68,6 +68,11 @@ impl StoreClient {
         self.context.backend.files(&self.context).await
     }
 
+    /// Whether `path` is a directory that may hold files which [`Self::files`] leaves out.
+    pub async fn may_hide_files(&self, path: &FileName) -> bool {
+        self.context.backend.may_hide_files(path).await
+    }
+
     /// A file's record, which is empty if there is no such file.
     pub async fn file(&self, name: &FileName) -> Result<File, SheafError> {
         self.context.backend.file(&self.context, name).await

@@ -66,16 +66,33 @@ impl Folder {
         Ok(names)
     }
 
+    /// Whether `top` is a directory that may hold files which [`Self::file_names`] cannot find.
+    pub async fn may_hide_files(&self, top: &str) -> bool {
+        let mut unvisited = vec![top.to_owned()];
+        while let Some(dir) = unvisited.pop() {
+            match self.list_dirs(&dir).await {
+                Err(error) if error.status == Status::Denied => return true,
+                Ok(names) if !dir.ends_with(CHECKPOINTS_SUFFIX) => {
+                    unvisited.extend(names.iter().map(|name| format!("{dir}/{name}")));
+                }
+                _ => {}
+            }
+        }
+        false
+    }
+
     async fn subdirectories(&self, dir: &str) -> Result<Vec<String>, SheafError> {
-        let list = async {
-            self.refresh(dir).await?;
-            unless_absent(self.files.list_dirs(dir).await).map_err(self.files.error("list", dir))
-        };
-        match list.await {
+        match self.list_dirs(dir).await {
             // The folder is its user's, and may hold directories that are closed, as lost+found is.
             Err(error) if error.status == Status::Denied && !dir.is_empty() => Ok(Vec::new()),
-            names => Ok(names?.unwrap_or_default()),
+            names => names,
         }
+    }
+
+    async fn list_dirs(&self, dir: &str) -> Result<Vec<String>, SheafError> {
+        self.refresh(dir).await?;
+        let names = unless_absent(self.files.list_dirs(dir).await);
+        Ok(names.map_err(self.files.error("list", dir))?.unwrap_or_default())
     }
 }
 

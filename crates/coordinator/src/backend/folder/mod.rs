@@ -395,6 +395,10 @@ impl Backend for InFolder {
         Ok(files)
     }
 
+    async fn may_hide_files(&self, path: &FileName) -> bool {
+        self.folder.checkpoints(path).is_ok() && self.folder.may_hide_files(path.as_str()).await
+    }
+
     async fn file(&self, context: &Context, name: &FileName) -> Result<File, SheafError> {
         retrying(context, || self.folder.check()).await?;
         let own = self.folder.checkpoints(name)?;

@@ -192,6 +192,10 @@ impl Backend for OnServers {
         Ok(files)
     }
 
+    async fn may_hide_files(&self, _: &FileName) -> bool {
+        false
+    }
+
     async fn file(&self, context: &Context, name: &FileName) -> Result<File, SheafError> {
         context.retry_catalog(|| context.ledger.file(name)).await
     }
