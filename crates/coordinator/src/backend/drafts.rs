@@ -98,6 +98,14 @@ pub trait Drafts: Send + Sync {
     /// The voucher `id` for the draft in `dir`, if a close can fail without ending its draft.
     fn voucher(&self, dir: &str, id: RunId) -> Option<Voucher>;
 
+    /// Keeps the `job`, which deletes `file`, from inheriting it from `SHEAF_FROM` as it creates it again.
+    async fn note_deletion(
+        &self,
+        context: &Context,
+        job: JobDraft,
+        file: &FileName,
+    ) -> Result<(), SheafError>;
+
     /// Ends a draft whose file has no checkpoint, and says whether there was one.
     async fn end_new_draft(&self, context: &Context, draft: RunId) -> Result<bool, SheafError>;
 

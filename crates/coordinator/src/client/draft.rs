@@ -57,6 +57,7 @@ impl StoreClient {
 
     /// As [`Self::remove`], for a `job` to which the file may exist only as its draft.
     pub async fn remove_in(&self, job: JobDraft, file: &FileName) -> Result<(), SheafError> {
+        self.context.backend.note_deletion(&self.context, job, file).await?;
         // The draft comes first. Otherwise it could be committed between the two, and stay.
         let had_draft = self.context.backend.end_new_draft(&self.context, job.id).await?;
         match self.remove(file).await {

@@ -24,6 +24,10 @@ fn parse(name: &str) -> Option<Note> {
 }
 
 impl Folder {
+    /// What is noted in the place of a read, when the job deletes the file. It outranks all reads.
+    pub const DELETED: (Checkpoint, AttemptId) =
+        (Checkpoint(u64::MAX), AttemptId { run: RunId(0), call: Call(0) });
+
     /// Notes a read by the job whose opens of the file share `draft`.
     pub async fn note_read(
         &self,

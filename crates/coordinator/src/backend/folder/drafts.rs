@@ -9,9 +9,10 @@ use sheaf_core::draft::{JobDraft, Revision, Stage, given_up};
 use sheaf_core::folder::{Format, Found, record_of};
 use sheaf_core::image::{Part, Root};
 use sheaf_core::records::{File, KeptCheckpoint};
+use sheaf_core::retry::may_pass;
 use sheaf_core::{AttemptId, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
 use sheaf_net::{Backoff, within_from};
-use sheaf_store::{SegmentWriter, StoredDraft, Voucher};
+use sheaf_store::{Folder, SegmentWriter, StoredDraft, Voucher};
 
 use super::{InFolder, retrying};
 use crate::Context;
@@ -150,6 +151,12 @@ impl InFolder {
             // None of the open's ranks need have taken part in the job's last read.
             read = read.max(owner.retrying(|| self.folder.last_read(job.id)).await?);
         }
+        let mut flags = start.flags;
+        if read.take_if(|read| *read == Folder::DELETED).is_some() && flags.create {
+            // The other run's file cannot be deleted, but the job expects an empty one.
+            flags.truncate = true;
+            flags.exclusive = false;
+        }
         let parent = match newest.exists() {
             true => newest.record.clone(),
             false => {
@@ -159,8 +166,12 @@ impl InFolder {
         let elsewhere = parent.checkpoints.last().filter(|_| !newest.exists());
         owner.begun_from = elsewhere.map(|kept| (kept.number, kept.attempt));
         let damage = parent.newest().err();
-        let start =
-            DraftStart { held: parent.checkpoints.last(), damage: damage.as_ref(), ..*start };
+        let start = DraftStart {
+            held: parent.checkpoints.last(),
+            damage: damage.as_ref(),
+            flags,
+            ..*start
+        };
         let (id, mut record) =
             start.choose(run, &newest.record, newest.caught_up(shared.as_ref()))?;
         if !newest.exists() {
@@ -408,6 +419,21 @@ impl Drafts for InFolder {
         read: (Checkpoint, AttemptId),
     ) -> Result<(), SheafError> {
         retrying(context, || self.folder.note_read(job.id, read)).await
+    }
+
+    async fn note_deletion(
+        &self,
+        context: &Context,
+        job: JobDraft,
+        file: &FileName,
+    ) -> Result<(), SheafError> {
+        let find = async || self.folder.checkpoints_to_start_from(file).await?.newest().await;
+        // A folder that cannot be read gives nothing to inherit either.
+        match retrying(context, &find).await {
+            Ok(Some(_)) => self.note_read(context, job, Folder::DELETED).await,
+            Err(error) if may_pass(&error) => Err(error),
+            _ => Ok(()),
+        }
     }
 
     async fn note_stage(

@@ -81,6 +81,15 @@ impl Drafts for OnServers {
         Ok(())
     }
 
+    async fn note_deletion(
+        &self,
+        _: &Context,
+        _: JobDraft,
+        _: &FileName,
+    ) -> Result<(), SheafError> {
+        Ok(())
+    }
+
     async fn note_stage(
         &self,
         owner: &Attempt<'_>,
