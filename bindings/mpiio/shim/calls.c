@@ -1,6 +1,7 @@
 /* What can be done with an open file, besides reading and writing it. */
 #include "shim.h"
 
+#include <dlfcn.h>
 #include <inttypes.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -117,8 +118,25 @@ TAKE_OVER(get_byte_offset, (MPI_File handle, MPI_Offset offset, MPI_Offset *byte
 
 /* Sizes, and what else there is to ask. */
 
+static bool is_hdf5(void *caller) {
+    Dl_info found;
+    if (!dladdr(caller, &found) || !found.dli_fname) return false;
+    const char *slash = strrchr(found.dli_fname, '/');
+    return slash && strncmp(slash, "/libhdf5", strlen("/libhdf5")) == 0;
+}
+
+/* A checkpoint that has lost its description has no size, and a program gets an error. But HDF5 asks
+ * only whether there is anything to truncate. If it goes on to read instead, that fails. */
+static int get_size(struct file *file, MPI_Offset *size, void *caller) {
+    if (file->mode & MPI_MODE_CREATE && is_hdf5(caller) && core_has_lost_size(file->core)) {
+        *size = 1;
+        return MPI_SUCCESS;
+    }
+    return mpi_class(core_size(file->core, (int64_t *)size));
+}
+
 TAKE_OVER(get_size, (MPI_File handle, MPI_Offset *size), (handle, size),
-          mpi_class(core_size(file->core, (int64_t *)size)))
+          get_size(file, size, __builtin_return_address(0)))
 TAKE_OVER_BOTH(set_size, (MPI_File handle, MPI_Offset size), (handle, size),
                mpi_class(core_resize(file->core, size, false)), resize_path(file, size))
 TAKE_OVER_ACCESS(preallocate, (MPI_File handle, MPI_Offset size), (handle, size),

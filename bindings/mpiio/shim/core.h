@@ -113,6 +113,7 @@ int core_shared_position(struct core_file *file, int64_t *position);
 int64_t core_position(struct core_file *file);
 int core_byte_offset(struct core_file *file, int64_t offset, int64_t *byte);
 int core_size(struct core_file *file, int64_t *size);
+bool core_has_lost_size(struct core_file *file);
 int core_resize(struct core_file *file, int64_t size, bool only_grows);
 int core_sync(struct core_file *file);
 int core_publish(struct core_file *file, bool together);

@@ -238,6 +238,12 @@ extern "C" fn core_size(file: &Handle, size: &mut i64) -> c_int {
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn core_has_lost_size(file: &Handle) -> bool {
+    let size = file.lock().file.open.lock().size();
+    size.is_err_and(|error| error.status == sheaf_core::Status::Corrupt)
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn core_resize(file: &Handle, size: i64, only_grows: bool) -> c_int {
     guarded(|| file.lock().together().resize(size, only_grows))
 }
