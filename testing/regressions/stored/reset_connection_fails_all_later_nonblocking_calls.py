@@ -1,11 +1,12 @@
 #!/usr/bin/python3
 """Promise 24: connections that are reset only delay a job. Between two nonblocking collective writes, while no call is under way, rank 1's
-idle connection to rank 0's hub is reset. The later calls must succeed. The control has no reset."""
+idle connection to rank 0's hub is reset. The same happens while rank 1 waits for rank 0 within a call. All calls must succeed. The control has no reset."""
 from steps import *
 
 require_root("reset a connection")
-STEPS = ["open a world new sheaf:f", "iwrite_all a 0+ 4 a", "wait", "pause idle", "iwrite_all a 0+ 4 b", "wait", "sleep 1",
-         "iwrite_all a 0+ 4 c", "wait", "close a"]
+BETWEEN = ["open a world new sheaf:f", "iwrite_all a 0+ 4 a", "wait", "pause idle", "iwrite_all a 0+ 4 b", "wait", "sleep 1",
+           "iwrite_all a 0+ 4 c", "wait", "close a"]
+WITHIN = [*BETWEEN[:3], "1: iwrite_all a 0+ 4 b", "sleep 1", "pause idle", "0: iwrite_all a 0+ 4 b", *BETWEEN[5:]]
 
 
 def sockets(flags, pids):
@@ -18,9 +19,9 @@ def has_hub(pid):
     return any(read_or_empty(name).strip() == "sheaf-hub" for name in Path(f"/proc/{pid}/task").glob("*/comm"))
 
 
-def case(resets):
+def case(steps, resets):
     folder = Folder()
-    with Steps(folder, STEPS) as job:
+    with Steps(folder, steps) as job:
         job.reach("idle")
         ranks = [pid for pid in descendants(job.process.pid) if read_or_empty(Path(f"/proc/{pid}/comm")).startswith("steps")]
         listening = {own for own, _ in sockets(["-l"], [pid for pid in ranks if has_hub(pid)])}
@@ -34,6 +35,6 @@ def case(resets):
     return job.failures(), exported(folder, "f")
 
 
-require(case(False) == ([], "c*8"), "the control went wrong")
-failures, content = case(True)
-verdict((failures, content) == ([], "c*8"), f"after the reset these failed: {failures}, and the close committed {content}")
+require(case(BETWEEN, False) == ([], "c*8"), "the control went wrong")
+found = [case(steps, True) for steps in (BETWEEN, WITHIN)]
+verdict(found == [([], "c*8")] * 2, f"what failed after each reset, and what the close committed: {found}")

@@ -14,6 +14,8 @@ use crate::error::{Class, Result};
 pub const MAX_VALUE: u64 = 1 << 26;
 /// How often a rank connects, if the hub hangs up on it to make way for others.
 const GREETINGS: u32 = 20;
+/// How often a rank gives its value for one round, if its connection breaks.
+const ROUND_TRIES: u32 = 10;
 
 pub type HubSecret = [u8; 16];
 
@@ -63,6 +65,8 @@ pub struct Hello {
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
 pub struct RequestHeader {
     words: [u64; 3],
+    /// How many rounds the rank has seen end. It tells a request that is repeated from the next.
+    pub round: u64,
     pub length: u64,
 }
 
@@ -121,17 +125,18 @@ impl HubRequest {
     }
 }
 
-/// A connection to the hub, which is opened by the first request. A request that fails is never
-/// sent again, since it may have taken effect.
+/// A connection to the hub, which is opened by the first request. A request that fails may have
+/// taken effect. So it is sent again only if it is for a round, which the hub knows by its number.
 pub struct HubConnection {
     invitation: Invitation,
     rank: u32,
     stream: Option<TcpStream>,
+    round: u64,
 }
 
 impl HubConnection {
     pub fn new(invitation: Invitation, rank: u32) -> Self {
-        Self { invitation, rank, stream: None }
+        Self { invitation, rank, stream: None, round: 0 }
     }
 
     /// Says that no call is under way. A connection that turns out to be broken is dropped, and the
@@ -143,18 +148,29 @@ impl HubConnection {
     }
 
     pub fn ask(&mut self, request: HubRequest, value: &[u8]) -> Result<Vec<u8>> {
-        use HubRequest::{Advance, LockToRead, LockToWrite, Start};
+        use HubRequest::{Advance, Join, LockToRead, LockToWrite, Max, Start, Sum};
         // A firewall may have reset the connection while it was idle. That must show before a request
         // which cannot be sent again.
-        if matches!(request, Advance { .. } | LockToRead { .. } | LockToWrite { .. } | Start) {
+        if matches!(request, Advance { .. } | LockToRead { .. } | LockToWrite { .. }) {
             self.idle();
         }
-        let header = RequestHeader { words: request.encode(), length: value.len() as u64 };
-        let reply = self.stream.take().map_or_else(|| self.connect(), Ok).and_then(|mut stream| {
-            let reply = exchange(&mut stream, &[bytemuck::bytes_of(&header), value].concat())?;
-            self.stream = Some(stream);
-            Ok(reply)
-        });
+        let header = RequestHeader {
+            words: request.encode(),
+            round: self.round,
+            length: value.len() as u64,
+        };
+        let message = [bytemuck::bytes_of(&header), value].concat();
+        let mut reply = self.send(&message);
+        if matches!(request, Start | Max | Sum | Join) {
+            for _ in 1..ROUND_TRIES {
+                if reply.as_ref().err().is_none_or(is_timeout) {
+                    break;
+                }
+                std::thread::sleep(timeouts::HUB_RETRY_PAUSE);
+                reply = self.send(&message);
+            }
+            self.round += 1;
+        }
         reply.map_err(|error| {
             let rank = self.rank;
             let address = SocketAddr::from(self.invitation.endpoint);
@@ -163,6 +179,13 @@ impl HubConnection {
                  SHEAF_INTERFACE chooses the network, and rank 0 may need a higher `ulimit -n`"
             ))
         })
+    }
+
+    fn send(&mut self, message: &[u8]) -> io::Result<Vec<u8>> {
+        let mut stream = self.stream.take().map_or_else(|| self.connect(), Ok)?;
+        let reply = exchange(&mut stream, message)?;
+        self.stream = Some(stream);
+        Ok(reply)
     }
 
     /// Hangs up if the hub cannot keep a connection from every rank, so that the next gets its turn.
@@ -204,6 +227,10 @@ impl HubConnection {
             }
         }
     }
+}
+
+fn is_timeout(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::TimedOut | io::ErrorKind::WouldBlock)
 }
 
 fn exchange(stream: &mut TcpStream, message: &[u8]) -> io::Result<Vec<u8>> {

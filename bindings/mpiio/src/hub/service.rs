@@ -4,6 +4,7 @@
 //! number, since they would otherwise take the descriptors that a close needs.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Weak};
@@ -118,7 +119,22 @@ async fn greet(mut stream: TcpStream) -> io::Result<()> {
     Ok(())
 }
 
-async fn serve(mut stream: TcpStream, mut peer: ConnectedRank) -> io::Result<()> {
+async fn serve(mut stream: TcpStream, mut peer: ConnectedRank) {
+    let Err(error) = answer_all(&mut stream, &mut peer).await;
+    let mut group = peer.group.lock();
+    if peer.holds_lock {
+        group.unlock(peer.rank);
+    }
+    if peer.has_started {
+        match error.kind() {
+            // The rank has hung up, and so has given the call up.
+            io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData => group.break_rounds(),
+            _ => group.has_had_reset = true,
+        }
+    }
+}
+
+async fn answer_all(stream: &mut TcpStream, peer: &mut ConnectedRank) -> io::Result<Infallible> {
     let mut reply = HubReply::default();
     loop {
         let (start, rest) = reply.split_at(reply.len().min(SENT_WITH_LENGTH));
@@ -130,7 +146,10 @@ async fn serve(mut stream: TcpStream, mut peer: ConnectedRank) -> io::Result<()>
         let request = request.ok_or(io::ErrorKind::InvalidData)?;
         let mut value = vec![0; header.length as usize];
         stream.read_exact(&mut value).await?;
-        reply = peer.answer(request, value).await.ok_or(io::ErrorKind::ConnectionAborted)?;
+        reply = peer
+            .answer(request, header.round, value)
+            .await
+            .ok_or(io::ErrorKind::ConnectionAborted)?;
     }
 }
 
@@ -143,56 +162,48 @@ struct ConnectedRank {
 }
 
 impl ConnectedRank {
-    async fn answer(&mut self, request: HubRequest, value: Vec<u8>) -> Option<HubReply> {
+    async fn answer(
+        &mut self,
+        request: HubRequest,
+        round: u64,
+        value: Vec<u8>,
+    ) -> Option<HubReply> {
         let group = &self.group;
         let rank = self.rank;
-        let contribute = |how| group.lock().contribute(rank, value, how);
-        let reply = match request {
+        let how = match request {
             HubRequest::Advance { epoch, by } => {
                 return Some(group.lock().advance(epoch, by).to_le_bytes().into());
             }
             HubRequest::LockToRead { start, end } | HubRequest::LockToWrite { start, end } => {
                 self.holds_lock = true;
-                group.lock().lock(
-                    rank,
-                    start..end,
-                    matches!(request, HubRequest::LockToWrite { .. }),
-                )
+                let is_exclusive = matches!(request, HubRequest::LockToWrite { .. });
+                let granted = group.lock().lock(rank, start..end, is_exclusive);
+                return granted.await.ok();
             }
             HubRequest::Unlock => {
                 self.holds_lock = false;
                 group.lock().unlock(rank);
                 return Some(HubReply::default());
             }
-            HubRequest::Start => {
-                self.has_started = true;
-                // A rank that cannot connect never comes. When this gives up, the connection ends,
-                // which fails the call on all ranks.
-                return timeout(timeouts::NONBLOCKING_START, contribute(Combination::Max))
-                    .await
-                    .ok()?
-                    .ok();
-            }
             HubRequest::Idle => {
                 self.has_started = false;
                 return Some(HubReply::default());
             }
-            HubRequest::Max => contribute(Combination::Max),
-            HubRequest::Sum => contribute(Combination::Sum),
-            HubRequest::Join => contribute(Combination::Joined),
+            HubRequest::Start | HubRequest::Max => Combination::Max,
+            HubRequest::Sum => Combination::Sum,
+            HubRequest::Join => Combination::Joined,
         };
-        reply.await.ok()
-    }
-}
-
-impl Drop for ConnectedRank {
-    fn drop(&mut self) {
-        let mut group = self.group.lock();
-        if self.holds_lock {
-            group.unlock(self.rank);
-        }
-        if self.has_started {
-            group.break_rounds();
+        self.has_started = true;
+        let mut reply = group.lock().contribute(rank, round, value, how);
+        loop {
+            if let Ok(reply) = timeout(timeouts::NONBLOCKING_START, &mut reply).await {
+                return reply.ok();
+            }
+            // A rank that cannot connect never comes. The call then fails on all ranks.
+            let mut group = group.lock();
+            if matches!(request, HubRequest::Start) || group.has_had_reset {
+                group.break_rounds();
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 //! What the hub keeps for the ranks of one open file. It does no I/O and reads no clock.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -35,7 +36,13 @@ pub struct HubState {
     epoch: u64,
     /// The locks that are held or awaited, the oldest first.
     locks: Vec<Lock>,
-    round: Vec<(u32, Vec<u8>, Sender<HubReply>)>,
+    round: BTreeMap<u32, (Vec<u8>, Sender<HubReply>)>,
+    /// How many rounds have ended.
+    ended: u64,
+    /// The result of the last of those, for a rank whose connection broke before it arrived.
+    last: HubReply,
+    /// Whether a connection has been reset during a call. Its rank may never manage to come back.
+    pub has_had_reset: bool,
     /// Whether a rank has left that took part in rounds. No further round can end.
     is_broken: bool,
 }
@@ -78,19 +85,27 @@ impl HubState {
         }
     }
 
-    /// Answers once every rank has given a value, and fails if that can no longer happen.
+    /// Answers once every rank has given a value for this `round`, and fails if that can no longer
+    /// happen. A rank may give its value again.
     pub fn contribute(
         &mut self,
         rank: u32,
+        round: u64,
         value: Vec<u8>,
         how: Combination,
     ) -> Receiver<HubReply> {
         let (waiter, result) = channel();
-        self.round.extend((!self.is_broken).then_some((rank, value, waiter)));
+        if self.ended.checked_sub(1) == Some(round) {
+            waiter.send(self.last.clone()).ok();
+        } else if round == self.ended && !self.is_broken {
+            self.round.insert(rank, (value, waiter));
+        }
         if self.round.len() == self.size {
-            self.round.sort_unstable_by_key(|(rank, ..)| *rank);
-            let combined = how.of(self.round.iter().map(|(_, value, _)| &value[..]));
-            self.round.drain(..).for_each(|(.., waiter)| drop(waiter.send(combined.clone())));
+            self.last = how.of(self.round.values().map(|(value, _)| &value[..]));
+            self.ended += 1;
+            for (_, waiter) in std::mem::take(&mut self.round).into_values() {
+                waiter.send(self.last.clone()).ok();
+            }
         }
         result
     }
@@ -144,12 +159,32 @@ mod tests {
     #[test]
     fn a_rank_that_leaves_fails_the_round_and_all_later_ones() {
         let mut group = HubState::new(2);
-        let mut second = group.contribute(1, vec![2], Combination::Joined);
-        assert_eq!(group.contribute(0, vec![1], Combination::Joined).try_recv(), Ok([1, 2].into()));
+        let mut second = group.contribute(1, 0, vec![2], Combination::Joined);
+        assert_eq!(
+            group.contribute(0, 0, vec![1], Combination::Joined).try_recv(),
+            Ok([1, 2].into())
+        );
         assert_eq!(second.try_recv(), Ok([1, 2].into()));
-        let mut stranded = group.contribute(0, vec![1], Combination::Joined);
+        let mut stranded = group.contribute(0, 1, vec![1], Combination::Joined);
         group.break_rounds();
         assert_eq!(stranded.try_recv(), Err(Closed));
-        assert_eq!(group.contribute(0, vec![], Combination::Joined).try_recv(), Err(Closed));
+        assert_eq!(group.contribute(0, 1, vec![], Combination::Joined).try_recv(), Err(Closed));
+    }
+
+    #[test]
+    fn a_value_that_is_given_again_counts_once_and_gets_the_same_result() {
+        let mut group = HubState::new(2);
+        let mut join =
+            |rank, round, byte| group.contribute(rank, round, vec![byte], Combination::Joined);
+        drop(join(1, 0, 2));
+        let mut repeated = join(1, 0, 2);
+        assert_eq!(repeated.try_recv(), Err(Empty));
+        drop(join(0, 0, 1));
+        assert_eq!(repeated.try_recv(), Ok([1, 2].into()));
+        let mut next = join(1, 1, 4);
+        assert_eq!(join(0, 0, 1).try_recv(), Ok([1, 2].into()));
+        assert_eq!(next.try_recv(), Err(Empty));
+        drop(join(0, 1, 3));
+        assert_eq!(next.try_recv(), Ok([3, 4].into()));
     }
 }

@@ -10,6 +10,10 @@ pub const HUB_CONNECT: Duration = Duration::from_secs(20);
 /// its place. A rank shows the secret as soon as it has connected, and tries again if it was slow.
 pub const HUB_GRACE: Duration = Duration::from_millis(50);
 
+/// The pause before a rank whose connection has broken in a nonblocking call connects again. It tries
+/// a few times, since whatever has reset one connection may reset the next.
+pub const HUB_RETRY_PAUSE: Duration = Duration::from_millis(100);
+
 /// How long the ranks that have started a nonblocking call wait for the rest. The call then fails on
 /// all of them, so a late rank gets as long as in any other call.
 pub const NONBLOCKING_START: Duration = super::DEFAULT_LATENESS;
