@@ -8,6 +8,6 @@
 
 **Fix.** After that wait, each step is tried once, as in a read.
 
-**Test.** None: it needs a revision to land while too few servers are left to make one.
+**Test.** `a_change_whose_revision_is_replaced_waits_for_servers_only_once`, in `coordinator/src/client/tests.rs`.
 
 **Cost.** A fault during that second try now fails the call.

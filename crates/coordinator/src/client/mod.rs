@@ -9,6 +9,8 @@ mod extents;
 mod open_checkpoint;
 mod recover;
 mod redundancy;
+#[cfg(test)]
+mod tests;
 mod verify;
 mod vouching;
 
