@@ -126,3 +126,16 @@ Nine other files of the scripts differ only in where they find a module, or in t
 | `catches` | as strict in what it claims | It passes more runs than it did, since the named promise need not be among the first eight breaches. But that number only ended the search. The range, the promise, the replay and the run without the bug are the same |
 | `markers_make_the_disk_fail`, `many_opens.c`, `a_piece_over_four_gibibytes`, and tests that follow a changed signature | as strict | They gain a step of set-up, a mode or a lock. The assertions are the same |
 | Tests of deferred writes, of calls made alone, and of a mark's sum | gone with their code | The model in `open_file/tests.rs` still compares every byte, and scripts check the outcomes from outside |
+
+## The last changes
+
+Someone who wrote none of them read the changes to `testing/sim`, `testing/e2e` and `bindings/mpiio/tests` from d35c4fa3 to b30e97d2.
+
+| change | verdict | why |
+| --- | --- | --- |
+| In `closes`, one close may fail beside a killed member | was weaker | Promise 7 lets a call fail when a process of its job has died, with `SHEAF_PEER_LOST`. But that round was run as one with faults, so any error passed, `SHEAF_CORRUPT` too. It is now calm, and only `SHEAF_PEER_LOST` is added to its excuses. The next round must still succeed |
+| The model skips names that begin with `answer-` | as strict | They are empty, and no record has such a name |
+| `members_catch_up_with_a_commit_that_the_draft_has_no_note_of` counts only numbered files | as strict | A close now adds a question and an answer too. There must still be exactly one new record |
+| `sheaf import` is given its input first, in five places | as strict | The contract says only that it "is the reverse" of `export FILE OUT`. The other order is now refused, and a test requires that |
+| A job with `SHEAF_EVERY_RANK=1` on only some ranks has `SHEAF_LATENESS=20` | as strict | Such a rank cannot be told from a late one, which "gets 10 minutes", and that is a setting. The assertions are the same |
+| The notice of a shared name server; `a_close_commits_nothing_beside_a_member_that_has_failed_untold` | stricter | They only add |

@@ -270,7 +270,7 @@ impl Program {
                 self.may_conflict || has_rival && self.round.has_close_of_ended_draft.load(Relaxed)
             }
             // An open that fails ends the draft for the others.
-            Status::PeerLost => self.may_have_failed(),
+            Status::PeerLost => self.may_have_failed() || self.round.follows_a_kill,
             Status::Unavailable if self.lacks_servers() => true,
             _ => is_stale_sync(error) && self.round.has_lost_a_write.load(Relaxed),
         };

@@ -23,6 +23,14 @@ use crate::times::{FOR_EVER, SECOND};
 use crate::world::{Death, LONGEST_DELAY, Mishap, Site, Trigger, World};
 use crate::{Promise, faults, folder};
 
+/// What may go wrong in a round.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Weather {
+    Calm,
+    CalmAfterAKill,
+    Faulty,
+}
+
 /// What the opens of one round share.
 struct Round {
     world: Arc<World>,
@@ -32,6 +40,8 @@ struct Round {
     number: u64,
     /// Whether every call must succeed, unless a dead job's close may yet land.
     is_calm: bool,
+    /// Whether its draft may have a killed member. That excuses `PeerLost`, and nothing else.
+    follows_a_kill: bool,
     /// Whether its opens may go on, or must wait for each other.
     may_write: Watched<bool>,
     /// Whether a mishap has hit the sync of a write. That may have dropped its bytes, which the rank
@@ -92,9 +102,9 @@ pub async fn play(world: &Arc<World>, host: &Host) {
     let job = if world.folder.has_lost_power() { RunId(rng.any()) } else { last_job };
     if world.cluster.folder.is_some() && !record.is_certain_of(job, world.now()) {
         // Its draft may have a killed member, which cannot vouch for it. One close must then fail.
-        run_round(world, host, &record, job, &[Role::Writer], false).await;
+        run_round(world, host, &record, job, &[Role::Writer], Weather::CalmAfterAKill).await;
     }
-    run_round(world, host, &record, job, &[Role::Writer, Role::Writer], true).await;
+    run_round(world, host, &record, job, &[Role::Writer, Role::Writer], Weather::Calm).await;
     if let Err(error) = check_newest(world, host, &record).await {
         world.violate(Promise::CloseCommits, format!("in the end the file gives {error:?}"));
     }
@@ -135,7 +145,8 @@ async fn run_job(world: &Arc<World>, host: &Host, record: &Arc<Record>, job: Run
         if rng.one_in(2) {
             roles.push(Role::Reader);
         }
-        run_round(world, host, record, job, &roles, is_calm).await;
+        let weather = if is_calm { Weather::Calm } else { Weather::Faulty };
+        run_round(world, host, record, job, &roles, weather).await;
     }
 }
 
@@ -145,8 +156,9 @@ async fn run_round(
     record: &Arc<Record>,
     job: RunId,
     roles: &[Role],
-    is_calm: bool,
+    weather: Weather,
 ) {
+    let is_calm = weather != Weather::Faulty;
     let rng = &world.rng;
     // Otherwise a whole draft may begin and end between two opens.
     let all_overlap = !rng.one_in(3);
@@ -156,6 +168,7 @@ async fn run_round(
         job,
         number: rng.any(),
         is_calm,
+        follows_a_kill: weather == Weather::CalmAfterAKill,
         may_write: Watched::default(),
         has_lost_a_write: AtomicBool::new(false),
         has_close_of_ended_draft: AtomicBool::new(false),
