@@ -1,0 +1,15 @@
+# Fortran: a component that is passed on is saved from a copy (open)
+
+**Showed.** A program gave `cells%t` to a procedure of its own, which gave it to `layout%add`. The save gave `SHEAF_OK`, with 1000 wrong cells of 1000.
+
+**Found by.** The fix of [components](fortran-component.md), which left it.
+
+**Cause.** gfortran 12 packs the component into a temporary for the program's procedure, even if the dummy is a `target` of assumed shape. That is before any of Sheaf's code runs.
+
+**Fix.** None is possible in `add`. Its descriptors of such a copy and of a real local array were compared. They have the same length, bounds, stride and attributes, and lie side by side
+on the stack, or on the heap if the size is known only at run time. So whatever refuses one refuses the other. Nor can the save tell, since a copy on the stack lies in a frame that is still alive.
+If the procedure takes a `pointer, intent(in)`, no copy is made, and the save refuses the component. `-Warray-temporaries` names each copy.
+
+**Test.** `interfaces/fortran_component_passed_on_saves_garbage`, expected to fail.
+
+**Cost.** None.
