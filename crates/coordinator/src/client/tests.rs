@@ -12,7 +12,8 @@ use sheaf_core::testing::cluster;
 use sheaf_core::{AttemptId, Checkpoint, FileName, Rank, RunId, Status};
 use sheaf_net::Host;
 
-use super::{Departure, DraftChange, DraftTicket, OpenFlags, StoreClient};
+use super::{Departure, DraftChange, DraftTicket, StoreClient};
+use crate::OpenFlags;
 use crate::testing::context;
 
 const JOB: JobDraft = JobDraft { id: RunId(7), writes: true };
