@@ -8,10 +8,10 @@
 //! | checkpoints are found, without writing | [`checkpoints`] |
 //! | a checkpoint is built, and committed by one rename | [`save`] |
 //! | what it inherits is checked | [`inherited`] |
-//! | one process at a time changes a file, although any may die or pause | [`change`] |
-//! | all ranks get one outcome | [`runs`], [`spare`] |
+//! | one process at a time changes a file, although any may die or pause | [`change`], [`nested`] |
+//! | all ranks get one outcome | [`runs`], [`spare`], [`refusal`] |
 //! | a flat image is written, and then never again | [`image`] |
-//! | a flat checkpoint becomes an ordinary file | [`flat`] |
+//! | a flat checkpoint becomes an ordinary file | [`flat`], [`displace`] |
 //! | a file of the user's is told from Sheaf's own | [`ownership`] |
 //! | the opens of a job write one file together | [`draft`], [`vouching`] |
 //! | what dead jobs have left is freed | [`sweep`], [`overdue`] |
@@ -32,16 +32,19 @@ mod arrays_reader;
 mod bad_medium;
 mod change;
 mod checkpoints;
+mod displace;
 mod draft;
 mod flat;
 mod image;
 mod inherited;
 mod job_files;
+mod nested;
 mod objects;
 mod overdue;
 mod ownership;
 mod reader;
 mod reads;
+mod refusal;
 mod remove;
 mod reserve;
 mod runs;
@@ -53,12 +56,12 @@ mod tests;
 mod vouching;
 mod writer;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf_core::folder::OLD_CATALOG_DIR;
-use sheaf_core::{RunId, SheafError, Status};
+use sheaf_core::{Call, RunId, SheafError, Status};
 use sheaf_net::{FileSystem, Host, Watched, folder_error};
 use tokio::sync::Semaphore;
 
@@ -67,6 +70,7 @@ pub use self::arrays_reader::{is_incomplete_array_list, read_array_list};
 pub use self::checkpoints::Checkpoints;
 pub use self::draft::StoredDraft;
 pub use self::job_files::{JobFile, JobFiles};
+pub use self::refusal::Refusal;
 pub use self::save::Save;
 pub use self::vouching::Voucher;
 
@@ -82,6 +86,9 @@ pub struct Folder {
     keepable: Arc<Semaphore>,
     /// The runs that consist of this process alone.
     lone_runs: Arc<Mutex<BTreeSet<RunId>>>,
+    /// The last call of each run whose commit this process has asked for.
+    committing: Arc<Mutex<BTreeMap<RunId, Call>>>,
+    failed_renewals: Arc<Mutex<BTreeMap<RunId, refusal::FailedRenewals>>>,
     /// The paths whose reads have kept failing as on a bad medium.
     bad_files: Arc<Mutex<BTreeSet<String>>>,
 }
@@ -99,6 +106,8 @@ impl Folder {
             chores: Arc::default(),
             keepable,
             lone_runs: Arc::default(),
+            committing: Arc::default(),
+            failed_renewals: Arc::default(),
             bad_files: Arc::default(),
         })
     }

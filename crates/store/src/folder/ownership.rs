@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | is unchanged, and [marked](Mark) as a kept image | any save |
 //! | is unchanged, and marked as a successor of the newest | the removal of the newest directories by hand |
-//! | is an unmarked link to a kept image, and no younger than its directory | a save where no marks are kept |
+//! | is an unchanged link to a kept image, whose mark lies beside it | a save where no marks are kept |
 //! | is unchanged, and still claimed by the newest image | a crash between a commit and the replacement |
 //! | has every byte that a kept checkpoint's checksums vouch for | `touch`, or `cp -r` of the folder |
 //!
@@ -32,6 +32,9 @@ use super::afresh::unless_absent;
 use super::change::Change;
 use super::{Folder, Save};
 use crate::Image;
+
+/// In a checkpoint's directory, a file with the mark of an image that cannot carry one itself.
+const MARK_BESIDE: &str = "image-mark";
 
 /// What is missing, closed or no regular file is evidence of nothing. Any other error may pass.
 fn unless_unreadable<T: Default>(result: Result<T, SheafError>) -> Result<T, SheafError> {
@@ -140,7 +143,20 @@ impl Save {
         // Not whatever has the name now, which may be a file of the user's.
         let replaces = *self.change.vetted.lock();
         let mark = Mark::new(stamp, home, replaces, &line);
-        folder.files.set_mark(&image, mark.0).await.map_err(folder.cannot("mark", &image))
+        folder
+            .files
+            .set_mark(&image, mark.0.clone())
+            .await
+            .map_err(folder.cannot("mark", &image))?;
+        if self.change.mark_on(&image).await?.is_missing() {
+            // If this is lost, the next save reads the file.
+            folder
+                .files
+                .write_unsynced(&format!("{}/{MARK_BESIDE}", self.dir()), mark.0)
+                .await
+                .ok();
+        }
+        Ok(())
     }
 
     /// Whether the name of the flat file is free, or stands for one of its images.
@@ -163,9 +179,14 @@ impl Change {
         ))
     }
 
-    /// Whether whatever has the name of this flat file may be replaced or removed. The last call that
-    /// it makes is a look at that name.
+    /// Whether whatever has the name of this flat file may be replaced or removed.
     pub(super) async fn owns_target(&self) -> Result<bool, SheafError> {
+        Ok(self.own_target().await?.is_some())
+    }
+
+    /// As [`Self::target_stamp`], unless that file is not Sheaf's own. The last call that it makes is a
+    /// look at the name.
+    pub(super) async fn own_target(&self) -> Result<Option<Option<Stamp>>, SheafError> {
         let mut found = self.target_stamp().await?;
         // Each further round needs another process to have replaced the file between two looks.
         while let Some(stamp) = found.filter(|stamp| !self.is_vetted(*stamp)) {
@@ -179,11 +200,11 @@ impl Change {
             found = self.target_stamp().await?;
             match found.filter(|now| now.is_same_file(stamp)) {
                 Some(now) if is_own && now.is_same_version(stamp) => *self.vetted.lock() = found,
-                Some(_) => return Ok(false),
+                Some(_) => return Ok(None),
                 None => {}
             }
         }
-        Ok(true)
+        Ok(Some(found))
     }
 
     fn is_vetted(&self, stamp: Stamp) -> bool {
@@ -199,8 +220,18 @@ impl Change {
         Ok(found.is_some_and(|found| found.owner_may_replace(stamp, home)))
     }
 
-    /// Whether the user who has staged this change could have published it himself.
-    pub(super) async fn may_finish(&self) -> Result<bool, SheafError> {
+    /// Whether the user who has staged this change has committed `number`, and could have published it.
+    pub(super) async fn may_finish(&self, number: Checkpoint) -> Result<bool, SheafError> {
+        // A stranger can name a turn after any save, also of a file in a directory that he cannot write.
+        let holder = self.folder.stamp(&self.dir_in_turn()).await?;
+        let saved = self.folder.stamp(&self.checkpoints.dir_of(number)).await?;
+        if let Some((holder, saved)) = holder.zip(saved)
+            && holder.owner != saved.owner
+            // A job of root's may have given its turn to the folder's owner.
+            && self.folder.stamp("").await?.is_some_and(|top| !holder.owner_rules(saved, top))
+        {
+            return Ok(false);
+        }
         for path in [self.target(), &self.arrays_path()] {
             if let Some(stamp) = self.folder.stamp(path).await?
                 && !self.may_speak_for(&self.dir_in_turn(), stamp).await?
@@ -286,12 +317,14 @@ impl Change {
         mark: &Mark,
         image: &str,
     ) -> Result<bool, SheafError> {
+        let Some(attempt) = saver_of(image) else { return Ok(false) };
         if !mark.is_missing() {
-            return Ok(saver_of(image).is_some_and(|attempt| mark.is_image_of(stamp, attempt)));
+            return Ok(mark.is_image_of(stamp, attempt));
         }
-        // The description is added to the directory after the image has been sealed.
-        let dir = unless_unreadable(self.folder.stamp(parent_dir(image)).await)?;
-        Ok(dir.is_some_and(|dir| stamp.modified <= dir.modified))
+        // No other file's time can stand in for the mark, since a copy of the folder may reset them all.
+        let beside = format!("{}/{MARK_BESIDE}", parent_dir(image));
+        let beside = unless_unreadable(self.folder.read(&beside).await)?;
+        Ok(Mark(beside.unwrap_or_default()).is_image_of(stamp, attempt))
     }
 
     /// Fails if the image of `kept` has been edited, which can be done through any link to it.
@@ -302,6 +335,12 @@ impl Change {
         if self.is_unchanged(stamp, &self.mark_on(&image).await?, &image).await? {
             return Ok(());
         }
+        self.check_image(kept).await
+    }
+
+    /// Fails unless the image of `kept` has all its bytes. This reads it, since no mark shows rot.
+    pub(super) async fn check_image(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {
+        let image = self.image_of(kept.number, kept.attempt);
         let error = match self.folder.has_bytes_of(&image, kept).await {
             Ok(true) => return Ok(()),
             Ok(false) => Status::Corrupt
@@ -329,7 +368,22 @@ impl Change {
         if !has_replaced && self.target_stamp().await?.is_some_and(|stamp| mark.claims(stamp)) {
             return Ok(());
         }
-        let marked = unless_absent(self.folder.files.set_mark(image, rest.0).await);
+        self.change_mark(image, rest).await
+    }
+
+    /// Gives up the images in `dir`, which this change has removed. A person may have kept one, and
+    /// if that is moved back it must not pass for the image of a directory that was removed by hand.
+    pub(super) async fn disown_images_in(&self, dir: &str) -> Result<(), SheafError> {
+        for image in self.folder.images_in(dir).await? {
+            if let Some(mark) = self.mark_on(&image).await?.as_removed() {
+                self.change_mark(&image, mark).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn change_mark(&self, image: &str, mark: Mark) -> Result<(), SheafError> {
+        let marked = unless_absent(self.folder.files.set_mark(image, mark.0).await);
         unless_unreadable(marked.map(drop).map_err(self.folder.cannot("mark", image)))
     }
 
