@@ -4,7 +4,7 @@ use std::{fs, io};
 
 use rustix::fs::{AtFlags, CWD, OFlags, StatxAttributes, StatxFlags, statx};
 use sheaf_core::comm::Comm;
-use sheaf_net::os::{is_coherent, is_unused};
+use sheaf_net::os::{has_no_writers, is_coherent};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::descriptors::{self, Descriptor};
@@ -13,7 +13,7 @@ use crate::error::insist;
 use crate::permissions::{Heritage, can_take_owner, make_file_like, mode_of_new_file};
 use crate::place::{Note, Place, random};
 use crate::record::{Draft, Stage};
-use crate::{original, rivals, room};
+use crate::{rivals, room};
 
 /// What a library was about to do to the file before this open, and has been kept from doing.
 #[repr(C)]
@@ -91,16 +91,8 @@ impl Survey {
 
     /// Whether a descriptor may change the file. It must be asked before MPI has opened that.
     pub fn may_be_written(self, place: &Place) -> bool {
-        self.has_writing_descriptor && !self.kernel_rules_out(place, true)
-    }
-
-    fn may_be_open(self, place: &Place) -> bool {
-        self.has_descriptor && !self.kernel_rules_out(place, false)
-    }
-
-    fn kernel_rules_out(self, place: &Place, allows_readers: bool) -> bool {
         let open = || place.file().open_as(OFlags::RDONLY | OFlags::NONBLOCK);
-        !self.is_whole_job && open().is_ok_and(|file| is_unused(file, allows_readers))
+        self.has_writing_descriptor && (self.is_whole_job || !open().is_ok_and(has_no_writers))
     }
 }
 
@@ -157,9 +149,6 @@ fn make_new_if_rights_differ(place: &Place, draft: u64) -> io::Result<()> {
 
 /// Makes a draft with no handles yet. Gives `None` if MPI is going to refuse the open.
 pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Option<Draft>> {
-    if !request.is_exclusive && request.clobber != Clobber::Remove {
-        original::take_back(place, || survey.may_be_open(place));
-    }
     let old = place.file().status()?;
     let kept = old.as_ref().filter(|_| request.clobber != Clobber::Remove);
     match kept {
@@ -217,7 +206,6 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
             draft.stage = Stage::Hollow;
             draft.inode = made.version.inode;
         } else {
-            original::make_note(place, draft.id, old);
             insist(|| entry.remove().and_then(|()| place.file().link_to(&entry)))?;
             draft.stage = Stage::Linked;
             draft.inode = entry.version()?.ok_or(io::ErrorKind::NotFound)?.inode;

@@ -137,7 +137,7 @@ fn share_of(length: u64, comm: Comm) -> Range<u64> {
 }
 
 /// Copies `range` to the same place in `to`, which must have only zeros there, and syncs it.
-pub fn copy_range(from: &File, to: &File, mut range: Range<u64>) -> io::Result<()> {
+fn copy_range(from: &File, to: &File, mut range: Range<u64>) -> io::Result<()> {
     let mut buffer = vec![0; STEP as usize];
     while let Some(data) = next_data(from, range.clone()) {
         for offset in data.clone().step_by(STEP as usize) {

@@ -17,7 +17,6 @@ use crate::debts::{Debts, Span};
 use crate::descriptors::Spare;
 use crate::entry::Status;
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
-use crate::original::Hold;
 use crate::place::{Note, Place, random};
 use crate::record::{Access, Draft, Locked, Record, Stage, Wait};
 use crate::rivals::{self, conflict};
@@ -43,8 +42,6 @@ pub struct Handle {
     is_unsynced: bool,
     /// This rank's own descriptor of the draft, if it keeps one.
     descriptor: Option<File>,
-    /// Shows other jobs that this rank is alive, if the draft is an original.
-    hold: Option<Hold>,
     /// The copy that took the file's name at the open, until this handle's first change.
     stand_in: Option<(File, Spare)>,
     _claim: Option<Arc<Claim>>,
@@ -97,7 +94,6 @@ impl Handle {
             has_changed: false,
             is_unsynced: false,
             descriptor: None,
-            hold: None,
             stand_in: None,
             _claim: (stage == Stage::Hollow).then(|| Claim::new(place, draft)),
             loss: None,
@@ -115,14 +111,6 @@ impl Handle {
     /// `number` stands in for the draft's, and is the same on all ranks.
     pub(crate) fn without_draft(place: &Place, job: u64, number: u64) -> Self {
         Self { has_draft: false, ..Self::new(place, job, number, false, Stage::Removed) }
-    }
-
-    /// Only one process of the job `stamps`, since each time may be a request to a server.
-    pub(crate) fn keep_hold(&mut self, hold: Option<Hold>, stamps: bool) {
-        self.hold = hold;
-        if stamps && let Some(hold) = &mut self.hold {
-            hold.start_stamping();
-        }
     }
 
     pub(crate) fn note_change(&mut self) {
@@ -216,7 +204,6 @@ impl Handle {
     /// Notes how MPI's change or sync has ended. One that was `refused`, as for a bad argument, has
     /// changed nothing. One that `has_failed` in the file system may have been made in part.
     pub fn after(&mut self, was_refused: bool, has_failed: bool) {
-        self.hold.as_ref().inspect(|hold| hold.stamp());
         let has_cut_early = std::mem::take(&mut self.has_cut_early);
         if self.writes && (has_failed || self.is_unwatched || (was_refused && has_cut_early)) {
             self.note_loss(ErrorKind::Io);

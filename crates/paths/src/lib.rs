@@ -25,7 +25,6 @@ mod error;
 mod flush;
 mod handle;
 mod opening;
-mod original;
 mod permissions;
 mod place;
 mod reading;

@@ -11,7 +11,6 @@ use crate::beginning::{Clobber, Request, Survey, begin, find_obstacle};
 use crate::closing::{Ending, discard};
 use crate::error::{Error, ErrorKind, Result, insist, may_pass};
 use crate::handle::Handle;
-use crate::original::Hold;
 use crate::place::{Note, Place, random};
 use crate::reading::Witness;
 use crate::record::{Draft, Locked, Record, Stage};
@@ -153,9 +152,7 @@ fn open_once(
         }
         // A rank may have given another hard link of the file. OMPIO hangs if only some ranks' opens fail.
         let is_missing = has_created == 0 && matches!(place.draft(id).status(), Ok(None));
-        let may_be_original = has_created == 0 && stage != Stage::Hollow;
-        let hold = if may_be_original { Hold::take(place, id) } else { Ok(None) };
-        let is_in_reach = !comm.any(is_missing || hold.is_err());
+        let is_in_reach = !comm.any(is_missing);
         let is_open = is_in_reach && !comm.any(!mpi.open(Some(&place.draft_for_mpi(id)), true));
         let entered = comm.lead(|| {
             let plan = plan.take().expect("the leader has a plan");
@@ -164,7 +161,6 @@ fn open_once(
         match entered {
             Ok(()) if is_open => {
                 let mut handle = Handle::new(place, request.job, id, request.writes, stage);
-                handle.keep_hold(hold.unwrap_or_default(), is_new > 0 && comm.rank == 0);
                 if has_created > 0 {
                     handle.note_change();
                 }

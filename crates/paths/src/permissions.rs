@@ -140,7 +140,7 @@ fn is_member(group: u32) -> bool {
 ///
 /// The order matters. A mode's group bits are the list's mask if there is a list, so with another
 /// group, or without the list, they would let in people whom `from` keeps out.
-pub fn copy_rights(from: &File, to: &File) -> io::Result<()> {
+fn copy_rights(from: &File, to: &File) -> io::Result<()> {
     let wanted = from.metadata()?;
     let found = to.metadata()?;
     if found.gid() != wanted.gid() {

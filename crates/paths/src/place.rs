@@ -11,7 +11,6 @@
 //! | `.NAME/DRAFT.copy` | a copy of the previous version that is being made |
 //! | `.NAME/DRAFT.standin` | a symbolic link whose text is two inodes: of that copy, and of the file for which it stands in |
 //! | `.NAME/DRAFT.previous` | the previous version, until the commit that replaces it is durable |
-//! | `.NAME/DRAFT.inuse` | locked while the draft is an [original](crate::original) that its job may write |
 //! | `.NAME/JOB.record`, `.lock` and `.new` | the job's [record](crate::record) |
 //!
 //! `DRAFT` and `JOB` are random numbers. Both directories go when they are empty.
@@ -50,13 +49,12 @@ pub(crate) enum Note {
     Copy,
     StandIn,
     Previous,
-    InUse,
     Record,
     Lock,
     NewRecord,
 }
 
-const SUFFIXES: [(Note, &str); 13] = [
+const SUFFIXES: [(Note, &str); 12] = [
     (Note::Blank, "blank"),
     (Note::Unsynced, "unsynced"),
     (Note::Synced, "synced"),
@@ -66,7 +64,6 @@ const SUFFIXES: [(Note, &str); 13] = [
     (Note::Copy, "copy"),
     (Note::StandIn, "standin"),
     (Note::Previous, "previous"),
-    (Note::InUse, "inuse"),
     (Note::Record, "record"),
     (Note::Lock, "lock"),
     (Note::NewRecord, "new"),
@@ -222,7 +219,6 @@ impl Place {
     /// Removes a draft's names. Its note goes last, so that what a crash leaves can still be found.
     pub(crate) fn remove_draft(&self, draft: u64) {
         self.draft(draft).remove().ok();
-        self.note(draft, Note::InUse).remove().ok();
         // In the order in which a note is renamed, so that none is missed.
         for note in [Note::Blank, Note::Unsynced, Note::Synced, Note::Spent] {
             if let Ok(Some(())) = insist(|| if_present(self.note(draft, note).unlink())) {

@@ -323,32 +323,6 @@ fn a_descriptor_changes_only_the_draft_and_keeps_its_file_although_mpi_changes_n
 }
 
 #[test]
-fn an_original_is_taken_back_only_from_a_dead_job_and_only_if_nobody_has_changed_it() {
-    for (is_alive, is_edited) in [(false, false), (true, false), (false, true)] {
-        let (dir, path) = file_with("before");
-        let twin = dir.path().join("twin");
-        fs::hard_link(&path, &twin).unwrap();
-        let mut first = Open::new(&path, 1, true).unwrap();
-        first.write(0, b"xx").unwrap();
-        first.handle.after(false, false);
-        first.handle.after_sync(Comm::ALONE).unwrap();
-        let draft = first.handle.place().draft(first.handle.draft()).path();
-        let _first = is_alive.then_some(first);
-        if is_edited {
-            thread::sleep(2 * sheaf_core::timeouts::PATH_STAMP_SLACK);
-            fs::write(&twin, "edited").unwrap();
-        }
-        let left = text(&draft);
-        let mut second = Open::new(&path, 2, true).unwrap();
-        second.write(0, b"a").unwrap();
-        second.end(Ending::Commit).unwrap();
-        assert_eq!(text(&path), "aefore");
-        assert_eq!(text(&draft), left);
-        assert_eq!(text(&twin), if is_alive || is_edited { &left } else { "aefore" });
-    }
-}
-
-#[test]
 fn a_failed_write_is_made_good_only_by_writing_all_its_bytes_again() {
     let span = |view, start, end| Some(Span { view, start, end });
     let cases = [
@@ -371,18 +345,4 @@ fn a_failed_write_is_made_good_only_by_writing_all_its_bytes_again() {
         assert_eq!(first.end(Ending::Commit).is_ok(), is_made_good);
         assert_eq!(text(&path), if is_made_good { "aaaarb" } else { "before" });
     }
-}
-
-#[test]
-fn an_original_is_not_taken_from_a_living_job_because_a_dead_one_had_it_open_too() {
-    let (dir, path) = file_with("before");
-    fs::hard_link(&path, dir.path().join("twin")).unwrap();
-    // This drops MPI's descriptor, so the next open links the same inode.
-    let dead = Open::new(&path, 1, true).unwrap().handle;
-    let mut living = Open::new(&path, 2, true).unwrap();
-    living.write(0, b"a").unwrap();
-    drop(dead);
-    let _third = Open::new(&path, 3, true).unwrap();
-    living.end(Ending::Commit).unwrap();
-    assert_eq!(text(&path), "aefore");
 }

@@ -45,9 +45,3 @@ pub const PATH_REPLACE_TRIES: u32 = 64;
 /// that may pass. After the last the file is left to MPI, since the program must run as without Sheaf.
 pub const PATH_FAULT_PAUSES: [Duration; 3] =
     [Duration::from_millis(10), Duration::from_millis(100), Duration::from_secs(1)];
-
-/// How often a job notes that it is alive, while its draft is an inode that has another name or owner.
-pub const PATH_STAMP: Duration = Duration::from_millis(25);
-
-/// A change to that inode that is more than this later than the last such note may be somebody else's.
-pub const PATH_STAMP_SLACK: Duration = Duration::from_millis(100);

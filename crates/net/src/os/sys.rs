@@ -79,14 +79,14 @@ pub fn stripe_widely(file: &File, size: u32) {
     unsafe { libc::ioctl(file.as_raw_fd(), set_stripe, &raw mut layout) };
 }
 
-/// Whether the kernel grants a lease of this `kind` on `file`. The lease ends when that is closed.
-pub fn take_lease(file: &File, kind: c_int) -> bool {
+/// Whether the kernel grants a read lease on `file`. The lease ends when that is closed.
+pub fn take_read_lease(file: &File) -> bool {
     const F_SETSIG: c_int = 10;
     let descriptor = file.as_raw_fd();
     // SAFETY: The calls take no pointer. An open that meets the lease raises a signal here, and
     // unlike the usual SIGIO, SIGURG ends no process.
     unsafe {
         libc::fcntl(descriptor, F_SETSIG, libc::SIGURG) == 0
-            && libc::fcntl(descriptor, libc::F_SETLEASE, kind) == 0
+            && libc::fcntl(descriptor, libc::F_SETLEASE, libc::F_RDLCK) == 0
     }
 }
