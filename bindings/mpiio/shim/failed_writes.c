@@ -17,8 +17,6 @@
 
 /* How long a write is tried again while the file system says EAGAIN or EINTR: ten seconds. */
 enum { PAUSE_MICROSECONDS = 1000, MOST_PAUSES = 10000 };
-/* The same while room is being freed, perhaps by another rank: two seconds for all of a handle's writes. */
-enum { MOST_PAUSES_FOR_ROOM = 2000 };
 
 _Thread_local struct watch *being_changed;
 _Thread_local uint64_t bytes_written;
@@ -98,26 +96,6 @@ static bool is_worth_repeating(int *pauses) {
     return true;
 }
 
-static _Thread_local bool has_freed_room;
-
-static void free_room(struct watch *watch, int descriptor __attribute__((unused))) {
-    has_freed_room |= path_free_room(watch->alarm) && watch->pauses_for_room++ < MOST_PAUSES_FOR_ROOM;
-}
-
-static bool is_lack_of_room(int number) {
-    return number == ENOSPC || number == EDQUOT;
-}
-
-/* As is_worth_repeating, for a write. */
-static bool may_succeed_again(int descriptor, int *pauses) {
-    if (!is_lack_of_room(errno)) return is_worth_repeating(pauses);
-    has_freed_room = false;
-    visit_watches(descriptor, free_room);
-    if (!has_freed_room) return false;
-    usleep(PAUSE_MICROSECONDS);
-    return true;
-}
-
 /* `at` is IMPLIED if the call has no offset. */
 struct write {
     int descriptor;
@@ -151,8 +129,7 @@ static ssize_t finish(struct write asked, ssize_t written) {
     if (!watches || (written >= 0 && (size_t)written >= length_of(asked))) return written;
     if (!is_draft(asked.descriptor)) return written;
     size_t done = 0;
-    int pauses = 0;
-    while (written > 0 || (written < 0 && may_succeed_again(asked.descriptor, &pauses))) {
+    for (int pauses = 0; written > 0 || (written < 0 && is_worth_repeating(&pauses));) {
         if (written > 0) done += written;
         if (done == length_of(asked)) return done;
         written = write_more(asked, done);
@@ -256,13 +233,8 @@ static void count_end(struct watch *watch, int descriptor) {
         if (number == EINPROGRESS || !IS_WRITE(block)) return number;                              \
         struct iovec part = {(void *)block->aio_buf, block->aio_nbytes};                           \
         struct write asked = {block->aio_fildes, &part, 1, block->aio_offset};                     \
-        if (number && !is_lack_of_room(number)) {                                                  \
-            visit_watches(asked.descriptor, spoil);                                                \
-            return number;                                                                         \
-        }                                                                                          \
-        if (number) errno = number;                                                                \
-        block->__return_value = finish(asked, block->__return_value);                              \
-        if (block->__return_value >= 0) number = block->__error_code = 0;                          \
+        if (number) visit_watches(asked.descriptor, spoil);                                        \
+        else block->__return_value = finish(asked, block->__return_value);                         \
         return number;                                                                             \
     }                                                                                              \
     ssize_t watched_aio_return##suffix(struct aiocb##suffix *block) __asm__("aio_return" #suffix); \

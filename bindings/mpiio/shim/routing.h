@@ -58,8 +58,6 @@ bool path_needs_sync(struct path_handle *handle, struct comm ranks, enum ending 
  * used in the middle of any call. */
 struct path_alarm *path_make_alarm(struct path_handle *handle);
 void path_raise_alarm(const struct path_alarm *alarm);
-/* For a write that has found no room. Says whether a dead job's draft may have gone since. */
-bool path_free_room(const struct path_alarm *alarm);
 void path_free_alarm(struct path_alarm *alarm);
 void path_keep_descriptor(struct path_handle *handle);
 /* Syncs this rank's changes. If that fails, so does the close. */

@@ -26,7 +26,6 @@ struct watch {
     _Atomic bool may_write_later;
     /* How many blocking writes have failed, and have yet to tell the handle. */
     _Atomic int untold;
-    _Atomic long pauses_for_room;
     struct watch *next;
 };
 

@@ -235,11 +235,6 @@ extern "C" fn path_raise_alarm(alarm: &Alarm) {
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn path_free_room(alarm: &Alarm) -> bool {
-    alarm.free_room()
-}
-
-#[unsafe(no_mangle)]
 extern "C" fn path_free_alarm(_alarm: Option<Box<Alarm>>) {}
 
 #[unsafe(no_mangle)]

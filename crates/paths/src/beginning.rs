@@ -165,9 +165,7 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         rivals::free_room(place, request.job).ok();
         room = measure()?;
     }
-    // Such a draft will be written in place. Unlike a file that is left to MPI, it can free that room.
-    let may_go_on = || kept.is_some() && rivals::are_leftovers_unsynced(place, request.job);
-    if room < needed && !may_go_on() {
+    if room < needed {
         return Err(room::lack());
     }
 

@@ -74,11 +74,6 @@ impl Alarm {
     pub fn raise(&self) {
         self.place.make_note(self.draft, Note::Flawed).ok();
     }
-
-    /// Follows a write that has found no room. Says whether this rank or another may have freed some.
-    pub fn free_room(&self) -> bool {
-        rivals::clear_early(&self.place, self.draft).unwrap_or(false)
-    }
 }
 
 impl Handle {

@@ -218,23 +218,3 @@ pub fn leftovers(place: &Place, job: u64) -> Vec<PathBuf> {
     let drafts = others.map(|(draft, _)| place.draft(draft));
     drafts.filter(Entry::is_file).map(|draft| draft.path()).collect()
 }
-
-/// Whether other jobs have left drafts of the file, and have synced none of them.
-pub fn are_leftovers_unsynced(place: &Place, job: u64) -> bool {
-    let is_synced = |(id, note): (u64, Note)| note == Note::Synced && place.draft(id).is_file();
-    let has_synced = place.notes().map_or(true, |notes| notes.into_iter().any(is_synced));
-    !has_synced && !leftovers(place, job).is_empty()
-}
-
-/// If the `draft` is being written in place, removes the unsynced drafts that its close would remove.
-/// Otherwise the previous version would be gone, and the new one not fit. Says whether it is in place.
-pub fn clear_early(place: &Place, draft: u64) -> io::Result<bool> {
-    let Some(own) = place.draft(draft).version()? else { return Ok(false) };
-    if place.note(draft, Note::Spent).version()?.is_none() || !place.holds(own.inode)? {
-        return Ok(false);
-    }
-    let mut unsynced = place.notes()?;
-    unsynced.retain(|(_, note)| *note == Note::Unsynced);
-    Overtaken(unsynced).clear(place, &[draft]);
-    Ok(true)
-}
