@@ -17,7 +17,6 @@ static int after_init(int class) {
         PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, at_finalize, &key, NULL);
         PMPI_Comm_set_attr(MPI_COMM_SELF, key, NULL);
         read_routes();
-        enter_family();
         enter_job();
     }
     return class;

@@ -155,7 +155,7 @@ bool is_written_by_mpi(const char *path) {
 }
 
 static uint64_t own_job_name(void) {
-    return family_name(MPI_COMM_SELF);
+    return job_name(MPI_COMM_SELF);
 }
 
 void route_alone(const char *path, struct route *route) {
@@ -188,7 +188,7 @@ static int open_by_route(struct file *file, MPI_Comm comm, const char *path, MPI
     find_twin(file->tally, NULL, &file->job);
     PMPI_Allreduce(MPI_IN_PLACE, &file->job, 1, MPI_INT64_T, MPI_MAX, comm);
     count_nameless_open(+1);
-    if (!file->job) file->job = file->route.kind == STORED ? job_name(comm) : family_name(comm);
+    if (!file->job) file->job = job_name(comm);
     /* A reader of an ordinary path holds the file's inode, which a later draft keeps. */
     bool needs_name = file->route.kind == STORED || !(file->mode & MPI_MODE_RDONLY);
     file->is_nameless = !file->job && needs_name;

@@ -170,7 +170,7 @@ static bool is_answered_by_sheaf(const char *path, void *caller, int *result) {
         errno = ENOENT;
     }
     char draft[4096];
-    bool is_open = route.kind == ORDINARY && path_of_draft(path, family_name(MPI_COMM_SELF), draft);
+    bool is_open = route.kind == ORDINARY && path_of_draft(path, job_name(MPI_COMM_SELF), draft);
     if (is_open) *result = 0;
     has_read_hints = true;
     was_asked_by_access = false;

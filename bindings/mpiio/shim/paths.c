@@ -308,7 +308,7 @@ int finalize_path(struct file *file) {
 
 int delete_path(const char *path, MPI_Info info) {
     bool had_draft = false;
-    int class = mpi_class(path_delete(path, family_name(MPI_COMM_SELF), &had_draft));
+    int class = mpi_class(path_delete(path, job_name(MPI_COMM_SELF), &had_draft));
     if (class != MPI_SUCCESS) return fail_without_file(class);
     return had_draft ? MPI_SUCCESS : NATIVE(File_delete)(path, info);
 }

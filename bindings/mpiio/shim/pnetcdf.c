@@ -141,7 +141,7 @@ int ncmpi_inq_file_format(const char *path, int *format) {
     struct route route = route_of_query(path);
     if (route.kind != STORED) {
         char draft[4096];
-        if (route.kind == ORDINARY && path_of_draft(path, family_name(MPI_COMM_SELF), draft))
+        if (route.kind == ORDINARY && path_of_draft(path, job_name(MPI_COMM_SELF), draft))
             path = draft;
         __typeof__(ncmpi_inq_file_format) *inquire =
             in_pnetcdf(__func__, __builtin_return_address(0));
@@ -173,7 +173,7 @@ bool open_for_format(const char *path, int *descriptor) {
     /* A flat file tells its own format. Should the open be the program's after all, it gets that too. */
     if (route.kind == STORED && !sheaf_name(path) && NEXT(access)(path, F_OK) == 0) return false;
     if (route.kind == STORED) *descriptor = open_signature(path);
-    else if (route.kind == ORDINARY && path_of_draft(path, family_name(MPI_COMM_SELF), draft))
+    else if (route.kind == ORDINARY && path_of_draft(path, job_name(MPI_COMM_SELF), draft))
         *descriptor = open(draft, O_RDONLY, 0);
     else return false;
     return true;

@@ -187,13 +187,6 @@ bool has_met_whole_job(void);
 /* In a job that has not met, true for the rank that chose its name, or else for rank zero. */
 bool speaks_for_job(void);
 
-/* family.c */
-
-/* Called as soon as MPI has started. */
-void enter_family(void);
-/* As job_name, for ordinary paths. Spawned processes have their parent's. */
-uint64_t family_name(MPI_Comm comm);
-
 /* summary.c */
 extern _Atomic bool has_matched;
 enum fate { COMMITTED, WRITTEN_BY_MPI, WRITTEN_IN_PLACE, FATES };
