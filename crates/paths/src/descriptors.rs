@@ -4,7 +4,6 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::{fs, io};
 
 /// What the kernel adds to a descriptor's path once the name has been removed or renamed over, even
@@ -47,24 +46,4 @@ pub fn list(is_wanted: impl Fn(&OsStr, bool) -> bool) -> io::Result<Vec<Descript
         descriptors.extend(describe(entry?.path()));
     }
     Ok(descriptors)
-}
-
-/// The right to keep one descriptor that a handle can do without. A program with many open files
-/// needs the rest itself.
-#[derive(Debug)]
-pub struct Spare(());
-
-static SPARES: AtomicU32 = AtomicU32::new(32);
-
-impl Spare {
-    pub fn take() -> Option<Self> {
-        let taken = SPARES.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |n| n.checked_sub(1));
-        taken.ok().map(|_| Self(()))
-    }
-}
-
-impl Drop for Spare {
-    fn drop(&mut self) {
-        SPARES.fetch_add(1, Ordering::Relaxed);
-    }
 }

@@ -14,8 +14,6 @@ use sheaf_core::timeouts;
 use crate::closing::{self, Changes, Ended, Ending, IN_PLACE};
 use crate::copy::{Copy, Work, copy_share};
 use crate::debts::{Debts, Span};
-use crate::descriptors::Spare;
-use crate::entry::Status;
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::place::{Note, Place, random};
 use crate::record::{Access, Draft, Locked, Record, Stage, Wait};
@@ -42,8 +40,6 @@ pub struct Handle {
     is_unsynced: bool,
     /// This rank's own descriptor of the draft, if it keeps one.
     descriptor: Option<File>,
-    /// The copy that took the file's name at the open, until this handle's first change.
-    stand_in: Option<(File, Spare)>,
     _claim: Option<Arc<Claim>>,
     /// Why a change has failed, if one has.
     loss: Option<ErrorKind>,
@@ -89,7 +85,6 @@ impl Handle {
             has_changed: false,
             is_unsynced: false,
             descriptor: None,
-            stand_in: None,
             _claim: (stage == Stage::Hollow).then(|| Claim::new(place, draft)),
             loss: None,
             is_unwatched: false,
@@ -158,7 +153,6 @@ impl Handle {
         let changes = access != Access::Read;
         if changes {
             self.note_change();
-            self.look_for_removal().ok();
         }
         let ready = match comm {
             Some(comm) if !self.agreed_stage.allows(access) => {
@@ -274,29 +268,6 @@ impl Handle {
     pub(crate) fn separate_at_once(&mut self, comm: Comm) -> Result<()> {
         self.separate(comm, Access::Write)?;
         self.agreed_stage = self.stage;
-        if self.stage == Stage::Apart {
-            self.stand_in = self.place.file().open_as(OFlags::PATH).ok().zip(Spare::take());
-        }
-        Ok(())
-    }
-
-    /// A file that was unlinked before its first change stays gone, as a scratch file must. One that
-    /// goes later is made again, since its user may have meant only the previous version.
-    fn look_for_removal(&mut self) -> Result<()> {
-        let Some((stand_in, _)) = self.stand_in.take() else { return Ok(()) };
-        // A file that was renamed has its link still.
-        if Status::of(&stand_in)?.links > 0 || !self.place.is_missing() {
-            return Ok(());
-        }
-        let mut locked = Locked::take(&self.place, self.job)?;
-        let found = self.place.draft(self.draft).version()?;
-        if let Some(draft) = locked.record.draft(self.draft)
-            && draft.stage == Stage::Apart
-            && found.zip(draft.base).is_some_and(|(found, base)| found.looks_like(base))
-        {
-            closing::discard(&self.place, draft)?;
-            locked.save()?;
-        }
         Ok(())
     }
 
