@@ -13,7 +13,7 @@ use crate::error::insist;
 use crate::permissions::{Heritage, can_take_owner, make_file_like, mode_of_new_file};
 use crate::place::{Note, Place, random};
 use crate::record::{Draft, Stage};
-use crate::{rivals, room};
+use crate::rivals;
 
 /// What a library was about to do to the file before this open, and has been kept from doing.
 #[repr(C)]
@@ -135,6 +135,12 @@ pub fn find_obstacle(place: &Place, request: Request, survey: Survey) -> Option<
     (!survey.has_one_client && !is_coherent(&place.dir.path())).then(|| why.into())
 }
 
+fn room_beside(place: &Place) -> io::Result<u64> {
+    let space = place.dir.space()?;
+    // Some file systems do not know their size, and give zero.
+    Ok(if space.f_blocks == 0 { u64::MAX } else { space.f_bavail.saturating_mul(space.f_frsize) })
+}
+
 /// As a rule MPI makes a new file, in the directory of drafts. But that may be older than a change
 /// to the rights of the file's own directory, or be another user's. The draft is then made there.
 fn make_new_if_rights_differ(place: &Place, draft: u64) -> io::Result<()> {
@@ -158,7 +164,7 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         None => {}
     }
     let needed = old.as_ref().map_or(0, |old| old.room);
-    let measure = || if needed > 0 { room::free(place) } else { Ok(u64::MAX) };
+    let measure = || if needed > 0 { room_beside(place) } else { Ok(u64::MAX) };
     let mut room = measure()?;
     // Without a file, no copy of it is of use to anybody.
     if old.is_none() || room / 2 < needed {
@@ -166,7 +172,7 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         room = measure()?;
     }
     if room < needed {
-        return Err(room::lack());
+        return Err(io::Error::new(io::ErrorKind::StorageFull, "there is no room for it twice"));
     }
 
     let mut draft = Draft {
@@ -193,7 +199,7 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         // A new inode is cheaper if the file is emptied, and leaves other programs the version that
         // they have open. But it must not be possible for the job to tell.
         // If others take the room for the copy, only a draft that is the file itself can carry on.
-        let has_room = needed == 0 || room::unclaimed(place)? / 2 >= needed;
+        let has_room = room / 2 >= needed;
         let may_be_new =
             !survey.has_descriptor && has_room && old.links == 1 && can_take_owner(old);
         let make_hollow = || {

@@ -15,7 +15,6 @@ use crate::permissions::make_file_like;
 use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Stage};
 use crate::rivals::{self, conflict};
-use crate::room;
 
 /// How much goes through memory at a time. With the test for zeros, this is the smallest hole that
 /// is kept on a file system that does not say where its holes are.
@@ -69,12 +68,6 @@ impl Copy {
         };
         // XFS and Btrfs can share all the blocks at once.
         let left = if length > 0 && ioctl_ficlone(&target, &source).is_ok() { 0 } else { length };
-        if left > 0
-            && draft.stage == Stage::Linked
-            && room::unclaimed(place)? < Status::of(&source)?.room
-        {
-            return Err(room::lack().into());
-        }
         let target_inode = Status::of(&target)?.version.inode;
         let work = Work { length: left, source_inode: found.inode, target_inode };
         Ok(Self { source, target, found, kept, work })

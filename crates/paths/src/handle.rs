@@ -3,7 +3,6 @@
 //! Invariant: MPI changes a draft only once that is apart from the file, or has been committed.
 
 use std::fs::File;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{io, thread};
 
@@ -18,7 +17,6 @@ use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::place::{Note, Place, random};
 use crate::record::{Access, Draft, Locked, Record, Stage, Wait};
 use crate::rivals::{self, conflict};
-use crate::room::Claim;
 
 /// How many handles this process has ended. Any of those may have committed a draft that others share.
 static ENDS: AtomicU64 = AtomicU64::new(0);
@@ -40,7 +38,6 @@ pub struct Handle {
     is_unsynced: bool,
     /// This rank's own descriptor of the draft, if it keeps one.
     descriptor: Option<File>,
-    _claim: Option<Arc<Claim>>,
     /// Why a change has failed, if one has.
     loss: Option<ErrorKind>,
     /// Whether a failed write would go unnoticed. Emptying the draft does not mend that.
@@ -85,7 +82,6 @@ impl Handle {
             has_changed: false,
             is_unsynced: false,
             descriptor: None,
-            _claim: (stage == Stage::Hollow).then(|| Claim::new(place, draft)),
             loss: None,
             is_unwatched: false,
             debts: Debts::default(),

@@ -30,7 +30,6 @@ mod place;
 mod reading;
 mod record;
 mod rivals;
-mod room;
 mod routes;
 #[cfg(test)]
 mod tests;
