@@ -107,32 +107,37 @@ fn descriptors_of(place: &Place) -> Option<Vec<Descriptor>> {
 }
 
 /// Why this open must not begin a draft.
-pub fn find_obstacle(place: &Place, request: Request, survey: Survey) -> Option<String> {
+///
+/// # Errors
+/// If the file's directory cannot be opened. That is an obstacle too, unless the fault passes.
+pub fn find_obstacle(
+    place: &Place,
+    request: Request,
+    survey: Survey,
+) -> io::Result<Option<String>> {
     if fs::metadata(&place.path).is_ok_and(|found| !found.is_file()) {
-        return Some("it is not a regular file".into());
+        return Ok(Some("it is not a regular file".into()));
     }
     let found = statx(CWD, &place.path, AtFlags::empty(), StatxFlags::empty());
     if found.is_ok_and(|found| found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)) {
-        return Some("it is a mount point, which cannot be replaced".into());
+        return Ok(Some("it is a mount point, which cannot be replaced".into()));
     }
     if !place.has_usable_draft_path() {
-        return Some("the path of a draft would be too long for MPI, or have a colon".into());
+        return Ok(Some("the path of a draft would be too long for MPI, or have a colon".into()));
     }
-    if let Err(error) = insist(|| place.dir.open_dir()) {
-        return Some(format!("its directory cannot be opened in order to sync it: {error}"));
-    }
+    insist(|| place.dir.open_dir())?;
     if request.job == 0 {
         let why = "only some ranks open it, or have another handle open, and the job has no name \
                    service of its own through which they could find the others. \
                    If all ranks load Sheaf, set SHEAF_EVERY_RANK=1";
-        return Some(why.into());
+        return Ok(Some(why.into()));
     }
     // That handle's writes would go into the draft, and its close would not commit them.
     if request.is_written_by_mpi {
-        return Some("another handle on it, which is still open, has been left to MPI".into());
+        return Ok(Some("another handle on it, which is still open, has been left to MPI".into()));
     }
     let why = "its file system may go on showing other nodes the old file after a rename";
-    (!survey.has_one_client && !is_coherent(&place.dir.path())).then(|| why.into())
+    Ok((!survey.has_one_client && !is_coherent(&place.dir.path())).then(|| why.into()))
 }
 
 fn room_beside(place: &Place) -> io::Result<u64> {

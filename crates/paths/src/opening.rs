@@ -241,7 +241,14 @@ fn decide(
     setbacks: &Setbacks,
 ) -> Result<Decision> {
     let is_passing = |error: &io::Error| setbacks.allows_a_fault() && may_pass(error);
-    let obstacle = request.writes.then(|| find_obstacle(place, request, survey)).flatten();
+    let obstacle = match request.writes.then(|| find_obstacle(place, request, survey)) {
+        None => None,
+        Some(Ok(obstacle)) => obstacle,
+        Some(Err(error)) if is_passing(&error) && place.has_dir() => return Ok(Decision::TryAgain),
+        Some(Err(error)) => {
+            Some(format!("its directory cannot be opened in order to sync it: {error}"))
+        }
+    };
     let may_begin = request.writes && obstacle.is_none();
     // Readers take no lock as a rule, since thousands may open one input file, each by itself.
     // A job without a name has no drafts, and would share the lock with other such jobs.
