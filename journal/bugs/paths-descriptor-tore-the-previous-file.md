@@ -15,4 +15,4 @@ What a program cuts or writes before `MPI_File_open` is still gone at once.
 A job that dies with such a file open now leaves a draft even if it has not written.
 
 **Attacked.** A job that wrote nothing gave the inode its name back, and so failed the save of a job that had begun on the copy. It now leaves that job a note
-that the two are alike (`paths/idle_job_fails_a_save`). The copy at the open has [two more effects](paths-copy-at-the-open.md), one of which is open.
+that the two are alike (`paths/idle_job_fails_a_save`). The copy at the open has [two more effects](paths-copy-at-the-open.md), which are partly open.

@@ -10,4 +10,7 @@
 
 **Test.** `paths/files_in_many_folders_use_up_descriptors`.
 
-**Cost.** If such a further folder is renamed while its file is open, the close fails and leaves the previous file.
+**Cost.** One more open in each call on such a folder. Not measured.
+
+**Still open.** A tester of the fix found that if such a further folder is renamed while its file is open, the close fails and leaves the previous file (`paths/close_fails_in_a_renamed_one_of_many_folders`).
+Nothing but a descriptor follows a folder that is renamed. The fix stays: both bugs give an error and lose nothing, and the old one needed no rename.

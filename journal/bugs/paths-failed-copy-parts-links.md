@@ -6,11 +6,11 @@
 
 **Cause.** The job's record did not know of the copy, so the close removed the draft, which was the original's last name there.
 
-**Fix.** That close gives the original its name back. If it cannot, the draft stays, for the next job to [take back](paths-crash-parts-links.md).
+**Fix.** That close gives the original its name back. If it cannot, the draft stays in sight, [as after a crash](paths-crash-parts-links.md).
 
 **Test.** `paths/failed_copy_parts_links`.
 
 **Cost.** One more look at the close of a linked draft that was never changed. Not measured.
 
-**Still open.** After a close that fails with writes made, the other name has those writes until the next save, as after a crash (`paths/failed_close_shows_under_a_second_link`).
+**Still open.** After a close that fails with writes made, the other name keeps those writes, as after a crash (`paths/failed_close_shows_under_a_second_link`).
 The close could copy the previous bytes back, but would do so twice over on a file system that has just failed. That was not tried, for lack of time.

@@ -71,7 +71,7 @@ pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes)
             return if changes == Changes::None { Ok(false) } else { Err(conflict()) };
         };
         draft.handles -= 1;
-        // If the original cannot have its name back now, the next job needs it, as after a crash.
+        // If the original cannot have its name back now, it stays in sight, as after a crash.
         let is_displaced = draft.stage == Stage::Linked
             && draft.handles == 0
             && undo_separation(place, draft).is_err_and(|error| error.kind != ErrorKind::Conflict);
