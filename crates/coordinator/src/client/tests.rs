@@ -9,7 +9,7 @@ use sheaf_core::draft::{DraftStart, JobDraft, Revision};
 use sheaf_core::image::Root;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::testing::cluster;
-use sheaf_core::{AttemptId, Checkpoint, FileName, Rank, RunId, Status};
+use sheaf_core::{AttemptId, Call, Checkpoint, FileName, Rank, RunId, Status};
 use sheaf_net::Host;
 
 use super::{Departure, DraftChange, DraftTicket, StoreClient};
@@ -54,8 +54,11 @@ fn client() -> StoreClient {
 /// Makes a member of the job's draft of a new file.
 async fn open(client: &StoreClient) -> (AttemptId, Revision) {
     let file = FileName::new("f").unwrap();
-    let (attempt, _) = client.begin_attempt(&file, Purpose::Draft).await.unwrap();
-    let blank = KeptCheckpoint::blank(attempt.id, Root::default());
+    let ledger = &client.context.ledger;
+    let id = AttemptId { run: RunId(client.context.host.random()), call: Call(1) };
+    ledger.start_run("job", id.run, None).await.unwrap();
+    ledger.open(id, &file, Purpose::Draft, 2 * OUTAGE_ENDS).await.unwrap();
+    let blank = KeptCheckpoint::blank(id, Root::default());
     let start = DraftStart {
         real: &file,
         flags: OpenFlags { create: true, ..OpenFlags::default() },
@@ -64,7 +67,7 @@ async fn open(client: &StoreClient) -> (AttemptId, Revision) {
         blank: Some(&blank),
         job: Some(JOB),
     };
-    (attempt.id, client.context.ledger.start_draft(attempt.id, &start).await.unwrap())
+    (id, ledger.start_draft(id, &start).await.unwrap())
 }
 
 #[tokio::test(start_paused = true)]
