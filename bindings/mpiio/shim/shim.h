@@ -26,7 +26,6 @@ struct watch {
     _Atomic bool may_write_later;
     /* How many blocking writes have failed, and have yet to tell the handle. */
     _Atomic int untold;
-    _Atomic long pauses_for_room;
     struct watch *next;
 };
 
@@ -187,13 +186,6 @@ void meet_whole_job(MPI_Comm comm);
 bool has_met_whole_job(void);
 /* In a job that has not met, true for the rank that chose its name, or else for rank zero. */
 bool speaks_for_job(void);
-
-/* family.c */
-
-/* Called as soon as MPI has started. */
-void enter_family(void);
-/* As job_name, for ordinary paths. Spawned processes have their parent's. */
-uint64_t family_name(MPI_Comm comm);
 
 /* summary.c */
 extern _Atomic bool has_matched;

@@ -9,6 +9,8 @@ mod extents;
 mod open_checkpoint;
 mod recover;
 mod redundancy;
+#[cfg(test)]
+mod tests;
 mod verify;
 mod vouching;
 
@@ -76,6 +78,11 @@ impl StoreClient {
     /// Every file, with its kept checkpoints. Drafts are left out.
     pub async fn files(&self) -> Result<BTreeMap<FileName, File>, SheafError> {
         self.context.backend.files(&self.context).await
+    }
+
+    /// Whether `path` is a directory that may hold files which [`Self::files`] leaves out.
+    pub async fn may_hide_files(&self, path: &FileName) -> bool {
+        self.context.backend.may_hide_files(path).await
     }
 
     /// A file's record, which is empty if there is no such file.
