@@ -131,6 +131,8 @@ pub enum Scenario {
     RetriedClose,
     /// A flat save loses the right to replace its file just after its commit, and a restart finds its turn.
     ClosedAfterCommit,
+    /// A restart finds a flat file missing, and a file of its newest checkpoint may have rotted.
+    RottenRestart,
 }
 
 /// What users may rely on. The numbers are those in `docs/guarantees.md`.
@@ -235,6 +237,7 @@ pub fn simulate(
         | Scenario::Unrecorded
         | Scenario::LateRestart
         | Scenario::ClosedAfterCommit
+        | Scenario::RottenRestart
         | Scenario::RetriedClose => cluster = folder::draw_cluster(&rng, Format::Flat),
         Scenario::Wide => world::widen(&mut cluster, &rng),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&rng),

@@ -51,6 +51,9 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
     if scenario == Scenario::ClosedAfterCommit {
         return crate::folder::closed_after_commit::play(&world).await;
     }
+    if scenario == Scenario::RottenRestart {
+        return crate::folder::rotten_restart::play(&world).await;
+    }
     if scenario == Scenario::RetriedClose {
         return crate::folder::troubled_closes::write_late(&world).await;
     }

@@ -98,6 +98,11 @@ fn a_restart_that_is_late_never_replaces_a_flat_file_by_an_older_one() {
 }
 
 #[test]
+fn a_restart_puts_a_flat_file_back_only_if_its_checksums_vouch_for_it() {
+    common::holds(Scenario::RottenRestart, 50, "rotted images, rotted checksums, nothing rotted");
+}
+
+#[test]
 fn a_close_links_again_from_its_draft_what_a_purge_has_taken() {
     common::holds(Scenario::PurgedClose, 20, "purged links, close Ok(())");
 }

@@ -242,8 +242,9 @@ impl FlatFiles {
         self.run(world, name, |file| {
             let tree = world.folder.tree.lock();
             let found = find(world, &tree, name)?.map(|(_, image)| image.attempt);
+            // Damage costs its checkpoint (promise 10), and other programs would read it unchecked.
             let has_newest =
-                newest.as_ref().is_none_or(|it| world.history.damage(it.attempt) < Damage::Object);
+                newest.as_ref().is_none_or(|it| world.history.damage(it.attempt) == Damage::None);
             let is_last_copy = found.is_some_and(|attempt| {
                 world.history.damage(attempt) >= Damage::Object
                     || file.removed_by_hand.contains(&attempt)

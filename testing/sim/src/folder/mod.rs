@@ -13,6 +13,7 @@ mod onlookers;
 mod people;
 mod removals;
 pub mod rivals;
+pub mod rotten_restart;
 pub mod troubled_closes;
 pub mod unrecorded;
 
