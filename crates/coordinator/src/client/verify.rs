@@ -61,13 +61,31 @@ impl StoreClient {
         self.context.backend.verify(self, file, &mut progress).await
     }
 
-    /// As [`Self::verify`], on servers.
+    /// Fails unless all of checkpoint `number` can be read from the servers, if that is kept.
+    pub(crate) async fn require_readable(
+        &self,
+        file: &FileName,
+        number: Checkpoint,
+    ) -> Result<(), SheafError> {
+        let reports = self.verify_on_servers(file, Some(number), &mut |_, _| {}).await?;
+        let Some(error) = reports.into_iter().find_map(|report| report.unreadable) else {
+            return Ok(());
+        };
+        let SheafError { status, message } = self.context.servers.explain(error);
+        Err(status.because(format!(
+            "checkpoint {number} of {file} cannot be read, so nothing was removed: {message}"
+        )))
+    }
+
+    /// As [`Self::verify`], on servers, and of `only` one checkpoint if that is given.
     pub(crate) async fn verify_on_servers(
         &self,
         file: &FileName,
+        only: Option<Checkpoint>,
         progress: Progress<'_>,
     ) -> Result<Vec<VerifyReport>, SheafError> {
-        let (attempt, holds) = self.begin_attempt(file, Purpose::Repair).await?;
+        let (attempt, mut holds) = self.begin_attempt(file, Purpose::Repair).await?;
+        holds.retain(|held| only.is_none_or(|number| held.number == number));
         let verify_all = async {
             let mut reports = Vec::new();
             let mut retries = attempt.retry.start(1);

@@ -208,6 +208,12 @@ impl Backend for OnServers {
             context.retry_catalog(|| context.ledger.require_durable()).await?;
             return Err(Status::NotCommitted.because(format!("there is no file {name}")));
         }
+        // The newer checkpoints may be the only whole ones.
+        if let Some(number) = after
+            && file.checkpoints.iter().any(|kept| kept.number > number)
+        {
+            StoreClient::within(context.clone()).require_readable(name, number).await?;
+        }
         let change = || context.ledger.remove(name, after, &file);
         let in_doubt = |SheafError { status, message }| {
             let what = if after.is_some() { "gone back" } else { "been removed" };
@@ -227,6 +233,6 @@ impl Backend for OnServers {
         file: &FileName,
         progress: Progress<'_>,
     ) -> Result<Vec<VerifyReport>, SheafError> {
-        client.verify_on_servers(file, progress).await
+        client.verify_on_servers(file, None, progress).await
     }
 }
