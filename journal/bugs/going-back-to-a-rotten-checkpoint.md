@@ -11,4 +11,4 @@
 **Test.** `folder/going_back_publishes_a_rotten_image`.
 
 **Cost.** One node reads the whole checkpoint, and a flat one twice. Not measured. To go back to a damaged checkpoint, remove the newer directories by hand.
-On servers the command still reads nothing: it publishes no bytes there, and parity covers rot.
+Its twin on servers has [an entry of its own](going-back-on-servers-to-a-lost-checkpoint.md).
