@@ -121,6 +121,15 @@ impl<'a> EtcdData<'a> {
         sync(&self.folder.path)
     }
 
+    /// Makes a member that began blank so again, and leaves what it had discarded before.
+    pub fn forget_identity(&self) -> io::Result<()> {
+        let forgotten = self.path.join("forgotten");
+        fs::remove_dir_all(&forgotten).ok();
+        fs::rename(self.path.join("member"), &forgotten)?;
+        sync(&self.path)?;
+        fs::remove_dir_all(forgotten)
+    }
+
     /// The files of etcd's write-ahead log, oldest first.
     fn segments(&self) -> io::Result<Vec<PathBuf>> {
         let mut paths: Vec<_> = match fs::read_dir(self.path.join("member/wal")) {

@@ -172,7 +172,12 @@ impl Launch<'_> {
     ) -> Result<Ending, SheafError> {
         let disk_error = |error| self.folder.disk_error(error);
         let deadline = self.host.now() + patience;
+        let is_from_partner = matches!(start, StartMode::FromPartner { .. });
         loop {
+            // While the partner replays its log, it names the members that it had in the past.
+            if is_from_partner {
+                self.host.sleep(timeouts::ETCD_PARTNER_REPLAY).await;
+            }
             let mut command = self.command().map_err(disk_error)?;
             self.add_keys(&mut command, incarnation).map_err(disk_error)?;
             command.arg(match start {
@@ -183,14 +188,22 @@ impl Launch<'_> {
             command.stdin(lock.try_clone().map_err(cannot_run)?);
             let ending = supervise(command, &self.member.address, &self.others, patience).await;
             let ending = ending.map_err(cannot_run)?;
+            // etcd ends without an error when it hears that its identity has been removed. So it
+            // took a former one, under which none of its votes has counted.
+            if is_from_partner
+                && matches!(ending, Ending::Exited(status) if status.success())
+                && self.host.now() < deadline
+            {
+                self.data.forget_identity().map_err(disk_error)?;
+                continue;
+            }
             // A blank etcd fails at once unless its partner's is up, and says who the members are.
-            let is_too_early = matches!(start, StartMode::FromPartner { .. })
+            let is_too_early = is_from_partner
                 && matches!(ending, Ending::Exited(status) if status.code().is_some())
                 && self.data.position().map_err(disk_error)? == RaftPosition::Blank;
             if !is_too_early || self.host.now() >= deadline {
                 return Ok(ending);
             }
-            self.host.sleep(timeouts::ETCD_CHECK).await;
         }
     }
 

@@ -13,6 +13,9 @@ pub const CATALOG_CALL: Duration = Duration::from_secs(5);
 /// the next call instead of starting over.
 pub const CATALOG_CONNECTION: Duration = Duration::from_secs(8);
 
+/// How long a blank member gives its partner to replay its log, before each try at joining it.
+pub const ETCD_PARTNER_REPLAY: Duration = Duration::from_secs(1);
+
 /// When every etcd member is read, how long the last is waited for once the others have answered.
 pub const ETCD_LAST_MEMBER: Duration = Duration::from_secs(2);
 
