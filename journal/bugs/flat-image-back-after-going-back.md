@@ -10,6 +10,6 @@
 
 **Cost.** Three more calls for each checkpoint that is removed. The mark has two more facts, and older marks are still read.
 
-**Left**, by reading. The image is still replaced if the command was killed before it marked it or may not write it, if its directory had been removed by hand, or if it is a `cp -a` of an image with an older mark.
+**Left**, by reading. The image is still replaced if the command [cannot mark it](going-back-left-an-image-unmarked.md), if its directory had been removed by hand, or if it is a `cp -a` of an image with an older mark.
 
 **Found by.** A review of the fix of [a user's flat file](flat-users-file.md).

@@ -153,7 +153,9 @@ impl Mark {
     /// This mark for an image that is no successor of any checkpoint, unless there is none to change.
     pub fn as_removed(&self) -> Option<Self> {
         let is_due = !self.is_missing() && !self.has(Fact::Removed);
-        is_due.then(|| Self([&self.0[..], &Fact::Removed.digest()].concat()))
+        // It takes the place of the second fact, the home, since a longer mark may find no room.
+        let (first, rest) = (self.0.get(..8)?, self.0.get(16..)?);
+        is_due.then(|| Self([first, &Fact::Removed.digest(), rest].concat()))
     }
 
     /// Whether the marked image has yet to take the place of `file`, as that is now.
@@ -256,7 +258,10 @@ mod tests {
             "follows 0000000000000abc-2",
         ];
         assert_eq!(mark(), stored(&facts));
-        assert_eq!(mark().as_removed(), Some(stored(&[&facts[..], &["removed"]].concat())));
+        let removed = [&facts[..1], &["removed"], &facts[2..]].concat();
+        assert_eq!(mark().as_removed(), Some(stored(&removed)));
+        let longer = stored(&[&facts[..], &["removed"]].concat());
+        assert!(!longer.is_successor(IMAGE, HOME, saved(2)));
 
         let older = stored(&["finished 200 4096", "saved to 3 50", "follows 0000000000000abc-2"]);
         assert!(older.is_successor(IMAGE, HOME, saved(2)));

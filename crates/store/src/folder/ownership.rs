@@ -371,7 +371,7 @@ impl Change {
         self.change_mark(image, rest).await
     }
 
-    /// Gives up the images in `dir`, which this change has removed. A person may have kept one, and
+    /// Gives up the images in `dir`, which this change will remove. A person may have kept one, and
     /// if that is moved back it must not pass for the image of a directory that was removed by hand.
     pub(super) async fn disown_images_in(&self, dir: &str) -> Result<(), SheafError> {
         for image in self.folder.images_in(dir).await? {

@@ -179,13 +179,13 @@ impl Change {
         }
         let mut newer = self.checkpoints.numbers().await?;
         newer.retain(|it| *it > number);
-        self.remove_in_order(newer.iter().rev().copied().collect()).await?;
+        // This comes first, since another try would find nothing left to remove, and mark nothing.
         if format == Format::Flat {
-            let disown = async |number: Checkpoint| {
-                self.disown_images_in(&self.removed_as(&number.to_string())).await
-            };
-            for_all(newer, disown).await?;
+            let disown =
+                async |number| self.disown_images_in(&self.checkpoints.dir_of(number)).await;
+            for_all(newer.clone(), disown).await?;
         }
+        self.remove_in_order(newer.into_iter().rev().collect()).await?;
         // If another has ended the turn, what was staged has been deleted and not renamed.
         self.check_turn().await
     }
