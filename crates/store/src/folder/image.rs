@@ -201,21 +201,17 @@ impl Save {
         let opened = folder.host.timeout(timeouts::FOLDER_TURN, open).await;
         let old = opened.and_then(Result::ok).ok_or_else(|| full.clone())?;
 
-        let windows_in_part = (size / folder.stripe / PARTS).max(WINDOWS_AT_ONCE as u64);
-        let mut first_windows = Vec::new();
+        let mut windows = Vec::new();
         let mut rest = ByteRange::new(0, size);
-        for index in 0.. {
-            let Some((window, after)) = source.next_window(rest, folder.stripe).await? else {
-                break;
-            };
-            if index % windows_in_part == 0 {
-                first_windows.push(window.hull());
-            }
+        while let Some((window, after)) = source.next_window(rest, folder.stripe).await? {
+            windows.push(window.hull());
             rest = after;
         }
+        // Parts go by windows and not by the size, since holes take no room.
+        let windows_in_part = (windows.len() / PARTS as usize).max(WINDOWS_AT_ONCE);
 
         let mut end = size;
-        for first in first_windows.into_iter().rev() {
+        for first in windows.into_iter().step_by(windows_in_part).rev() {
             self.copy_range(source, &*copy, ByteRange::new(first.start, end)).await?;
             self.progress.lock().sealing = Sealing::Spoilt(full.clone());
             // The last checksum of the part before may cover some of this window too.
