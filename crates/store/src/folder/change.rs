@@ -162,7 +162,8 @@ impl Folder {
             for name in staged {
                 let path = format!("{dir}/{name}");
                 if is_displaced(&name) {
-                    self.clear_displaced(&dir, &name, checkpoints.map(|it| &it.file)).await?;
+                    let file = checkpoints.map(|it| &it.file);
+                    self.clear_displaced(&dir, &name, file, false).await?;
                 } else if unless_absent(self.files.remove(&path).await).is_err() {
                     self.rename_once(&path, &self.new_trash(work)).await?;
                 }
@@ -486,7 +487,7 @@ impl Change {
     }
 
     /// Where [`Self::remove`] puts what has this `label`.
-    pub(super) fn removed_as(&self, label: &str) -> String {
+    fn removed_as(&self, label: &str) -> String {
         match self.folder.host.has_bug(InjectedBug::LateRemoval) {
             true => self.folder.new_trash(&self.work),
             false => format!("{}/{REMOVED}{label}", self.dir_in_turn()),

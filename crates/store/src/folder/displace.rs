@@ -52,12 +52,13 @@ impl Folder {
     }
 
     /// Deletes what has this `name` in a holder's directory `dir` if it was expected there. Anything
-    /// else is moved next to the flat `file`.
+    /// else is moved next to the flat `file`. `is_own` says that this process is the holder.
     pub(super) async fn clear_displaced(
         &self,
         dir: &str,
         name: &str,
         file: Option<&FileName>,
+        is_own: bool,
     ) -> Result<(), SheafError> {
         let expected = expected_at(name);
         // Otherwise a late call could put another file there between the look and the deletion.
@@ -68,7 +69,7 @@ impl Folder {
             let removed = unless_absent(self.files.remove(&path).await);
             return removed.map(drop).map_err(self.cannot("remove", &path));
         }
-        let place = self.place_for_displaced(dir, file).await?;
+        let place = self.place_for_displaced(dir, file, is_own).await?;
         self.rename_once(&path, &place).await?;
         tracing::warn!(
             "another program put a file in a flat file's place just as Sheaf took that name. It is \
@@ -82,7 +83,9 @@ impl Folder {
         &self,
         dir: &str,
         file: Option<&FileName>,
+        is_own: bool,
     ) -> Result<String, SheafError> {
+        let is_known = file.is_some();
         let file = file.map_or("file", FileName::as_str);
         let (parent, name) = file.rsplit_once('/').unwrap_or(("", file));
         let stem = String::from_iter(name.chars().take(LONGEST_STEM));
@@ -94,7 +97,17 @@ impl Folder {
             }
             _ => false,
         };
-        Ok(if may_write && !parent.is_empty() { format!("{parent}/{name}") } else { name })
+        if is_known && parent.is_empty() {
+            return Ok(name);
+        }
+        if is_known && (is_own || may_write) {
+            return Ok(format!("{parent}/{name}"));
+        }
+        // Its own directory may have kept it private, and the turn is as closed as that.
+        self.files.ensure_dir(&name).await.map_err(self.cannot("make", &name))?;
+        self.files.close_like(&name, dir).await.map_err(self.cannot("close", &name))?;
+        self.sync_dir("").await?;
+        Ok(format!("{name}/{name}"))
     }
 }
 
@@ -142,7 +155,7 @@ impl Change {
             return Ok(Err(error));
         }
         let exchanged = folder.files.exchange(&path, self.target()).await;
-        folder.clear_displaced(&dir, &name, Some(&self.checkpoints.file)).await?;
+        folder.clear_displaced(&dir, &name, Some(&self.checkpoints.file), true).await?;
         Ok(exchanged)
     }
 
@@ -153,7 +166,7 @@ impl Change {
         while let Some(Some(old)) = self.own_target().await? {
             let name = folder.displaced_name(OPEN, &old.version());
             let renamed = folder.files.rename(self.target(), &format!("{dir}/{name}")).await;
-            folder.clear_displaced(&dir, &name, Some(&self.checkpoints.file)).await?;
+            folder.clear_displaced(&dir, &name, Some(&self.checkpoints.file), true).await?;
             match renamed {
                 Ok(()) => break,
                 Err(error) if is_last_try && folder.exists(self.target()).await? => {
