@@ -11,6 +11,7 @@ const OWN_GROUP: (u16, u32) = (0x04, u32::MAX);
 const GROUP: u16 = 0x08;
 const MASK: (u16, u32) = (0x10, u32::MAX);
 const OTHERS: (u16, u32) = (0x20, u32::MAX);
+pub const ENTER: u16 = 1;
 
 /// The rights for each tag and id, in the order that Linux demands.
 fn entries(list: &[u8]) -> BTreeMap<(u16, u32), u16> {
@@ -25,6 +26,34 @@ fn entries(list: &[u8]) -> BTreeMap<(u16, u32), u16> {
 /// Whether `list` has an entry without this `right`. A mode does not show that.
 pub fn withholds(list: &[u8], right: u16) -> bool {
     entries(list).values().any(|rights| rights & right == 0)
+}
+
+/// Who may write a directory.
+#[derive(Default)]
+pub struct Writers {
+    pub users: Vec<u32>,
+    pub groups: Vec<u32>,
+    /// The users who may not, whatever their groups.
+    pub refused: Vec<u32>,
+}
+
+impl Writers {
+    /// Those whom `list` lets write a directory that has the group `own_group`, if its mask does.
+    pub fn in_list(list: &[u8], own_group: u32) -> Self {
+        const WRITE: u16 = 2;
+        let mut writers = Self::default();
+        for (entry, rights) in entries(list) {
+            match entry {
+                (USER, user) if rights & WRITE == 0 => writers.refused.push(user),
+                _ if rights & WRITE == 0 => {}
+                (USER, user) => writers.users.push(user),
+                (GROUP, group) => writers.groups.push(group),
+                OWN_GROUP => writers.groups.push(own_group),
+                _ => {}
+            }
+        }
+        writers
+    }
 }
 
 /// What `list` becomes for a file that cannot have the `owner` or the `group` of the one that has it
@@ -49,10 +78,107 @@ pub fn naming(list: &[u8], owner: Option<u32>, group: Option<u32>) -> (Vec<u8>, 
     let mask = masked.fold(0, |mask, (_, rights)| mask | rights);
     entries.insert(MASK, mask);
 
-    let mut named = Vec::from(list.get(..VERSION).unwrap_or_default());
+    (encode(entries), mask)
+}
+
+fn encode(entries: BTreeMap<(u16, u32), u16>) -> Vec<u8> {
+    let mut named = Vec::from(2u32.to_le_bytes());
     for ((tag, id), rights) in entries {
         named
             .extend((u64::from(tag) | u64::from(rights) << 16 | u64::from(id) << 32).to_le_bytes());
     }
-    (named, mask)
+    named
+}
+
+/// Everybody's rights to one directory, by name.
+#[derive(Clone)]
+pub struct Access {
+    users: BTreeMap<u32, u16>,
+    groups: BTreeMap<u32, u16>,
+    others: u16,
+}
+
+impl Access {
+    pub fn of(owner: u32, group: u32, mode: u32, list: Option<&[u8]>) -> Self {
+        let bits = |shift: u32| (mode >> shift & 0o7) as u16;
+        let mut users = BTreeMap::new();
+        let mut groups = BTreeMap::from_iter(list.is_none().then_some((group, bits(3))));
+        for (entry, rights) in entries(list.unwrap_or_default()) {
+            // The mode has the mask in the group's place.
+            let rights = rights & bits(3);
+            match entry {
+                (USER, user) => _ = users.insert(user, rights),
+                (GROUP, group) => *groups.entry(group).or_default() |= rights,
+                OWN_GROUP => *groups.entry(group).or_default() |= rights,
+                _ => {}
+            }
+        }
+        users.insert(owner, bits(6));
+        Self { users, groups, others: bits(0) }
+    }
+
+    /// The rights of a user who is not named, whatever his groups.
+    fn of_anybody(&self) -> u16 {
+        self.groups.values().fold(self.others, |common, rights| common & rights)
+    }
+
+    /// These rights, for only those who can surely also enter the directory `outer`.
+    pub fn behind(mut self, outer: &Self) -> Self {
+        let enters = |rights: u16| rights & ENTER != 0;
+        let anybody = outer.of_anybody();
+        let widest = self.groups.values().fold(self.others, |all, rights| all | rights);
+        self.users.retain(|user, rights| {
+            if enters(outer.users.get(user).copied().unwrap_or(anybody)) {
+                return true;
+            }
+            // His groups may decide, unless that could give him more than he has.
+            let is_limited = widest & !*rights != 0;
+            *rights = 0;
+            is_limited
+        });
+        for (group, rights) in &mut self.groups {
+            if !enters(outer.groups.get(group).copied().unwrap_or(anybody)) {
+                *rights = 0;
+            }
+        }
+        for (&user, _) in outer.users.iter().filter(|(_, rights)| !enters(**rights)) {
+            self.users.insert(user, 0);
+        }
+        for (&group, _) in outer.groups.iter().filter(|(_, rights)| !enters(**rights)) {
+            self.groups.insert(group, 0);
+        }
+        if !enters(outer.others) {
+            self.others = 0;
+        }
+        self
+    }
+
+    /// As a list for a directory of `own_group`, which gives no more than its `mode` does.
+    pub fn to_list(&self, own_group: u32, mode: u32) -> Vec<u8> {
+        let bits = |shift: u32| (mode >> shift & 0o7) as u16;
+        let own = self.groups.get(&own_group).copied().unwrap_or(self.of_anybody());
+        // Linux ignores a list whose mask is empty, so those whom it keeps out would count as others.
+        let others = if bits(3) == 0 { 0 } else { self.others & bits(0) };
+        let mut entries =
+            BTreeMap::from([(OWNER, bits(6)), (OWN_GROUP, own), (MASK, bits(3)), (OTHERS, others)]);
+        entries.extend(self.users.iter().map(|(user, rights)| ((USER, *user), *rights)));
+        entries.extend(self.groups.iter().map(|(group, rights)| ((GROUP, *group), *rights)));
+        encode(entries)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn behind_another_directory_only_those_are_left_who_can_enter_both() {
+        let list = [(OWNER, 7), ((USER, 5), 7), (OWN_GROUP, 7), ((GROUP, 20), 7), (OTHERS, 5)];
+        let inner = Access::of(1, 10, 0o775, Some(&encode(list.into())));
+        let list = [(OWNER, 7), ((USER, 6), 0), (OWN_GROUP, 7), (OTHERS, 0)];
+        let both = inner.behind(&Access::of(1, 20, 0o770, Some(&encode(list.into()))));
+        assert_eq!(both.users, [(1, 7), (6, 0)].into());
+        assert_eq!(both.groups, [(10, 0), (20, 7)].into());
+        assert_eq!(both.others, 0);
+    }
 }

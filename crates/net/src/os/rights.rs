@@ -12,20 +12,19 @@ use rustix::fs::{
 };
 use rustix::io::Errno;
 
-use super::access_list::{naming, withholds};
+use super::access_list::{Access, ENTER, naming, withholds};
 use super::beneath::{Dir, FILE_MODE};
 use super::file_io::create_shared_in;
 
 pub const ACCESS_LIST: &CStr = c"system.posix_acl_access";
 /// The most that Linux allows for the value of an extended attribute.
-const LARGEST_LIST: usize = 64 << 10;
+pub const LARGEST_LIST: usize = 64 << 10;
 const OWNER: u32 = 0o700;
 const GROUP: u32 = 0o070;
 const OTHERS: u32 = 0o007;
 const SET_GROUP: u32 = 0o2000;
 const READ_AND_WRITE: u32 = 0o600;
 const READ: u16 = 4;
-const ENTER: u16 = 1;
 const ALL_MAY_READ: u32 = 0o044;
 const ALL_MAY_ENTER: u32 = 0o011;
 
@@ -223,8 +222,9 @@ pub fn close_like(root: &Dir, dir: &str, goal: &str) -> io::Result<()> {
     let mut closed = Vec::new();
     // Of the directories that only their lists close.
     let mut lists = Vec::new();
+    let mut ways = Vec::new();
     for path in ends.map(|end| &goal[..end]) {
-        let found = match root.stat(path, StatxFlags::MODE | StatxFlags::GID) {
+        let found = match root.stat(path, StatxFlags::MODE | StatxFlags::UID | StatxFlags::GID) {
             // Whatever stands in the way is reported by the step that needs to pass it.
             Err(error) if is_no_model(&error) => break,
             found => found?,
@@ -233,12 +233,13 @@ pub fn close_like(root: &Dir, dir: &str, goal: &str) -> io::Result<()> {
         if mode & libc::S_IFMT != libc::S_IFDIR {
             break;
         }
-        if mode & ALL_MAY_ENTER != ALL_MAY_ENTER {
+        let list = closing_list(root, path);
+        let is_closed_by_mode = mode & ALL_MAY_ENTER != ALL_MAY_ENTER;
+        if is_closed_by_mode || list.is_some() {
             closed.push((path, mode, found.stx_gid));
-        } else if let Some(list) = closing_list(root, path) {
-            closed.push((path, mode, found.stx_gid));
-            lists.push(list);
+            ways.push(Access::of(found.stx_uid, found.stx_gid, mode, list.as_deref()));
         }
+        lists.extend(list.filter(|_| !is_closed_by_mode));
     }
     let Some(&(innermost, _, group)) = closed.last() else { return Ok(()) };
 
@@ -246,6 +247,17 @@ pub fn close_like(root: &Dir, dir: &str, goal: &str) -> io::Result<()> {
     let mut allowed = dir.metadata()?.mode();
     let kept = allowed & (OWNER | SET_GROUP);
     let list = closing_list(root, innermost);
+    let model = root.open_dir(innermost)?;
+    // Where lists and directories differ, one list names those who can pass them all.
+    if closed.iter().any(|(path, ..)| closing_list(root, path) != list)
+        && let Some(access) = ways.into_iter().rev().reduce(|inner, outer| inner.behind(&outer))
+    {
+        fchown(&dir, None, Some(group)).ok();
+        let joint = access.to_list(dir.metadata()?.gid(), allowed);
+        if fsetxattr(&dir, ACCESS_LIST, &joint, XattrFlags::empty()).is_ok() {
+            return pass_on_owner(&model, &dir);
+        }
+    }
     for (path, mode, gid) in closed {
         // A directory has one group, so it cannot ask for membership of two. Colleagues who share
         // by one list may each have a group of their own.
@@ -256,7 +268,6 @@ pub fn close_like(root: &Dir, dir: &str, goal: &str) -> io::Result<()> {
     if lists.into_iter().any(|other| list != Some(other)) {
         allowed &= OWNER;
     }
-    let model = root.open_dir(innermost)?;
     set_mode(&dir, pass_on_group(&model, &dir)? & allowed | kept)?;
     pass_on_owner(&model, &dir)
 }
