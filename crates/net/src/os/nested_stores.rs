@@ -8,25 +8,30 @@
 //! all saves below it, and finishing it could replace a flat file. So a turn counts only if its user
 //! may write the store, or a directory in it that leads to the file.
 //!
-//! Modes do not always show that: there may be an access list, or the machine may not know the user's
-//! groups. Such a user therefore leaves an empty file beside the file, which a stranger cannot. He does
-//! so before he looks, so whoever misses that proof is seen by him.
+//! The machine may not know the user's groups. So he proves that he is in a group that may write, with an
+//! empty file in his own store's `.sheaf`. It has that group and the set-group-ID bit, which the file
+//! system refuses to a stranger. He makes it before he looks, so whoever misses it is seen by him.
 
 use std::ffi::CString;
-use std::fs::Metadata;
+use std::fs::{Metadata, Permissions};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-use nix::unistd::{Gid, Uid, User, geteuid, getgrouplist};
-use rustix::fs::{Mode, OFlags, StatxFlags, getxattr};
+use nix::unistd::{Gid, Uid, User, getegid, geteuid, getgrouplist, getgroups};
+use rustix::fs::{AtFlags, FileType, Mode, OFlags, StatxFlags, getxattr, renameat, unlinkat};
 use sheaf_core::FileName;
 use sheaf_core::folder::{OWN_DIR, Ticket, turn_dir};
 
-use super::beneath::Dir;
+use super::access_list::Writers;
+use super::beneath::{Dir, file_type};
 use super::client_cache::ClientCache;
-use super::rights::ACCESS_LIST;
+use super::rights::{ACCESS_LIST, LARGEST_LIST};
 use crate::{if_present, parent_dir};
+
+/// The mode of a proof. Without the second bit, a stranger could get the first by making the file
+/// in a directory that passes on its group.
+const PROOF: Mode = Mode::SGID.union(Mode::XGRP);
 
 /// A turn that is taken in another store.
 pub struct TakenTurn {
@@ -48,12 +53,18 @@ enum MayWrite {
     Yes,
 }
 
-/// The change that has a turn, the owner and group of its directory, and the owner of `.sheaf`.
-struct Holder {
-    ticket: Ticket,
+/// The user and the group of a directory.
+#[derive(Clone, Copy)]
+struct Owner {
     user: u32,
     group: u32,
-    keeper: u32,
+}
+
+/// The change that has a turn, and the owners of the turn and of `.sheaf`.
+struct Holder {
+    ticket: Ticket,
+    turn: Owner,
+    keeper: Owner,
 }
 
 /// The turn of `file` in another store than `root`, if a change has one. The caller has the turn
@@ -75,14 +86,22 @@ pub fn taken_turn(cache: &ClientCache, root: &Path, file: &str) -> io::Result<Op
         let name = path.strip_prefix(store).ok().and_then(Path::to_str);
         let Some(name) = name.and_then(|name| FileName::new(name).ok()) else { continue };
         let Some(holder) = holder_of(cache, store, &turn_dir(&name))? else { continue };
-        let user = may_write_here(holder.user);
+        let judge = |owner: Owner| match may_write_here(owner.user) {
+            MayWrite::Unknown if has_proof(cache, store, &name, owner)? => Ok(MayWrite::Yes),
+            may_write => io::Result::Ok(may_write),
+        };
+        let user = judge(holder.turn)?;
         let is_above = root.starts_with(store);
-        let is_in_doubt = user == MayWrite::Unknown && is_above;
-        if user == MayWrite::No || is_in_doubt && !has_proof(cache, store, &name, &holder)? {
+        // Root gives its turn to the owner of the store. That user gains nothing by a turn of his
+        // own, since he could as well rename the directories below.
+        let may_be_roots =
+            is_above && store.metadata().is_ok_and(|it| it.uid() == holder.turn.user);
+        let is_stranger = user == MayWrite::No || user == MayWrite::Unknown && is_above;
+        if is_stranger && !may_be_roots {
             continue;
         }
         // Whoever owns `.sheaf` could put another turn in the place of this one.
-        let keeper = may_write_here(holder.keeper);
+        let keeper = judge(holder.keeper)?;
         return Ok(Some(TakenTurn {
             store: store.to_owned(),
             file: name,
@@ -94,57 +113,109 @@ pub fn taken_turn(cache: &ClientCache, root: &Path, file: &str) -> io::Result<Op
     Ok(None)
 }
 
-/// Where `user` proves that he may write the directory `dir`.
-fn proof_path(dir: &str, user: u32) -> String {
-    format!("{dir}/{OWN_DIR}-writer-{user}")
+/// Where `user` proves that he is in `group`.
+fn proof_path(user: u32, group: u32) -> String {
+    format!("{OWN_DIR}/member-{user}-{group}")
 }
 
-/// Whether the turn of `holder` has a group that may write `dir`, as it does in most shared folders.
-fn has_writing_group(holder: &Holder, dir: &Path) -> bool {
-    let is_writing_group = |found: Metadata| {
-        found.gid() == holder.group && Mode::from_raw_mode(found.mode()).contains(Mode::WGRP)
+/// The users and the groups to whom the mode or the access list of `dir` gives the right to write.
+fn writers_of(dir: &Path) -> Writers {
+    let Some(found) = dir.symlink_metadata().ok().filter(Metadata::is_dir) else {
+        return Writers::default();
     };
-    dir.symlink_metadata().is_ok_and(is_writing_group) && !has_access_list(dir)
+    let mut list = vec![0; LARGEST_LIST];
+    let mut writers = match getxattr(dir, ACCESS_LIST, &mut list[..]) {
+        _ if !Mode::from_raw_mode(found.mode()).contains(Mode::WGRP) => Writers::default(),
+        Ok(length) => Writers::in_list(&list[..length], found.gid()),
+        Err(_) => Writers { groups: vec![found.gid()], ..Writers::default() },
+    };
+    writers.users.extend([0, found.uid()]);
+    writers
+}
+
+/// Whether the `owner` of a directory in `store` is plainly among the `writers`, as in most shared folders.
+fn needs_no_proof(owner: Owner, store: &Path, writers: &Writers) -> bool {
+    // There a stranger's turn may have inherited its group. Whoever may write any other directory
+    // above a store could stop its saves anyway, by renaming it.
+    let is_public =
+        |found: Metadata| Mode::from_raw_mode(found.mode()).intersects(Mode::WOTH | Mode::SVTX);
+    writers.users.contains(&owner.user)
+        || writers.groups.contains(&owner.group) && !store.metadata().is_ok_and(is_public)
 }
 
 /// Lets a store below `root` tell this change to `file` from a stranger's, unless it can already.
 fn leave_proof(cache: &ClientCache, root: &Path, file: &str) -> io::Result<()> {
-    use io::ErrorKind::{AlreadyExists, PermissionDenied};
     let Some((dir, _)) = file.rsplit_once('/') else { return Ok(()) };
-    let path = root.join(dir);
-    let Some(found) = path.symlink_metadata().ok().filter(Metadata::is_dir) else { return Ok(()) };
-    let mode = Mode::from_raw_mode(found.mode());
-    if !mode.contains(Mode::WGRP) || mode.contains(Mode::WOTH) {
+    let dir = root.join(dir);
+    let writers = writers_of(&dir);
+    let is_open = |found: Metadata| Mode::from_raw_mode(found.mode()).contains(Mode::WOTH);
+    if writers.groups.is_empty() || dir.symlink_metadata().is_ok_and(is_open) {
         return Ok(());
     }
     let Ok(name) = FileName::new(file) else { return Ok(()) };
     let Some(own) = holder_of(cache, root, &turn_dir(&name))? else { return Ok(()) };
-    if [0, found.uid()].contains(&own.user) || has_writing_group(&own, &path) {
+    if needs_no_proof(own.turn, root, &writers) {
         return Ok(());
     }
-    match Dir::open(root)?.create(&proof_path(dir, own.user), OFlags::empty(), Mode::RUSR) {
-        Err(error) if matches!(error.kind(), AlreadyExists | PermissionDenied) => Ok(()),
-        created => created.map(drop),
+    let mut groups = getgroups()?.into_iter().chain([getegid()]).map(Gid::as_raw);
+    let Some(group) = groups.find(|group| writers.groups.contains(group)) else { return Ok(()) };
+    let root = Dir::open(root)?;
+    if proves(cache, &root, own.turn.user, group)? {
+        return Ok(());
+    }
+    // A change of group clears the bit, so it must not be done to a proof that a rival relies on.
+    let proof = proof_path(own.turn.user, group);
+    let new = format!("{proof}.{}", own.ticket);
+    let make = || {
+        let (dir, new_name) = root.parent_of(&new)?;
+        let (_, name) = root.parent_of(&proof)?;
+        // An earlier try may have left it.
+        unlink_quietly(&root, &new);
+        let file = dir.create(new_name, OFlags::empty(), Mode::empty())?;
+        fchown(&file, None, Some(group))?;
+        file.set_permissions(Permissions::from_mode(PROOF.bits()))?;
+        Ok(renameat(&dir, new_name, &dir, name)?)
+    };
+    make().or_else(|error: io::Error| {
+        unlink_quietly(&root, &new);
+        // A site that forbids the bit must not lose all its saves to a shared folder.
+        if error.kind() == io::ErrorKind::PermissionDenied { Ok(()) } else { Err(error) }
+    })
+}
+
+fn unlink_quietly(root: &Dir, path: &str) {
+    if let Ok((dir, name)) = root.parent_of(path) {
+        unlinkat(dir, name, AtFlags::empty()).ok();
     }
 }
 
-/// Whether the `holder` of the turn of `file` in `store` has done as [`leave_proof`] does.
-fn has_proof(
-    cache: &ClientCache,
-    store: &Path,
-    file: &FileName,
-    holder: &Holder,
-) -> io::Result<bool> {
-    let dir = parent_dir(file.as_str());
-    if has_writing_group(holder, &store.join(dir)) {
+/// Whether `store` has the proof that `user` is in `group`.
+fn proves(cache: &ClientCache, store: &Dir, user: u32, group: u32) -> io::Result<bool> {
+    cache.refresh(store, OWN_DIR)?;
+    let fields = StatxFlags::MODE | StatxFlags::UID | StatxFlags::GID;
+    Ok(if_present(store.stat(&proof_path(user, group), fields))?.is_some_and(|found| {
+        file_type(&found) == FileType::RegularFile
+            && (found.stx_uid, found.stx_gid) == (user, group)
+            && Mode::from_raw_mode(found.stx_mode.into()).contains(PROOF)
+    }))
+}
+
+/// Whether the `owner` of a directory in `store` is shown to be one who may write beside `file`.
+fn has_proof(cache: &ClientCache, store: &Path, file: &FileName, owner: Owner) -> io::Result<bool> {
+    let writers = writers_of(&store.join(parent_dir(file.as_str())));
+    if writers.refused.contains(&owner.user) {
+        return Ok(false);
+    }
+    if needs_no_proof(owner, store, &writers) {
         return Ok(true);
     }
-    let look = || {
-        let store = Dir::open(store)?;
-        cache.refresh(&store, dir)?;
-        store.stat(&proof_path(dir, holder.user), StatxFlags::empty())
-    };
-    Ok(if_present(look())?.is_some())
+    let Some(store) = if_present(Dir::open(store))? else { return Ok(false) };
+    for group in writers.groups {
+        if if_present(proves(cache, &store, owner.user, group))? == Some(true) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// The change that has the `turn` in `store`, if any has.
@@ -157,9 +228,11 @@ fn holder_of(cache: &ClientCache, store: &Path, turn: &str) -> io::Result<Option
         // Under any other spelling it could never be ended.
         let parse = |name: &String| Ticket::parse(name).filter(|it| it.to_string() == *name);
         let Some(ticket) = names.iter().find_map(parse) else { return Ok(None) };
-        let found = store.stat(turn, StatxFlags::UID | StatxFlags::GID)?;
-        let keeper = store.stat(OWN_DIR, StatxFlags::UID)?.stx_uid;
-        Ok(Some(Holder { ticket, user: found.stx_uid, group: found.stx_gid, keeper }))
+        let owner_of = |dir| {
+            let found = store.stat(dir, StatxFlags::UID | StatxFlags::GID)?;
+            io::Result::Ok(Owner { user: found.stx_uid, group: found.stx_gid })
+        };
+        Ok(Some(Holder { ticket, turn: owner_of(turn)?, keeper: owner_of(OWN_DIR)? }))
     };
     look().or_else(|error: io::Error| match error.kind() {
         // Nearly all these directories are no stores, and may hold anything.
@@ -185,8 +258,8 @@ fn may_write(user: u32, dir: &Path) -> MayWrite {
     }
     match groups_of(user) {
         Some(groups) if groups.contains(&Gid::from_raw(found.gid())) => MayWrite::Yes,
-        Some(_) => MayWrite::No,
-        None => MayWrite::Unknown,
+        // A job may have groups that the machine does not list, as after `newgrp`.
+        _ => MayWrite::Unknown,
     }
 }
 
