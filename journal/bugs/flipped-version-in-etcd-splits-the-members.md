@@ -9,12 +9,12 @@ Spoiling the key of the head, or those of the log, did the same. No wrong or old
 differ for good, while each of its records has a right checksum and its tally adds up.
 
 **Fix.** When the catalog starts from its disks, the members' versions of all files and runs are compared, before any swap on a file. If they differ, `sheaf recover` rewrites every record.
-The head comes first, since a recovery expects it too. Before its first swap with a catalog that is not yet verified, each process compares the members' heads. If only the versions differ,
-it writes the same value again, on a condition that names the value and not the version.
 
-**Open.** Damage to the head's key and, by reading, to the version of etcd's `era` key, or to a version while its member runs. A recovery is made of swaps that expect the head, so it mends only one side.
+**Open.** Damage to the head's own version or key, and a version that rots while its member runs. A recovery is made of swaps that expect the head, so it mends only one side.
 The member would have to find that it differs from both others, and discard its disk. There was no time for that. Starting it with an empty folder does the same by hand.
+One fix was tried and undone. Before its first swap, each process compared the members' heads, and wrote the same value again if only the versions differed. The script still failed
+in one run of four, and the cause was not found. A member may already split as it replays its log, before any process can look.
 
-**Test.** `servers/flipped_version_in_etcd_splits_the_members` and `servers/flipped_version_of_the_head_splits_the_members`. `servers/flipped_key_of_the_head_splits_the_members` is expected to fail.
+**Test.** `servers/flipped_version_in_etcd_splits_the_members`. `servers/flipped_version_of_the_head_splits_the_members` is expected to fail.
 
-**Cost.** The comparison after a cold start also reads the runs. Comparing the heads waits up to 2 s for a silent member, once in each process. Not measured.
+**Cost.** The comparison after a cold start also reads the runs. Not measured.

@@ -130,13 +130,4 @@ pub trait Catalog: Send + Sync {
     async fn read_from_each(&self, _: &[Selector]) -> Result<Vec<Vec<Item>>, CatalogError> {
         Ok(Vec::new())
     }
-
-    /// Gives `key` one version on all members, if they have the same value under different ones. Each
-    /// would judge a swap by its own, and they would then differ for good.
-    ///
-    /// A client looks once in each `incarnation`. It says whether it has now, in which case a version
-    /// that was read before must not be used.
-    async fn align_members(&self, _key: &str, _incarnation: u64) -> Result<bool, CatalogError> {
-        Ok(false)
-    }
 }

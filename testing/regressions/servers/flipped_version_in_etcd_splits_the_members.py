@@ -39,7 +39,7 @@ with Cluster(4, 0, "etcd") as cluster:
     cluster.sheaf("down", cluster.dir)
     stored = bytearray(database.read_bytes())
     for found in BEFORE_VERSION.finditer(bytes(stored)):
-        stored[found.start() + len("items/") if os.environ.get("SPOILED_PART") == "key" else found.end()] ^= 1
+        stored[found.end()] ^= 1
     database.write_bytes(stored)
 
     cluster.sheaf("up", cluster.dir)

@@ -17,7 +17,6 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::stream::{FuturesUnordered, StreamExt};
-use parking_lot::Mutex;
 use sheaf_core::timeouts;
 use sheaf_net::os::Site;
 use sheaf_net::{Backoff, Host};
@@ -40,8 +39,6 @@ pub struct EtcdClient {
     preferred: AtomicUsize,
     /// The last era that etcd has named. A wrong one only costs a round trip.
     era: AtomicU64,
-    /// The last incarnation in which this client has aligned the members.
-    aligned: Mutex<Option<u64>>,
 }
 
 /// One call to the catalog, and what it has learnt.
@@ -66,7 +63,6 @@ impl EtcdClient {
             members: members.iter().map(|m| Channel::new(host, site, &m.address)).collect(),
             preferred: AtomicUsize::new(host.random() as usize % members.len()),
             era: AtomicU64::new(0),
-            aligned: Mutex::new(None),
         }
     }
 
@@ -278,22 +274,6 @@ impl Catalog for EtcdClient {
         Ok(answers.into_iter().map(|(outcome, _)| self.take_era(outcome).0).collect())
     }
 
-    async fn align_members(&self, key: &str, incarnation: u64) -> Result<bool, CatalogError> {
-        if *self.aligned.lock() == Some(incarnation) {
-            return Ok(false);
-        }
-        let found = self.read_from_each(&[Selector::Key(key.into())]).await?.concat();
-        // If a value has rotted instead, it is this condition that the members would judge differently.
-        if let [first, others @ ..] = &found[..]
-            && others.iter().all(|other| other.value == first.value)
-            && others.iter().any(|other| other.version != first.version)
-        {
-            self.with_timeout(self.call().send_until_answered(&rewrite(first))).await?;
-        }
-        *self.aligned.lock() = Some(incarnation);
-        Ok(true)
-    }
-
     async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
         self.with_timeout(self.call().swap(swap)).await
     }
@@ -328,16 +308,6 @@ fn swap_during(era: Version, swap: &Swap) -> Transaction {
     transaction.conditions.extend(expected.chain([Condition::version(ERA, era)]));
     transaction.otherwise.push(read_era());
     transaction
-}
-
-/// Changes only the version of `item`, so it may be applied twice, or late.
-fn rewrite(item: &Item) -> Transaction {
-    let key = stored(&item.key);
-    Transaction {
-        conditions: vec![Condition::has_value(&key, item.value.clone())],
-        then: vec![Operation::write(&key, Some(item.value.clone()))],
-        otherwise: Vec::new(),
-    }
 }
 
 /// However many clients try to end the same era, it ends once.

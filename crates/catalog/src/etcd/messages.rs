@@ -68,20 +68,13 @@ pub struct Condition {
     key: String,
     #[prost(uint64, optional, tag = "6")]
     modified: Option<u64>,
-    #[prost(bytes, optional, tag = "7")]
-    value: Option<Vec<u8>>,
 }
 
 impl Condition {
     /// A version is the revision that last modified the key, which is zero if there is no key.
     pub fn version(key: &str, version: Version) -> Self {
         const MODIFIED: i32 = 2;
-        Self { target: MODIFIED, key: key.into(), modified: Some(version.0), value: None }
-    }
-
-    pub fn has_value(key: &str, value: Vec<u8>) -> Self {
-        const VALUE: i32 = 3;
-        Self { target: VALUE, key: key.into(), modified: None, value: Some(value) }
+        Self { target: MODIFIED, key: key.into(), modified: Some(version.0) }
     }
 }
 

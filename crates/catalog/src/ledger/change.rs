@@ -108,12 +108,8 @@ impl Ledger {
                 self.append(&mut transaction, &mut head, entry);
                 guarded.push(Key::head().into());
             }
-            let incarnation = transaction.incarnation;
-            let is_verified = head.verified == Some(incarnation);
+            let is_verified = head.verified == Some(transaction.incarnation);
             let swap = transaction.into_swap(&guarded);
-            if !is_verified && !swap.write.is_empty() && self.align_heads(incarnation).await? {
-                continue;
-            }
             // Each member judges a swap by its own records. One that has lost the record of a file
             // would judge otherwise than the others, and differ from them for ever.
             if !is_verified

@@ -59,12 +59,6 @@ impl Ledger {
         Ok(is_split.then(|| "its members disagree on the version of some record".into()))
     }
 
-    /// Must come before the first swap of an `incarnation`, since no recovery could mend members that
-    /// differ on the head. Says whether the head has to be read again.
-    pub(super) async fn align_heads(&self, incarnation: u64) -> Result<bool, CatalogError> {
-        self.catalog.align_members(&Key::head().0, incarnation).await
-    }
-
     /// Gives a head that lacks it its tally, unless another change comes in between.
     pub(super) async fn add_tally(&self) -> Result<(), CatalogError> {
         let mut found = self.read_if_current(&[Key::all_files(), Key::all_runs()]).await?;

@@ -90,9 +90,6 @@ impl Ledger {
         let mark = format!("recovery {:016x} has begun and not finished", self.host.random());
         loop {
             let mut transaction = self.read_head_unless_damaged().await?;
-            if self.align_heads(transaction.incarnation).await? {
-                continue;
-            }
             let head = Head { outdated: Some(mark.clone()), ..transaction.head()? };
             transaction.put(&Key::head(), &head);
             if self.swap_with_head(transaction).await? {
