@@ -198,7 +198,8 @@ impl Folder {
 
     /// Aborts a change of a file whose name is not known. Its own run still finds its outcome.
     pub(super) async fn abort_in(&self, work: &str, ticket: Ticket) -> Result<(), SheafError> {
-        self.rename_once(&format!("{work}/{PREPARED}{ticket}"), &self.new_trash(work)).await
+        let trash = format!("{work}/{TRASH}{ticket}@{:016x}", self.host.random());
+        self.rename_once(&format!("{work}/{PREPARED}{ticket}"), &trash).await
     }
 
     /// Says why a change is about to be aborted, where another may be the first to record the failure
@@ -243,7 +244,8 @@ impl Folder {
         work: &str,
         ticket: Ticket,
     ) -> Result<bool, SheafError> {
-        self.exists(&format!("{work}/{TRASH}{ticket}")).await
+        let prefix = format!("{TRASH}{ticket}@");
+        Ok(self.list(work).await?.iter().any(|name| name.starts_with(&prefix)))
     }
 
     /// Deletes the trash in the directory of `work`.
