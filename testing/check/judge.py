@@ -238,7 +238,7 @@ class Judge:
         waited = [answer["returned"] for rank, answer in call.answers.items() if rank not in victims]
         waited += [time for rank, time in call.deaths.items() if rank not in victims] + [call.last] * bool(set(call.stuck) - victims)
         # A save that was under way when the quorum went may have committed.
-        excused = record.store_away + record.lags + [span for span in record.no_quorum if call.verb in SAVES + REMOVALS and call.start < span[0] + GRACE]
+        excused = record.store_away + record.flaky + record.lags + [span for span in record.no_quorum if call.verb in SAVES + REMOVALS and call.start < span[0] + GRACE]
         if fatal and waited and not call.mpi and call.verb != "leave":
             start, end = max(call.start, min(fault.start for fault in fatal)), max(waited)
             others = [(fault.start, fault.end + GRACE) for fault in record.by_job[call.job] if fault not in fatal]
