@@ -105,6 +105,21 @@ impl Folder {
         Ok(found)
     }
 
+    /// Whether `top` is a directory that may hold files which [`Self::file_names`] cannot find.
+    pub async fn may_hide_files(&self, top: &str) -> bool {
+        let mut unvisited = vec![top.to_owned()];
+        while let Some(dir) = unvisited.pop() {
+            match self.subdirectories(&dir).await {
+                Err(error) if error.status == Status::Denied => return true,
+                Ok(names) if !dir.ends_with(CHECKPOINTS_SUFFIX) => {
+                    unvisited.extend(names.iter().map(|name| format!("{dir}/{name}")));
+                }
+                _ => {}
+            }
+        }
+        false
+    }
+
     async fn subdirectories(&self, dir: &str) -> Result<Vec<String>, SheafError> {
         self.refresh(dir).await?;
         let names = unless_absent(self.files.list_dirs(dir).await);
