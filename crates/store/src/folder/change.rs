@@ -168,7 +168,8 @@ impl Folder {
             for name in staged {
                 let path = format!("{dir}/{name}");
                 if is_displaced(&name) {
-                    self.clear_displaced(&dir, &name, checkpoints.map(|it| &it.file)).await?;
+                    let file = checkpoints.map(|it| &it.file);
+                    self.clear_displaced(&dir, &name, file, false).await?;
                 } else if unless_absent(self.files.remove(&path).await).is_err() {
                     self.rename_once(&path, &self.new_trash(work)).await?;
                 }
@@ -198,7 +199,8 @@ impl Folder {
 
     /// Aborts a change of a file whose name is not known. Its own run still finds its outcome.
     pub(super) async fn abort_in(&self, work: &str, ticket: Ticket) -> Result<(), SheafError> {
-        self.rename_once(&format!("{work}/{PREPARED}{ticket}"), &self.new_trash(work)).await
+        let trash = format!("{work}/{TRASH}{ticket}@{:016x}", self.host.random());
+        self.rename_once(&format!("{work}/{PREPARED}{ticket}"), &trash).await
     }
 
     /// Says why a change is about to be aborted, where another may be the first to record the failure
@@ -243,7 +245,8 @@ impl Folder {
         work: &str,
         ticket: Ticket,
     ) -> Result<bool, SheafError> {
-        self.exists(&format!("{work}/{TRASH}{ticket}")).await
+        let prefix = format!("{TRASH}{ticket}@");
+        Ok(self.list(work).await?.iter().any(|name| name.starts_with(&prefix)))
     }
 
     /// Deletes the trash in the directory of `work`.
@@ -499,7 +502,7 @@ impl Change {
     }
 
     /// Where [`Self::remove`] puts what has this `label`.
-    pub(super) fn removed_as(&self, label: &str) -> String {
+    fn removed_as(&self, label: &str) -> String {
         match self.folder.host.has_bug(InjectedBug::LateRemoval) {
             true => self.folder.new_trash(&self.work),
             false => format!("{}/{REMOVED}{label}", self.dir_in_turn()),
