@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from . import _native
 from ._arrays import Arrays, Order, Stored, describe, describe_metadata
-from ._errors import Expired, Invalid
+from ._errors import Error, Expired, Invalid
 from ._metadata import Attrs, numpy_attrs
 
 if TYPE_CHECKING:
@@ -233,7 +233,12 @@ class Job:
         except BaseException as error:
             calls, status = self._job.progress
             if calls == before or (others_go_on and others_go_on(calls - before, status)):
-                self._job.refuse(*_refusal(error))
+                try:
+                    self._job.refuse(*_refusal(error))
+                except Error:
+                    # Ctrl-C, or an exit, comes out as itself, so that the program does not run on.
+                    if isinstance(error, Exception):
+                        raise
             raise
 
 
