@@ -143,14 +143,19 @@ impl Settings {
         rank: Rank,
         size: u32,
     ) -> Result<Self, SheafError> {
-        let defaults = Self::new(Location::from_variables(variable)?, job, rank, size);
+        // A rank with a mistake still joins. The others would otherwise wait, and then call it lost.
+        let mut mistake = None;
+        let location = Location::from_variables(variable).or_else(|error| {
+            mistake = Some(error);
+            let is_store = |name: &str| matches!(name, "SHEAF_STORE" | "SHEAF_CLUSTER");
+            Location::from_variables(&|name| variable(name).filter(|_| is_store(name)))
+        })?;
+        let defaults = Self::new(location, job, rank, size);
         let silence = seconds(variable, "SHEAF_SILENCE");
         let lateness = seconds(variable, "SHEAF_LATENESS");
         let domains = parse(variable, "SHEAF_DOMAINS");
         let shared_windows = parse(variable, "SHEAF_SHARED_WINDOWS");
         let interface = parse(variable, "SHEAF_INTERFACE");
-        // A rank with a mistake still joins. The others would otherwise wait, and then call it lost.
-        let mut mistake = None;
         let settings = Self {
             node: variable("SHEAF_NODE").unwrap_or(defaults.node),
             silence: unless_wrong(silence, &mut mistake).unwrap_or(defaults.silence),
