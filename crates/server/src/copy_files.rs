@@ -62,13 +62,14 @@ impl CopyFiles {
     pub fn open(disk: &dyn Disk) -> io::Result<(Self, Changes)> {
         let (mut found, mut lacks_a_file) = (Vec::new(), false);
         for name in NAMES {
-            if if_present(disk.stat(name))?.is_none() {
-                // The gap is left, so that the next start sees it too.
-                if is_lost(disk, name)? {
-                    lacks_a_file = true;
-                    found.push(CopyFile::default());
-                    continue;
-                }
+            let length = if_present(disk.stat(name))?.map(|stat| stat.length);
+            // The gap is left, so that the next start sees it too.
+            if matches!(length, None | Some(0)) && is_lost(disk, name)? {
+                lacks_a_file = true;
+                found.push(CopyFile::default());
+                continue;
+            }
+            if length.is_none() {
                 disk.create(name)?;
             }
             // On a full disk there is nothing to copy yet, or the file was made large earlier.
@@ -82,7 +83,7 @@ impl CopyFiles {
         Ok((Self { current, serial, are_created: !lacks_a_file, ..Self::default() }, catalog))
     }
 
-    /// Whether one file may be gone, and with it a newer copy than the other has.
+    /// Whether one file may be gone or emptied, and with it a newer copy than the other has.
     pub fn lacks_a_file(&self) -> bool {
         !self.are_created
     }
@@ -176,7 +177,7 @@ impl CopyFiles {
     }
 }
 
-/// Whether the absent file `name` once was there. Both are made before either is used.
+/// Whether the absent or empty file `name` once had bytes. Both are made and grown before either is used.
 fn is_lost(disk: &dyn Disk, name: &str) -> io::Result<bool> {
     if name == NAMES[0] {
         return Ok(read(disk, NAMES[1])?.serial > 0);
