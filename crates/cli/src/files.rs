@@ -9,7 +9,7 @@ use serde_json::json;
 use sheaf_coordinator::VerifyReport;
 use sheaf_core::arrays::{Array, ArrayMetadata, Attributes};
 use sheaf_core::records::{File, KeptCheckpoint};
-use sheaf_core::{Checkpoint, FileName, Report, SheafError};
+use sheaf_core::{Checkpoint, FileName, Report, SheafError, Status};
 use sheaf_local::CommandClient;
 use sheaf_local::options::LocationOption;
 
@@ -230,7 +230,10 @@ impl Remove {
         }
         let removed = runtime.block_on(store.remove(&self.file));
         // A file that was never committed may have a draft too. What is left now, a sweep frees later.
-        runtime.block_on(store.free_dead_drafts(&self.file)).ok();
+        // A file that stays keeps its drafts, whose jobs may only be suspended.
+        if removed.as_ref().err().is_none_or(|error| error.status == Status::NotCommitted) {
+            runtime.block_on(store.free_dead_drafts(&self.file)).ok();
+        }
         Ok(removed?)
     }
 }
