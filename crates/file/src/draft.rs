@@ -282,8 +282,10 @@ impl OpenDraft {
     }
 
     fn note_read_in_store(&mut self, source: Source) -> Result<()> {
+        // The process may have read another checkpoint since, through another open.
+        let is_noted = self.has_noted_read && last_read::own(&self.name) == Some(source);
         // A job without a name is one whose ranks write only together.
-        if !self.has_noted_read && self.options.job != 0 {
+        if !is_noted && self.options.job != 0 {
             let session = self.stored.session;
             let job = Session::job_draft(self.options.job, &self.name, true);
             session.wait(session.store().note_read(job, source))?;

@@ -1,6 +1,6 @@
 //! Which checkpoints of a file a job has read in `SHEAF_FROM`, for its processes that did not take part.
 //!
-//! Each is an empty file `.sheaf/reads/DRAFT@NUMBER@RUN@CALL@DATE`. `DRAFT` stands for the job and the
+//! Each is an empty file `.sheaf/reads/DRAFT@NUMBER@RUN@CALL@DATE@ORDER`. `DRAFT` stands for the job and the
 //! file, and no other job ever has that name. So a note that is left behind misleads nobody.
 
 use sheaf_core::folder::{READS_DIR, parse_run};
@@ -12,15 +12,22 @@ struct Note {
     draft: RunId,
     read: (Checkpoint, AttemptId),
     date: u64,
+    /// Counts the job's notes for the file. Neither dates nor checkpoints' numbers need rise.
+    order: u64,
 }
 
 fn parse(name: &str) -> Option<Note> {
-    let [draft, number, run, call, date] = name.split('@').collect::<Vec<_>>()[..] else {
+    let [draft, number, run, call, date, order] = name.split('@').collect::<Vec<_>>()[..] else {
         return None;
     };
     let saver = AttemptId { run: parse_run(run)?, call: Call(call.parse().ok()?) };
     let read = (Checkpoint(number.parse().ok()?), saver);
-    Some(Note { draft: parse_run(draft)?, read, date: date.parse().ok()? })
+    Some(Note {
+        draft: parse_run(draft)?,
+        read,
+        date: date.parse().ok()?,
+        order: order.parse().ok()?,
+    })
 }
 
 impl Folder {
@@ -30,25 +37,33 @@ impl Folder {
         draft: RunId,
         read: (Checkpoint, AttemptId),
     ) -> Result<(), SheafError> {
-        if self.last_read(draft).await? == Some(read) {
-            return Ok(());
-        }
+        let order = match self.last_note(draft).await? {
+            Some(last) if last.read == read => return Ok(()),
+            Some(last) => last.order.saturating_add(1),
+            None => 0,
+        };
         let (Checkpoint(number), AttemptId { run, call }) = read;
         let date = self.host.date();
-        let path =
-            format!("{READS_DIR}/{:016x}@{number}@{:016x}@{}@{date}", draft.0, run.0, call.0);
+        let path = format!(
+            "{READS_DIR}/{:016x}@{number}@{:016x}@{}@{date}@{order}",
+            draft.0, run.0, call.0
+        );
         self.with_room(|| self.make_own_dir(READS_DIR)).await?;
         self.leave_note(&path).await
     }
 
-    /// A reader opens the newest checkpoint, so of several that were read the last is the highest.
+    /// The read that was noted last. Of several that were noted at once, it is the highest.
     pub async fn last_read(
         &self,
         draft: RunId,
     ) -> Result<Option<(Checkpoint, AttemptId)>, SheafError> {
+        Ok(self.last_note(draft).await?.map(|note| note.read))
+    }
+
+    async fn last_note(&self, draft: RunId) -> Result<Option<Note>, SheafError> {
         let names = self.list(READS_DIR).await?;
         let notes = names.iter().filter_map(|name| parse(name));
-        Ok(notes.filter(|note| note.draft == draft).map(|note| note.read).max())
+        Ok(notes.filter(|note| note.draft == draft).max_by_key(|note| (note.order, note.read)))
     }
 
     /// Removes the notes for `draft`, whose file now has a checkpoint, and those of forgotten jobs.

@@ -148,7 +148,7 @@ impl InFolder {
         let mut read = owner.last_read.filter(|_| inherits);
         if let Some(job) = start.job.filter(|job| job.writes && inherits) {
             // None of the open's ranks need have taken part in the job's last read.
-            read = read.max(owner.retrying(|| self.folder.last_read(job.id)).await?);
+            read = owner.retrying(|| self.folder.last_read(job.id)).await?.or(read);
         }
         let parent = match newest.exists() {
             true => newest.record.clone(),
