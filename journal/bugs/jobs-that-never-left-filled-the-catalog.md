@@ -12,5 +12,5 @@ ordinary ones, take the records past 256 MiB. After a restart nothing can then b
 
 **Test.** `servers/jobs_that_never_leave_fill_the_catalog`; `room_is_made_from_lost_runs_first_and_then_from_the_oldest_but_never_from_new_ones`.
 
-**Cost.** A new field in the head. While room is short, a live job that has been idle for longer than all the dead ones gets `SHEAF_PEER_LOST` at its next call. So does a rank that has been away for
+**Cost.** A new field in the head. While room is short, a live job that has been idle for longer than all the dead ones can get `SHEAF_PEER_LOST` at its next call ([more](live-job-forgotten-for-room.md)). So does a rank that has been away for
 ten minutes with its outcome still to learn, whatever the others got: it has long counted as dead.

@@ -3,6 +3,8 @@
 use sheaf_core::RunId;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{Rendezvous, Run};
+use sheaf_core::tally::record_bytes;
+use sheaf_format::{Stored, checked};
 
 use super::Ledger;
 use super::transaction::Transaction;
@@ -98,6 +100,12 @@ impl Ledger {
     /// The size of the records of all runs, or zero if that is not yet known.
     pub async fn run_bytes(&self) -> Result<u64, CatalogError> {
         Ok(self.read_if_current(&[]).await?.head()?.run_bytes.unwrap_or(0))
+    }
+
+    /// What one run's `record` adds to [`Self::run_bytes`].
+    pub fn bytes_of_run(run: RunId, record: &Run) -> u64 {
+        let key = Key::run(run).0;
+        record_bytes(&key, checked::wrap(&key, &record.encode()).len())
     }
 
     /// Every run on record.

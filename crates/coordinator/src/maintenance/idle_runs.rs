@@ -7,6 +7,7 @@
 //!
 //! If such records threaten to fill the catalog, the oldest are forgotten much sooner.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
@@ -39,25 +40,37 @@ impl IdleRuns {
         overdue.map(|(id, (run, _))| (*id, run.clone())).collect()
     }
 
-    /// The runs that may be forgotten to make room. Those that are lost come first, and then the oldest,
-    /// since the others may be jobs that are computing.
-    fn dispensable(&self, now: Duration) -> Vec<(RunId, &Run)> {
-        let is_stale = |since: Duration| now > since + timeouts::FORGET_RUN_FOR_ROOM;
-        let mut stale = Vec::from_iter(self.0.iter().filter(|(_, (_, since))| is_stale(*since)));
-        stale
-            .sort_by_key(|(_, (run, since))| (run.outcomes.lost.is_none(), *since, run.decided_at));
-        stale.into_iter().map(|(id, (run, _))| (*id, run)).collect()
+    /// The runs that may be forgotten now, towards freeing `excess` bytes. Those that are lost come
+    /// first, and then the oldest, since the others may be jobs that are computing.
+    fn dispensable(&self, now: Duration, excess: u64) -> Vec<(RunId, &Run)> {
+        let mut runs = Vec::from_iter(self.0.iter().map(|(id, (run, since))| (*id, run, *since)));
+        runs.sort_by_key(|(_, run, since)| (run.outcomes.lost.is_none(), *since, run.decided_at));
+        truncate_to_bytes(&mut runs, excess);
+        // An old, small record is spared if the larger ones that must go anyway free enough.
+        runs.sort_by_cached_key(|(id, run, _)| Reverse(Ledger::bytes_of_run(*id, run)));
+        truncate_to_bytes(&mut runs, excess);
+        runs.retain(|(_, _, since)| now > *since + timeouts::FORGET_RUN_FOR_ROOM);
+        runs.into_iter().map(|(id, run, _)| (id, run)).collect()
     }
+}
+
+/// Keeps the fewest of the first `runs` whose records take at least `bytes`.
+fn truncate_to_bytes(runs: &mut Vec<(RunId, &Run, Duration)>, mut bytes: u64) {
+    runs.retain(|(id, run, _)| {
+        let is_needed = bytes > 0;
+        bytes = bytes.saturating_sub(Ledger::bytes_of_run(*id, run));
+        is_needed
+    });
 }
 
 /// `runs` outlasts a turn at maintenance, which may be shorter than any wait here.
 pub async fn forget_idle_runs(context: &Context, runs: &mut IdleRuns) -> Infallible {
     let Context { host, cluster, ledger, .. } = context;
-    let needs_room = async || ledger.run_bytes().await.is_ok_and(|bytes| bytes > MANY_RUN_BYTES);
+    let excess = async || ledger.run_bytes().await.unwrap_or(0).saturating_sub(MANY_RUN_BYTES);
     loop {
         for _ in 0..LOOKS_PER_READ {
             host.sleep(timeouts::maintenance_tick(cluster) * LOOK_TICKS).await;
-            if needs_room().await {
+            if excess().await > 0 {
                 break;
             }
         }
@@ -70,8 +83,8 @@ pub async fn forget_idle_runs(context: &Context, runs: &mut IdleRuns) -> Infalli
                 ledger.give_up(AttemptId { run: id, call: Call(0) }, reason).await.ok();
             }
         }
-        for (id, run) in runs.dispensable(host.now()) {
-            if !needs_room().await {
+        for (id, run) in runs.dispensable(host.now(), excess().await) {
+            if excess().await == 0 {
                 break;
             }
             ledger.forget_idle_run(id, run).await.ok();
@@ -99,8 +112,26 @@ mod tests {
         runs.overdue(vec![run(1), run(2), lost.clone()], Duration::ZERO);
         let now = timeouts::FORGET_RUN_FOR_ROOM * 2;
         runs.overdue(vec![run(1), run(2), lost, run(4)], now);
-        let order = Vec::from_iter(runs.dispensable(now).into_iter().map(|(id, _)| id.0));
-        assert_eq!(order, [3, 2, 1]);
+        let bytes = |id| Ledger::bytes_of_run(RunId(id), &runs.0[&RunId(id)].0);
+        assert_eq!(forgotten(&runs, now, bytes(3)), [3]);
+        assert_eq!(forgotten(&runs, now, bytes(3) + bytes(2)), [3, 2]);
+        assert_eq!(forgotten(&runs, now, u64::MAX), [3, 2, 1]);
+    }
+
+    #[test]
+    fn an_old_run_is_spared_if_forgetting_it_would_not_spare_a_larger_one() {
+        let small = (RunId(1), Run::new("j"));
+        let large = |id| (RunId(id), Run::new("j".repeat(1000)));
+        let wait = timeouts::FORGET_RUN_FOR_ROOM * 2;
+        let mut runs = IdleRuns::default();
+        runs.overdue(vec![small.clone()], Duration::ZERO);
+        runs.overdue(vec![small, large(2), large(3), large(4)], wait);
+        assert!(forgotten(&runs, wait, 1500).is_empty(), "the large ones are still new");
+        assert_eq!(forgotten(&runs, wait * 2, 1500), [2, 3]);
+    }
+
+    fn forgotten(runs: &IdleRuns, now: Duration, excess: u64) -> Vec<u64> {
+        runs.dispensable(now, excess).into_iter().map(|(id, _)| id.0).collect()
     }
 
     #[test]

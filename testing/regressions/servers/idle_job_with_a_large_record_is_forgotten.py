@@ -1,0 +1,8 @@
+#!/usr/bin/python3
+"""Promise 7: one job's trouble does not fail another job's call.
+A job reads a file with large attributes, and computes for twelve minutes. Meanwhile 300 other jobs do the same and end
+without leaving, so that its record is as large as theirs, and older. The job's next save must succeed."""
+from idle_job import *
+
+outcome = save_after_computing(lambda job: job.read(layout(deal(8, 4, 2), 8), "member-0").status == OK)
+verdict(outcome.status == OK, f"after {JOBS} jobs that did not leave, a live job's save gives {outcome}")
