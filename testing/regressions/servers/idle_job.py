@@ -19,19 +19,21 @@ def maintenance_server(cluster):
     return max(cluster.role("server"), key=took_over_at)
 
 
-def save_after_computing(last_call):
-    """The outcome of a live job's save. Since its `last_call`, 300 jobs have read 130 KB of attributes and not left."""
-    saver, reader = client(HERE / "many_files.c"), client(HERE / "never_leaves.c")
-    load = layout(deal(MiB, 8192, 2), MiB)
+def save_after_computing(file):
+    """The status of a live job's save. Since it loaded `file`, 300 jobs have read 130 KB of attributes and not left.
+    member-0 has those attributes, and member-1 has hardly any."""
+    saver, reader, live = (client(HERE / name) for name in ("many_files.c", "never_leaves.c", "loads_and_computes.c"))
     with Cluster(2, 1, LD_PRELOAD=str(shim(HERE / "clock_shim.c")), CLOCK_JUMPS=str(SCRATCH)) as cluster:
         del cluster.env["LD_PRELOAD"]
+        one_rank = cluster.env | {"SHEAF_RANK": "0", "SHEAF_SIZE": "1"}
 
         def alone(name, *command):
-            return attempt(*command, SHEAF_JOB=name, SHEAF_RANK="0", SHEAF_SIZE="1", **cluster.env).returncode
+            return attempt(*command, SHEAF_JOB=name, **one_rank).returncode
 
-        require(alone("saver", saver, 0, 2, 1, 130_000) == OK, "the saves failed")
-        with Job(cluster, ranks=2) as job:
-            require(job.save(load, "f", 1).status == OK and last_call(job), "the job's first calls failed")
+        require(alone("large", saver, 0, 1, 1, 130_000) == alone("small", saver, 1, 1, 1, 1) == OK, "the saves failed")
+        env = os.environ | one_rank | {"SHEAF_JOB": "the-live-job"}
+        with subprocess.Popen([live, file], stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=env) as job:
+            require(job.stdout.readline(), "the live job's load failed")
             with ThreadPoolExecutor(4) as pool:
                 require(not any(pool.map(lambda n: alone(f"reader-{n}", reader, "member-0"), range(JOBS))), "a reader failed")
             # After the first jump maintenance looks at the records, and after the second they are old enough.
@@ -39,4 +41,4 @@ def save_after_computing(last_call):
                 for seconds in 70, 660:
                     jump.write(bytes(seconds))
                     time.sleep(12)
-            return job.save(load, "f", 2)
+        return NAMES[job.returncode]

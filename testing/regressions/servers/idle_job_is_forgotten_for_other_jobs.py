@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Promise 7: one job's trouble does not fail another job's call.
-A job saves, and computes for twelve minutes. Meanwhile 300 other jobs read a file's large attributes and end without
+A job loads a small file, and computes for twelve minutes. Meanwhile 300 other jobs read a file's large attributes and end without
 leaving, which is half of what the catalog takes. The job's next save must succeed."""
 from idle_job import *
 
-outcome = save_after_computing(lambda job: True)
-verdict(outcome.status == OK, f"after {JOBS} jobs that did not leave, a live job's save gives {outcome}")
+status = save_after_computing("member-1")
+verdict(status == "OK", f"after {JOBS} jobs that did not leave, a live job's save gives {status}")

@@ -4,5 +4,5 @@ A job reads a file with large attributes, and computes for twelve minutes. Meanw
 without leaving, so that its record is as large as theirs, and older. The job's next save must succeed."""
 from idle_job import *
 
-outcome = save_after_computing(lambda job: job.read(layout(deal(8, 4, 2), 8), "member-0").status == OK)
-verdict(outcome.status == OK, f"after {JOBS} jobs that did not leave, a live job's save gives {outcome}")
+status = save_after_computing("member-0")
+verdict(status == "OK", f"after {JOBS} jobs that did not leave, a live job's save gives {status}")
