@@ -122,12 +122,13 @@ mod tests {
     fn an_old_run_is_spared_if_forgetting_it_would_not_spare_a_larger_one() {
         let small = (RunId(1), Run::new("j"));
         let large = |id| (RunId(id), Run::new("j".repeat(1000)));
+        let excess = 2 * Ledger::bytes_of_run(RunId(2), &large(2).1);
         let wait = timeouts::FORGET_RUN_FOR_ROOM * 2;
         let mut runs = IdleRuns::default();
         runs.overdue(vec![small.clone()], Duration::ZERO);
         runs.overdue(vec![small, large(2), large(3), large(4)], wait);
-        assert!(forgotten(&runs, wait, 1500).is_empty(), "the large ones are still new");
-        assert_eq!(forgotten(&runs, wait * 2, 1500), [2, 3]);
+        assert!(forgotten(&runs, wait, excess).is_empty(), "the large ones are still new");
+        assert_eq!(forgotten(&runs, wait * 2, excess), [2, 3]);
     }
 
     fn forgotten(runs: &IdleRuns, now: Duration, excess: u64) -> Vec<u64> {
