@@ -34,6 +34,8 @@ struct Dispatch<'d, 'a> {
     withdrawals: BTreeMap<Epoch, AbortHandle>,
     fencer: Fencer,
     tries: TaskTries,
+    /// For each aggregator whose last answer was that it is busy, the grant and when that was.
+    turned_away: BTreeMap<usize, (Grant, Duration)>,
     last_failed: Option<Arc<Task>>,
     /// The result of every rebuild that has none yet, once rebuilds have failed for too long.
     gave_up: Option<SheafError>,
@@ -64,6 +66,7 @@ impl Attempt<'_> {
             results: vec![None; tasks.len()],
             withdrawals: BTreeMap::new(),
             tries: TaskTries::default(),
+            turned_away: BTreeMap::new(),
             last_failed: None,
             gave_up: None,
             output: BTreeMap::new(),
@@ -166,6 +169,7 @@ impl Dispatch<'_, '_> {
         grant: Grant,
         answer: Result<Done, AggregatorError>,
     ) -> Result<(), SheafError> {
+        self.turned_away.remove(&grant.aggregator);
         match answer {
             Ok(done) => self.finished(grant, Ok(done)),
             Err(error) if error.is_out_of_memory() => return Err(error.into_sheaf_error()),
@@ -225,7 +229,10 @@ impl Dispatch<'_, '_> {
     /// Notes that `grant` has failed with `error`, and says whether there is time for more tries.
     fn may_go_on(&mut self, grant: Grant, error: &AggregatorError) -> bool {
         self.last_failed = Some(self.tasks[grant.task].task.clone());
-        let running = self.schedule.running().copied();
+        // A busy aggregator is alive, so the failures of a dead one must not end the wait for it.
+        let (now, silence) = (self.attempt.context.host.now(), self.attempt.silence);
+        let waiting = self.turned_away.values().filter(|(_, at)| now < *at + silence);
+        let running = self.schedule.running().copied().chain(waiting.map(|(grant, _)| *grant));
         self.attempt.retry.task_failed(&mut self.tries, grant, error, running)
     }
 
@@ -236,7 +243,10 @@ impl Dispatch<'_, '_> {
             AggregatorError::Unreachable(node, _) => {
                 self.schedule.could_not_reach(grant.epoch, node, now)
             }
-            AggregatorError::Busy => self.schedule.turned_away(grant.epoch, now),
+            AggregatorError::Busy => {
+                self.turned_away.insert(grant.aggregator, (grant, now));
+                self.schedule.turned_away(grant.epoch, now)
+            }
             _ => self.schedule.failed(grant.epoch, now),
         };
         if matches!(error, AggregatorError::NotSent(..)) {
