@@ -12,6 +12,8 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use nix::fcntl::AT_FDCWD;
+use nix::sys::stat::{FchmodatFlags, Mode, fchmodat};
 use sheaf_core::digest::Digest;
 use sheaf_core::timeouts;
 use tempfile::{NamedTempFile, TempDir};
@@ -33,6 +35,7 @@ impl Turn {
         let prepared = private_dir_in(folder)?;
         let own = prepared.path().file_name().context("a directory has no name")?.to_owned();
         fs::create_dir(prepared.path().join(&own))?;
+        open_to_owner(&prepared.path().join(&own))?;
         let mut since = Instant::now();
         loop {
             // This succeeds only while the turn is missing or empty.
@@ -82,5 +85,16 @@ impl Drop for Turn {
 
 fn private_dir_in(folder: &Path) -> io::Result<TempDir> {
     let only_own = fs::Permissions::from_mode(0o700);
-    tempfile::Builder::new().prefix(PREFIX).permissions(only_own).tempdir_in(folder)
+    let dir = tempfile::Builder::new().prefix(PREFIX).permissions(only_own).tempdir_in(folder)?;
+    open_to_owner(dir.path())?;
+    Ok(dir)
+}
+
+/// A umask, or a default access list, that is meant for files may leave a new `dir` closed to its maker.
+fn open_to_owner(dir: &Path) -> io::Result<()> {
+    // Some file systems refuse every change of mode.
+    if dir.symlink_metadata()?.permissions().mode() & 0o700 == 0o700 {
+        return Ok(());
+    }
+    Ok(fchmodat(AT_FDCWD, dir, Mode::S_IRWXU, FchmodatFlags::NoFollowSymlink)?)
 }
