@@ -12,6 +12,8 @@ differ for good, while each of its records has a right checksum and its tally ad
 
 **Open.** Damage to the head's own version or key, and a version that rots while its member runs. A recovery is made of swaps that expect the head, so it mends only one side.
 The member would have to find that it differs from both others, and discard its disk. There was no time for that. Starting it with an empty folder does the same by hand.
+One fix was tried and undone. Before its first swap, each process compared the members' heads, and wrote the same value again if only the versions differed. The script still failed
+in one run of four, and the cause was not found. A member may already split as it replays its log, before any process can look.
 
 **Test.** `servers/flipped_version_in_etcd_splits_the_members`. `servers/flipped_version_of_the_head_splits_the_members` is expected to fail.
 

@@ -4,7 +4,7 @@ use std::{fs, io};
 
 use rustix::fs::{AtFlags, CWD, OFlags, StatxAttributes, StatxFlags, statx};
 use sheaf_core::comm::Comm;
-use sheaf_net::os::{is_coherent, is_unused};
+use sheaf_net::os::{has_no_writers, is_coherent};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::descriptors::{self, Descriptor};
@@ -13,7 +13,7 @@ use crate::error::insist;
 use crate::permissions::{Heritage, can_take_owner, make_file_like, mode_of_new_file};
 use crate::place::{Note, Place, random};
 use crate::record::{Draft, Stage};
-use crate::{original, rivals, room};
+use crate::rivals;
 
 /// What a library was about to do to the file before this open, and has been kept from doing.
 #[repr(C)]
@@ -91,16 +91,8 @@ impl Survey {
 
     /// Whether a descriptor may change the file. It must be asked before MPI has opened that.
     pub fn may_be_written(self, place: &Place) -> bool {
-        self.has_writing_descriptor && !self.kernel_rules_out(place, true)
-    }
-
-    fn may_be_open(self, place: &Place) -> bool {
-        self.has_descriptor && !self.kernel_rules_out(place, false)
-    }
-
-    fn kernel_rules_out(self, place: &Place, allows_readers: bool) -> bool {
         let open = || place.file().open_as(OFlags::RDONLY | OFlags::NONBLOCK);
-        !self.is_whole_job && open().is_ok_and(|file| is_unused(file, allows_readers))
+        self.has_writing_descriptor && (self.is_whole_job || !open().is_ok_and(has_no_writers))
     }
 }
 
@@ -115,32 +107,43 @@ fn descriptors_of(place: &Place) -> Option<Vec<Descriptor>> {
 }
 
 /// Why this open must not begin a draft.
-pub fn find_obstacle(place: &Place, request: Request, survey: Survey) -> Option<String> {
+///
+/// # Errors
+/// If the file's directory cannot be opened. That is an obstacle too, unless the fault passes.
+pub fn find_obstacle(
+    place: &Place,
+    request: Request,
+    survey: Survey,
+) -> io::Result<Option<String>> {
     if fs::metadata(&place.path).is_ok_and(|found| !found.is_file()) {
-        return Some("it is not a regular file".into());
+        return Ok(Some("it is not a regular file".into()));
     }
     let found = statx(CWD, &place.path, AtFlags::empty(), StatxFlags::empty());
     if found.is_ok_and(|found| found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)) {
-        return Some("it is a mount point, which cannot be replaced".into());
+        return Ok(Some("it is a mount point, which cannot be replaced".into()));
     }
     if !place.has_usable_draft_path() {
-        return Some("the path of a draft would be too long for MPI, or have a colon".into());
+        return Ok(Some("the path of a draft would be too long for MPI, or have a colon".into()));
     }
-    if let Err(error) = insist(|| place.dir.open_dir()) {
-        return Some(format!("its directory cannot be opened in order to sync it: {error}"));
-    }
+    insist(|| place.dir.open_dir())?;
     if request.job == 0 {
         let why = "only some ranks open it, or have another handle open, and the job has no name \
                    service of its own through which they could find the others. \
                    If all ranks load Sheaf, set SHEAF_EVERY_RANK=1";
-        return Some(why.into());
+        return Ok(Some(why.into()));
     }
     // That handle's writes would go into the draft, and its close would not commit them.
     if request.is_written_by_mpi {
-        return Some("another handle on it, which is still open, has been left to MPI".into());
+        return Ok(Some("another handle on it, which is still open, has been left to MPI".into()));
     }
     let why = "its file system may go on showing other nodes the old file after a rename";
-    (!survey.has_one_client && !is_coherent(&place.dir.path())).then(|| why.into())
+    Ok((!survey.has_one_client && !is_coherent(&place.dir.path())).then(|| why.into()))
+}
+
+fn room_beside(place: &Place) -> io::Result<u64> {
+    let space = place.dir.space()?;
+    // Some file systems do not know their size, and give zero.
+    Ok(if space.f_blocks == 0 { u64::MAX } else { space.f_bavail.saturating_mul(space.f_frsize) })
 }
 
 /// As a rule MPI makes a new file, in the directory of drafts. But that may be older than a change
@@ -157,9 +160,6 @@ fn make_new_if_rights_differ(place: &Place, draft: u64) -> io::Result<()> {
 
 /// Makes a draft with no handles yet. Gives `None` if MPI is going to refuse the open.
 pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Option<Draft>> {
-    if !request.is_exclusive && request.clobber != Clobber::Remove {
-        original::take_back(place, || survey.may_be_open(place));
-    }
     let old = place.file().status()?;
     let kept = old.as_ref().filter(|_| request.clobber != Clobber::Remove);
     match kept {
@@ -169,17 +169,15 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         None => {}
     }
     let needed = old.as_ref().map_or(0, |old| old.room);
-    let measure = || if needed > 0 { room::free(place) } else { Ok(u64::MAX) };
+    let measure = || if needed > 0 { room_beside(place) } else { Ok(u64::MAX) };
     let mut room = measure()?;
     // Without a file, no copy of it is of use to anybody.
     if old.is_none() || room / 2 < needed {
         rivals::free_room(place, request.job).ok();
         room = measure()?;
     }
-    // Such a draft will be written in place. Unlike a file that is left to MPI, it can free that room.
-    let may_go_on = || kept.is_some() && rivals::are_leftovers_unsynced(place, request.job);
-    if room < needed && !may_go_on() {
-        return Err(room::lack());
+    if room < needed {
+        return Err(io::Error::new(io::ErrorKind::StorageFull, "there is no room for it twice"));
     }
 
     let mut draft = Draft {
@@ -206,7 +204,7 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         // A new inode is cheaper if the file is emptied, and leaves other programs the version that
         // they have open. But it must not be possible for the job to tell.
         // If others take the room for the copy, only a draft that is the file itself can carry on.
-        let has_room = needed == 0 || room::unclaimed(place)? / 2 >= needed;
+        let has_room = room / 2 >= needed;
         let may_be_new =
             !survey.has_descriptor && has_room && old.links == 1 && can_take_owner(old);
         let make_hollow = || {
@@ -217,7 +215,6 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
             draft.stage = Stage::Hollow;
             draft.inode = made.version.inode;
         } else {
-            original::make_note(place, draft.id, old);
             insist(|| entry.remove().and_then(|()| place.file().link_to(&entry)))?;
             draft.stage = Stage::Linked;
             draft.inode = entry.version()?.ok_or(io::ErrorKind::NotFound)?.inode;

@@ -3,7 +3,6 @@
 //! Invariant: MPI changes a draft only once that is apart from the file, or has been committed.
 
 use std::fs::File;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{io, thread};
 
@@ -14,14 +13,10 @@ use sheaf_core::timeouts;
 use crate::closing::{self, Changes, Ended, Ending, IN_PLACE};
 use crate::copy::{Copy, Work, copy_share};
 use crate::debts::{Debts, Span};
-use crate::descriptors::Spare;
-use crate::entry::Status;
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
-use crate::original::Hold;
 use crate::place::{Note, Place, random};
 use crate::record::{Access, Draft, Locked, Record, Stage, Wait};
 use crate::rivals::{self, conflict};
-use crate::room::Claim;
 
 /// How many handles this process has ended. Any of those may have committed a draft that others share.
 static ENDS: AtomicU64 = AtomicU64::new(0);
@@ -43,13 +38,10 @@ pub struct Handle {
     is_unsynced: bool,
     /// This rank's own descriptor of the draft, if it keeps one.
     descriptor: Option<File>,
-    /// Shows other jobs that this rank is alive, if the draft is an original.
-    hold: Option<Hold>,
-    /// The copy that took the file's name at the open, until this handle's first change.
-    stand_in: Option<(File, Spare)>,
-    _claim: Option<Arc<Claim>>,
     /// Why a change has failed, if one has.
     loss: Option<ErrorKind>,
+    /// Whether a failed write would go unnoticed. Emptying the draft does not mend that.
+    is_unwatched: bool,
     debts: Debts,
     /// The number of the note that keeps other handles from committing while there are debts.
     debts_note: u64,
@@ -75,11 +67,6 @@ impl Alarm {
     pub fn raise(&self) {
         self.place.make_note(self.draft, Note::Flawed).ok();
     }
-
-    /// Follows a write that has found no room. Says whether this rank or another may have freed some.
-    pub fn free_room(&self) -> bool {
-        rivals::clear_early(&self.place, self.draft).unwrap_or(false)
-    }
 }
 
 impl Handle {
@@ -95,10 +82,8 @@ impl Handle {
             has_changed: false,
             is_unsynced: false,
             descriptor: None,
-            hold: None,
-            stand_in: None,
-            _claim: (stage == Stage::Hollow).then(|| Claim::new(place, draft)),
             loss: None,
+            is_unwatched: false,
             debts: Debts::default(),
             debts_note: random(),
             has_excused_loss: false,
@@ -112,14 +97,6 @@ impl Handle {
     /// `number` stands in for the draft's, and is the same on all ranks.
     pub(crate) fn without_draft(place: &Place, job: u64, number: u64) -> Self {
         Self { has_draft: false, ..Self::new(place, job, number, false, Stage::Removed) }
-    }
-
-    /// Only one process of the job `stamps`, since each time may be a request to a server.
-    pub(crate) fn keep_hold(&mut self, hold: Option<Hold>, stamps: bool) {
-        self.hold = hold;
-        if stamps && let Some(hold) = &mut self.hold {
-            hold.start_stamping();
-        }
     }
 
     pub(crate) fn note_change(&mut self) {
@@ -136,7 +113,8 @@ impl Handle {
     /// watch for failed writes, so the close of a handle that writes then fails.
     pub fn identify(&mut self) -> Option<(u64, u64)> {
         let found = self.place.draft(self.draft).status().ok().flatten();
-        self.after(false, found.is_none());
+        self.is_unwatched = found.is_none();
+        self.after(false, false);
         found.map(|found| (found.device, found.version.inode))
     }
 
@@ -171,7 +149,6 @@ impl Handle {
         let changes = access != Access::Read;
         if changes {
             self.note_change();
-            self.look_for_removal().ok();
         }
         let ready = match comm {
             Some(comm) if !self.agreed_stage.allows(access) => {
@@ -212,9 +189,8 @@ impl Handle {
     /// Notes how MPI's change or sync has ended. One that was `refused`, as for a bad argument, has
     /// changed nothing. One that `has_failed` in the file system may have been made in part.
     pub fn after(&mut self, was_refused: bool, has_failed: bool) {
-        self.hold.as_ref().inspect(|hold| hold.stamp());
         let has_cut_early = std::mem::take(&mut self.has_cut_early);
-        if self.writes && (has_failed || (was_refused && has_cut_early)) {
+        if self.writes && (has_failed || self.is_unwatched || (was_refused && has_cut_early)) {
             self.note_loss(ErrorKind::Io);
         }
     }
@@ -288,29 +264,6 @@ impl Handle {
     pub(crate) fn separate_at_once(&mut self, comm: Comm) -> Result<()> {
         self.separate(comm, Access::Write)?;
         self.agreed_stage = self.stage;
-        if self.stage == Stage::Apart {
-            self.stand_in = self.place.file().open_as(OFlags::PATH).ok().zip(Spare::take());
-        }
-        Ok(())
-    }
-
-    /// A file that was unlinked before its first change stays gone, as a scratch file must. One that
-    /// goes later is made again, since its user may have meant only the previous version.
-    fn look_for_removal(&mut self) -> Result<()> {
-        let Some((stand_in, _)) = self.stand_in.take() else { return Ok(()) };
-        // A file that was renamed has its link still.
-        if Status::of(&stand_in)?.links > 0 || !self.place.is_missing() {
-            return Ok(());
-        }
-        let mut locked = Locked::take(&self.place, self.job)?;
-        let found = self.place.draft(self.draft).version()?;
-        if let Some(draft) = locked.record.draft(self.draft)
-            && draft.stage == Stage::Apart
-            && found.zip(draft.base).is_some_and(|(found, base)| found.looks_like(base))
-        {
-            closing::discard(&self.place, draft)?;
-            locked.save()?;
-        }
         Ok(())
     }
 

@@ -25,13 +25,11 @@ mod error;
 mod flush;
 mod handle;
 mod opening;
-mod original;
 mod permissions;
 mod place;
 mod reading;
 mod record;
 mod rivals;
-mod room;
 mod routes;
 #[cfg(test)]
 mod tests;

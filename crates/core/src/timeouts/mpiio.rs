@@ -10,6 +10,10 @@ pub const HUB_CONNECT: Duration = Duration::from_secs(20);
 /// its place. A rank shows the secret as soon as it has connected, and tries again if it was slow.
 pub const HUB_GRACE: Duration = Duration::from_millis(50);
 
+/// The pause before a rank whose connection has broken in a nonblocking call connects again. It tries
+/// a few times, since whatever has reset one connection may reset the next.
+pub const HUB_RETRY_PAUSE: Duration = Duration::from_millis(100);
+
 /// How long the ranks that have started a nonblocking call wait for the rest. The call then fails on
 /// all of them, so a late rank gets as long as in any other call.
 pub const NONBLOCKING_START: Duration = super::DEFAULT_LATENESS;
@@ -41,9 +45,3 @@ pub const PATH_REPLACE_TRIES: u32 = 64;
 /// that may pass. After the last the file is left to MPI, since the program must run as without Sheaf.
 pub const PATH_FAULT_PAUSES: [Duration; 3] =
     [Duration::from_millis(10), Duration::from_millis(100), Duration::from_secs(1)];
-
-/// How often a job notes that it is alive, while its draft is an inode that has another name or owner.
-pub const PATH_STAMP: Duration = Duration::from_millis(25);
-
-/// A change to that inode that is more than this later than the last such note may be somebody else's.
-pub const PATH_STAMP_SLACK: Duration = Duration::from_millis(100);

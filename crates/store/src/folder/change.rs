@@ -154,7 +154,13 @@ impl Folder {
                 let path = format!("{dir}/{name}");
                 // The turn may be closed to others, and the trash is not. A mere file need not go there.
                 let is_closed = self.files.close_like(&path, &dir).await.is_ok();
-                if is_closed || self.files.remove(&path).await.is_err() {
+                if is_closed {
+                    self.rename_once(&path, &self.new_trash(work)).await?;
+                } else if self.files.remove(&path).await.is_err()
+                    && self.wrap_as_trash(work, &dir, &name).await.is_err()
+                {
+                    // There may be no room for another directory until this has gone.
+                    self.remove_tree(&path).await.ok();
                     self.rename_once(&path, &self.new_trash(work)).await?;
                 }
             }
@@ -162,7 +168,8 @@ impl Folder {
             for name in staged {
                 let path = format!("{dir}/{name}");
                 if is_displaced(&name) {
-                    self.clear_displaced(&dir, &name, checkpoints.map(|it| &it.file)).await?;
+                    let file = checkpoints.map(|it| &it.file);
+                    self.clear_displaced(&dir, &name, file, false).await?;
                 } else if unless_absent(self.files.remove(&path).await).is_err() {
                     self.rename_once(&path, &self.new_trash(work)).await?;
                 }
@@ -177,13 +184,23 @@ impl Folder {
         Err(self.write_error("remove", &dir, &ErrorKind::DirectoryNotEmpty.into()))
     }
 
+    /// Moves `name` out of the turn `dir`, into trash that is as closed. Only the owner of a
+    /// checkpoint can close that itself.
+    async fn wrap_as_trash(&self, work: &str, dir: &str, name: &str) -> Result<(), SheafError> {
+        let trash = self.new_trash(work);
+        self.make_own_dir(&trash).await?;
+        self.files.close_like(&trash, dir).await.map_err(self.cannot("close", &trash))?;
+        self.rename_once(&format!("{dir}/{name}"), &format!("{trash}/{name}")).await
+    }
+
     fn new_trash(&self, work: &str) -> String {
         format!("{work}/{TRASH}{:016x}", self.host.random())
     }
 
     /// Aborts a change of a file whose name is not known. Its own run still finds its outcome.
     pub(super) async fn abort_in(&self, work: &str, ticket: Ticket) -> Result<(), SheafError> {
-        self.rename_once(&format!("{work}/{PREPARED}{ticket}"), &self.new_trash(work)).await
+        let trash = format!("{work}/{TRASH}{ticket}@{:016x}", self.host.random());
+        self.rename_once(&format!("{work}/{PREPARED}{ticket}"), &trash).await
     }
 
     /// Says why a change is about to be aborted, where another may be the first to record the failure
@@ -228,7 +245,8 @@ impl Folder {
         work: &str,
         ticket: Ticket,
     ) -> Result<bool, SheafError> {
-        self.exists(&format!("{work}/{TRASH}{ticket}")).await
+        let prefix = format!("{TRASH}{ticket}@");
+        Ok(self.list(work).await?.iter().any(|name| name.starts_with(&prefix)))
     }
 
     /// Deletes the trash in the directory of `work`.
@@ -484,7 +502,7 @@ impl Change {
     }
 
     /// Where [`Self::remove`] puts what has this `label`.
-    pub(super) fn removed_as(&self, label: &str) -> String {
+    fn removed_as(&self, label: &str) -> String {
         match self.folder.host.has_bug(InjectedBug::LateRemoval) {
             true => self.folder.new_trash(&self.work),
             false => format!("{}/{REMOVED}{label}", self.dir_in_turn()),

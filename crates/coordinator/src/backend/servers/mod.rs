@@ -192,6 +192,10 @@ impl Backend for OnServers {
         Ok(files)
     }
 
+    async fn may_hide_files(&self, _: &FileName) -> bool {
+        false
+    }
+
     async fn file(&self, context: &Context, name: &FileName) -> Result<File, SheafError> {
         context.retry_catalog(|| context.ledger.file(name)).await
     }
@@ -207,6 +211,12 @@ impl Backend for OnServers {
             // An earlier removal may have found no quorum, and a rollback would then undo it.
             context.retry_catalog(|| context.ledger.require_durable()).await?;
             return Err(Status::NotCommitted.because(format!("there is no file {name}")));
+        }
+        // The newer checkpoints may be the only whole ones.
+        if let Some(number) = after
+            && file.checkpoints.iter().any(|kept| kept.number > number)
+        {
+            StoreClient::within(context.clone()).require_readable(name, number).await?;
         }
         let change = || context.ledger.remove(name, after, &file);
         let in_doubt = |SheafError { status, message }| {
@@ -227,6 +237,6 @@ impl Backend for OnServers {
         file: &FileName,
         progress: Progress<'_>,
     ) -> Result<Vec<VerifyReport>, SheafError> {
-        client.verify_on_servers(file, progress).await
+        client.verify_on_servers(file, None, progress).await
     }
 }
