@@ -2,6 +2,8 @@
 
 **Showed.** After a power cut, one member's etcd exited at each start and its unit restarted it. There was no catalog for 90 s, and one within 13 s once that member stayed down.
 
+**Found by.** The outside review.
+
 **Cause.** The two members that start from their disks were chosen by their logs alone, so the bad one was chosen every time.
 
 **Fix.** A member notes in its folder that etcd has ended with an error, and tries a write before it waits. A pair without such a member comes first. The bad member then joins with an empty database.

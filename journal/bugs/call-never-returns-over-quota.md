@@ -2,6 +2,8 @@
 
 **Showed.** The file system refused every new file with `EDQUOT`, under a running job. A save, and even a read, waited for ever.
 
+**Found by.** The outside review.
+
 **Cause.** Each outcome is recorded in a new file, and freeing the reserve does not bring a user back under a quota that others have exceeded.
 
 **Fix.** A job of several ranks writes two records as it joins: a failure for lack of room, and the loss of the run. If no other can be written, one of those is linked into the slot.

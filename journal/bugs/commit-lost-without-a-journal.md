@@ -2,6 +2,8 @@
 
 **Showed.** After the cut, the checkpoint's directory had two names, and `e2fsck` cleared the right one. The restart gave the checkpoint before, in silence.
 
+**Found by.** The outside review.
+
 **Cause.** A commit synced only the directory that it renamed into, so the old name stayed on the disk. So did any other name that Sheaf had just removed, such as
 one in `.sheaf/jobs`, whose inode a checkpoint's directory could be given next.
 

@@ -3,6 +3,8 @@
 **Showed.** One of three servers is dead, and each frame and disk call of another takes up to 1 to 3 s. In 78 of 400 seeds of `dead-and-crawling` a save ended late,
 mostly with `SHEAF_UNAVAILABLE`, after up to 444 s. Random faults seldom come to this: seed 230099 of `jobs` was one in about 35,000.
 
+**Found by.** The simulator.
+
 **Cause.** The server's answers from the catalog often take longer than the 2 s for which they permit writes, so it takes some writes and refuses others.
 A task that gets through is progress, and starts the 24 s again. The opening, each try and the record of the refusal take 8 to 30 s each.
 The coordinator does not count the server as out, since it answers probes.

@@ -2,6 +2,8 @@
 
 **Showed.** Six servers were put into three racks after a save. `degraded_bytes` was 0 and `sheaf verify` passed. One rack was lost, and the read gave `SHEAF_CORRUPT`.
 
+**Found by.** The outside review.
+
 **Cause.** Only a writer looked at failure domains.
 
 **Fix.** A part with a stripe that shares a domain with an earlier one of its group counts as lacking (`coordinator/src/crowding.rs`). So status and verify show it, maintenance rebuilds it, and so does a save that inherits it.

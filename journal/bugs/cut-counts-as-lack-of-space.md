@@ -3,6 +3,8 @@
 **Showed.** In seed 20002977 of `jobs`, two of five servers were full and the coordinator was cut off for just under 20 s. The save got
 `SHEAF_NO_SPACE` 0.1 s after the cut, although the other three had room.
 
+**Found by.** The simulator.
+
 **Cause.** A save's first write that meets a full server fails, so that space is reclaimed before groups are made narrower. All the time since the
 first failure, the cut included, was held against the 12 s for lack of space. By the same rule, a cut of 12 s from the only servers with room got a save refused.
 

@@ -2,6 +2,8 @@
 
 **Showed.** A segment lost its last few hundred bytes. A partial save inherited it and succeeded, and the last good checkpoint expired.
 
+**Found by.** The outside review.
+
 **Cause.** The least length of a file was recorded as the sum of its blobs. But each blob starts on a page, so the file is longer than that.
 
 **Fix.** The writer records where its last blob ends.

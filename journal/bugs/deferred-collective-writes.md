@@ -3,6 +3,8 @@
 **Showed.** With no fault, and every call successful, a stored file had older bytes over newer ones. An independent write lost to an earlier
 collective one, and a sync put old bytes over what another open had written and closed.
 
+**Found by.** The outside review.
+
 **Cause.** A collective write of moderate size was *deferred*: each rank kept its part until it next published. Rules then tried to restore the
 order from what each rank remembered. They could not know what other opens had done, or stop a rank from publishing alone.
 

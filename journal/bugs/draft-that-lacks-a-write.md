@@ -3,6 +3,8 @@
 **Showed.** The close succeeded, and a short file replaced the good one: after a nonblocking write of 2.2 GB under MPICH or Open MPI's ROMIO, after `EINTR` or `EAGAIN`
 under OMPIO, and when another handle was closed after a nonblocking write had failed.
 
+**Found by.** The outside review.
+
 **Cause.** The watch on system calls excused a write that was interrupted or cut at 2 GiB, and relied on MPI to repeat it. It could not see a write that MPI never made.
 It told the job's other handles only at the next call on its own.
 

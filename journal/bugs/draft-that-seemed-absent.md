@@ -2,6 +2,8 @@
 
 **Showed.** A job synced a stored file in a folder, and opened it for reading. One look at the draft said ENOENT, and the reader got the previous checkpoint.
 
+**Found by.** The outside review.
+
 **Cause.** A missing directory or record meant that the draft had ended, even a record that had just been listed. The draft was then also thrown away.
 
 **Fix.** Absence counts only if a second look, of another kind, agrees. Otherwise it is an error that is tried again. A file system that denies a name to

@@ -2,6 +2,8 @@
 
 **Showed.** The program's own `MPI_Allreduce` of 1 + 1 gave garbage, and the job hung. Open MPI gives an exported variable to the first node only.
 
+**Found by.** The outside review.
+
 **Cause.** Ranks with the setting made a reduction on `MPI_COMM_WORLD` in `MPI_Init`, which the others matched with the program's first.
 
 **Fix.** They first call the roll through the name service, and ignore the setting unless all answer within 5 s. Without a name service they meet through

@@ -3,6 +3,8 @@
 **Showed.** `sheaf export --checkpoint N` said that a reclaimed N "was never committed". An export of the newest failed beside a job that saved,
 since it tries again only after `SHEAF_EXPIRED`.
 
+**Found by.** The outside review.
+
 **Cause.** The record that is put together from a file's directories had no expired numbers.
 
 **Fix.** `record_of` takes them from the newest description, as a restart does.

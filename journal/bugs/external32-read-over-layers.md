@@ -2,6 +2,8 @@
 
 **Showed.** A rank overwrote one byte of a stored number, and read the number in `external32`. It got the old value.
 
+**Found by.** The outside review.
+
 **Cause.** A read copies the stored bytes, and then the writes that are still in memory. The converter took the second copy for the start of a number, and waited for the rest.
 
 **Fix.** Before a converted read, the writes in the buffer and the overlay are stored, so each number comes from one layer.

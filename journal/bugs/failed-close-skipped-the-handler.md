@@ -2,6 +2,8 @@
 
 **Showed.** With `MPI_ERRORS_ARE_FATAL` and a `TMPDIR` that the node lacked, a job went on after a failed close, and deleted its previous checkpoint.
 
+**Found by.** The outside review.
+
 **Cause.** MPI calls a handler only for an open file, so Sheaf opens a temporary one. If it could not, it only returned the error. Failed opens and deletes did the same.
 
 **Fix.** `/tmp` and `/dev/shm` are tried too. If there is still no such file, Sheaf calls the program's handler function itself. Any other handler, fatal or not, it has MPI call, by a deletion that must fail.

@@ -3,6 +3,8 @@
 **Showed.** The store was out of order during a close, which failed on all ranks. The job later opened the file, appended and closed. That checkpoint had
 the synced half of the failed version. With separate opens, `MPI_Finalize` waited for ever for the open that had failed.
 
+**Found by.** The outside review.
+
 **Cause.** A failed open ends its draft by leaving it. That was tried once, in the same outage. The open stayed a member, in use, and the next open joined it.
 
 **Fix.** A departure that the store has not confirmed is remembered by every rank of the open. Each finishes it before it next opens, commits or follows

@@ -2,6 +2,8 @@
 
 **Showed.** A save returned after a failed write, without closing its handle. The next save emptied the file and wrote all of it, and its close failed.
 
+**Found by.** The outside review.
+
 **Cause.** It joined the first save's draft, which was marked as lacking a write for good.
 
 **Fix.** A resize to nothing takes the mark away, since it would have erased that write. Giving each later open a new draft would have shown it old bytes in place of the job's own.

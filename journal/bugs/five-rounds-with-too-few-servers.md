@@ -2,6 +2,8 @@
 
 **Showed.** With one of three servers dead and another taking 18 s for each sync, a save got `SHEAF_UNAVAILABLE` after 93 to 95 s.
 
+**Found by.** The outside review.
+
 **Cause.** The slow disk counts as hung after 4 s. Each round gave it up, waited until it was back, and rebuilt its parts onto it.
 A rebuild counts as progress, and five such rounds were made however long they took.
 

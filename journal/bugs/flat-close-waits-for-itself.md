@@ -2,6 +2,8 @@
 
 **Showed.** In seed 207769 of `flat-closes`, a close never returned, and nor did the other closes of its draft.
 
+**Found by.** The simulator.
+
 **Cause.** One member of a draft claims the copy into the flat image, and the others wait while it shows life. A member met its
 own claim, failed once to read it, and took it for another's. It then waited for the claimer, and showed life as it waited.
 

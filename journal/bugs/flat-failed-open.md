@@ -2,6 +2,8 @@
 
 **Showed.** On a model of Lustre, a flat save gave `SHEAF_OK` with 8 MB of `DIR/FILE` wrong. A client was evicted just as a second task opened the image.
 
+**Found by.** The outside review.
+
 **Cause.** Lustre reports a lost write once, to any descriptor. The second open failed after it had its descriptor, and closing that took the report.
 `SharedWrites` counted every call on the file but the open, so the first task's sync succeeded.
 

@@ -2,6 +2,8 @@
 
 **Showed.** A writer that had hung overwrote 8 MB of an image that its user had moved away and edited. Such a write also changed the file's time, so Sheaf refused a large image of its own, and had to overlook real edits.
 
+**Found by.** The outside review.
+
 **Cause.** The file that all writers had open became `DIR/FILE`. Writers also opened it by name, so a planted hard link could lead them into another of the owner's files.
 
 **Fix.** An image is *sealed* before the commit (`store/folder/image.rs`). It loses the name by which writers open it. If any writer was replaced, or a close had to write a part again, it is copied

@@ -2,6 +2,8 @@
 
 **Showed.** `tar` read the half-written image in `.sheaf`, stored `DIR/FILE` as a link to that after the commit, and exited with 0.
 
+**Found by.** The outside review.
+
 **Cause.** Archivers remember an inode that has several names, and the image had its second name from the start. GNU tar remembers every inode if it is given several paths.
 
 **Fix.** The image gets its second name only when it is sealed. If its time of access shows that it has been read before then, a copy is sealed in its place.

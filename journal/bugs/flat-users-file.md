@@ -3,6 +3,8 @@
 **Showed.** In five ways. The file was put there after a job had died in mid-commit. It was an expired image, kept by a hard link and moved back. It took the
 name during `sheaf import`. It had been edited in place. Or a stranger planted a dead job's turn in a sticky folder. A directory that took the name made a save hang.
 
+**Found by.** The outside review.
+
 **Cause.** Ownership was asked at some time before a rename, or not at all, and a link or an old claim counted for ever.
 
 **Fix.** One rule: the file is Sheaf's while it has the very bytes that a checkpoint committed. One module, `displace`, makes every change to the name,

@@ -2,6 +2,8 @@
 
 **Showed.** With one bit of a file's size flipped in one member's database, up to 8 of 20 exports gave a wrong image, and up to 5 of 6 servers copied the record over their good one.
 
+**Found by.** The outside review.
+
 **Cause.** etcd's database has no checksums, and neither had the records.
 
 **Fix.** Each record is stored with a CRC-32C over its key and its value, and keeps it in the servers' copies. Every answer is checked before anything uses it. The etcd client asks the next member if an answer is damaged. If all are, calls say to run `sheaf recover`, which now reads every record and replaces a damaged catalog.

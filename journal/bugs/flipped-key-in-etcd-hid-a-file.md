@@ -2,6 +2,8 @@
 
 **Showed.** An export that asked that member said that the file had no checkpoint, and another never returned. By the code, maintenance that asked it would free the file's objects.
 
+**Found by.** A developer, while fixing its twin.
+
 **Cause.** A record's checksum says nothing if the record is not found.
 
 **Fix.** The head has a digest of all the records of files. Every read of them all is checked against it. Before a catalog that has started from its disks is verified, each member is read. So it is before any swap on a file until then, which the members could otherwise judge differently. If one lacks a record, the catalog is marked as outdated, and `sheaf recover` rebuilds it. A key that rots while its member runs is still found, and fails the checksum.

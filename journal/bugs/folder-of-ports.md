@@ -2,6 +2,8 @@
 
 **Showed.** A stranger who made `/tmp/sheaf-ports-UID` first made `sheaf up` fail. One who locked it made it hang.
 
+**Found by.** The outside review.
+
 **Cause.** The folder was used whoever owned it, and anybody could open it.
 
 **Fix.** It gets mode 0700. If it is another user's, or a link, the ports are chosen without claims.

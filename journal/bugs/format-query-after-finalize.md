@@ -2,6 +2,8 @@
 
 **Showed.** `ncmpi_inq_file_format`, which needs no MPI, aborted a job under `SHEAF_PATHS`.
 
+**Found by.** The outside review.
+
 **Cause.** Sheaf asked MPI for the job's name, having checked only that MPI had started.
 
 **Fix.** After `MPI_Finalize` the call is passed on, as it is before `MPI_Init`. No draft is open then.

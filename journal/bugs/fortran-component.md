@@ -3,6 +3,8 @@
 **Showed.** `layout%add` of `cells%t`, or of a pointer to it, saved 1000 wrong cells of 1000 with `SHEAF_OK`. Such a pointer, passed on as
 an argument, also made `sheaf_write_all` and `sheaf_read_all` move the wrong cells.
 
+**Found by.** The outside review.
+
 **Cause.** gfortran passed a temporary copy, whose address the layout kept. Where it makes no copy, `is_contiguous` and its packing for an
 assumed size both overlook the gaps.
 

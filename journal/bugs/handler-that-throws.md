@@ -2,6 +2,8 @@
 
 **Showed.** Under `SHEAF_PATHS`, a C++ program died when its handler threw from a failed `MPI_File_open`.
 
+**Found by.** The outside review.
+
 **Cause.** MPI's open is called from Rust, through which an exception cannot pass.
 
 **Fix.** The handler is only noted during that open, and is called once Rust has returned, if the open has failed for good. Swapping MPI's default handler

@@ -2,6 +2,8 @@
 
 **Showed.** With one disk hung and one rotted, seeds 16157, 29057 and 201918 of `too-few` refused a direct read after 110 to 127 s, against the 60 of promise 7.
 
+**Found by.** The simulator.
+
 **Cause.** Each group that could be neither read nor rebuilt held memory for rebuilding while it waited 4 s for the hung disk. The groups took turns at
 that memory, so one try took 40 s. Reads shared one short wait only while another job needed their aggregator.
 

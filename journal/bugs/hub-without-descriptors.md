@@ -2,6 +2,8 @@
 
 **Showed.** Of 40 ranks under a limit of 56, 34 returned from `MPI_File_write_shared`, and none from the close.
 
+**Found by.** The outside review.
+
 **Cause.** A rank kept its connection to rank 0 until the close. Those that could not be accepted waited for ever.
 
 **Fix.** If rank 0 has fewer than eight descriptors a rank, each hangs up after each use. A rank that is never accepted gives up after 400 s, with an error that names `ulimit -n`.

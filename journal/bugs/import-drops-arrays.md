@@ -3,6 +3,8 @@
 **Showed.** After the guide's export, `rm` and import, or after adopting `DIR/FILE`, a restart found no arrays. Names, types, shapes and
 attributes were gone.
 
+**Found by.** The outside review.
+
 **Cause.** Export wrote only the cells, and import saved them as plain bytes.
 
 **Fix.** Export writes `OUT.sheaf.json`, the list that a flat file has, and import commits the arrays of `IN.sheaf.json`. A list that does

@@ -3,6 +3,8 @@
 **Showed.** Three bytes of the newest checkpoint rotted. A partial save in `segments` succeeded, could not be read, and made the last good checkpoint expire.
 And a partial save over a checkpoint that had just been copied in succeeded, and was corrupt after a power cut.
 
+**Found by.** The outside review.
+
 **Cause.** A save linked the files that it inherited, and looked only at their lengths.
 
 **Fix.** Before it commits, a save or a close reads every segment that it has from its base against the checksums, and syncs its files. Damage is `SHEAF_CORRUPT`, with

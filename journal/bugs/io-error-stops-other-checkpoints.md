@@ -2,6 +2,8 @@
 
 **Showed.** With `EIO` from one description, saves, `ls`, `export`, a restart from the other checkpoint and `rm --after` all failed. `EIO` from data gave `SHEAF_UNAVAILABLE`, with no advice.
 
+**Found by.** The outside review.
+
 **Cause.** Every such error was taken for an outage that would pass. But it is how a bad sector, ZFS and a lost target of Lustre report damage.
 
 **Fix.** `EIO`, `EUCLEAN` or `EBADMSG` is damage once it has lasted for 20 s while the file's directory answers. For data, that is judged when the call has run out of tries, by reading the file once more.

@@ -2,6 +2,8 @@
 
 **Showed.** With 1,050 files of large attributes, the records passed 256 MiB. After one restart every save gave `SHEAF_UNAVAILABLE`, and not even `sheaf rm` worked.
 
+**Found by.** The outside review.
+
 **Cause.** Servers, listings and recovery read all records in one answer, which has a limit. Nothing kept the records below it.
 
 **Fix.** The head has the total size of the files' records, which every change keeps up to date (`core/tally.rs`). A commit that adds a checkpoint beyond 64 MiB is refused with `SHEAF_NO_SPACE`. One that replaces a checkpoint is taken up to 80 MiB, so running jobs and repair go on. Reading in pages lost: each server would still hold the whole copy in memory. The records of runs [have a limit of their own](jobs-that-never-left-filled-the-catalog.md).

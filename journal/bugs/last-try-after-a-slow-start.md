@@ -2,6 +2,8 @@
 
 **Showed.** In seed 230099 of `jobs`, one of three disks had failed and another server crawled. A save was refused after 60.1 s.
 
+**Found by.** The simulator.
+
 **Cause.** The opening took 8 s and the first try 11, before the 24 s began. Then each aggregator was waited for until it had failed
 once more, which took 10 s, and recording the refusal took 7.
 

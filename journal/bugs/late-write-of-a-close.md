@@ -2,6 +2,8 @@
 
 **Showed.** In seeds 202742, 221995 and 225992 of `flat`, a save got `SHEAF_CONFLICT` for a `DIR/FILE` that was Sheaf's own.
 
+**Found by.** The simulator.
+
 **Cause.** A write of a close's failed try landed after the image had been marked, and looked like an edit. A purge then took the
 image's other name. A save allows for late writes if it has revoked a grant, but the retries of a close did not count as that.
 

@@ -3,6 +3,8 @@
 **Showed.** Another user bound the name of a node's socket, and the join got `SHEAF_DENIED`. A child that was forked straight after a join
 kept the name, and the next join got `SHEAF_PEER_LOST`.
 
+**Found by.** The outside review.
+
 **Cause.** Ranks knew only one name, which anybody can work out and take.
 
 **Fix.** A rank passes on to another name if the holder is another user, or refuses callers for a second. After four names it takes a random

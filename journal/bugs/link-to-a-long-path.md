@@ -2,6 +2,8 @@
 
 **Showed.** Opening a short symbolic link to a path of over 255 bytes overran a buffer in OMPIO.
 
+**Found by.** The outside review.
+
 **Cause.** A long path was taken for proof that this MPI copes with one. But MPI alone would have seen only the link.
 
 **Fix.** Under Open MPI, a draft whose path is too long is not opened unless the program's own path was too. The file is left to MPI, with the notice.

@@ -2,6 +2,8 @@
 
 **Showed.** With an empty catalog, and the servers' copies missing or written by an unreleased version, `sheaf recover` said that nothing was lacking. Within 15 s every object was deleted. An old catalog beside missing copies did the same to the newer objects.
 
+**Found by.** The outside review.
+
 **Cause.** A record with a right checksum that did not decode counted as the end of the file. An empty copy counted as that of a new server, whatever else was in its folder.
 
 **Fix.** Such a record now keeps the server from starting. A server that starts with sealed objects and no copy says so. No new catalog is verified against it, and `sheaf recover` refuses if no server has a copy. If more servers are like it than parity covers, each sets its objects aside before it follows any catalog.

@@ -2,6 +2,8 @@
 
 **Showed.** On a model of Lustre, a save of either format gave `SHEAF_OK` and could not be read, when no call of the job was told of a lost write.
 
+**Found by.** The outside review.
+
 **Cause.** Lustre tells only the first descriptor on the machine that asks. Sheaf's guards bind neither a forked child nor a process in another network namespace.
 
 **Fix.** On Lustre a sync reads back what its descriptor has written, and compares checksums. Pages that could not be written have been dropped, so the loss shows whoever was told.

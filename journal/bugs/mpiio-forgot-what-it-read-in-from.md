@@ -2,6 +2,8 @@
 
 **Showed.** A job restarted from checkpoint 1 of a run that then saved checkpoint 2. It changed 8 bytes, and its own checkpoint had the rest of 2.
 
+**Found by.** The outside review.
+
 **Cause.** Only a load through the C interface noted what it had read. An open of a draft always began from the newest.
 
 **Fix.** Each process notes the checkpoint that it reads through an open. An open for writing begins from what any of its ranks has noted, and fails

@@ -3,6 +3,8 @@
 **Showed.** Under OMPIO a failed `MPI_File_sync` or `MPI_File_set_size` was forgotten, and the close put zeros in place of the good file. Under MPICH, nonblocking
 writes and resizes were never synced. Under OMPIO a close hung or failed, with no fault, while any other file had a request.
 
+**Found by.** The outside review.
+
 **Cause.** The close called `MPI_File_sync`, and failures were read from MPI's error class. MPICH's sync skips a rank that has made no blocking write.
 OMPIO's has a class of its own for a failure, and is refused while the process has any request.
 

@@ -2,6 +2,8 @@
 
 **Showed.** It and its ranks ended with status 129.
 
+**Found by.** The outside review.
+
 **Cause.** It installed a handler for SIGHUP, so its ranks began with the default action, and it passed the signal on.
 
 **Fix.** `run`, `mount` and the commands with a temporary cluster leave SIGHUP alone if it is ignored.

@@ -3,6 +3,8 @@
 **Showed.** With a rank 12 s late, a bad offset failed the call on that rank only, and a read gave zeros for its bytes. A small read that met damage failed on one
 rank. In atomic mode a write failed on all ranks, and the close committed one rank's half.
 
+**Found by.** The outside review.
+
 **Cause.** Ranks made the call alone if it was small, if one was 10 s late, or if they could not all get the lock. They did not agree afterwards.
 In atomic mode each writes before they agree, and nobody noted that as a loss.
 

@@ -2,6 +2,8 @@
 
 **Showed.** Servers were put into racks in every cluster file but one aggregator's. A save succeeded, one rack was lost, and the read gave `SHEAF_CORRUPT`.
 
+**Found by.** The outside review.
+
 **Cause.** Only the coordinator's file was compared with the cluster's list. Aggregators, and ranks that write to a draft, placed stripes by their own files.
 
 **Fix.** A task and a draft's ticket carry the failure domains that have several servers. A writer keeps stripes apart by those and by its own file, so the save succeeds and is safe.

@@ -2,6 +2,8 @@
 
 **Showed.** That node's ranks got `SHEAF_INVALID` at once. The others waited for them, and got `SHEAF_PEER_LOST`.
 
+**Found by.** The outside review.
+
 **Cause.** A leader that could not listen gave up before it had met the root.
 
 **Fix.** It listens where it would without the setting, joins, and passes its mistake to the root with its ranks' arrivals. A rank with a setting that

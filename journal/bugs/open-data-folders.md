@@ -3,6 +3,8 @@
 **Showed.** Under the usual umask a user without the key read a checkpoint from the servers' folders. With `flock` he kept dead servers from
 starting, and hung `sheaf down`.
 
+**Found by.** The outside review.
+
 **Cause.** Data folders and their files took the umask, and the commands locked the cluster's folder itself, which anybody may open.
 
 **Fix.** Servers and catalog members close their folders as they start, also folders that exist. A server's files have mode 0600. The

@@ -3,6 +3,8 @@
 **Showed.** With no name service, a write that was synced and closed on an ordinary path was lost, and a rank read old bytes of a stored file. A write was lost in the same way
 through any handle that had been left to MPI. With threads, a job got two names, and its ranks failed each other's closes.
 
+**Found by.** The outside review.
+
 **Cause.** An open by all ranks named the job, and began a draft, with no regard for handles that were open already or were in the middle of an election.
 
 **Fix.** That open gives no name [while any such handle is open](../job-names.md#opens-that-have-no-name), and begins no draft of a file that one of its ranks is writing past Sheaf.

@@ -2,6 +2,8 @@
 
 **Showed.** One bit of each MiB rotted in one object. A small save succeeded, one other server was lost, and the checkpoint read as `SHEAF_CORRUPT`.
 
+**Found by.** The outside review.
+
 **Cause.** A confirmation reads one block of one or two parts. Only the scrub, once a day, read the rest.
 
 **Fix.** Once all parts are confirmed, each server reads the inherited ones against their checksums, and then all are confirmed again. A damaged part is rebuilt like any that is lacking, or the save is refused. The close of a draft does the same for what the draft had when it was opened. Its syncs do not, and a full save inherits nothing.

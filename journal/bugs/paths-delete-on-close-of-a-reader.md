@@ -2,6 +2,8 @@
 
 **Showed.** The open failed with "no such file", and the file was gone unread. Or the reader's close deleted the file, and a writer's close brought it back.
 
+**Found by.** The outside review.
+
 **Cause.** A reader with no draft to join was left to MPI. MPI deleted the file when the layer closed it in order to open it again, and knew nothing of a draft that was begun later.
 
 **Fix.** The layer keeps the flag from MPI, as it does for writers. At the program's close it deletes the file together with the job's draft.

@@ -3,6 +3,8 @@
 **Showed.** Like ABINIT, a program had the file open, opened it with MPI-IO, wrote a header through the descriptor, and died. The previous file had that header.
 Or PnetCDF created the file on only some ranks, and the descriptor went on reading the old one.
 
+**Found by.** The outside review.
+
 **Cause.** The draft was the file's own inode, and the copy took the name only before MPI's first change. In the second case the layer assumed that nobody had a descriptor.
 
 **Fix.** If any rank has a descriptor that can write, the copy is made at the open. An open by only some ranks cannot ask the others, and now always assumes one.

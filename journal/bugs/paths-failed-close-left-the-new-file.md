@@ -2,6 +2,8 @@
 
 **Showed.** The sync of the folder failed, the close reported that, and the name led to the new file. The previous one was gone.
 
+**Found by.** The outside review.
+
 **Cause.** Nothing kept the previous file past the rename.
 
 **Fix.** It has a second name, `.previous`, until the folder is synced. If that fails, it is renamed back under the same rules as any replacement, and the draft stays in sight.

@@ -2,6 +2,8 @@
 
 **Showed.** Job A had written a file. Job B opened it on one rank, wrote, and was killed. A's close gave `MPI_ERR_FILE_IN_USE`.
 
+**Found by.** The outside review.
+
 **Cause.** B's draft was the file's own inode, so B had put a copy at the name. A took that for another version.
 
 **Fix.** B first leaves a note with the two inodes. A accepts a file that has its base's size and time, if such notes lead from that file to its base.

@@ -3,6 +3,8 @@
 **Showed.** In a folder of mode 2775, a member put a link in place of a draft, and the layer copied his text over a private file of the job's user.
 Or he renamed a private file to `sheaf-incomplete` just after its `mkdir`, and the layer gave it the folder's mode. Also, a close failed if the folder had been renamed.
 
+**Found by.** The outside review.
+
 **Cause.** Every call went by a whole path, followed links, and trusted whatever had the name.
 
 **Fix.** All calls go through `entry.rs`, which starts at a descriptor of the file's folder and follows no link. Files are made only under free names. Each rank checks the inode

@@ -2,6 +2,8 @@
 
 **Showed.** ABINIT opens a second handle for each k-point. It was torn in five kills of six, and a whole run said "1 file committed, 0 left to MPI".
 
+**Found by.** The outside review.
+
 **Cause.** The first close commits, and the other handles then write in place, as promise 12 allows. Nothing told the user.
 
 **Fix.** A handle looks at the job's record before its first change, and before its first after any close in its process. If the draft has been committed, the job prints the notice, once.

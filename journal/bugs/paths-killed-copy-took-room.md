@@ -2,6 +2,8 @@
 
 **Showed.** A job was killed while the layer copied its file. The restart found no room for the file twice, was left to MPI, wrote over the good file, and ran out of space.
 
+**Found by.** The outside review.
+
 **Cause.** Only a commit removed a dead job's `.copy`, or its draft in which nothing had been written yet. Neither is named to the user.
 
 **Fix.** An open that finds less room than twice the file removes other jobs' copies first, and is then protected as on a clean disk.

@@ -2,6 +2,8 @@
 
 **Showed.** A dead job had left `sheaf-incomplete`. The folder was given to another group, and new files still got the old one.
 
+**Found by.** The outside review.
+
 **Cause.** MPI makes a new file in `sheaf-incomplete`, and it inherits from that.
 
 **Fix.** If the two directories would pass on different groups or default access lists, the layer makes the empty draft in the file's own folder and moves it.

@@ -2,6 +2,8 @@
 
 **Showed.** After it, a running job's write or sync gave `MPI_ERR_FILE_IN_USE`, and a dead job's synced draft was never named.
 
+**Found by.** The outside review.
+
 **Cause.** A draft's notes were empty files, and a note that is gone means that a rival has taken it.
 
 **Fix.** They are symbolic links to the draft. Only their names count, so those that earlier versions have left still work.

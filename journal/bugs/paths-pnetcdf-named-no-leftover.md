@@ -2,6 +2,8 @@
 
 **Showed.** A job created a file, synced it and died. The restart's `ncmpi_open` gave `NC_ENOENT`, and nothing said where the bytes were.
 
+**Found by.** The outside review.
+
 **Cause.** PnetCDF looks at the path first, and never reaches `MPI_File_open`, which names drafts.
 
 **Fix.** The layer already sees that look, in order to redirect it to the job's own draft. If there is no file, it now names the others' there.

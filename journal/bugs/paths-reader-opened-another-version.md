@@ -3,6 +3,8 @@
 **Showed.** With no fault, about one read in a hundred missed the rank's own closed write, when ranks opened one file separately. And the ranks of one open read two versions
 if another job's close fell between their opens. Every call succeeded.
 
+**Found by.** The outside review.
+
 **Cause.** MPI opens a reader's file by its name. Only opens by part of a job looked whether the name had changed hands, only on rank 0, and their fourth try was not checked.
 
 **Fix.** `reading.rs` checks every such open. On each rank the name must lead to one inode before and after, and the descriptors that MPI has just made must be of that inode.

@@ -2,6 +2,8 @@
 
 **Showed.** A job's second handle wrote in place and closed with success, while another job was copying the file. That copy then took the file's name, without those bytes.
 
+**Found by.** The outside review.
+
 **Cause.** A commit stops its rivals before it checks the file. A close in place only checked.
 
 **Fix.** It now takes the same steps: it checks, removes the rivals' `.copy` and `.next`, checks again, and clears their drafts.

@@ -3,6 +3,8 @@
 **Showed.** A job wrote a file through a covered link, and opened it again by its real path, which was not covered. It read the old bytes. If it wrote, it changed the previous file,
 and the first handle's close failed. A rank without the setting that spelled the path differently did the same.
 
+**Found by.** The outside review.
+
 **Cause.** An open outside the patterns was matched with open files by its string, and only within its process.
 
 **Fix.** Such an open now looks beside the file for its job's record, and joins the draft if there is one.

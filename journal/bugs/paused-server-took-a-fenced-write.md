@@ -2,6 +2,8 @@
 
 **Showed.** A server that was paused between its check of the fence and the disk stored that stripe, and told the replaced writer that it had. No reader could see it.
 
+**Found by.** The outside review.
+
 **Cause.** The fence was checked only before the write.
 
 **Fix.** It is checked after the write too. If the epoch is fenced by then, the open object is removed and the write is refused. The bytes still touch the disk for that moment. Nothing can prevent that, since no system call writes only if a lease holds.

@@ -3,6 +3,8 @@
 **Showed.** A file of mode 0600 had 0644 after a flat save, an adoption or an export. A save to a directory of mode 0700 could be read by
 any user while it was built.
 
+**Found by.** The outside review.
+
 **Cause.** Each replacement is a new file, and took the umask. Saves and drafts are built in `.sheaf`, outside the directories that guard
 their file.
 

@@ -2,6 +2,8 @@
 
 **Showed.** In a seed of `segments`, a close got `SHEAF_CONFLICT` although no other job had committed since its draft began.
 
+**Found by.** The simulator.
+
 **Cause.** A close tells a base without a description from a later checkpoint of that number by its files, and by the description that the open had seen.
 This base was committed during the open, just after that look, and a purge then took all its files.
 

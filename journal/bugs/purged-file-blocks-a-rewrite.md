@@ -2,6 +2,8 @@
 
 **Showed.** A data file of the newest checkpoint was purged. Every open for writing then failed, also one that went on to empty the file, as HDF5 does.
 
+**Found by.** The outside review.
+
 **Cause.** An open links all that its draft inherits, before it can know what will be needed.
 
 **Fix.** For a writer, an empty file takes the place of each that is lost. That looks like a file which was cut short: a read of it gives `SHEAF_CORRUPT`, and so does a close that would inherit it.

@@ -2,6 +2,8 @@
 
 **Showed.** A child that never touched its parent's job or file hung in `sys.exit`.
 
+**Found by.** The outside review.
+
 **Cause.** Dropping the job waited for threads that only the parent has.
 
 **Fix.** In another process than the one that joined, a job is forgotten, leaving it does nothing, and a call raises `Invalid`.

@@ -3,6 +3,8 @@
 **Showed.** A signal's handler raised during a save. The save was committed, but that rank got `Invalid`, and the next save failed on all. A
 name that UTF-8 cannot hold, on one rank, had the same end.
 
+**Found by.** The outside review.
+
 **Cause.** Any exception was taken to mean that the call had not been entered, so the rank made one call too many. With the odd name, the
 refusal itself raised, and the rank made one too few.
 

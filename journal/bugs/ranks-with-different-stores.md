@@ -2,6 +2,8 @@
 
 **Showed.** Rank 1 had another `SHEAF_STORE`, as with a folder that is local to each node. The open succeeded. The close failed, and a bulk write hung.
 
+**Found by.** The outside review.
+
 **Cause.** Only rank 0 looked at the store in an open.
 
 **Fix.** One rank for each node and store looks for the draft that rank 0 has begun. If it finds none, the open fails on all ranks, and says why.

@@ -2,6 +2,8 @@
 
 **Showed.** With `SHEAF_STORE=.` and `SHEAF_FILES`, a program went to `out/` and wrote `c.rst`. It was saved as `out/out/c.rst`, and the next run found nothing.
 
+**Found by.** The outside review.
+
 **Cause.** The routes resolved the store in `MPI_Init`, and the connection at the first open.
 
 **Fix.** Both start from the directory at `MPI_Init`. So do `SHEAF_FROM` and `SHEAF_CLUSTER`.

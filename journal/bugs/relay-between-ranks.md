@@ -3,6 +3,8 @@
 **Showed.** With a cluster, a user without the key took the name of a node's socket, kept one rank's connection, and passed it on to the
 real leader. He saw that rank's bytes and changed 16 of them. The save and the restart succeeded.
 
+**Found by.** The outside review.
+
 **Cause.** Bulk data crosses local sockets bare. The guard against relays compared names, but a name can be given up while its connection
 lives.
 

@@ -2,6 +2,8 @@
 
 **Showed.** With one server rotted, one hung and one slow, `MPI_File_read_at` failed after up to 138 s, where `sheaf_read_all` took 30 to 34 s.
 
+**Found by.** The outside review.
+
 **Cause.** After an error the read moved on to the draft's newest revision, with a new 24 s. Each repair makes a revision.
 
 **Fix.** A read that has used up its time gets one more try, on the newest revision, and no retry.

@@ -3,6 +3,8 @@
 **Showed.** A command that was slow, or had lost an answer, tried again and removed what a job had saved meanwhile. In a folder it could also say
 "there is no file", and have removed that file's first checkpoint.
 
+**Found by.** The outside review.
+
 **Cause.** Each try removed whatever was there then. Only going back on servers compared that with what the command had first seen.
 
 **Fix.** One rule, `File::is_removal_due`, for both commands and both backends. It is applied in the swap on servers, and in the turn in a folder.

@@ -2,6 +2,8 @@
 
 **Showed.** Of two MPICH jobs on one `hydra_nameserver`, the second committed what the first had written before it died.
 
+**Found by.** The outside review.
+
 **Cause.** The server keeps a dead job's name. A rank distrusted it only if it found its own mark there, which a rank that was still starting had never posted.
 
 **Fix.** Such a server is recognised, and never used. [No protocol on it can be exact](../job-names.md#the-election), and a challenge would need the winner to answer while its program runs.

@@ -2,6 +2,8 @@
 
 **Showed.** In seed 210282 of `jobs`, one of three servers was dark and another could not read. A read was refused after 61.8 s.
 
+**Found by.** The simulator.
+
 **Cause.** Several disks had stalled, so the first try at the manifest waited 28 s for the hung one. Only then did the 24 s begin.
 The coordinator watched for too few servers while tasks ran, but not while it read a manifest.
 

@@ -2,6 +2,8 @@
 
 **Showed.** In a seed of `drafts`, one of three servers was full and another was slow. A close got `SHEAF_NO_SPACE`, although two servers had room.
 
+**Found by.** The simulator.
+
 **Cause.** The slow server's seal was late, so the manifest was stored again without that server, which found no room. The next round used the
 server again, and gave it up again. That went on until the close was refused.
 

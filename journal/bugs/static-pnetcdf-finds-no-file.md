@@ -3,6 +3,8 @@
 **Showed.** Its `ncmpi_open` gave `NC_ENOENT` for a stored file that it had saved, so a model could start cold, and for a new ordinary file that was still open.
 After `NC_EEXIST`, the program's own `lstat` and `unlink` succeeded and left the file.
 
+**Found by.** The outside review.
+
 **Cause.** It reads the format with `open` before it calls MPI, and its own functions cannot be taken over. And Sheaf did not see a failed `ncmpi_create` end,
 so it took the program's next steps for a clobbering.
 

@@ -2,6 +2,8 @@
 
 **Showed.** About the 1,020th open ended the job with "Too many communicators".
 
+**Found by.** The outside review.
+
 **Cause.** A stored file takes two of MPICH's 2,048 communicators, and running out of them is fatal by default.
 
 **Fix.** An open first makes sure, with errors returned, that each rank can get eight more. If not, it fails on all ranks and says why.

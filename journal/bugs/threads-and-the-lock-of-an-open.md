@@ -3,6 +3,8 @@
 **Showed.** Two threads with a handle each on one stored file hung in their first collective writes. At `MPI_THREAD_MULTIPLE`, a barrier beside a
 nonblocking call left the rank's writes unpublished, so other ranks read old bytes.
 
+**Found by.** The outside review.
+
 **Cause.** A process's handles share one state, whose lock was held while a collective call waited for other ranks. Two calls could each hold it on a
 different rank. A barrier could not risk waiting for it, and so skipped a file that was in use.
 

@@ -2,6 +2,8 @@
 
 **Showed.** A trace had no sync of the directories above a new cluster's folder. By POSIX a power cut could take the whole cluster, although no file system that was tried lost it.
 
+**Found by.** The outside review.
+
 **Cause.** `create_dir_all` syncs nothing.
 
 **Fix.** Writing a new cluster file now syncs every directory that leads to it.

@@ -2,6 +2,8 @@
 
 **Showed.** A stranger made `/tmp/cluster` first, with links in it. `sheaf up` overwrote two of the owner's files, and succeeded.
 
+**Found by.** The outside review.
+
 **Cause.** It used whatever folder it found, and opened its draft, pid files and logs through links.
 
 **Fix.** It refuses a folder that all may write, or in which the folder or one of Sheaf's names belongs to a user other than the caller or

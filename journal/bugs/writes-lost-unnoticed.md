@@ -3,6 +3,8 @@
 **Showed.** Ranks wrote to a stored file, and then read it while the store failed for a moment. The read failed, the close succeeded, and the
 checkpoint lacked the writes. A rank at its `ulimit -v` in `MPI_Barrier` lost its buffer in the same way, and other ranks hung.
 
+**Found by.** The outside review.
+
 **Cause.** Publishing takes the only copy of a write. Each caller had to note a failure as a loss, and a read, which publishes first, did not.
 Nobody noted a panic, and a failed `mmap` of a buffer was one.
 

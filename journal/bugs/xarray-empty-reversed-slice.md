@@ -2,6 +2,8 @@
 
 **Showed.** Of 6,000 random chains of selections, 205 differed from numpy's. In each the right answer was empty.
 
+**Found by.** The outside review.
+
 **Cause.** xarray's lazy indexing turns a slice such as `[-9::-1]` of five cells into `[-1::-1]`, which is all of them, before the backend
 sees it.
 
