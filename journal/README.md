@@ -120,3 +120,4 @@ Older entries use words that the code has since dropped:
 | [scale](scale.md) | 8,192 ranks on one machine, and 100,000 in a simulation |
 | [full-size](full-size.md) | 4 TB from 512 nodes, with 0.2 |
 | [cost-of-fixes](cost-of-fixes.md) | Full saves, partial saves and MPI-IO, before and after the fixes of bugs |
+| [recorded-checks](recorded-checks.md) | What the recorded check found, before and after those fixes |

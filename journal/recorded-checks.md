@@ -1,0 +1,39 @@
+# The recorded check, before and after the fixes
+
+Each run was made by someone who had written none of the fixes, on one machine of 32 cores with a load average of 150 to 510.
+These runs used [the check](../testing/check/README.md) as it was before it was widened.
+
+| commit | seed | backends | calls | faults | violations |
+| --- | --- | --- | ---: | ---: | --- |
+| f2a3dec | 270105 | all six | 36,393 | 1,450 | 19 of `sheaf rm` removing a later save, 29 of an expired checkpoint called never committed, one late death, and one false alarm |
+| 0855659 | 270106 | all six | 21,260 | 1,157 | six [late deaths](bugs/hiccups-hid-a-dead-rank.md), of 31 to 50 s |
+| a6ef8d5 | 270111 | the four clusters | 11,725 | 776 | none |
+| a6ef8d5 | 270112 | the two folders | 23,764 | 774 | none |
+
+The check then gained errors of the file system in mid-call, full disks, rot before a partial save, a named array, and a reopen after a failed close.
+On 0855659, eight more runs made about 84,000 calls under 2,900 faults. No store lost a confirmed checkpoint, or gave a wrong byte. They found:
+
+- a load that gave `SHEAF_INVALID` after it had filled memory;
+- a mount that took a closed file for absent;
+- a passing denial that split a join;
+- `sheaf rm` and reads that failed in a full folder.
+
+Each has its entry in [bugs/](bugs/). On a full disk an ordinary path is left to MPI, with the notice, and a write in place then tore the file. Promise 13 allows that,
+so the check opens no such path while the disk is full.
+
+## What the testers found in the fixes
+
+Testers who attacked each batch of fixes on the real system found more bugs than the check did, and many that the fixes had made.
+Five fixes on ordinary paths were undone, because each had traded an error, or parted links, for lost bytes.
+
+## Tests that changed in the last fixes
+
+Each was judged by someone who had not changed it. See also [changed-tests](changed-tests.md).
+
+| test | verdict |
+| --- | --- |
+| `flat_file_put_there_during_the_rename_is_destroyed`, `lost_description_blocks_every_rewrite` | stricter, and both still fail on f2a3dec |
+| `flat_file_stays_old_after_killed_rm`, `planted_turn_replaces_owners_file`, and the shims that now see `renameat2` | as strict, and both scripts still fail on f2a3dec |
+| A confirmation reads exactly two parts; forked etcd disks start with one history; the tests of notices went with the notices | as strict |
+| The check's self-test of a stale read, and `SHEAF_NO_SPACE` for a bad save in a full folder | as strict |
+| The check excused any refusal while a folder gave errors | was looser. It now excuses only `SHEAF_UNAVAILABLE`, `SHEAF_NO_SPACE` and waiting. Any error of an MPI-IO save on a full disk still passes |
