@@ -133,6 +133,8 @@ pub enum Scenario {
     ClosedAfterCommit,
     /// A restart finds a flat file missing, and a file of its newest checkpoint may have rotted.
     RottenRestart,
+    /// A folder fails twice under a save, with a short break, and neither time for long enough to refuse it.
+    FailingTwice,
 }
 
 /// What users may rely on. The numbers are those in `docs/guarantees.md`.
@@ -228,6 +230,7 @@ pub fn simulate(
         Scenario::Segments
         | Scenario::Rivals
         | Scenario::SegmentsCloses
+        | Scenario::FailingTwice
         | Scenario::PurgedClose
         | Scenario::PurgedBase => cluster = folder::draw_cluster(&rng, Format::Segments),
         Scenario::Flat

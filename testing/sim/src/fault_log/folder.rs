@@ -115,7 +115,14 @@ impl FaultLog {
         let is_purged = self.any(|it| {
             it.effect == Effect::Purged && span.has(it.site) && it.has_effect_at(span.call_began)
         });
-        if may_fail || is_purged { REFUSAL + waiting } else { LONGEST_CALL + waiting }
+        if may_fail || is_purged {
+            return REFUSAL + waiting;
+        }
+        // `LONGEST_CALL` has room for one spell of errors that is too short for a refusal. After a
+        // break there may be another, in which the call can neither go on nor be refused.
+        let is_failing = |it: &LoggedFault| it.effect == Effect::Failing && !is_wait(it);
+        let failing = self.total(span.call_began, |it| is_failing(it) && span.is_near(it.site));
+        REFUSAL.min(LONGEST_CALL + failing.saturating_sub(SILENCE)) + waiting
     }
 
     /// The longest that the faults which `pick` picks have lasted at any one node of the job.

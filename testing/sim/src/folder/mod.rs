@@ -6,6 +6,7 @@
 mod after_faults;
 pub mod closed_after_commit;
 mod commands;
+pub mod failing_twice;
 mod faults;
 pub mod flat_user;
 pub mod late_restart;
