@@ -67,7 +67,9 @@ impl Folder {
     async fn last_note(&self, draft: RunId) -> Result<Option<Note>, SheafError> {
         let names = self.list(READS_DIR).await?;
         let notes = names.iter().filter_map(|name| parse(name));
-        Ok(notes.filter(|note| note.draft == draft).max_by_key(|note| (note.order, note.read)))
+        Ok(notes
+            .filter(|note| note.draft == draft)
+            .max_by_key(|note| (note.read == Self::DELETED, note.order, note.read)))
     }
 
     /// Removes the notes for `draft`, whose file now has a checkpoint, and those of forgotten jobs.
