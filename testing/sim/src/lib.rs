@@ -135,6 +135,8 @@ pub enum Scenario {
     RottenRestart,
     /// A folder fails twice under a save, with a short break, and neither time for long enough to refuse it.
     FailingTwice,
+    /// `sheaf rm --after` is paused in its turn, and a job saves a flat file meanwhile.
+    LateGoingBack,
 }
 
 /// What users may rely on. The numbers are those in `docs/guarantees.md`.
@@ -241,6 +243,7 @@ pub fn simulate(
         | Scenario::LateRestart
         | Scenario::ClosedAfterCommit
         | Scenario::RottenRestart
+        | Scenario::LateGoingBack
         | Scenario::RetriedClose => cluster = folder::draw_cluster(&rng, Format::Flat),
         Scenario::Wide => world::widen(&mut cluster, &rng),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&rng),

@@ -57,6 +57,9 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
     if scenario == Scenario::FailingTwice {
         return crate::folder::failing_twice::play(&world).await;
     }
+    if scenario == Scenario::LateGoingBack {
+        return crate::folder::late_going_back::play(&world).await;
+    }
     if scenario == Scenario::RetriedClose {
         return crate::folder::troubled_closes::write_late(&world).await;
     }

@@ -108,6 +108,11 @@ fn a_save_outlasts_two_spells_of_errors_that_are_each_too_short_for_a_refusal() 
 }
 
 #[test]
+fn going_back_that_has_lost_its_turn_disowns_no_later_image() {
+    common::holds(Scenario::LateGoingBack, 50, "overtaken changes, checkpoints removed by hand");
+}
+
+#[test]
 fn a_close_links_again_from_its_draft_what_a_purge_has_taken() {
     common::holds(Scenario::PurgedClose, 20, "purged links, close Ok(())");
 }

@@ -371,15 +371,13 @@ impl Change {
         self.change_mark(image, rest).await
     }
 
-    /// Gives up the images in `dir`, which this change will remove. A person may have kept one, and
-    /// if that is moved back it must not pass for the image of a directory that was removed by hand.
-    pub(super) async fn disown_images_in(&self, dir: &str) -> Result<(), SheafError> {
-        for image in self.folder.images_in(dir).await? {
-            if let Some(mark) = self.mark_on(&image).await?.as_removed() {
-                self.change_mark(&image, mark).await?;
-            }
+    /// Gives up an `image` that this change will remove. A person may have kept it, and if it is
+    /// moved back it must not pass for the image of a directory that was removed by hand.
+    pub(super) async fn disown_image(&self, image: &str) -> Result<(), SheafError> {
+        match self.mark_on(image).await?.as_removed() {
+            Some(mark) => self.change_mark(image, mark).await,
+            None => Ok(()),
         }
-        Ok(())
     }
 
     async fn change_mark(&self, image: &str, mark: Mark) -> Result<(), SheafError> {

@@ -194,9 +194,11 @@ impl Change {
         newer.retain(|it| *it > number);
         // This comes first, since another try would find nothing left to remove, and mark nothing.
         if format == Format::Flat {
-            let disown =
-                async |number| self.disown_images_in(&self.checkpoints.dir_of(number)).await;
-            for_all(newer.clone(), disown).await?;
+            let list = async |number| self.folder.images_in(&self.checkpoints.dir_of(number)).await;
+            let images = for_all(newer.clone(), list).await?.concat();
+            // Losing the turn stops a removal, but not a mark, and later saves' images must get none.
+            self.check_turn().await?;
+            for_all(images, async |image: String| self.disown_image(&image).await).await?;
         }
         self.remove_in_order(newer.into_iter().rev().collect()).await?;
         // If another has ended the turn, what was staged has been deleted and not renamed.

@@ -96,7 +96,7 @@ fn remove_empty_dirs(world: &World) {
 }
 
 /// Goes back by hand.
-fn remove_newest(world: &World, file: &File) {
+pub fn remove_newest(world: &World, file: &File) {
     let Some(newest) = world.history.kept(&file.name).pop() else { return };
     tracing::info!("DELETED: checkpoint {} of {}", newest.number, file.name);
     world.count("checkpoints removed by hand");

@@ -68,11 +68,20 @@ async fn interrupt(world: &World, host: &Host, saver: Option<Arc<Process>>) {
 
 /// Runs one command, and gives the checkpoints that it was to remove.
 pub async fn remove(world: &Arc<World>, file: &File) -> Vec<Arc<Image>> {
-    let World { rng, history, .. } = &**world;
+    let kept = world.history.kept(&file.name);
+    let goes_back = !kept.is_empty() && world.rng.one_in(2);
+    remove_after(world, file, goes_back.then(|| world.rng.pick(&kept))).await
+}
+
+/// As [`remove`], going back to the `target` if there is one.
+pub async fn remove_after(
+    world: &Arc<World>,
+    file: &File,
+    target: Option<Arc<Image>>,
+) -> Vec<Arc<Image>> {
+    let history = &world.history;
     let since = history.present(file);
     let mut doomed = history.kept(&file.name);
-    let goes_back = !doomed.is_empty() && rng.one_in(2);
-    let target = goes_back.then(|| rng.pick(&doomed));
     let after = target.as_ref().map(|image| image.number);
     doomed.retain(|image| Some(image.number) > after);
 
@@ -104,7 +113,7 @@ pub async fn remove(world: &Arc<World>, file: &File) -> Vec<Arc<Image>> {
     };
     let result = command(world, REMOVER, &name, work, follows).await;
     if let Some(Ok(())) = result {
-        world.count(if goes_back { "files gone back" } else { "files removed" });
+        world.count(if after.is_some() { "files gone back" } else { "files removed" });
         check_gone(world, file, &doomed);
     }
     doomed
