@@ -131,6 +131,12 @@ pub enum Scenario {
     RetriedClose,
     /// A flat save loses the right to replace its file just after its commit, and a restart finds its turn.
     ClosedAfterCommit,
+    /// A restart finds a flat file missing, and a file of its newest checkpoint may have rotted.
+    RottenRestart,
+    /// A folder fails twice under a save, with a short break, and neither time for long enough to refuse it.
+    FailingTwice,
+    /// `sheaf rm --after` is paused in its turn, and a job saves a flat file meanwhile.
+    LateGoingBack,
 }
 
 /// What users may rely on. The numbers are those in `docs/guarantees.md`.
@@ -226,6 +232,7 @@ pub fn simulate(
         Scenario::Segments
         | Scenario::Rivals
         | Scenario::SegmentsCloses
+        | Scenario::FailingTwice
         | Scenario::PurgedClose
         | Scenario::PurgedBase => cluster = folder::draw_cluster(&rng, Format::Segments),
         Scenario::Flat
@@ -235,6 +242,8 @@ pub fn simulate(
         | Scenario::Unrecorded
         | Scenario::LateRestart
         | Scenario::ClosedAfterCommit
+        | Scenario::RottenRestart
+        | Scenario::LateGoingBack
         | Scenario::RetriedClose => cluster = folder::draw_cluster(&rng, Format::Flat),
         Scenario::Wide => world::widen(&mut cluster, &rng),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&rng),

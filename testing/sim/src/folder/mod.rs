@@ -6,13 +6,16 @@
 mod after_faults;
 pub mod closed_after_commit;
 mod commands;
+pub mod failing_twice;
 mod faults;
 pub mod flat_user;
+pub mod late_going_back;
 pub mod late_restart;
 mod onlookers;
 mod people;
 mod removals;
 pub mod rivals;
+pub mod rotten_restart;
 pub mod troubled_closes;
 pub mod unrecorded;
 
