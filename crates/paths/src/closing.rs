@@ -137,6 +137,13 @@ fn settle(
         (Stage::InPlace, _) if ending == Ending::WithOthers => Ok(false),
         (_, Changes::Flawed(kind, why)) => Err(kind.because(why)),
         (Stage::InPlace, Changes::Synced) => {
+            // A commit that has failed may have left the name unsynced, or have taken it back.
+            if draft.is_spoiled {
+                if !place.holds(draft.inode)? {
+                    return Err(conflict());
+                }
+                place.dir.sync_dir()?;
+            }
             rivals::confirm(place, draft.id, draft.inode)?.clear(place, own);
             Ok(false)
         }
@@ -246,6 +253,9 @@ fn publish(place: &Place, draft: &mut Draft, has_previous: io::Result<bool>) -> 
             draft.stage = Stage::InPlace;
             return Ok(overtaken);
         }
+    }
+    if !place.holds(draft.inode).unwrap_or(true) {
+        return Err(error);
     }
     draft.stage = Stage::InPlace;
     let advice = "The previous file could not be put back, and a loss of power may leave either";
