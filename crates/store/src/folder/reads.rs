@@ -31,7 +31,7 @@ fn parse(name: &str) -> Option<Note> {
 }
 
 impl Folder {
-    /// What is noted in the place of a read, when the job deletes the file. It outranks all reads.
+    /// What is noted in the place of a read, when the job deletes the file.
     pub const DELETED: (Checkpoint, AttemptId) =
         (Checkpoint(u64::MAX), AttemptId { run: RunId(0), call: Call(0) });
 
@@ -65,11 +65,18 @@ impl Folder {
     }
 
     async fn last_note(&self, draft: RunId) -> Result<Option<Note>, SheafError> {
+        let reads = self.notes_of(draft).await?.into_iter().filter(|it| it.read != Self::DELETED);
+        Ok(reads.max_by_key(|note| (note.order, note.read)))
+    }
+
+    /// Whether the job has deleted the file, whatever it has read before or since.
+    pub async fn has_deleted(&self, draft: RunId) -> Result<bool, SheafError> {
+        Ok(self.notes_of(draft).await?.iter().any(|note| note.read == Self::DELETED))
+    }
+
+    async fn notes_of(&self, draft: RunId) -> Result<Vec<Note>, SheafError> {
         let names = self.list(READS_DIR).await?;
-        let notes = names.iter().filter_map(|name| parse(name));
-        Ok(notes
-            .filter(|note| note.draft == draft)
-            .max_by_key(|note| (note.read == Self::DELETED, note.order, note.read)))
+        Ok(names.iter().filter_map(|name| parse(name)).filter(|it| it.draft == draft).collect())
     }
 
     /// Removes the notes for `draft`, whose file now has a checkpoint, and those of forgotten jobs.

@@ -147,15 +147,17 @@ impl InFolder {
         let joins = shared.as_ref().is_some_and(|shared| shared.record.draft.is_some());
         let inherits = !joins && !start.flags.truncate && !newest.exists();
         let mut read = owner.last_read.filter(|_| inherits);
-        if let Some(job) = start.job.filter(|job| job.writes && inherits) {
-            // None of the open's ranks need have taken part in the job's last read.
-            read = owner.retrying(|| self.folder.last_read(job.id)).await?.or(read);
-        }
         let mut flags = start.flags;
-        if read.take_if(|read| *read == Folder::DELETED).is_some() && flags.create {
-            // The other run's file cannot be deleted, but the job expects an empty one.
-            flags.truncate = true;
-            flags.exclusive = false;
+        if let Some(job) = start.job.filter(|job| job.writes && inherits) {
+            if flags.create && owner.retrying(|| self.folder.has_deleted(job.id)).await? {
+                // The other run's file cannot be deleted, but the job expects an empty one.
+                flags.truncate = true;
+                flags.exclusive = false;
+                read = None;
+            } else {
+                // None of the open's ranks need have taken part in the job's last read.
+                read = owner.retrying(|| self.folder.last_read(job.id)).await?.or(read);
+            }
         }
         let parent = match newest.exists() {
             true => newest.record.clone(),
