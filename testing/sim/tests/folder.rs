@@ -60,7 +60,7 @@ fn nor_is_one_that_comes_between_the_last_look_and_the_change() {
 
 #[test]
 fn a_call_that_cannot_be_recorded_is_refused_in_time_and_on_all_ranks() {
-    common::holds(Scenario::Unrecorded, 500, "status Unavailable, status PeerLost");
+    common::holds(Scenario::Unrecorded, SEEDS, "status Unavailable, status PeerLost");
     common::catches(Scenario::Unrecorded, SEEDS, InjectedBug::NoRollCall, Promise::SameOutcome);
 }
 
