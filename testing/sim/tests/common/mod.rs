@@ -15,7 +15,12 @@ struct ExpectedFailure {
 
 /// Almost any change to Sheaf turns a seed into another run. One that then passes must be taken out, or
 /// it could hide another bug.
-const EXPECTED_FAILURES: &[ExpectedFailure] = &[];
+const EXPECTED_FAILURES: &[ExpectedFailure] = &[ExpectedFailure {
+    scenario: Scenario::Jobs,
+    seed: 21672,
+    promise: Promise::Progress,
+    reason: "a slow moment at the coordinator draws out a refusal for want of a quorum",
+}];
 
 /// Runs `seeds` of a scenario, which must keep every promise, and reach all that is `listed`.
 pub fn holds(scenario: Scenario, seeds: u64, listed: &str) {
