@@ -104,7 +104,7 @@ fn a_restart_puts_a_flat_file_back_only_if_its_checksums_vouch_for_it() {
 
 #[test]
 fn a_save_outlasts_two_spells_of_errors_that_are_each_too_short_for_a_refusal() {
-    common::holds(Scenario::FailingTwice, 100, "spells more than a second apart, status Ok");
+    common::holds(Scenario::FailingTwice, 100, "status Conflict");
 }
 
 #[test]

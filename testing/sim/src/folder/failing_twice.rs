@@ -2,6 +2,7 @@
 //! and fails as long again. Neither spell allows a refusal, so the save must outlast both.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use sheaf_core::Checkpoint;
 use sheaf_net::Step;
@@ -12,14 +13,19 @@ use crate::pattern::{File, Plan, Verb};
 use crate::times::{SECOND, SILENCE};
 use crate::world::{Caching, ClientFault, Condition, Site, Trigger, World};
 
+const BREAK: Duration = Duration::from_secs(2);
+
 pub async fn play(world: &Arc<World>) {
     let rng = &world.rng;
     world.start_folder(Caching::default());
     let file = File::dense("climate", 4 * world.cluster.stripe);
     world.watch_file(&file.name);
     let verb = Verb::Save { number: Checkpoint(1), inherit: false };
-    let plan = Plan::whole(rng, &file, verb, file.limit);
-    let job = Job::start(world, 0, Script::Fixed(vec![plan]));
+    let start = |lane| {
+        let plan = Plan::whole(rng, &file, verb, file.limit);
+        Job::start(world, lane, Script::Fixed(vec![plan]))
+    };
+    let job = start(0);
     let fail = async |fault| {
         let length = SILENCE - SECOND - rng.time(2 * SECOND);
         world.fault_log.add(Site::Catalog, Effect::Failing, world.now(), length);
@@ -27,11 +33,14 @@ pub async fn play(world: &Arc<World>) {
         world.sleep(length).await;
     };
     fail(ClientFault::FailingData).await;
-    let healed = world.now();
-    world.triggers.wait_for(Trigger::Step(Step::Sealed), 0).await;
-    if world.now() > healed + SECOND {
-        world.count("spells more than a second apart");
-    }
+    let sealed = world.triggers.wait_for(Trigger::Step(Step::Sealed), 0);
+    let saver = sealed.await.expect("the save goes on");
+    world.fault_log.add(saver.site, Effect::Paused, world.now(), BREAK);
+    saver.pause();
+    // A rival wins, since a save that may have committed can wait for the folder in any case.
+    let rival = start(1);
+    tokio::join!(biased; rival.ended(), world.sleep(BREAK));
+    saver.resume();
     fail(ClientFault::Failing(1)).await;
     job.ended().await;
 }
