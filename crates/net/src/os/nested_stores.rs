@@ -14,7 +14,7 @@
 
 use std::ffi::CString;
 use std::fs::{Metadata, Permissions};
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
@@ -29,6 +29,9 @@ use super::bind_mounts::wider_paths_to;
 use super::client_cache::ClientCache;
 use super::rights::{ACCESS_LIST, LARGEST_LIST};
 use crate::{if_present, parent_dir};
+
+/// What a user namespace shows for every user that it does not map, root and strangers alike.
+const UNMAPPED: u32 = 65534;
 
 /// The mode of a proof. Without the second bit, a stranger could get the first by making the file
 /// in a directory that passes on its group.
@@ -105,8 +108,9 @@ fn taken_on_the_way(cache: &ClientCache, root: &Path, file: &str) -> io::Result<
         let is_above = root.starts_with(store);
         // Root gives its turn to the owner of the store. That user gains nothing by a turn of his
         // own, since he could as well rename the directories below.
-        let may_be_roots =
-            is_above && store.metadata().is_ok_and(|it| it.uid() == holder.turn.user);
+        let may_be_roots = is_above
+            && holder.turn.user != UNMAPPED
+            && store.metadata().is_ok_and(|it| it.uid() == holder.turn.user);
         let is_stranger = user == MayWrite::No || user == MayWrite::Unknown && is_above;
         if is_stranger && !may_be_roots {
             continue;
@@ -189,8 +193,14 @@ fn leave_proof(cache: &ClientCache, root: &Path, file: &str) -> io::Result<()> {
     };
     make().or_else(|error: io::Error| {
         unlink_quietly(&root, &new);
-        // A site that forbids the bit must not lose all its saves to a shared folder.
-        if error.kind() == io::ErrorKind::PermissionDenied { Ok(()) } else { Err(error) }
+        // A site that forbids the bit must not lose all its saves to a shared folder. Nor must a job
+        // in a user namespace, which cannot name the group.
+        match error.kind() {
+            ErrorKind::PermissionDenied | ErrorKind::InvalidInput | ErrorKind::Unsupported => {
+                Ok(())
+            }
+            _ => Err(error),
+        }
     })
 }
 
