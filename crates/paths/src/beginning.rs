@@ -158,6 +158,16 @@ fn make_new_if_rights_differ(place: &Place, draft: u64) -> io::Result<()> {
     made.rename_to(&place.draft(draft)).inspect_err(|_| _ = made.remove())
 }
 
+/// Whether its user has given `file` no second name. A job that dies in its commit leaves one too.
+fn has_one_name(place: &Place, file: &Status) -> bool {
+    let is_left_over = |&(number, note): &(u64, Note)| {
+        let found = || place.note(number, note).version().ok().flatten();
+        note == Note::Previous && found().is_some_and(|found| found.inode == file.version.inode)
+    };
+    let left_over = || place.notes().unwrap_or_default().into_iter().filter(is_left_over).count();
+    file.links == 1 || file.links as usize == 1 + left_over()
+}
+
 /// Makes a draft with no handles yet. Gives `None` if MPI is going to refuse the open.
 pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Option<Draft>> {
     let old = place.file().status()?;
@@ -206,7 +216,7 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         // If others take the room for the copy, only a draft that is the file itself can carry on.
         let has_room = room / 2 >= needed;
         let may_be_new =
-            !survey.has_descriptor && has_room && old.links == 1 && can_take_owner(old);
+            !survey.has_descriptor && has_room && has_one_name(place, old) && can_take_owner(old);
         let make_hollow = || {
             let model = place.file().open_inode(old.version.inode, OFlags::RDONLY).ok()??;
             make_file_like(&entry, &model).and_then(Status::of).ok()

@@ -1,0 +1,16 @@
+# After a crash in a close, a reader got another job's uncommitted bytes
+
+**Showed.** A job was killed just before its close's rename. A reader opened the file, another job wrote half of it, and the reader got that half.
+
+**Found by.** The recorded check, with seed 270121. The fix that lets a failed close take its rename back had caused it.
+
+**Cause.** The dead job left its second link to the previous file. That passed for a user's hard link, so the next draft was the file's own inode, which the reader had open.
+
+**Fix.** Such links are not counted.
+
+**Test.** `paths/reader_sees_a_draft_after_a_crash_in_a_close`.
+
+**Cost.** One more listing at the open of a file that has several links.
+
+**Still open.** A file that really has a second link, or that only some ranks open, is still its own draft, as in f2a3dec. A new inode would part its links, or leave the
+job's other descriptors behind. `paths/reader_of_a_linked_file_sees_a_draft` shows it, and is expected to fail. There was no time to try more.
