@@ -9,6 +9,7 @@ These runs used [the check](../testing/check/README.md) as it was before it was 
 | 0855659 | 270106 | all six | 21,260 | 1,157 | six [late deaths](bugs/hiccups-hid-a-dead-rank.md), of 31 to 50 s |
 | a6ef8d5 | 270111 | the four clusters | 11,725 | 776 | none |
 | a6ef8d5 | 270112 | the two folders | 23,764 | 774 | none |
+| 54074dc | 270121 | all six | 49,760 | 1,642 | [a reader that saw a draft](bugs/paths-reader-saw-a-draft.md), and one death noticed after 33 s, beside a cut from the catalog |
 
 The check then gained errors of the file system in mid-call, full disks, rot before a partial save, a named array, and a reopen after a failed close.
 On 0855659, eight more runs made about 84,000 calls under 2,900 faults. No store lost a confirmed checkpoint, or gave a wrong byte. They found:
@@ -36,4 +37,7 @@ Each was judged by someone who had not changed it. See also [changed-tests](chan
 | `flat_file_stays_old_after_killed_rm`, `planted_turn_replaces_owners_file`, and the shims that now see `renameat2` | as strict, and both scripts still fail on f2a3dec |
 | A confirmation reads exactly two parts; forked etcd disks start with one history; the tests of notices went with the notices | as strict |
 | The check's self-test of a stale read, and `SHEAF_NO_SPACE` for a bad save in a full folder | as strict |
+| The reserve's unit tests count 32 of 80 files; `no_memory.c` waits for its leader, and does not sleep | as strict |
+| The simulator excuses an unpublished flat checkpoint that has rotted, and gives a second spell of errors its time, up to 60 s | looser than before, and as strict as the promises |
+| The search for `NoRollCall` has 4,000 seeds, since one in 300 shows it | as strict, once the promises were checked on those 4,000 too |
 | The check excused any refusal while a folder gave errors | was looser. It now excuses only `SHEAF_UNAVAILABLE`, `SHEAF_NO_SPACE` and waiting. Any error of an MPI-IO save on a full disk still passes |
