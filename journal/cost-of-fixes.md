@@ -22,3 +22,26 @@ MPI-IO is four ranks of Open MPI, from the open of a new file to the end of its 
 
 A partial save now reads all that it inherits, and so takes most of a full save's time. In a folder one node does that reading, so a job of many nodes will see a larger ratio.
 Nothing was measured on several machines, or with a fault.
+
+## After the later fixes
+
+f2a3dec and 54074dc, in the same way. The host was busy during f2a3dec's last two runs and 54074dc's second, so no row shows a gain.
+
+| | f2a3dec | 54074dc | |
+| --- | --- | --- | --- |
+| full save, on 10 servers | 0.85, 1.04, 1.20 | 1.09, 1.21, 1.18 | within the noise, but the quiet first pair is 28% slower |
+| full save, `segments` | 0.59, 0.81, 0.78 | 0.73, 1.01, 0.77 | likewise, 24% |
+| full save, `flat` | 0.79, 1.06, 0.94 | 0.86, 1.38, 1.05 | likewise, 9% |
+| save of 2%, on servers | 0.090, 0.109, 0.141 | 0.67, 0.68, 0.65 | **6 times as long** |
+| save of 2%, `segments` | 0.046, 0.049, 0.082 | 0.62, 0.67, 0.85 | **14 times as long** |
+| save of 8 MB, on servers | 0.030, 0.063, 0.073 | 0.027, 0.029, 0.033 | no slower |
+| save of 8 MB, `flat` | 0.025, 0.036, 0.043 | 0.025, 0.027, 0.031 | no slower |
+| stored file, one collective write of 64 MiB a rank | 0.21, 0.32, 0.44 | 0.19, 0.22, 0.23 | no slower |
+| stored file, 200 of 256 KiB | 0.17, 0.22, 0.20 | 1.49, 1.53, 1.79 | **8 times as long** |
+| stored file, 1,000 of 4 KiB | 0.071, 0.050, 0.112 | 0.26, 0.32, 0.34 | **4.5 times as long** |
+| ordinary path, one of 64 MiB | 0.26, 0.26, 0.22 | 0.21, 0.22, 0.23 | no slower |
+| ordinary path, 200 of 256 KiB | 0.18, 0.23, 0.18 | 0.18, 0.18, 0.23 | the same |
+| ordinary path, 1,000 of 4 KiB | 0.049, 0.074, 0.046 | 0.047, 0.074, 0.055 | the same |
+
+The MPI-IO rows come from another program than those above, and cannot be compared with them. Here each rank writes one contiguous region. The likely cause of the
+slower small writes is that [a collective write is no longer deferred](bugs/deferred-collective-writes.md), but that was not tested.
