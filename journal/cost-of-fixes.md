@@ -25,9 +25,9 @@ Nothing was measured on several machines, or with a fault.
 
 ## After the later fixes
 
-f2a3dec and 54074dc, in the same way. The host was busy during f2a3dec's last two runs and 54074dc's second, so no row shows a gain.
+f2a3dec and 47821ca, in the same way. The host was busy during f2a3dec's last two runs and 47821ca's second, so no row shows a gain.
 
-| | f2a3dec | 54074dc | |
+| | f2a3dec | 47821ca | |
 | --- | --- | --- | --- |
 | full save, on 10 servers | 0.85, 1.04, 1.20 | 1.09, 1.21, 1.18 | within the noise, but the quiet first pair is 28% slower |
 | full save, `segments` | 0.59, 0.81, 0.78 | 0.73, 1.01, 0.77 | likewise, 24% |

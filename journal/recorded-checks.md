@@ -7,9 +7,9 @@ These runs used [the check](../testing/check/README.md) as it was before it was 
 | --- | --- | --- | ---: | ---: | --- |
 | f2a3dec | 270105 | all six | 36,393 | 1,450 | 19 of `sheaf rm` removing a later save, 29 of an expired checkpoint called never committed, one late death, and one false alarm |
 | 0855659 | 270106 | all six | 21,260 | 1,157 | six [late deaths](bugs/hiccups-hid-a-dead-rank.md), of 31 to 50 s |
-| a6ef8d5 | 270111 | the four clusters | 11,725 | 776 | none |
-| a6ef8d5 | 270112 | the two folders | 23,764 | 774 | none |
-| 54074dc | 270121 | all six | 49,760 | 1,642 | [a reader that saw a draft](bugs/paths-reader-saw-a-draft.md), and one death noticed after 33 s, beside a cut from the catalog |
+| 796d6ca | 270111 | the four clusters | 11,725 | 776 | none |
+| 796d6ca | 270112 | the two folders | 23,764 | 774 | none |
+| 47821ca | 270121 | all six | 49,760 | 1,642 | [a reader that saw a draft](bugs/paths-reader-saw-a-draft.md), and one death noticed after 33 s, beside a cut from the catalog |
 
 The check then gained errors of the file system in mid-call, full disks, rot before a partial save, a named array, and a reopen after a failed close.
 On 0855659, eight more runs made about 84,000 calls under 2,900 faults. No store lost a confirmed checkpoint, or gave a wrong byte. They found:
