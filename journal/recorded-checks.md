@@ -10,6 +10,7 @@ These runs used [the check](../testing/check/README.md) as it was before it was 
 | 796d6ca | 270111 | the four clusters | 11,725 | 776 | none |
 | 796d6ca | 270112 | the two folders | 23,764 | 774 | none |
 | 47821ca | 270121 | all six | 49,760 | 1,642 | [a reader that saw a draft](bugs/paths-reader-saw-a-draft.md), and one death noticed after 33 s, beside a cut from the catalog |
+| cef49b6 | 270122 | all six | 48,676 | 1,592 | one false alarm: the check does not know the message of an export whose checkpoint was removed and saved anew |
 
 The check then gained errors of the file system in mid-call, full disks, rot before a partial save, a named array, and a reopen after a failed close.
 On 0855659, eight more runs made about 84,000 calls under 2,900 faults. No store lost a confirmed checkpoint, or gave a wrong byte. They found:

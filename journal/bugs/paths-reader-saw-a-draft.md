@@ -14,3 +14,4 @@
 
 **Still open.** A file that really has a second link, or that only some ranks open, is still its own draft, as in f2a3dec. A new inode would part its links, or leave the
 job's other descriptors behind. `paths/reader_of_a_linked_file_sees_a_draft` shows it, and is expected to fail. There was no time to try more.
+So is one whose job died just after its rename, since the draft's name is then a second link (`paths/reader_sees_a_draft_after_a_crash_behind_the_rename`, found by a tester of this fix).

@@ -108,21 +108,21 @@ fn taken_on_the_way(cache: &ClientCache, root: &Path, file: &str) -> io::Result<
         let is_above = root.starts_with(store);
         // Root gives its turn to the owner of the store. That user gains nothing by a turn of his
         // own, since he could as well rename the directories below.
-        let may_be_roots = is_above
-            && holder.turn.user != UNMAPPED
-            && store.metadata().is_ok_and(|it| it.uid() == holder.turn.user);
+        let may_be_roots =
+            is_above && store.metadata().is_ok_and(|it| it.uid() == holder.turn.user);
         let is_stranger = user == MayWrite::No || user == MayWrite::Unknown && is_above;
         if is_stranger && !may_be_roots {
             continue;
         }
         // Whoever owns `.sheaf` could put another turn in the place of this one.
         let keeper = judge(holder.keeper)?;
+        let may_be_anybodys = [holder.turn.user, holder.keeper.user].contains(&UNMAPPED);
         return Ok(Some(TakenTurn {
             store: store.to_owned(),
             file: name,
             holder: holder.ticket,
             is_above,
-            is_trusted: user.min(keeper) == MayWrite::Yes,
+            is_trusted: user.min(keeper) == MayWrite::Yes && !may_be_anybodys,
         }));
     }
     Ok(None)
