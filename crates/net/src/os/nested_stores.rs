@@ -116,7 +116,8 @@ fn taken_on_the_way(cache: &ClientCache, root: &Path, file: &str) -> io::Result<
         }
         // Whoever owns `.sheaf` could put another turn in the place of this one.
         let keeper = judge(holder.keeper)?;
-        let may_be_anybodys = [holder.turn.user, holder.keeper.user].contains(&UNMAPPED);
+        let may_be_anybodys =
+            [holder.turn.user, holder.keeper.user].contains(&UNMAPPED) && has_unmapped_users();
         return Ok(Some(TakenTurn {
             store: store.to_owned(),
             file: name,
@@ -126,6 +127,12 @@ fn taken_on_the_way(cache: &ClientCache, root: &Path, file: &str) -> io::Result<
         }));
     }
     Ok(None)
+}
+
+/// Whether this process is in a user namespace. Outside one, [`UNMAPPED`] is a user like any other.
+fn has_unmapped_users() -> bool {
+    let all = u32::MAX.to_string();
+    std::fs::read_to_string("/proc/self/uid_map").is_ok_and(|map| !map.contains(&all))
 }
 
 /// Where `user` proves that he is in `group`.
