@@ -169,8 +169,14 @@ impl Restart {
     /// Starts it, and waits until it has stopped at `step`.
     pub fn stopped_at(mut self, step: &str) -> Stopped {
         let script = format!("echo stop > $$.{step}; exec ./program");
-        let rank = self.0.args(["-c", &script]).spawn().unwrap();
-        eventually(&format!("the rank has stopped at {step}"), || is_paused(&rank));
+        let mut rank = self.0.args(["-c", &script]).spawn().unwrap();
+        eventually(&format!("the rank has stopped at {step}"), || {
+            if let Some(status) = rank.try_wait().unwrap() {
+                let said = std::io::read_to_string(rank.stdout.take().unwrap()).unwrap();
+                panic!("the rank has ended before {step}, with {status}: {said}");
+            }
+            is_paused(&rank)
+        });
         Stopped(rank)
     }
 }

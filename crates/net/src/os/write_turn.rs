@@ -78,7 +78,9 @@ mod tests {
         assert!(as_another_process().is_err());
         drop(second);
 
-        let _other = as_another_process().unwrap();
+        // A child that another test is starting has a copy of the socket until its `exec`.
+        let try_once = |_| as_another_process().inspect_err(|_| std::thread::sleep(LONGEST_PAUSE));
+        let _other = (0..100).map(try_once).find_map(Result::ok).unwrap();
         assert_eq!(take_turn(file).unwrap_err().kind(), ErrorKind::AddrInUse);
     }
 }
