@@ -9,6 +9,7 @@ import subprocess
 import tempfile
 import time
 import unittest
+from contextlib import suppress
 from pathlib import Path
 
 CLIENTS = Path(__file__).resolve().parent / "clients"
@@ -28,6 +29,20 @@ LAUNCH = {
 
 def library(mpi):
     return BUILD / f"libsheaf_mpiio_{mpi}.so"
+
+
+def sockets_of(process, kind):
+    """The rows of /proc/net/KIND, "tcp" or "unix", for the sockets that a process has open."""
+    opened = set()
+    for link in Path(f"/proc/{process}/fd").iterdir():
+        # The process goes on, and may have closed it since the listing.
+        with suppress(FileNotFoundError):
+            opened.add(os.readlink(link))
+    # The table comes in pages. One reading can skip a row if another socket closes between two.
+    table = "".join(Path(f"/proc/net/{kind}").read_text(errors="replace") for _ in range(3))
+    inode_at = {"tcp": 9, "unix": 6}[kind]
+    rows = [row for row in map(str.split, table.splitlines()) if len(row) > inode_at]
+    return [row for row in rows if f"socket:[{row[inode_at]}]" in opened]
 
 
 class Rig(unittest.TestCase):

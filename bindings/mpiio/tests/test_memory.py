@@ -9,7 +9,7 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
-from rig import TIMEOUT, Rig, library
+from rig import TIMEOUT, Rig, library, sockets_of
 
 MB = 10**6
 PLACES = 4
@@ -69,9 +69,7 @@ def measure(ids):
 
 
 def holds_a_place(process):
-    opened = {os.readlink(link) for link in Path(f"/proc/{process}/fd").iterdir()}
-    inodes = re.findall(r"(\d+) @sheaf/place-", Path("/proc/net/unix").read_text())
-    return any(f"socket:[{inode}]" in opened for inode in inodes)
+    return any(row[-1].startswith("@sheaf/place-") for row in sockets_of(process, "unix"))
 
 
 class Memory(Rig):

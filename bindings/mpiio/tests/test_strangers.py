@@ -1,13 +1,11 @@
 """Anybody on the node can connect to what a job listens on. That must not make its calls fail."""
 
-import os
 import resource
 import selectors
 import socket
 import time
-from pathlib import Path
 
-from rig import TIMEOUT, Rig
+from rig import TIMEOUT, Rig, sockets_of
 
 CONNECTIONS = 1100
 BULK = 16 << 20
@@ -15,14 +13,13 @@ BULK = 16 << 20
 
 def listening(process):
     """The family and address of each TCP port and abstract socket on which a process listens."""
-    opened = {os.readlink(link) for link in Path(f"/proc/{process}/fd").iterdir()}
     found = set()
-    for row in map(str.split, Path("/proc/net/tcp").read_text().splitlines()):
-        if row[3] == "0A" and f"socket:[{row[9]}]" in opened:
+    for row in sockets_of(process, "tcp"):
+        if row[3] == "0A":
             ip, port = row[1].split(":")
             found.add((socket.AF_INET, (socket.inet_ntoa(bytes.fromhex(ip)[::-1]), int(port, 16))))
-    for row in map(str.split, Path("/proc/net/unix").read_text().splitlines()):
-        if row[3] == "00010000" and f"socket:[{row[6]}]" in opened:
+    for row in sockets_of(process, "unix"):
+        if row[3] == "00010000":
             found.add((socket.AF_UNIX, row[7].replace("@", "\0", 1)))
     return found
 
