@@ -75,8 +75,13 @@ class Rig(unittest.TestCase):
 
     def start(self, *command):
         words, pipe = [str(word) for word in command], subprocess.PIPE
+        env = self.env
+        if words[0] == "mpiexec.openmpi":
+            # Launchers fail if one makes a folder that they share just as another makes or removes it.
+            own = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
+            env = env | {"TMPDIR": self.enterContext(own)}
         process = subprocess.Popen(
-            words, cwd=self.dir, env=self.env, text=True, stdin=pipe, stdout=pipe, stderr=pipe
+            words, cwd=self.dir, env=env, text=True, stdin=pipe, stdout=pipe, stderr=pipe
         )
         self.addCleanup(process.__exit__, None, None, None)
         self.addCleanup(process.terminate)

@@ -24,8 +24,10 @@ SCRATCH = Path(tempfile.mkdtemp(prefix="repro-"))
 NAMES = "OK INVALID NOT_COMMITTED EXPIRED PEER_LOST UNAVAILABLE NO_SPACE CORRUPT CONFLICT DENIED NO_MEMORY".split()
 OK, INVALID, NOT_COMMITTED, EXPIRED, PEER_LOST, UNAVAILABLE, NO_SPACE, CORRUPT, CONFLICT, DENIED, NO_MEMORY = range(11)
 MiB = 1 << 20
+# Open MPI's launchers fail if one makes a folder that they share just as another makes or removes it.
+OWN_TMPDIR = ["sh", "-c", f'TMPDIR=$(mktemp -d -p {SCRATCH}) exec "$@"', "sh"]
 MPIEXEC = {
-    "openmpi": ["mpiexec.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "--mca", "btl", "self,vader",
+    "openmpi": [*OWN_TMPDIR, "mpiexec.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "--mca", "btl", "self,vader",
                 "--mca", "oob_tcp_if_include", "lo", "--mca", "mpi_yield_when_idle", "1"],
     "mpich": ["mpiexec.mpich"],
 }
