@@ -83,6 +83,9 @@ class Rig(unittest.TestCase):
         process = subprocess.Popen(
             words, cwd=self.dir, env=env, text=True, stdin=pipe, stdout=pipe, stderr=pipe
         )
+        if words[0] == "mpiexec.mpich":
+            # It fails if its input ends just as the job does, so `communicate` must not end that.
+            self.addCleanup(os.close, os.dup(process.stdin.fileno()))
         self.addCleanup(process.__exit__, None, None, None)
         self.addCleanup(process.terminate)
         return process

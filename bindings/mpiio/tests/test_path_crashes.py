@@ -144,9 +144,7 @@ class Updates(Trials):
                 self.assertTrue(self.other_job(trial))
             finally:
                 os.kill(int(trial.calls()[-1][2]), signal.SIGCONT)
-            # MPICH's mpiexec fails if its input ends just as the job does, so that is kept open.
-            with open(os.dup(trial.job.stdin.fileno()), "w"):
-                (outcome,), said = self.said(trial.job)
+            (outcome,), said = self.said(trial.job)
             self.assertIn(outcome, ["success", "in-use"], (trial.dir, said))
             expected = {"success": UPDATED, "in-use": OLD}[outcome]
             self.assert_holds(trial, b"bb" + expected[2:])
