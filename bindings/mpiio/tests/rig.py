@@ -45,6 +45,15 @@ def sockets_of(process, kind):
     return [row for row in rows if f"socket:[{row[inode_at]}]" in opened]
 
 
+def has_ended(process):
+    """A process shows as a zombie once its first thread has ended. The others may still be at work."""
+    try:
+        status = Path(f"/proc/{process}/status").read_text()
+    except OSError:
+        return True
+    return "\nState:\tZ" in status and "\nThreads:\t1\n" in status
+
+
 class Rig(unittest.TestCase):
     """Each test has a cluster, and works in its folder."""
 
@@ -156,6 +165,7 @@ class Rig(unittest.TestCase):
     def destroy(self, server):
         """Kills a server, and removes its disk."""
         os.kill(server["pid"], signal.SIGKILL)
+        self.eventually("the server had ended", lambda: has_ended(server["pid"]))
         shutil.rmtree(self.dir / server["dir"])
 
     def stored_bytes(self):

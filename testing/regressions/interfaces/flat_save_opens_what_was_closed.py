@@ -31,7 +31,7 @@ def is_opened_by_a_save(close, is_copied):
         job.call("fill", 2)
         job.start("write", "sea", 2)
         trap.wait()
-        [first] = folder.dir.rglob("unsealed.*")
+        [first] = found_in(folder.dir, "**/unsealed.*")
         was_open, inode = is_open(first), first.stat().st_ino
         if is_copied:
             # As a read would, also where the file system does not record reads.
@@ -53,7 +53,7 @@ def is_open_below_a_list():
         job.call("fill", 1)
         job.start("write", "private/sea", 1)
         trap.wait()
-        [being_built] = folder.dir.rglob("unsealed.*")
+        [being_built] = found_in(folder.dir, "**/unsealed.*")
         was_open = is_open(being_built)
         trap.go()
         require(job.finish().status == OK, "the save failed")

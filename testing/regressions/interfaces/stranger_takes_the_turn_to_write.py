@@ -28,7 +28,7 @@ with Job(folder, 2, **trap.env | lustre) as job:
     job.call("fill", 1)
     job.start("write", "sea", 1)
     trap.wait()
-    [found] = [path.stat() for path in folder.dir.rglob("unsealed.*")]
+    [found] = [path.stat() for path in found_in(folder.dir, "**/unsealed.*")]
     turn = f"sheaf-writes-{found.st_dev:x}-{found.st_ino:x}"
     squatter = subprocess.Popen([*stranger, sys.executable, "-c", SQUAT, turn], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     require(squatter.stdout.readline(), "the stranger cannot bind the name")

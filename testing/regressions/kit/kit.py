@@ -1,5 +1,6 @@
 """What the reproductions share. They drive a release build from outside, from the checkout's root."""
 import atexit
+import glob
 import json
 import os
 import select
@@ -118,6 +119,36 @@ def send(pid, number):
         os.kill(pid, number)
 
 
+def read_or_empty(path):
+    with suppress(OSError):
+        return path.read_text(errors="replace")
+    return ""
+
+
+def found_in(folder, pattern):
+    """As `folder.glob(pattern)`, which raises an error if a live process removes a directory meanwhile."""
+    return [Path(folder, name) for name in glob.glob(pattern, root_dir=folder, recursive=True, include_hidden=True)]
+
+
+def descendants(pid):
+    """A process, and all below it."""
+    children = [int(child) for task in found_in(f"/proc/{pid}/task", "*/children") for child in read_or_empty(task).split()]
+    return [pid] + [found for child in children for found in descendants(child)]
+
+
+def has_ended(pid):
+    """A process shows as a zombie once its first thread has ended. Its ports and locks last until the others have."""
+    status = read_or_empty(Path(f"/proc/{pid}/status"))
+    return not status or ("\nState:\tZ" in status and "\nThreads:\t1\n" in status)
+
+
+def kill_and_wait(*pids):
+    """Kills processes, and waits until they hold nothing and change nothing."""
+    for pid in pids:
+        send(pid, signal.SIGKILL)
+    require(eventually(lambda: all(map(has_ended, pids)), 60), f"one of the processes {pids} does not end")
+
+
 def layout(lists, size):
     """A workload folder, from each rank's list of (offset, length)."""
     out = SCRATCH / uuid.uuid4().hex[:8]
@@ -203,8 +234,6 @@ class Cluster:
 
     def __exit__(self, *_):
         self.heal()
-        for process in self.processes:
-            send(process["pid"], signal.SIGCONT)
         attempt(RELEASE / "sheaf", "down", self.dir)
         shutil.rmtree(self.dir, ignore_errors=True)
 
@@ -223,8 +252,7 @@ class Cluster:
 
     def destroy(self, process):
         """Kills a process, and removes its disk."""
-        send(process["pid"], signal.SIGKILL)
-        time.sleep(0.2)
+        kill_and_wait(process["pid"])
         folder = (self.dir / process["dir"]).resolve()
         require(SCRATCH.resolve() in folder.parents, f"a data folder is outside its cluster: {folder}")
         shutil.rmtree(folder)

@@ -13,7 +13,7 @@ def sockets(flags, pids):
 
 
 def has_hub(pid):
-    return any(read_or_empty(name).strip() == "sheaf-hub" for name in Path(f"/proc/{pid}/task").glob("*/comm"))
+    return any(read_or_empty(name).strip() == "sheaf-hub" for name in found_in(f"/proc/{pid}/task", "*/comm"))
 
 
 def case(mpi, resets):
