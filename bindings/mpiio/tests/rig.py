@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
 import time
@@ -134,7 +135,11 @@ class Rig(unittest.TestCase):
 
     def shared_name_server(self):
         """Starts one, and gives the command that launches a job on it."""
-        port = 15200 + os.getpid() % 800
+        # This keeps the port from everybody else. The server can bind it too, since this does not listen.
+        holder = self.enterContext(socket.socket())
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("", 0))
+        port = holder.getsockname()[1]
         self.start("hydra_nameserver", "-port", port)
         is_up = lambda: subprocess.run(["ss", "-Hltn", f"sport = :{port}"], capture_output=True).stdout
         self.eventually("the name server listened", is_up)

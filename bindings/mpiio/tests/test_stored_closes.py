@@ -34,8 +34,8 @@ class Closes(Rig):
 
     def test_a_launch_that_follows_a_killed_one_on_the_same_port(self):
         self.build("mpich")
-        # Each class has ports of its own, since they run side by side.
-        first = 21000 + 10 * [None, "segments", "flat"].index(self.folder_format)
+        # Each class has ports of its own, since they run side by side. They are below those of `sheaf up`.
+        first = 9700 + 10 * [None, "segments", "flat"].index(self.folder_format)
         self.env["MPIEXEC_PORT_RANGE"] = f"{first}:{first + 9}"
         for how in ["together", "apart"]:
             self.die("synced", 2, how, how, "a", 0)

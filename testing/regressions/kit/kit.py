@@ -6,6 +6,7 @@ import os
 import select
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -147,6 +148,19 @@ def kill_and_wait(*pids):
     for pid in pids:
         send(pid, signal.SIGKILL)
     require(eventually(lambda: all(map(has_ended, pids)), 60), f"one of the processes {pids} does not end")
+
+
+def name_server():
+    """Starts one for MPICH's jobs to share, and gives the launcher's options for it."""
+    # This keeps the port from everybody else. The server can bind it too, since this does not listen.
+    holder = socket.socket()
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("", 0))
+    atexit.register(holder.close)
+    port = holder.getsockname()[1]
+    atexit.register(subprocess.Popen(["hydra_nameserver", "-port", str(port)]).kill)
+    require(eventually(lambda: run("ss", "-Hltn", f"sport = :{port}"), 20), "the name server did not start")
+    return ["-nameserver", f"localhost:{port}"]
 
 
 def layout(lists, size):

@@ -1,8 +1,6 @@
 #!/usr/bin/python3
 """docs/mpiio.md: a file that a job deletes under SHEAF_FROM, and then creates, begins empty. Here MPICH's name service is a shared one, so the
 job has no name until its first open. In the control it has its own."""
-import socket
-
 from steps import *
 
 STEPS = ["0: delete sheaf:f", "meet", "open a world new sheaf:f", "write_all a 0+ 4 n", "close a"]
@@ -17,12 +15,6 @@ def case():
 
 
 require(case() == "n*16", "the control went wrong")
-with socket.socket() as probe:
-    probe.bind(("127.0.0.1", 0))
-    port = probe.getsockname()[1]
-server = subprocess.Popen(["hydra_nameserver", "-port", str(port)])
-atexit.register(server.kill)
-time.sleep(0.5)
-MPIEXEC["mpich"] += ["-nameserver", f"localhost:{port}"]
+MPIEXEC["mpich"] += name_server()
 found = [case() for _ in range(8)]
 verdict(set(found) == {"n*16"}, f"the new files have {found}")
