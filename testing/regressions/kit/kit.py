@@ -10,6 +10,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import traceback
 import uuid
@@ -26,6 +27,7 @@ SCRATCH = Path(tempfile.mkdtemp(prefix="repro-"))
 NAMES = "OK INVALID NOT_COMMITTED EXPIRED PEER_LOST UNAVAILABLE NO_SPACE CORRUPT CONFLICT DENIED NO_MEMORY".split()
 OK, INVALID, NOT_COMMITTED, EXPIRED, PEER_LOST, UNAVAILABLE, NO_SPACE, CORRUPT, CONFLICT, DENIED, NO_MEMORY = range(11)
 MiB = 1 << 20
+COMPILING = threading.Lock()
 # Open MPI's launchers fail if one makes a folder that they share just as another makes or removes it.
 OWN_TMPDIR = ["sh", "-c", f'TMPDIR=$(mktemp -d -p {SCRATCH}) exec "$@"', "sh"]
 MPIEXEC = {
@@ -95,8 +97,10 @@ def run(*command, **env):
 
 def compiled(source, *flags, cc="cc"):
     out = SCRATCH / f"{Path(source).stem}.{cc}"
-    if not out.exists():
-        run(cc, "-O2", source, "-o", out, *flags)
+    # Otherwise a thread could run what another is still writing.
+    with COMPILING:
+        if not out.exists():
+            run(cc, "-O2", source, "-o", out, *flags)
     return out
 
 
