@@ -9,7 +9,9 @@ DISK, AFTER = SCRATCH / "disk", SCRATCH / "disk-after"
 
 
 def survives(last, form):
+    # Another script's mount namespace may still have the old files mounted, with what it has cached of them.
     DISK.unlink(missing_ok=True)
+    AFTER.unlink(missing_ok=True)
     run("truncate", "-s", "600M", DISK)
     run("mkfs.ext4", "-q", "-O", "^has_journal", DISK)
     with mounted("-o", "loop", DISK) as place:
