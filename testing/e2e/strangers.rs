@@ -1,5 +1,6 @@
 //! Nobody without the key gets a byte from any socket that any process listens on.
 
+use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::linux::net::SocketAddrExt;
@@ -19,7 +20,7 @@ use crate::rig::{Rig, SHEAF, eventually, succeeds};
 pub trait Stream: Read + Write {}
 impl<T: Read + Write> Stream for T {}
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Socket {
     Port(u16),
     Local(String),
@@ -31,9 +32,11 @@ impl Socket {
         let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
         let open: Vec<_> = descriptors.filter_map(|one| fs::read_link(one.path()).ok()).collect();
         let is_its = |inode| open.contains(&format!("socket:[{inode}]").into());
-        let tables =
-            ["tcp", "tcp6", "unix"].map(|kind| fs::read_to_string(format!("/proc/net/{kind}")));
-        let tables: String = tables.into_iter().flatten().collect();
+        // A table comes in pages. If other sockets come and go, one reading can skip or repeat a row.
+        let kinds = ["tcp", "tcp6", "unix"].repeat(3);
+        let tables = kinds.iter().flat_map(|kind| fs::read(format!("/proc/net/{kind}")));
+        let tables = tables.collect::<Vec<_>>().concat();
+        let tables = String::from_utf8_lossy(&tables);
         let socket = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
             [_, address, _, "0A", _, _, _, _, _, inode, ..] if is_its(inode.to_owned()) => {
                 u16::from_str_radix(address.split_once(':')?.1, 16).ok().map(Self::Port)
@@ -43,7 +46,7 @@ impl Socket {
             }
             _ => None,
         };
-        tables.lines().filter_map(socket).collect()
+        BTreeSet::from_iter(tables.lines().filter_map(socket)).into_iter().collect()
     }
 
     fn connect(&self) -> Box<dyn Stream> {
