@@ -26,7 +26,10 @@ pub fn on_tmpfs(size: u64, body: impl FnOnce()) {
 }
 
 pub fn on_tmpfs_with(options: &str, body: impl FnOnce()) {
-    in_own_namespaces("", || {
+    // Ports are claimed by a link to a cluster's folder. The tmpfs hides other tests' folders from
+    // this one, and its folder from them, so it needs ports of its own.
+    in_own_namespaces("--net", || {
+        succeeds(Command::new("ip").args(["link", "set", "lo", "up"]));
         succeeds(Command::new("mount").args(["-t", "tmpfs", "-o", options, "none", SCRATCH]));
         body();
     });
