@@ -100,10 +100,7 @@ fn an_emptied_server_does_not_vouch_for_a_backup_that_has_no_files() {
     });
     rig.kill(lagging).unwrap();
     // The catalog is copied while it is paused, since a restart would begin a new generation.
-    let (catalog, backup) = (Role::Catalog.number(0), rig.dir().join("backup"));
-    rig.instance(catalog).unwrap().signal(Signal::SIGSTOP).unwrap();
-    succeeds(Command::new("cp").arg("-a").args([&rig.folder(catalog), &backup]));
-    rig.instance(catalog).unwrap().signal(Signal::SIGCONT).unwrap();
+    let backup = copy_folder(&rig, Role::Catalog.number(0));
     let image = rig.save_whole("f", 1, MIB);
     rig.kill(faithful).unwrap();
     rig.destroy(emptied);
