@@ -139,3 +139,24 @@ Someone who wrote none of them read the changes to `testing/sim`, `testing/e2e` 
 | `sheaf import` is given its input first, in five places | as strict | The contract says only that it "is the reverse" of `export FILE OUT`. The other order is now refused, and a test requires that |
 | A job with `SHEAF_EVERY_RANK=1` on only some ranks has `SHEAF_LATENESS=20` | as strict | Such a rank cannot be told from a late one, which "gets 10 minutes", and that is a setting. The assertions are the same |
 | The notice of a shared name server; `a_close_commits_nothing_beside_a_member_that_has_failed_untold` | stricter | They only add |
+
+## Against failures by chance
+
+These change only the set-up, for [these reasons](bugs/tests-that-failed-by-chance.md). Their author listed them.
+
+| tests | change |
+| --- | --- |
+| `test_strangers.py`, `holds_a_place`, `Socket::all_of` | They skip a descriptor that has been closed, and read each table of sockets three times |
+| All with Open MPI, in `bindings/mpiio/tests` and `testing/regressions` | Each launcher has its own `TMPDIR` |
+| All with MPICH, in `bindings/mpiio/tests` | The launcher's input stays open until the test ends |
+| All with a shared name server | Its port is bound from the moment that it is chosen |
+| `test_a_launch_that_follows_a_killed_one_on_the_same_port` | Its ports are outside those of `sheaf up` |
+| Both kits' `destroy`, `ClusterByHand.kill`, `stranger_locks_the_cluster`, `maintenance_server_with_old_file_stops_repair` | They wait for a killed process's last thread, and not for a fixed time |
+| The scripts' `Cluster` | It sends no `SIGCONT` at its end. `sheaf down` kills paused processes too |
+| `descendants`, `has_hub`, `flat_save_opens_what_was_closed`, `stranger_takes_the_turn_to_write`, `failed_close_is_committed_by_a_process_outside_it` | Their listings skip what vanishes |
+| The scripts' `compiled` | Threads take turns |
+| The scripts in `paths/` | `steps.c` appends its lines to their file itself |
+| `copied_in_checkpoint_is_inherited_unsynced`, and the two on ext4 without a journal | What the power cut has left is mounted from a new file |
+| The end-to-end tests on a tmpfs | They have their own network namespace |
+| `an_emptied_server_does_not_vouch_for_a_backup_that_has_no_files` | It copies the catalog only once that has paused |
+| `a_process_keeps_its_turn_until_its_last_writer_is_done` | The name must be free within 10 s, since another test's child may have it for a moment |
