@@ -1,13 +1,16 @@
 """What the reproductions share. They drive a release build from outside, from the checkout's root."""
 import atexit
+import glob
 import json
 import os
 import select
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import traceback
 import uuid
@@ -24,8 +27,11 @@ SCRATCH = Path(tempfile.mkdtemp(prefix="repro-"))
 NAMES = "OK INVALID NOT_COMMITTED EXPIRED PEER_LOST UNAVAILABLE NO_SPACE CORRUPT CONFLICT DENIED NO_MEMORY".split()
 OK, INVALID, NOT_COMMITTED, EXPIRED, PEER_LOST, UNAVAILABLE, NO_SPACE, CORRUPT, CONFLICT, DENIED, NO_MEMORY = range(11)
 MiB = 1 << 20
+COMPILING = threading.Lock()
+# Open MPI's launchers fail if one makes a folder that they share just as another makes or removes it.
+OWN_TMPDIR = ["sh", "-c", f'TMPDIR=$(mktemp -d -p {SCRATCH}) exec "$@"', "sh"]
 MPIEXEC = {
-    "openmpi": ["mpiexec.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "--mca", "btl", "self,vader",
+    "openmpi": [*OWN_TMPDIR, "mpiexec.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "--mca", "btl", "self,vader",
                 "--mca", "oob_tcp_if_include", "lo", "--mca", "mpi_yield_when_idle", "1"],
     "mpich": ["mpiexec.mpich"],
 }
@@ -91,8 +97,10 @@ def run(*command, **env):
 
 def compiled(source, *flags, cc="cc"):
     out = SCRATCH / f"{Path(source).stem}.{cc}"
-    if not out.exists():
-        run(cc, "-O2", source, "-o", out, *flags)
+    # Otherwise a thread could run what another is still writing.
+    with COMPILING:
+        if not out.exists():
+            run(cc, "-O2", source, "-o", out, *flags)
     return out
 
 
@@ -114,6 +122,49 @@ def layer(mpi):
 def send(pid, number):
     with suppress(ProcessLookupError):
         os.kill(pid, number)
+
+
+def read_or_empty(path):
+    with suppress(OSError):
+        return path.read_text(errors="replace")
+    return ""
+
+
+def found_in(folder, pattern):
+    """As `folder.glob(pattern)`, which raises an error if a live process removes a directory meanwhile."""
+    return [Path(folder, name) for name in glob.glob(pattern, root_dir=folder, recursive=True, include_hidden=True)]
+
+
+def descendants(pid):
+    """A process, and all below it."""
+    children = [int(child) for task in found_in(f"/proc/{pid}/task", "*/children") for child in read_or_empty(task).split()]
+    return [pid] + [found for child in children for found in descendants(child)]
+
+
+def has_ended(pid):
+    """A process shows as a zombie once its first thread has ended. Its ports and locks last until the others have."""
+    status = read_or_empty(Path(f"/proc/{pid}/status"))
+    return not status or ("\nState:\tZ" in status and "\nThreads:\t1\n" in status)
+
+
+def kill_and_wait(*pids):
+    """Kills processes, and waits until they hold nothing and change nothing."""
+    for pid in pids:
+        send(pid, signal.SIGKILL)
+    require(eventually(lambda: all(map(has_ended, pids)), 60), f"one of the processes {pids} does not end")
+
+
+def name_server():
+    """Starts one for MPICH's jobs to share, and gives the launcher's options for it."""
+    # This keeps the port from everybody else. The server can bind it too, since this does not listen.
+    holder = socket.socket()
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("", 0))
+    atexit.register(holder.close)
+    port = holder.getsockname()[1]
+    atexit.register(subprocess.Popen(["hydra_nameserver", "-port", str(port)]).kill)
+    require(eventually(lambda: run("ss", "-Hltn", f"sport = :{port}"), 20), "the name server did not start")
+    return ["-nameserver", f"localhost:{port}"]
 
 
 def layout(lists, size):
@@ -201,8 +252,6 @@ class Cluster:
 
     def __exit__(self, *_):
         self.heal()
-        for process in self.processes:
-            send(process["pid"], signal.SIGCONT)
         attempt(RELEASE / "sheaf", "down", self.dir)
         shutil.rmtree(self.dir, ignore_errors=True)
 
@@ -221,8 +270,7 @@ class Cluster:
 
     def destroy(self, process):
         """Kills a process, and removes its disk."""
-        send(process["pid"], signal.SIGKILL)
-        time.sleep(0.2)
+        kill_and_wait(process["pid"])
         folder = (self.dir / process["dir"]).resolve()
         require(SCRATCH.resolve() in folder.parents, f"a data folder is outside its cluster: {folder}")
         shutil.rmtree(folder)
