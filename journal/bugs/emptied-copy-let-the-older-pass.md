@@ -6,7 +6,7 @@
 
 **Cause.** Only a missing file counted as lost. An empty one was grown again, and passed for unused.
 
-**Fix.** An empty file counts as a missing one. One that has bytes but a damaged first record still cannot be told from a rewrite that a crash has torn.
+**Fix.** An empty file counts as a missing one. One that has bytes but a damaged first record is [another bug](damaged-copy-passed-for-a-torn-one.md).
 
 **Test.** `servers/emptied_file_of_a_copy_lets_the_older_pass`.
 

@@ -49,6 +49,10 @@ impl Server {
     /// Sets the copy `ours` aside with its objects, if it has a checkpoint that `theirs` lacks.
     /// Blocks. It must succeed before `theirs` is stored, which is what allows deletions.
     pub(crate) fn set_aside(&self, ours: Changes, theirs: &Changes) -> io::Result<()> {
+        // The disk has less than this server has confirmed, so `ours` does not show what is lost.
+        if ours.history.position() != self.copy.position() {
+            return self.set_all_aside(ours, "changes that this server's damaged copy once had");
+        }
         let lost = checkpoints_in(&ours).difference(&checkpoints_in(theirs)).count();
         if lost == 0 {
             return Ok(());

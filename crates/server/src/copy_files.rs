@@ -10,17 +10,22 @@
 //! - Nothing is appended after a failed write or sync, or after a restart. The next change
 //!   rewrites the whole catalog instead, so no sync is ever a retry.
 //! - A record counts only once it has been read back. A disk may take writes and give nothing back.
+//! - A damaged record looks just like one that a crash has torn. So a third file, the *mark*, says
+//!   how far the copy has been durable. It is written after each sync and is never synced itself: it
+//!   may be behind the copy, but is ahead of it only if the copy has lost something.
 
 use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use sheaf_core::catalog_log::{Changes, LogPosition};
+use sheaf_core::catalog_log::{Changes, History, LogPosition};
 use sheaf_format::server::CopyRecord;
 
 use crate::disk::{Disk, damage, if_present};
 
 const NAMES: [&str; 2] = ["catalog.0", "catalog.1"];
+/// It has one record, with the serial and the position of the copy's last, and no changes.
+const MARK: &str = "catalog.m";
 /// A file has room for at least this many small changes after the whole catalog.
 const SPARE_BLOCKS: u64 = 16;
 /// The least that a block counts for in that, on a disk with a smaller alignment.
@@ -47,6 +52,8 @@ pub struct CopyFiles {
     room: Option<Range<u64>>,
     /// Whether both files are known to have durable names.
     are_created: bool,
+    /// Whether the copy that was found may be older than one that these files once had.
+    has_lost_changes: bool,
     /// The room that is wanted beyond [`capacity`].
     reserve: u64,
     /// How many bytes the server had written or deleted when the reserve was last worked out.
@@ -83,12 +90,24 @@ impl CopyFiles {
         }
         let current = usize::from(found[1].serial > found[0].serial);
         let CopyFile { serial, catalog } = found.swap_remove(current);
-        Ok((Self { current, serial, are_created: !lacks_a_file, ..Self::default() }, catalog))
+        let mark = read(disk, MARK)?;
+        let is_behind_mark =
+            (serial, catalog.history.index) < (mark.serial, mark.catalog.history.index);
+        // A server must be able to start on a full disk, and then goes without a mark.
+        make_room_for_mark(disk).ok();
+        let files = Self {
+            current,
+            serial: serial.max(mark.serial),
+            are_created: !lacks_a_file,
+            has_lost_changes: lacks_a_file || is_behind_mark,
+            ..Self::default()
+        };
+        Ok((files, catalog))
     }
 
-    /// Whether one file may be gone or emptied, and with it a newer copy than the other has.
-    pub fn lacks_a_file(&self) -> bool {
-        !self.are_created
+    /// Whether a file was gone, emptied or damaged, and with it perhaps a newer copy than was found.
+    pub fn has_lost_changes(&self) -> bool {
+        self.has_lost_changes
     }
 
     /// The whole catalog, as the disk has it now.
@@ -147,6 +166,7 @@ impl CopyFiles {
             disk.sync(NAMES[self.current])?;
             read_back(disk, NAMES[self.current], room.start, &framed)?;
             self.room = Some(end(&room)..room.end);
+            self.mark(disk, record.changes.history.position());
             return Ok(());
         }
         let mut catalog = self.read_at(disk, since)?;
@@ -157,6 +177,7 @@ impl CopyFiles {
     fn rewrite(&mut self, disk: &dyn Disk, catalog: Changes) -> io::Result<()> {
         let (other, are_created) = (1 - self.current, std::mem::take(&mut self.are_created));
         (self.serial, self.room) = (self.serial + 1, None);
+        let position = catalog.history.position();
         let framed = CopyRecord { serial: self.serial, changes: catalog }.frame(disk.alignment());
         let is_new = if_present(disk.stat(NAMES[other]))?.is_none();
         if is_new {
@@ -176,8 +197,26 @@ impl CopyFiles {
         // The next rewrite goes there, and by then the disk may be full.
         grow(disk, NAMES[self.current], wanted).ok();
         (self.current, self.room, self.are_created) = (other, Some(length..end), true);
+        self.mark(disk, position);
         Ok(())
     }
+
+    /// Notes that the copy is durable up to `position`. An error only leaves the mark behind.
+    fn mark(&self, disk: &dyn Disk, position: LogPosition) {
+        let LogPosition { generation, index, .. } = position;
+        let history = History { generation, index, ..History::default() };
+        let record =
+            CopyRecord { serial: self.serial, changes: Changes { history, ..Changes::default() } };
+        disk.write(MARK, 0, &record.frame(disk.alignment())).ok();
+    }
+}
+
+/// The disk may be full by the time that there is something to mark.
+fn make_room_for_mark(disk: &dyn Disk) -> io::Result<()> {
+    if if_present(disk.stat(MARK))?.is_none() {
+        disk.create(MARK)?;
+    }
+    grow(disk, MARK, disk.alignment().max(LEAST_BLOCK))
 }
 
 /// Whether the absent or empty file `name` once had bytes. Both are made and grown before either is used.
@@ -213,7 +252,7 @@ fn capacity(disk: &dyn Disk, length: u64) -> u64 {
 fn reserve_for(disk: &dyn Disk) -> io::Result<u64> {
     let mut stored = 0;
     disk.list(&mut |name| {
-        if stored < MAX_RESERVE * RESERVE_SHARE && !NAMES.contains(&name) {
+        if stored < MAX_RESERVE * RESERVE_SHARE && !NAMES.contains(&name) && name != MARK {
             stored += disk.stat(name).map_or(0, |stat| stat.length);
         }
     })?;
@@ -294,8 +333,6 @@ impl Records<'_> {
 
 #[cfg(test)]
 mod tests {
-    use sheaf_core::catalog_log::History;
-
     use super::*;
     use crate::disk::MemoryDisk;
 
@@ -320,5 +357,50 @@ mod tests {
             assert!(files.read(&*disk).unwrap() == expected, "after change {index}");
         }
         assert!(CopyFiles::open(&*disk).unwrap().1 == expected);
+    }
+
+    /// Stores changes 1 to 5. The third is the first after a restart, and so begins `catalog.0`.
+    fn store_five(disk: &dyn Disk) {
+        let mut since = None;
+        for indexes in [1..=2, 3..=5] {
+            let (mut files, _) = CopyFiles::open(disk).unwrap();
+            disk.sync_folder().unwrap();
+            for next in indexes.map(|index| change(index, None, 10)) {
+                let position = next.history.position();
+                files.store(disk, Changes { since, ..next }).unwrap();
+                since = Some(position);
+            }
+        }
+    }
+
+    #[test]
+    fn no_damaged_record_passes_for_a_torn_one() {
+        let mut lengths = std::collections::BTreeSet::new();
+        for block in 0..400 {
+            let disk = MemoryDisk::default().mount();
+            store_five(&*disk);
+            let alignment = disk.alignment();
+            disk.write(NAMES[0], block * alignment, &vec![0xff; alignment as usize]).unwrap();
+            let (files, catalog) = CopyFiles::open(&*disk).unwrap();
+            assert_eq!(files.has_lost_changes(), catalog.history.index < 5, "block {block}");
+            lengths.insert(catalog.history.index);
+        }
+        assert_eq!(lengths, [2, 3, 4, 5].into());
+    }
+
+    #[test]
+    fn no_crash_passes_for_damage() {
+        for (operations, seed) in (0..24).flat_map(|count| (0..8).map(move |seed| (count, seed))) {
+            let machine = MemoryDisk::default();
+            let disk = machine.mount();
+            store_five(&*disk);
+            let (mut files, catalog) = CopyFiles::open(&*disk).unwrap();
+            machine.stop_after(operations);
+            let rewritten = change(6, Some(catalog.history.position()), 10);
+            let appended = change(7, Some(rewritten.history.position()), 10);
+            files.store(&*disk, rewritten).and_then(|()| files.store(&*disk, appended)).ok();
+            machine.crash(seed);
+            assert!(!CopyFiles::open(&*machine.mount()).unwrap().0.has_lost_changes());
+        }
     }
 }

@@ -28,7 +28,7 @@ pub struct CatalogCopy {
     pub deleted: AtomicU64,
     /// Whether an update has succeeded since the server started. Read it before the position.
     pub has_caught_up: AtomicBool,
-    /// Whether the server started with sealed objects and without a file of its copy, and has no
+    /// Whether the server started with sealed objects and without all of its copy, and has no
     /// evidence since that the catalog knows of them.
     pub has_lost_copy: AtomicBool,
     /// While too few servers answer to verify the catalog, when the log is next to say so.
@@ -51,7 +51,7 @@ impl CatalogCopy {
     /// Reads the copy that an earlier process left. Blocks.
     pub fn open(disk: &dyn Disk, ledger: Ledger) -> io::Result<Self> {
         let (files, catalog) = CopyFiles::open(disk)?;
-        let is_incomplete = catalog.history.index == 0 || files.lacks_a_file();
+        let is_incomplete = catalog.history.index == 0 || files.has_lost_changes();
         let has_lost_copy = is_incomplete && folder::has_sealed_objects(disk)?;
         let files = Files { files, is_damaged: false, reads: 0 };
         Ok(Self {

@@ -46,7 +46,7 @@ async fn damage_is_counted_once_and_remembered_and_spares_good_stripes() {
     assert_eq!(rig.ask(Confirm(vec![part])).await.0, damaged);
     assert_eq!(rig.get(0, 1, STRIPE).await, Ok(()));
     rig.delete([object(0)]).await.unwrap();
-    assert_eq!(rig.site.disk.names(), ["catalog.0", "catalog.1", "probe", "stamp"]);
+    assert_eq!(rig.site.disk.names(), ["catalog.0", "catalog.1", "catalog.m", "probe", "stamp"]);
 }
 
 #[tokio::test(start_paused = true)]

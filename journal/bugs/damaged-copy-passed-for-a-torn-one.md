@@ -1,0 +1,14 @@
+# A damaged copy of the catalog passed for a torn one
+
+**Showed.** The catalog was lost, and one bit flipped in each server's copy. `sheaf recover` took what lay before the damage, or the older file, and 18 of 36 objects were deleted.
+
+**Found by.** A developer.
+
+**Cause.** A record with a wrong checksum counted as a write that a crash had torn, and so as never confirmed. A running server, which knew better, still judged what it had lost by the damaged file.
+
+**Fix.** After each sync a server writes how far its copy goes into a third file, `catalog.m`. A copy that is behind that mark counts as [lost](lost-copies-passed-for-a-new-cluster.md).
+A running server whose file has less than it has confirmed sets its objects aside before it follows another history. The mark is not synced, so damage to the last changes before a power cut can still pass for a tear.
+
+**Test.** `servers/damaged_copy_passes_for_a_torn_one`, `servers/copy_that_rots_under_its_server_deletes_objects`; `no_damaged_record_passes_for_a_torn_one`, `no_crash_passes_for_damage`.
+
+**Cost.** One more file in a server's folder, and one write of a block, without a sync, for each update of its copy. Not measured.

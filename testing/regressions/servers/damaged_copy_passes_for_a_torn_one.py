@@ -1,0 +1,57 @@
+#!/usr/bin/python3
+"""Promise 8: checkpoints outlive the catalog and a mistake.
+A server keeps its copy of the catalog in two files, of which one is older. The catalog is lost, and on every server a bit
+flips in the first record of the newer.
+A recovery may then find only the older checkpoint, but no object may be deleted."""
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
+from kit import *
+
+
+def save(cluster, name):
+    with Job(cluster) as job:
+        require(job.save(layout(deal(16 * MiB, 8192, 4), 16 * MiB), name, 1).status == OK, "a save failed")
+        job.leave()
+
+
+def restart(cluster):
+    cluster.sheaf("down", cluster.dir)
+    cluster.sheaf("up", cluster.dir)
+
+
+with Cluster(4, 0) as cluster:
+    catalog = cluster.role("catalog")[0]
+    folders = [cluster.dir / server["dir"] for server in cluster.role("server")]
+    save(cluster, "before")
+    # The first change after a start goes to the other file.
+    restart(cluster)
+    save(cluster, "saved-later")
+    is_running = "RUNNING" in os.environ
+    if not is_running:
+        cluster.sheaf("down", cluster.dir)
+
+    def count():
+        return len(list(cluster.dir.rglob("*.sealed")))
+
+    before = count()
+    if is_running:
+        cluster.destroy(catalog)
+    else:
+        shutil.rmtree(cluster.dir / catalog["dir"])
+    for folder in folders:
+        for copy in folder.glob("catalog.[01]"):
+            stored = copy.read_bytes()
+            if b"files/saved-later" in stored:
+                # A running server reads only the newer file, so there the records before must stay.
+                at = stored.index(b"files/saved-later") if is_running else 20
+                with open(copy, "r+b") as file:
+                    file.seek(at)
+                    file.write(bytes([stored[at] ^ 1]))
+    cluster.sheaf("up", cluster.dir)
+    recovered = cluster.sheaf("recover")
+    require(recovered.returncode == 0, f"the recovery failed: {recovered.stderr}")
+    time.sleep(15)
+    cluster.sheaf("down", cluster.dir)
+    verdict(count() >= before, f"{count()} of {before} objects are left")
