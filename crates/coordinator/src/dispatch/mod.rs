@@ -34,7 +34,7 @@ struct Dispatch<'d, 'a> {
     withdrawals: BTreeMap<Epoch, AbortHandle>,
     fencer: Fencer,
     tries: TaskTries,
-    /// For each aggregator whose last answer was that it is busy, the grant and when that was.
+    /// For each aggregator whose last answer was `Busy` or `Preempted`, the grant and when that was.
     turned_away: BTreeMap<usize, (Grant, Duration)>,
     last_failed: Option<Arc<Task>>,
     /// The result of every rebuild that has none yet, once rebuilds have failed for too long.
@@ -229,7 +229,7 @@ impl Dispatch<'_, '_> {
     /// Notes that `grant` has failed with `error`, and says whether there is time for more tries.
     fn may_go_on(&mut self, grant: Grant, error: &AggregatorError) -> bool {
         self.last_failed = Some(self.tasks[grant.task].task.clone());
-        // A busy aggregator is alive, so the failures of a dead one must not end the wait for it.
+        // One that turns tasks away is alive, so the failures of a dead one must not end the wait for it.
         let (now, silence) = (self.attempt.context.host.now(), self.attempt.silence);
         let waiting = self.turned_away.values().filter(|(_, at)| now < *at + silence);
         let running = self.schedule.running().copied().chain(waiting.map(|(grant, _)| *grant));
@@ -239,23 +239,24 @@ impl Dispatch<'_, '_> {
     /// Has the task granted again, unless everything has been failing for too long.
     fn failed(&mut self, grant: Grant, error: AggregatorError) -> Result<(), SheafError> {
         let now = self.attempt.context.host.now();
+        // The job's own nodes have stalled, which is for the job's tree to judge, or the task only
+        // has to wait for others.
+        let is_turned_away = matches!(error, AggregatorError::Preempted | AggregatorError::Busy);
+        if is_turned_away {
+            self.turned_away.insert(grant.aggregator, (grant, now));
+        }
         let mut revoked = match error {
             AggregatorError::Unreachable(node, _) => {
                 self.schedule.could_not_reach(grant.epoch, node, now)
             }
-            AggregatorError::Busy => {
-                self.turned_away.insert(grant.aggregator, (grant, now));
-                self.schedule.turned_away(grant.epoch, now)
-            }
+            AggregatorError::Busy => self.schedule.turned_away(grant.epoch, now),
             _ => self.schedule.failed(grant.epoch, now),
         };
         if matches!(error, AggregatorError::NotSent(..)) {
             revoked.extract_if(.., |it| *it == grant).for_each(|it| self.schedule.fenced(it));
         }
         self.revoke(revoked, Some(&error));
-        // The job's own nodes have stalled, which is for the job's tree to judge, or the task only
-        // has to wait for others.
-        if matches!(error, AggregatorError::Preempted | AggregatorError::Busy) {
+        if is_turned_away {
             return Ok(());
         }
         let may_go_on = self.may_go_on(grant, &error);

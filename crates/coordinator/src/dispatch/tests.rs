@@ -57,6 +57,15 @@ struct Ending {
 
 /// Dispatches `task` to two aggregators, which listen only if there is a `script`.
 async fn dispatch(task: PlannedTask, script: Option<Script>) -> Result<Ending, SheafError> {
+    dispatch_to(if script.is_some() { 2 } else { 0 }, task, script).await
+}
+
+/// As [`dispatch`], but only so many aggregators are `alive`.
+async fn dispatch_to(
+    alive: usize,
+    task: PlannedTask,
+    script: Option<Script>,
+) -> Result<Ending, SheafError> {
     let context = context(cluster(0, 2));
     let Context { host, cluster, ledger, .. } = &context;
     let aggregators = Arc::new(Aggregators {
@@ -64,7 +73,7 @@ async fn dispatch(task: PlannedTask, script: Option<Script>) -> Result<Ending, S
         script: script.unwrap_or(|_| None),
         fenced_before: Mutex::default(),
     });
-    for config in cluster.aggregators.iter().filter(|_| script.is_some()) {
+    for config in cluster.aggregators.iter().take(alive) {
         let listener = host.listen(&Address::Network(config.address.clone())).unwrap();
         let router = Router::new(aggregators.clone()).on(async |_, _: Incoming<Introduce>| ());
         let (service, host) = (router.on(Aggregators::run_task).build(), host.clone());
@@ -136,6 +145,15 @@ async fn preemptions_never_get_a_call_refused() {
         |epoch| Some(if epoch < 200 { Err(AggregatorError::Preempted) } else { Ok(()) });
     let ending = dispatch(task(Task::Save), Some(preempted)).await.unwrap();
     assert_eq!(ending.result, Ok(200));
+    assert!(ending.took > SILENCE * 2, "{:?}", ending.took);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_do_they_beside_a_dead_aggregator() {
+    let preempted: Script =
+        |epoch| Some(if epoch < 200 { Err(AggregatorError::Preempted) } else { Ok(()) });
+    let ending = dispatch_to(1, task(Task::Save), Some(preempted)).await.unwrap();
+    assert!(ending.result.is_ok(), "{:?} after {:?}", ending.result, ending.took);
     assert!(ending.took > SILENCE * 2, "{:?}", ending.took);
 }
 
