@@ -1,4 +1,4 @@
-# A flipped bit beside a record splits etcd's members (open in part)
+# A flipped bit beside a record split etcd's members
 
 **Found by.** A review of the fix for [flipped bits](flipped-bit-in-etcd-was-believed.md).
 
@@ -10,11 +10,12 @@ differ for good, while each of its records has a right checksum and its tally ad
 
 **Fix.** When the catalog starts from its disks, the members' versions of all files and runs are compared, before any swap on a file. If they differ, `sheaf recover` rewrites every record.
 
-**Open.** Damage to the head's own version or key, and a version that rots while its member runs. A recovery is made of swaps that expect the head, so it mends only one side.
-The member would have to find that it differs from both others, and discard its disk. There was no time for that. Starting it with an empty folder does the same by hand.
-One fix was tried and undone. Before its first swap, each process compared the members' heads, and wrote the same value again if only the versions differed. The script still failed
-in one run of four, and the cause was not found. A member may already split as it replays its log, before any process can look.
+**The head's own version or key** cannot be mended so, since a recovery is made of swaps that expect the head. Writing the head again was tried, and failed one run in four:
+a member may split as it replays its log. Now each member compares its head with the others' every second. If they agree and it differs, twice with the same answers, it discards its disk and rejoins.
+Until a new incarnation is verified, no process swaps while the members' heads differ, so no server copies the damaged one's history (`catalog/agreement.rs`).
+A member whose head rots while it runs is found out only when no change comes between the two looks.
 
-**Test.** `servers/flipped_version_in_etcd_splits_the_members`. `servers/flipped_version_of_the_head_splits_the_members` is expected to fail.
+**Test.** `servers/flipped_version_in_etcd_splits_the_members`, `servers/flipped_version_of_the_head_splits_the_members`.
 
-**Cost.** The comparison after a cold start also reads the runs. Not measured.
+**Cost.** The comparison after a cold start also reads the runs. Each member makes three reads a second. After a cold start, a process's first swap waits 2 s for a member that is silent.
+Two members whose heads differ take no change until the third is up.

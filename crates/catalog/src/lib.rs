@@ -4,6 +4,7 @@
 //! [`embedded`] process or three etcd members, as the cluster file says, and [`MemoryCatalog`] in
 //! tests. The [`Ledger`] keeps Sheaf's records in it. A folder has no catalog.
 
+mod agreement;
 pub mod embedded;
 mod error;
 mod etcd;

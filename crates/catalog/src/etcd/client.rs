@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use sheaf_core::timeouts;
 use sheaf_net::os::Site;
@@ -114,6 +115,21 @@ impl EtcdClient {
     /// Prefers `successor` from now on, unless another call has already replaced `member`.
     fn replace(&self, member: usize, successor: usize) {
         self.preferred.compare_exchange(member, successor, Relaxed, Relaxed).ok();
+    }
+
+    /// What the member at `address` gives for a read, and then what each of the others does.
+    /// Gives nothing unless all answer.
+    pub(super) async fn read_from_all(
+        &self,
+        address: &str,
+        selectors: &[Selector],
+    ) -> Option<Vec<Vec<Item>>> {
+        let transaction = &read_of(selectors);
+        let mut members = Vec::from_iter(&self.members);
+        members.sort_by_key(|member| member.address != address);
+        let replies = try_join_all(members.iter().map(|member| member.call(transaction)));
+        let replies = self.with_timeout(async { Ok(replies.await) }).await.ok()?.ok()?;
+        Some(replies.into_iter().map(|reply| self.take_era(reply).0).collect())
     }
 
     /// The catalog's items and the era, from the `outcome` of a transaction that has read the era.

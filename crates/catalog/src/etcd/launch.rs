@@ -76,6 +76,12 @@ pub async fn run(
         patience = match launch.run_etcd(start, &lock, patience).await? {
             Ending::Stranded { has_served: true } => timeouts::ETCD_FIRST_LEADER,
             Ending::Stranded { has_served: false } => patience.saturating_mul(2),
+            Ending::Astray => {
+                tracing::error!("etcd's database differs from both others', so it is replaced");
+                // If another member goes meanwhile, this disk must be the last choice.
+                launch.data.record_failure().ok();
+                continue;
+            }
             Ending::Exited(status) => {
                 // One that was killed has no code, and says nothing against its disk.
                 if status.code().is_some_and(|code| code != 0) {

@@ -3,6 +3,9 @@
 //! An etcd whose incarnation the others have left can do no harm, since it reaches no other member
 //! and so answers nothing. But it would never come back by itself. So it is ended, and its member
 //! starts again. Ending one needlessly costs only time.
+//!
+//! So is one whose database has rotted until it differs from both others. They have a quorum, so its
+//! member then starts anew, with a copy of theirs.
 
 use std::io;
 use std::os::unix::process::CommandExt;
@@ -16,8 +19,10 @@ use nix::unistd::{Pid, getpid, getppid};
 use sheaf_core::timeouts;
 
 use super::channel::Channel;
+use super::client::EtcdClient;
 use super::messages::AskStatus;
 use super::startup_check::Others;
+use crate::{Item, agreement};
 
 /// Why an etcd is no longer running.
 pub enum Ending {
@@ -25,6 +30,8 @@ pub enum Ending {
     Exited(ExitStatus),
     /// It was ended here, for want of a leader.
     Stranded { has_served: bool },
+    /// It was ended here, since it [differs](crate::agreement) from both others.
+    Astray,
 }
 
 /// Runs the etcd of `command`, which serves at `address`, and which has `patience` to begin to.
@@ -36,14 +43,17 @@ pub async fn supervise(
 ) -> io::Result<Ending> {
     let mut etcd = spawn_tethered(command)?;
     let pid = Pid::from_raw(etcd.id().cast_signed());
-    let has_served = tokio::select! {
+    let ending = tokio::select! {
         biased;
         status = until_exited(&mut etcd, others) => return status.map(Ending::Exited),
-        has_served = until_stranded(pid, address, others, patience) => has_served,
+        has_served = until_stranded(pid, address, others, patience) => {
+            Ending::Stranded { has_served }
+        }
+        () = until_astray(address, others) => Ending::Astray,
     };
     etcd.kill()?;
     until_exited(&mut etcd, others).await?;
-    Ok(Ending::Stranded { has_served })
+    Ok(ending)
 }
 
 /// Starts a child that is killed if this process is.
@@ -90,6 +100,24 @@ async fn until_stranded(etcd: Pid, address: &str, others: &Others<'_>, patience:
             has_leader != Some(true) && others.waiting().await.len() == others.members.len();
         if (is_last && !is_paused(etcd)) || host.now() > deadline {
             return has_served;
+        }
+    }
+}
+
+/// Waits until the two other members agree with each other, and not with the one at `address`.
+async fn until_astray(address: &str, others: &Others<'_>) {
+    let client = EtcdClient::new(others.host, others.site);
+    let head = agreement::compared();
+    let is_outvoted =
+        |answers: &Vec<Vec<Item>>| !agreement::agree(answers) && agreement::agree(&answers[1..]);
+    loop {
+        others.host.sleep(timeouts::ETCD_COMPARISON).await;
+        let Some(first) = client.read_from_all(address, &head).await.filter(is_outvoted) else {
+            continue;
+        };
+        // The same answers again show that no swap has come in between.
+        if client.read_from_all(address, &head).await == Some(first) {
+            return;
         }
     }
 }

@@ -108,8 +108,12 @@ impl Ledger {
                 self.append(&mut transaction, &mut head, entry);
                 guarded.push(Key::head().into());
             }
-            let is_verified = head.verified == Some(transaction.incarnation);
+            let incarnation = transaction.incarnation;
+            let is_verified = head.verified == Some(incarnation);
             let swap = transaction.into_swap(&guarded);
+            if !is_verified && !swap.write.is_empty() {
+                self.require_one_head(incarnation).await?;
+            }
             // Each member judges a swap by its own records. One that has lost the record of a file
             // would judge otherwise than the others, and differ from them for ever.
             if !is_verified

@@ -11,7 +11,7 @@ use sheaf_format::{FormatError, Stored, checked};
 
 use super::Ledger;
 use crate::keys::{FILES, Key};
-use crate::{CatalogError, Item, Selector};
+use crate::{CatalogError, Item, Selector, agreement};
 
 /// What the record that is `stored` under `key` adds to the head's tally.
 pub(super) fn tally_of(key: &str, stored: &[u8]) -> Tally {
@@ -57,6 +57,23 @@ impl Ledger {
         }
         let is_split = answers.iter().any(|one| answers.iter().any(|other| differ(one, other)));
         Ok(is_split.then(|| "its members disagree on the version of some record".into()))
+    }
+
+    /// Fails while the members of this `incarnation` differ in the head's version. Only some of them would
+    /// apply a swap, and the servers would then copy two histories.
+    pub(super) async fn require_one_head(&self, incarnation: u64) -> Result<(), CatalogError> {
+        if *self.agreed_in.lock() == Some(incarnation) {
+            return Ok(());
+        }
+        let head = agreement::compared();
+        let read = async || self.catalog.read_from_each(&head).await.map(agreement::versions_in);
+        let first = read().await?;
+        if !agreement::agree(&first) && agreement::are_split(&first, &read().await?) {
+            let why = "its members differ. Once all three run, the damaged one is replaced";
+            return Err(CatalogError::Unreachable(why.into()));
+        }
+        *self.agreed_in.lock() = Some(incarnation);
+        Ok(())
     }
 
     /// Gives a head that lacks it its tally, unless another change comes in between.

@@ -60,6 +60,8 @@ pub struct Ledger {
     replicas: Option<(Arc<dyn Replicas>, Duration)>,
     /// The last position that this process has seen become durable.
     seen_durable: Arc<Mutex<LogPosition>>,
+    /// The last incarnation whose members this process has seen to have the same head.
+    agreed_in: Arc<Mutex<Option<u64>>>,
     /// Present if this process coordinates a job.
     proposer: Option<Arc<Proposer>>,
 }
@@ -72,6 +74,7 @@ impl Ledger {
             catalog,
             replicas: None,
             seen_durable: Arc::default(),
+            agreed_in: Arc::default(),
             proposer: None,
         }
     }

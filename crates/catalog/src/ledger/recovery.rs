@@ -43,6 +43,8 @@ impl Ledger {
         positions: &[LogPosition],
     ) -> Result<bool, CatalogError> {
         let found = self.read_head_unless_damaged().await?;
+        // A recovery is made of swaps that expect the head, so it would mend only some members.
+        self.require_one_head(found.incarnation).await?;
         let head = found.head()?;
         head.require_cluster(cluster).map_err(CatalogError::Foreign)?;
         // Nothing shows that records without checksums are undamaged.

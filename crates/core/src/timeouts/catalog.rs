@@ -38,6 +38,10 @@ pub const ETCD_THIRD_MEMBER: Duration = Duration::from_secs(10);
 /// it must join them well within [`ETCD_THIRD_MEMBER`].
 pub const ETCD_CHECK: Duration = Duration::from_millis(500);
 
+/// How often a member compares its etcd with the other two. Calls wait while they differ, so a job
+/// that is started together with a damaged member must still find a catalog in time.
+pub const ETCD_COMPARISON: Duration = Duration::from_secs(1);
+
 /// An etcd that has no leader for this long is started again, since the others may have gone on
 /// without it. That is time for many elections.
 pub const ETCD_LEADERLESS: Duration = Duration::from_secs(10);
