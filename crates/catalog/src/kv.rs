@@ -11,9 +11,11 @@ use crate::error::CatalogError;
 /// The most keys that a swap, and the most selectors that a read, may have.
 pub(crate) const MAX_KEYS: usize = 1 << 16;
 
-/// The most items, and the most bytes, that a client takes in one answer.
+/// The most items that a client takes in one answer.
 pub(crate) const MAX_ITEMS: usize = 1 << 19;
-pub(crate) const MAX_ANSWER: usize = 256 << 20;
+/// The most bytes, which is all that etcd can send. The [tally](sheaf_core::tally) keeps a catalog far
+/// smaller, but one that an earlier build has let grow must still be read, or it could never shrink.
+pub(crate) const MAX_ANSWER: usize = 2 << 30;
 
 /// Changes whenever a key is written. A key that exists never has the same version twice.
 #[derive(

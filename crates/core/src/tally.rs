@@ -3,15 +3,15 @@
 //! Every change to such a record changes the tally in the same swap. It serves twice:
 //!
 //! - Servers, maintenance and recovery read all these records at once. So a commit is refused
-//!   before they outgrow one answer, after which nothing could be saved or even removed.
+//!   before they outgrow a server's memory, or one answer.
 //! - A record's own checksum cannot show that the record is missing, or that an older one has its
 //!   place. The digest does.
 
 use crate::codec::{checksum, scramble};
 use crate::{FileName, SheafError, Status};
 
-/// Beyond this many bytes no checkpoint is added. An answer of the catalog may have four times as
-/// many, which leaves room for its other records.
+/// Beyond this many bytes no checkpoint is added. A server holds them several times over, and
+/// must keep to its 512 MB.
 pub const MAX_RECORDS: u64 = 64 << 20;
 /// Up to this many, a checkpoint may still take the place of a smaller one. So the jobs that are
 /// running go on saving, and their files are still repaired.

@@ -227,3 +227,27 @@ impl Catalog for Client {
         in_time(&self.host, async { Ok(self.peer.call(&Incarnation).await?) }).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sheaf_net::testing::TestMachine;
+
+    use super::*;
+    use crate::MemoryCatalog;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_catalog_that_an_earlier_build_has_grown_past_256_mib_is_read() {
+        let host = Host::new(TestMachine::new(1));
+        let catalog = Arc::new(MemoryCatalog::default());
+        let record = |number| (format!("files/{number}"), Some(vec![0; 1 << 20]));
+        let write = (0..270).map(record).collect();
+        catalog.swap(&Swap { expect: Vec::new(), write }).await.unwrap();
+        let client = Client::new(&host, "catalog:1");
+        let all = [Selector::Prefix("files/".into())];
+        tokio::select! {
+            biased;
+            Err(error) = serve(&host, "catalog:1", catalog) => panic!("{error}"),
+            items = client.read(&all) => assert_eq!(items.map(|items| items.len()), Ok(270)),
+        }
+    }
+}
