@@ -18,6 +18,12 @@ pub struct RecordedIn {
     incarnation: u64,
 }
 
+/// Whether `run` has made no call since its record was `seen`.
+fn is_idle(transaction: &Transaction, run: RunId, seen: &Run) -> Result<bool, CatalogError> {
+    Ok(transaction.get(&Key::run(run))?.as_ref() == Some(seen)
+        && transaction.get(&Key::open(run))?.is_none())
+}
+
 impl Ledger {
     /// Records a new run, and where its ranks can find it if they need to.
     pub async fn start_run(
@@ -76,10 +82,25 @@ impl Ledger {
     /// Forgets a run, unless it has made a call since its record was `seen`.
     pub async fn forget_idle_run(&self, run: RunId, seen: &Run) -> Result<(), CatalogError> {
         let keys = [Key::run(run).into(), Key::open(run).into(), Key::job(&seen.job).into()];
-        self.try_change(&keys, |transaction| {
-            let is_idle = transaction.get(&Key::run(run))?.as_ref() == Some(seen)
-                && transaction.get(&Key::open(run))?.is_none();
-            if is_idle { Self::forget(transaction, &seen.job, run) } else { Ok(()) }
+        self.try_change(&keys, |transaction| match is_idle(transaction, run, seen)? {
+            true => Self::forget(transaction, &seen.job, run),
+            false => Ok(()),
+        })
+        .await
+    }
+
+    /// Gives a run a `smaller` record, unless it has made a call since its record was `seen`.
+    pub async fn shrink_idle_run(
+        &self,
+        run: RunId,
+        seen: &Run,
+        smaller: &Run,
+    ) -> Result<(), CatalogError> {
+        self.try_change(&[Key::run(run).into(), Key::open(run).into()], |transaction| {
+            if is_idle(transaction, run, seen)? {
+                transaction.put(&Key::run(run), smaller);
+            }
+            Ok(())
         })
         .await
     }
