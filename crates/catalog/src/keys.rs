@@ -80,6 +80,11 @@ impl Key<LogEntry> {
         Self(format!("{LOG}{index}"), PhantomData)
     }
 
+    /// A caller's claim to make the next entry. Only its nonce counts.
+    pub fn claim() -> Self {
+        Self("claim".into(), PhantomData)
+    }
+
     /// The entries that are needed in order to check these `positions`.
     pub fn log_at(positions: &[LogPosition]) -> Vec<Selector> {
         let indexes: BTreeSet<_> = positions.iter().map(|at| at.index).collect();

@@ -6,12 +6,14 @@ use parking_lot::Mutex;
 use sheaf_core::catalog_log::{Head, LogEntry};
 use sheaf_core::quorum::Copies;
 use sheaf_core::{SheafError, timeouts};
+use sheaf_format::{Stored, checked};
 use sheaf_net::Backoff;
 
+use super::claim::Contender;
 use super::transaction::Transaction;
 use super::{Ledger, damage};
 use crate::keys::{FILES, Key};
-use crate::{CatalogError, Selector};
+use crate::{CatalogError, Selector, Swap, Version};
 
 /// A state of the catalog that the servers must confirm before a rule's result is used.
 pub(super) struct Unconfirmed {
@@ -87,15 +89,24 @@ impl Ledger {
         mut rule: impl FnMut(&mut Transaction) -> Result<T, CatalogError>,
     ) -> Result<(T, Option<Unconfirmed>), CatalogError> {
         let mut backoff = Backoff::up_to(Duration::from_millis(100));
+        let mut contender = Contender::default();
         loop {
             let durable = Some(*self.seen_durable.lock()).filter(|seen| seen.index > 0);
-            let selectors = [keys, &Key::log_at(durable.as_slice())].concat();
+            let selectors =
+                [keys, &Key::log_at(durable.as_slice()), &[Key::claim().into()]].concat();
             let mut transaction = self.read_if_current(&selectors).await?;
             let result = rule(&mut transaction)?;
             let needs = transaction.needs.max(transaction.misses_run.then_some(Copies::Quorum));
             let mut head = transaction.head()?;
             let (mut guarded, mut written) = (keys.to_vec(), Vec::new());
+            let claim = transaction.get(&Key::claim())?.map(|claim| claim.nonce);
+            let is_logged = transaction.entry.is_some();
             if let Some(entry) = transaction.entry.take() {
+                if contender.must_yield(claim, self.host.now()) {
+                    backoff.wait(&self.host).await;
+                    continue;
+                }
+                transaction.remove(&Key::claim());
                 written.clone_from(&entry.keys);
                 // The head is written anyway, so it costs nothing to tell those without a quorum.
                 if let Some(durable) = durable
@@ -126,8 +137,24 @@ impl Ledger {
             if swap.write.is_empty() || self.catalog.swap(&swap).await? {
                 return Ok((result, needs.map(|needs| Unconfirmed { head, written, needs })));
             }
+            let index = head.position.index;
+            if is_logged && contender.note_loss(index, self.host.now()) && claim.is_none() {
+                let nonce = self.host.random();
+                contender.own_claim = Some(nonce);
+                if self.post_claim(nonce).await? {
+                    continue;
+                }
+            }
             backoff.wait(&self.host).await;
         }
+    }
+
+    /// Fails if there is a claim already. Otherwise a crowd of losers would each cost a synced write.
+    async fn post_claim(&self, nonce: u64) -> Result<bool, CatalogError> {
+        let key = Key::claim().0;
+        let stored = checked::wrap(&key, &LogEntry { nonce, ..LogEntry::default() }.encode());
+        let expect = vec![(key.clone(), Version::ABSENT)];
+        self.catalog.swap(&Swap { expect, write: vec![(key, Some(stored))] }).await
     }
 
     /// Adds `entry` to the log, and moves `head` on to it.

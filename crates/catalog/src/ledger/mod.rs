@@ -7,6 +7,7 @@
 //! | `open/<run>` | [`OpenAttempt`], while it has one | |
 //! | `files/<name>` | [`File`] | yes |
 //! | `head`, `log/<index>` | the [log of changes](sheaf_core::catalog_log) | its nonces |
+//! | `claim` | a log entry, of a caller whose change keeps losing to others | |
 //! | `duty` | [`MaintenanceOwner`] | |
 //!
 //! A method that returns [`CatalogError`] tries once. The others wait, logging why, until the
@@ -15,6 +16,7 @@
 
 mod attempts;
 mod change;
+mod claim;
 mod damage;
 mod draft;
 mod feed;

@@ -23,7 +23,7 @@ fn replaced() -> Vec<Selector> {
 
 /// The records that it leaves, unless they are damaged.
 fn left() -> Vec<Selector> {
-    vec![Key::all_jobs(), Key::maintenance_owner().into()]
+    vec![Key::all_jobs(), Key::maintenance_owner().into(), Key::claim().into()]
 }
 
 /// A recovery in progress. If another begins, every further step of this one fails.

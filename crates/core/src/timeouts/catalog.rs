@@ -8,6 +8,10 @@ use crate::Cluster;
 /// The longest that one call to the catalog takes. It leaves etcd time for an election.
 pub const CATALOG_CALL: Duration = Duration::from_secs(5);
 
+/// A change to the catalog that has lost to others for this long claims the next turn. The others
+/// wait this long at most, which is several round trips to a distant catalog.
+pub const CLAIM_WAIT: Duration = Duration::from_secs(1);
+
 /// How long a connection to the catalog may take to open, or be silent. This is longer than a
 /// call, so that a connection which is slow to open, because thousands open at once, is ready for
 /// the next call instead of starting over.
