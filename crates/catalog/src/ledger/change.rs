@@ -90,6 +90,7 @@ impl Ledger {
     ) -> Result<(T, Option<Unconfirmed>), CatalogError> {
         let mut backoff = Backoff::up_to(Duration::from_millis(100));
         let mut contender = Contender::default();
+        let mut renewed_at = self.host.now();
         loop {
             let durable = Some(*self.seen_durable.lock()).filter(|seen| seen.index > 0);
             let selectors =
@@ -137,6 +138,11 @@ impl Ledger {
             if swap.write.is_empty() || self.catalog.swap(&swap).await? {
                 return Ok((result, needs.map(|needs| Unconfirmed { head, written, needs })));
             }
+            // Between two tries, since a renewal beside one would make it lose.
+            if self.host.now() >= renewed_at + timeouts::LOSING_RENEWAL {
+                self.renew_while_deciding().await?;
+                renewed_at = self.host.now();
+            }
             let index = head.position.index;
             if is_logged && contender.note_loss(index, self.host.now()) && claim.is_none() {
                 let nonce = self.host.random();
@@ -147,6 +153,18 @@ impl Ledger {
             }
             backoff.wait(&self.host).await;
         }
+    }
+
+    /// Renews the lease of the attempt whose outcome is being recorded, if there is one. That is no
+    /// logged change, so it is in no race with other jobs.
+    async fn renew_while_deciding(&self) -> Result<(), CatalogError> {
+        let Some(id) = self.deciding else { return Ok(()) };
+        let keys = [Key::open(id.run).into()];
+        let mut transaction = self.read_if_current(&keys).await?;
+        if transaction.renew_lease(id)?.is_some() {
+            self.catalog.swap(&transaction.into_swap(&keys)).await?;
+        }
+        Ok(())
     }
 
     /// Fails if there is a claim already. Otherwise a crowd of losers would each cost a synced write.
@@ -203,5 +221,50 @@ impl Ledger {
             }
         };
         self.retry_forever(try_once).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use async_trait::async_trait;
+    use sheaf_core::records::Purpose;
+    use sheaf_core::{AttemptId, Call, Checkpoint, FileName, Report, RunId};
+    use sheaf_net::Host;
+    use sheaf_net::testing::TestMachine;
+
+    use super::*;
+    use crate::{Catalog, Item, MemoryCatalog};
+
+    /// A catalog in which every swap of the head loses.
+    struct Crowded(Arc<MemoryCatalog>);
+
+    #[async_trait]
+    impl Catalog for Crowded {
+        async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
+            self.0.read(selectors).await
+        }
+
+        async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
+            let is_logged = swap.expect.iter().any(|(key, _)| *key == Key::head().0);
+            Ok(!is_logged && self.0.swap(swap).await?)
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_outcome_that_keeps_losing_races_keeps_its_lease() {
+        let lease = timeouts::lease(timeouts::DEFAULT_SILENCE);
+        let host = Host::new(TestMachine::new(1));
+        let catalog = Arc::new(MemoryCatalog::default());
+        let ledger = Ledger::new(&host, catalog.clone());
+        let id = AttemptId { run: RunId(1), call: Call(1) };
+        let file = FileName::new("f").unwrap();
+        ledger.start_run("job", id.run, None).await.unwrap();
+        ledger.open(id, &file, Purpose::Save(Checkpoint(1)), lease).await.unwrap();
+
+        let crowded = Ledger::new(&host, Arc::new(Crowded(catalog)));
+        assert!(host.timeout(lease, crowded.close(id, Ok(Report::default()))).await.is_none());
+        assert!(ledger.open_attempts().await.unwrap()[0].renewals >= 6);
     }
 }

@@ -36,6 +36,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use sheaf_core::AttemptId;
 use sheaf_core::catalog_log::LogPosition;
 #[cfg(doc)]
 use sheaf_core::records::{File, MaintenanceOwner, OpenAttempt, Rendezvous, Run};
@@ -66,6 +67,8 @@ pub struct Ledger {
     agreed_in: Arc<Mutex<Option<u64>>>,
     /// Present if this process coordinates a job.
     proposer: Option<Arc<Proposer>>,
+    /// The attempt whose outcome is being recorded, if one is. Nothing else renews its lease then.
+    deciding: Option<AttemptId>,
 }
 
 impl Ledger {
@@ -78,6 +81,7 @@ impl Ledger {
             seen_durable: Arc::default(),
             agreed_in: Arc::default(),
             proposer: None,
+            deciding: None,
         }
     }
 

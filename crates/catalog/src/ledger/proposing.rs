@@ -76,6 +76,17 @@ impl Ledger {
         proposal: Proposal,
         rule: impl Fn(&mut Transaction) -> Result<Outcome, CatalogError> + Sync,
     ) -> Outcome {
+        let deciding = Self { deciding: Some(id), ..self.clone() };
+        deciding.propose_until_decided(id, keys, proposal, rule).await
+    }
+
+    async fn propose_until_decided(
+        &self,
+        id: AttemptId,
+        keys: &[Selector],
+        proposal: Proposal,
+        rule: impl Fn(&mut Transaction) -> Result<Outcome, CatalogError> + Sync,
+    ) -> Outcome {
         let saves_nothing = proposal == Proposal::SavesNothing;
         let Some(proposer) = &self.proposer else {
             // No other rank will ask, so it does no harm if the catalog loses the outcome.

@@ -12,6 +12,9 @@ pub const CATALOG_CALL: Duration = Duration::from_secs(5);
 /// wait this long at most, which is several round trips to a distant catalog.
 pub const CLAIM_WAIT: Duration = Duration::from_secs(1);
 
+/// While a call's outcome keeps losing to other changes, its lease is renewed this often.
+pub const LOSING_RENEWAL: Duration = Duration::from_secs(2);
+
 /// How long a connection to the catalog may take to open, or be silent. This is longer than a
 /// call, so that a connection which is slow to open, because thousands open at once, is ready for
 /// the next call instead of starting over.
