@@ -335,9 +335,16 @@ pub fn may_pass(error: &SheafError) -> bool {
 /// Or most tasks are hopeless, and now and then one succeeds. So the time is also up if the servers
 /// have kept some task undone for that long. A success then counts only until the same aggregator's
 /// next failure.
+///
+/// A dead aggregator may use the time up while a live one works at its first task. So the first failure
+/// of the live one sets the clock back, or one reset connection would end the attempt.
 #[derive(Debug, Clone, Default)]
 pub struct TaskTries {
     failed_past_limit: BTreeSet<usize>,
+    /// The aggregators that have been out of reach since a task was last done.
+    out_of_reach: BTreeSet<usize>,
+    /// Whether, since then, one has failed that was alive.
+    has_live_one_failed: bool,
     /// For each aggregator whose last task succeeded, when that was.
     succeeded_at: BTreeMap<usize, Duration>,
     /// For each aggregator that the servers have failed since then, from when to when they have.
@@ -371,6 +378,7 @@ impl TaskTries {
         limit: &mut RetryLimit,
     ) -> bool {
         limit.note(failure);
+        self.discount_dead_aggregators(grant, error, failure, limit);
         let succeeded_at = self.succeeded_at.remove(&grant.aggregator);
         let status = error.clone().into_sheaf_error().status;
         limit.note_space(status, failure);
@@ -416,6 +424,29 @@ impl TaskTries {
         })
     }
 
+    /// Has all earlier failures count as one try, if this is the first of an aggregator that is alive.
+    fn discount_dead_aggregators(
+        &mut self,
+        grant: Grant,
+        error: &AggregatorError,
+        failure: Failure,
+        limit: &mut RetryLimit,
+    ) {
+        use AggregatorError::{NotAnswered, NotSent};
+        if matches!(error, NotSent(..) | NotAnswered(..)) {
+            let is_first = self.out_of_reach.insert(grant.aggregator);
+            // A link that has held until others have failed for so long had a live aggregator.
+            if !is_first || limit.streak.length <= limit.longest_failing_try {
+                return;
+            }
+        }
+        let is_first = !std::mem::replace(&mut self.has_live_one_failed, true);
+        if is_first && !self.out_of_reach.is_empty() && !limit.streak.lacks_servers {
+            let most = limit.longest_failing_try.max(failure.hung_for);
+            limit.streak.length = limit.streak.length.min(most);
+        }
+    }
+
     /// Notes that `task` is not going to be tried again, because the caller can do without it.
     pub fn forget(&mut self, task: usize) {
         self.failing.remove(&task);
@@ -445,6 +476,8 @@ impl TaskTries {
     /// Notes that `grant` has done its task.
     pub fn succeeded(&mut self, grant: Grant, limit: &mut RetryLimit, now: Duration) {
         self.failed_past_limit.remove(&grant.aggregator);
+        self.out_of_reach.clear();
+        self.has_live_one_failed = false;
         self.without_servers.remove(&grant.aggregator);
         self.succeeded_at.insert(grant.aggregator, now);
         self.failing.remove(&grant.task);
@@ -589,6 +622,24 @@ mod tests {
         let mut limit = limit();
         assert_eq!(tasks_given_up_at(&mut limit, &[1], 100..900), None);
         assert_eq!(tasks_given_up_at(&mut limit, &[], 900..), Some(900));
+    }
+
+    #[test]
+    fn a_dead_aggregator_leaves_a_live_one_time_for_more_tries() {
+        let id = crate::AggregatorId(0);
+        let dead = AggregatorError::NotSent(id, String::new());
+        let lost_node = AggregatorError::Unreachable(crate::NodeId(0), String::new());
+        for error in [lost_node, AggregatorError::NotAnswered(id, String::new()), no_servers()] {
+            let mut limit = limit();
+            let mut tries = TaskTries::default();
+            for time in 0..100 {
+                let working = [grant(1, 1)].into_iter();
+                assert!(tries.failed(grant(0, 0), &dead, working, failure(time), &mut limit));
+            }
+            let mut goes_on =
+                |time| tries.failed(grant(1, 1), &error, [].into_iter(), failure(time), &mut limit);
+            assert_eq!((100..).find(|time| !goes_on(*time)), Some(109), "{error:?}");
+        }
     }
 
     /// Aggregators 0 and 1 take 11 s for each try, and first fail at `first` and 3 s later.
