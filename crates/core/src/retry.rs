@@ -302,7 +302,10 @@ impl Tries {
         if std::mem::replace(&mut self.was_slow, is_slow) && is_slow && self.least == 0 {
             limit.streak.is_refused |= limit.is_reached(2 * took, error.status, failure.at);
         }
-        let judged_at = if failure.hung_for.is_zero() { began } else { failure.at };
+        // A slow try that had the catalog from its start shows as much as one more would.
+        let is_telling = (limit.longest_failure_gap..=limit.longest_failing_try).contains(&took)
+            && began >= limit.overdue_until;
+        let judged_at = if failure.hung_for.is_zero() && !is_telling { began } else { failure.at };
         limit.streak.is_refused |= limit.is_reached(failing_for, error.status, judged_at);
         !limit.streak.is_refused
     }
@@ -754,6 +757,20 @@ mod tests {
         limit.end_overdue(at(150));
         assert!(!limit.is_reached(at(62), Status::Unavailable, at(162)));
         assert!(limit.is_reached(at(63), Status::Unavailable, at(163)));
+    }
+
+    #[test]
+    fn slow_tries_after_a_slow_moment_of_the_catalog_end_in_time() {
+        let mut limit = limit();
+        let mut tries = Tries::at_least(1, at(0));
+        let mut goes_on = |time| {
+            if time == 40 {
+                limit.begin_overdue(at(32));
+                limit.end_overdue(at(40));
+            }
+            tries.failed(&Status::Unavailable.because(""), failure(time), &mut limit)
+        };
+        assert_eq!((8..).step_by(8).find(|time| !goes_on(*time)), Some(56));
     }
 
     #[test]
