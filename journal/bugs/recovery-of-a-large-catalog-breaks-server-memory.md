@@ -1,13 +1,14 @@
-# Recovering a large catalog takes a server past 512 MB (open)
+# Recovering a large catalog took a server past 512 MB
 
 **Showed.** With 64 to 80 MiB of records, the largest server peaked at 352 MB after the saves, 509 after one `sheaf recover`, and 606 after a second.
 
 **Found by.** A tester of the fix to a server's memory with a large catalog. Before that fix the same steps gave 577, 607 and 638.
 
-**Cause.** By reading: a server holds the catalog several times over while it takes or gives a whole copy, and freed memory may stay resident.
+**Cause.** A server read the whole catalog on any of its threads. The freed records stayed resident in each of the allocator's four arenas, up to 430 MB at rest.
+After a recovery its copy, repair and reclaiming also each read the whole catalog at once.
 
-**Fix.** None yet, for lack of time. A whole copy would have to travel in pages.
+**Fix.** A server has one arena, and reads a catalog of more than 16 MiB once at a time.
 
-**Test.** `servers/grown_catalog_breaks_server_memory`, which is expected to fail.
+**Test.** `servers/grown_catalog_breaks_server_memory`.
 
-**Cost.** None.
+**Cost.** A server's threads share the allocator's lock. Not measured.

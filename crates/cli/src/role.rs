@@ -90,7 +90,8 @@ fn only_one_on(host: &str, role: Role, site: &Site) -> Result<Process> {
 
 fn play(site: &Site, process: Process, metrics: Option<String>) -> Result<()> {
     abort_on_panic();
-    sys::return_freed_memory();
+    // A server reads the whole catalog on any of its threads, and has no room for one in each.
+    sys::return_freed_memory(if process.role == Role::Server { 1 } else { 4 });
     let runtime = Runtime::new(site, threads(process.role, &site.cluster))?;
     tracing::info!(pid = process::id(), "starting {process} of cluster {}", site.cluster.id);
     if let Some(address) = metrics {

@@ -11,10 +11,13 @@ use sheaf_core::Piece;
 
 /// Makes resident size follow what is in use. Left alone, glibc gives each thread an arena, and
 /// after one large allocation keeps up to 64 MB free in each.
-pub fn return_freed_memory() {
+///
+/// What is freed between live allocations stays in its arena. So with several `arenas`, work that moves
+/// between threads takes its memory once in each.
+pub fn return_freed_memory(arenas: i32) {
     #[cfg(target_env = "gnu")]
     for (setting, value) in [
-        (libc::M_ARENA_MAX, 4),
+        (libc::M_ARENA_MAX, arenas),
         (libc::M_MMAP_THRESHOLD, 1 << 20),
         (libc::M_TRIM_THRESHOLD, 2 << 20),
     ] {

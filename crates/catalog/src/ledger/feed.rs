@@ -17,6 +17,8 @@ use crate::{CatalogError, Selector};
 
 /// How many entries past the known end of the log are asked for, in case it has grown.
 const READ_AHEAD: u64 = 4;
+/// A process makes one read at a time of a whole catalog that has more bytes than this.
+const LARGE_CATALOG: u64 = 16 << 20;
 
 /// What one read of the catalog has for a server's copy.
 #[derive(Debug)]
@@ -168,6 +170,16 @@ impl Ledger {
                 || since.index <= head.trimmed
                 || index - since.index > KEPT_CHANGES as u64
             {
+                // After a recovery a server's copy, repair and reclaiming all come here at once.
+                let bytes = head
+                    .tally
+                    .unwrap_or_default()
+                    .bytes
+                    .saturating_add(head.run_bytes.unwrap_or(0));
+                let _turn = match bytes > LARGE_CATALOG {
+                    true => Some(self.reading_whole.lock().await),
+                    false => None,
+                };
                 return self.read_whole(since, &[always, whole].concat()).await;
             }
             let entries = entries(&found, since.index, index.min(last))?;

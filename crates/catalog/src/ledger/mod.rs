@@ -65,6 +65,8 @@ pub struct Ledger {
     seen_durable: Arc<Mutex<LogPosition>>,
     /// The last incarnation whose members this process has seen to have the same head.
     agreed_in: Arc<Mutex<Option<u64>>>,
+    /// Held while a large catalog is read whole, which takes twice its size.
+    reading_whole: Arc<futures::lock::Mutex<()>>,
     /// Present if this process coordinates a job.
     proposer: Option<Arc<Proposer>>,
     /// The attempt whose outcome is being recorded, if one is. Nothing else renews its lease then.
@@ -80,6 +82,7 @@ impl Ledger {
             replicas: None,
             seen_durable: Arc::default(),
             agreed_in: Arc::default(),
+            reading_whole: Arc::default(),
             proposer: None,
             deciding: None,
         }

@@ -48,7 +48,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        crate::sys::return_freed_memory();
+        crate::sys::return_freed_memory(4);
         let client = self.location.connect()?;
         let cannot = || format!("cannot mount on {}", self.dir.display());
         let dir = mount_point(&self.dir, &client.site.path).with_context(cannot)?;
