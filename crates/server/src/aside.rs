@@ -68,7 +68,10 @@ impl Server {
         self: &Arc<Self>,
         policy: &Policy,
     ) -> Result<(), ServerError> {
-        if !self.copy.has_lost_copy() || self.copy.has_caught_up() {
+        // Asking makes the other servers' updates start again. If each of those asked again in turn,
+        // none would ever end.
+        let is_done = self.copy.has_guarded_objects.load(SeqCst);
+        if !self.copy.has_lost_copy() || self.copy.has_caught_up() || is_done {
             return Ok(());
         }
         let cluster = self.latest_cluster().await;
@@ -84,6 +87,7 @@ impl Server {
         self.on_disk_to(DiskAccess::Sync, |server| {
             let what = "the copies of the catalog that said which objects are needed";
             let kept = server.set_all_aside(Changes::default(), what);
+            server.copy.has_guarded_objects.store(kept.is_ok(), SeqCst);
             kept.map_err(|error| server.handle_other_error(&error))
         })
         .await

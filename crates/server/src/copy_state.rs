@@ -31,6 +31,8 @@ pub struct CatalogCopy {
     /// Whether the server started with sealed objects and without all of its copy, and has no
     /// evidence since that the catalog knows of them.
     pub has_lost_copy: AtomicBool,
+    /// Whether it has set those objects aside since.
+    pub has_guarded_objects: AtomicBool,
     /// While too few servers answer to verify the catalog, when the log is next to say so.
     pub next_explanation: Mutex<Option<Duration>>,
     /// Held by the one verification that waits for slow servers.
@@ -63,6 +65,7 @@ impl CatalogCopy {
             deleted: AtomicU64::new(0),
             has_caught_up: AtomicBool::new(false),
             has_lost_copy: AtomicBool::new(has_lost_copy),
+            has_guarded_objects: AtomicBool::new(false),
             next_explanation: Mutex::default(),
             patient_verification: Arc::default(),
             set_aside: Mutex::new(aside::find_copies(disk)?),

@@ -51,7 +51,8 @@ with Cluster(4, 0) as cluster:
                     file.write(bytes([stored[at] ^ 1]))
     cluster.sheaf("up", cluster.dir)
     recovered = cluster.sheaf("recover")
-    require(recovered.returncode == 0, f"the recovery failed: {recovered.stderr}")
+    if recovered.returncode != 0:
+        verdict(False, f"the recovery failed: {recovered.stderr}")
     time.sleep(15)
     cluster.sheaf("down", cluster.dir)
     verdict(count() >= before, f"{count()} of {before} objects are left")
