@@ -9,6 +9,8 @@
 **Fix.** Each leader holds a second connection to each neighbour, which carries nothing, so a firewall has nothing to reject. A refusal is a death only once the other end has closed that one too, and
 is otherwise silence. Counting every refusal as silence lost: each killed rank would have been noticed after 22 s and not at once.
 
-**Test.** `outages/firewall_reject_ends_job`. The simulator's `outages` still demands that a kill is noticed within 2 s.
+A refusal of a node's first dial to its parent is silence too. It had failed that node's join, and left the others waiting for it.
 
-**Cost.** Two more connections for each edge of the tree, so up to 66 more descriptors in a leader. The time to join was not measured. A refusal in the moment before that connection is made still ends the job.
+**Test.** `outages/firewall_reject_ends_job`, `outages/firewall_reject_fails_a_join`. The simulator's `outages` still demands that a kill is noticed within 2 s.
+
+**Cost.** Two more connections for each edge of the tree, so up to 66 more descriptors in a leader. The time to join was not measured. A parent that dies just before a node attaches is noticed after 22 s. A firewall that begins to reset between the first link and that second connection still ends the job.

@@ -153,6 +153,10 @@ impl Dialler<'_> {
         let (host, edge) = (&self.leader.context.host, neighbour.edge());
         let pipe = host.dial(&Address::Network(neighbour.address().to_owned())).await;
         let pipe = pipe.map_err(|error| match error.kind() {
+            // There can be no lifeline yet, so nothing says that this is not a firewall.
+            ConnectionRefused if !neighbour.has_ever_had_a_link() => {
+                DialError::Failed(error.to_string())
+            }
             // The last two mean that some other program has the port now.
             ConnectionRefused | PermissionDenied | Unsupported if !neighbour.seems_alive() => {
                 DialError::Gone(format!("its process has ended ({error})"))
