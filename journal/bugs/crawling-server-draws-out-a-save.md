@@ -11,5 +11,6 @@ The coordinator does not count the server as out, since it answers probes.
 
 **Fix.** None yet. [Leaving out a last try](last-try-after-a-slow-start.md) is in the numbers above. Starting the clock after an opening of 6 s, and not of 12,
 left 69 of the 400 late, and would let a short cut refuse a call. Not tried: a server whose permission has come too late could refuse all writes until the catalog answers it promptly.
+That alone cannot be enough: the opening, the 24 s and the record of the refusal would still add up to as much as 84 s, and each is needed to outlast a cut or to give one outcome.
 
 **Test.** `testing/regressions/simulator/crawling_server_draws_out_a_save.py`, which is expected to fail.

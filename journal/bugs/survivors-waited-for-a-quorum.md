@@ -13,9 +13,13 @@
 | a rank is paused, rank 0 dies and the catalog restarts | the other ranks were warned for as long as the pause lasted | nobody is warned until all have answered the plain roll call |
 
 **What is left.** Each of the last two keeps a window of one round trip: the quorum goes between the look and the copy, or rank 0 and the catalog stop between the warning and the record.
-The first lasts until the warning, which takes 4 s if disks hang: `outages/rank_dies_before_an_outcome_has_its_copies` is expected to fail. The second has no script, since nothing outside a process can hold it open.
+The first lasts until the warning, which takes 4 s if disks hang: `outages/rank_dies_before_an_outcome_has_its_copies` is expected to fail. The second has no script, since nothing outside a process can hold it open, but `nor_if_it_has_restarted_since_a_warning` shows it.
 A rank there cannot tell a restart from a loss of the outcome that others have taken, so it waits, as promise 2 says. Warning in every call would close the first window and widen the second.
 A time limit would be a guess, which the simulator's `lost-changes` shows to be wrong.
+
+**Why the first wait cannot be ended.** A survivor finds a failure in the catalog that has no copies. If it returns that failure, the catalog may restart and lose it, and another survivor
+then gets `SHEAF_PEER_LOST` once a quorum is back. If it replaces the failure with `SHEAF_PEER_LOST`, a rank that the coordinator told before it died has another status.
+A mark that says "told" is lost in the same restart. Either way two ranks differ, so the wait stays.
 
 **Test.** `outages/catalog_restarts_in_hopeless_read`, `outages/rank_dies_as_quorum_goes`, `outages/warned_rank_waits_for_ever`; the tests in `core/tree/roll_call.rs`; `RestartInSave` in the simulator's `unverified`.
 

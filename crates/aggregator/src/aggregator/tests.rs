@@ -242,6 +242,13 @@ async fn a_job_keeps_its_only_turn_against_a_large_call() {
     assert_eq!(beside_crawling_jobs(6, 1 << 40).await.1, 0);
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic = "known issue"]
+async fn six_crawling_jobs_hold_up_no_large_call() {
+    let (done_at, _) = beside_crawling_jobs(6, 1 << 40).await;
+    assert!(done_at < Duration::from_secs(2), "known issue: it waits for {done_at:?}");
+}
+
 /// A task whose image takes a MiB.
 fn load_from_large_image(cell: Cell) -> Task {
     let index = Index::Inline(vec![0; 1 << 20].into());

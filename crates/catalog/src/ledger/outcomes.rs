@@ -236,3 +236,70 @@ impl Ledger {
         Ok(record.and_then(|record| record.outcomes.lost))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use async_trait::async_trait;
+    use sheaf_core::catalog_log::{LogPosition, Policy};
+    use sheaf_core::message::server::Replicate;
+    use sheaf_net::Host;
+    use sheaf_net::testing::TestMachine;
+
+    use super::*;
+    use crate::{MemoryCatalog, Replicas};
+
+    struct NoQuorum;
+
+    #[async_trait]
+    impl Replicas for NoQuorum {
+        fn cluster(&self) -> &str {
+            "cluster"
+        }
+
+        async fn replicate(
+            &self,
+            _: Replicate,
+            _: Option<&Policy>,
+            _: Copies,
+            _: Duration,
+        ) -> (Copies, Vec<LogPosition>) {
+            (Copies::Few, Vec::new())
+        }
+    }
+
+    /// Whether a rank that has lost its coordinator gets an outcome, while there is no quorum. The
+    /// catalog's incarnation is 0, so any other that the rank may `recall` is from before a restart.
+    async fn learns_outcome(recall: Recollection) -> bool {
+        let host = Host::new(TestMachine::new(1));
+        let ledger = Ledger::new(&host, Arc::new(MemoryCatalog::default()));
+        let id = AttemptId { run: RunId(1), call: Call(1) };
+        ledger.start_run("job", id.run, None).await.unwrap();
+        let ledger = ledger.replicated_to(Arc::new(NoQuorum), Duration::from_secs(4));
+        ledger.learn_outcome(id, "rank 0 died", &recall).await.is_ok()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_quorum_is_needed_while_the_catalog_of_the_roll_call_runs() {
+        assert!(
+            learns_outcome(Recollection { only_proposed_in: Some(0), ..Recollection::default() })
+                .await
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic = "known issue"]
+    async fn nor_if_it_has_restarted_since_the_roll_call() {
+        let recall = Recollection { only_proposed_in: Some(1), ..Recollection::default() };
+        assert!(learns_outcome(recall).await, "known issue: the rank waits for a quorum");
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic = "known issue"]
+    async fn nor_if_it_has_restarted_since_a_warning() {
+        let recall = Recollection { only_proposed_in: Some(1), warned_in: Some(1), decided: None };
+        assert!(learns_outcome(recall).await, "known issue: the rank cannot know the outcome");
+    }
+}

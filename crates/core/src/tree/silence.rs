@@ -302,6 +302,27 @@ mod tests {
         assert!(is_lost_after(seconds(2), true));
     }
 
+    #[test]
+    #[should_panic = "known issue"]
+    fn a_death_is_noticed_within_30_s_beside_a_long_cut() {
+        let mut leader = Leader::new();
+        leader.pass(seconds(5));
+        leader.is_cut_off = true;
+        leader.pass(seconds(6));
+        leader.is_cut_off = false;
+        assert!(matches!(leader.pass(seconds(19)), Lose(_)), "known issue: it is still waited for");
+    }
+
+    /// The neighbour is out for 15 s and for 19. The link is stuck in the break between the two.
+    #[test]
+    #[should_panic = "known issue"]
+    fn a_short_pause_hides_no_break_between_two_outages() {
+        let mut leader = Leader::new();
+        leader.pass(seconds(15));
+        leader.tick(seconds(3));
+        assert_eq!(leader.pass(seconds(19)), Redial, "known issue: the two outages add up");
+    }
+
     proptest! {
         #[test]
         fn a_neighbour_is_lost_between_the_silence_and_the_lateness(
