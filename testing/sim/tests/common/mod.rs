@@ -5,6 +5,7 @@ use sheaf_net::InjectedBug;
 use sheaf_sim::{Promise, Scenario, simulate, sweep};
 
 /// A seed that shows a bug which is still open, and is described in the README's known issues.
+#[allow(dead_code, reason = "the list may be empty")]
 struct ExpectedFailure {
     scenario: Scenario,
     seed: u64,
@@ -15,12 +16,7 @@ struct ExpectedFailure {
 
 /// Almost any change to Sheaf turns a seed into another run. One that then passes must be taken out, or
 /// it could hide another bug.
-const EXPECTED_FAILURES: &[ExpectedFailure] = &[ExpectedFailure {
-    scenario: Scenario::Jobs,
-    seed: 21672,
-    promise: Promise::Progress,
-    reason: "a slow moment at the coordinator draws out a refusal for want of a quorum",
-}];
+const EXPECTED_FAILURES: &[ExpectedFailure] = &[];
 
 /// Runs `seeds` of a scenario, which must keep every promise, and reach all that is `listed`.
 pub fn holds(scenario: Scenario, seeds: u64, listed: &str) {
