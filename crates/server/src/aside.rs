@@ -49,6 +49,10 @@ impl Server {
     /// Sets the copy `ours` aside with its objects, if it has a checkpoint that `theirs` lacks.
     /// Blocks. It must succeed before `theirs` is stored, which is what allows deletions.
     pub(crate) fn set_aside(&self, ours: Changes, theirs: &Changes) -> io::Result<()> {
+        // The disk has less than this server has confirmed, so `ours` does not show what is lost.
+        if ours.history.position() != self.copy.position() {
+            return self.set_all_aside(ours, "changes that this server's damaged copy once had");
+        }
         let lost = checkpoints_in(&ours).difference(&checkpoints_in(theirs)).count();
         if lost == 0 {
             return Ok(());
@@ -64,7 +68,10 @@ impl Server {
         self: &Arc<Self>,
         policy: &Policy,
     ) -> Result<(), ServerError> {
-        if !self.copy.has_lost_copy() || self.copy.has_caught_up() {
+        // Asking makes the other servers' updates start again. If each of those asked again in turn,
+        // none would ever end.
+        let is_done = self.copy.has_guarded_objects.load(SeqCst);
+        if !self.copy.has_lost_copy() || self.copy.has_caught_up() || is_done {
             return Ok(());
         }
         let cluster = self.latest_cluster().await;
@@ -80,6 +87,7 @@ impl Server {
         self.on_disk_to(DiskAccess::Sync, |server| {
             let what = "the copies of the catalog that said which objects are needed";
             let kept = server.set_all_aside(Changes::default(), what);
+            server.copy.has_guarded_objects.store(kept.is_ok(), SeqCst);
             kept.map_err(|error| server.handle_other_error(&error))
         })
         .await
