@@ -1,4 +1,4 @@
-# After one error in `sheaf rm --after`, an image that was moved back was destroyed (open in part)
+# After one error in `sheaf rm --after`, an image that was moved back was destroyed
 
 **Found by.** A tester, of [the earlier fix](flat-image-back-after-going-back.md).
 
@@ -8,9 +8,14 @@
 
 **Fix.** They are marked first, and the mark stays as long as it was.
 
-**Open.** An image that the command cannot mark is still replaced: Sheaf's own link to it has been purged or has expired, or the file system refuses the mark. It then looks just like
-the image of a directory that was removed by hand. Telling them apart needs a record of going back in the checkpoint that stays, for which there was no time.
+**Then.** An image that the command could not mark was still replaced: Sheaf's own link to it had been purged, or its directory removed by hand. So the command now also notes on `FILE.sheaf`,
+in an extended attribute, to which checkpoint it has gone back and when. No image that follows that checkpoint and was written before then counts as a successor. The last 32 checkpoints gone back to are remembered.
+The time is that at which the command took its turn, so a note that lands late does not touch later saves.
 
-**Test.** `folder/flat_image_moved_back_is_destroyed_after_one_error_in_going_back`, and `marks_that_are_stored_keep_their_meaning`. `folder/flat_image_that_could_not_be_marked_is_destroyed` is expected to fail.
+**Ruled out.** A command that is killed between marking and removing loses nothing. If such an image becomes `DIR/FILE` again and its directory is removed by hand, the save is refused, and says what to do.
+Undoing the note instead would also take back the images that the command did remove.
 
-**Cost.** None.
+**Test.** In `folder/`: `flat_image_moved_back_is_destroyed_after_one_error_in_going_back` and `flat_image_that_could_not_be_marked_is_destroyed`. In `sheaf-core`: `marks_that_are_stored_keep_their_meaning` and
+`going_back_passes_only_the_later_images_that_had_been_written`.
+
+**Cost.** Two more calls in going back, and one in a save after a removal by hand. Older builds ignore the note.

@@ -12,7 +12,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 pub use self::history::{Condition, Description, Expiry, Found, error_for_absent, record_of};
-pub use self::mark::{Mark, Stamp};
+pub use self::mark::{GoneBack, Mark, Stamp};
 pub use self::names::*;
 use crate::FileName;
 

@@ -141,6 +141,14 @@ pub trait FileSystem: Send + Sync {
     async fn set_mark(&self, path: &str, mark: Vec<u8>) -> io::Result<()>;
     /// What [`Self::set_mark`] has attached to a file, or else no bytes.
     async fn mark(&self, path: &str) -> io::Result<Vec<u8>>;
+    /// As [`Self::set_mark`], for a directory.
+    async fn set_dir_mark(&self, _dir: &str, _mark: Vec<u8>) -> io::Result<()> {
+        Ok(())
+    }
+    /// As [`Self::mark`], for a directory.
+    async fn dir_mark(&self, _dir: &str) -> io::Result<Vec<u8>> {
+        Ok(Vec::new())
+    }
     /// Fails as a rename of one of Sheaf's own files onto `path` would, or the sync of its
     /// directory. It changes nothing.
     async fn check_replace(&self, path: &str) -> io::Result<()>;

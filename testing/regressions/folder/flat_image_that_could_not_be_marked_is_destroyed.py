@@ -9,5 +9,5 @@ def purge(folder):
 
 
 require(survives(lambda folder: None), "the control failed")
-is_kept = survives(purge)
+is_kept = survives(purge) and survives(lambda folder: shutil.rmtree(folder.dir / "f.sheaf/2"))
 verdict(is_kept, f"the only copy of checkpoint 2 was {'kept' if is_kept else 'destroyed'}")

@@ -171,6 +171,41 @@ impl Mark {
     }
 }
 
+/// The mark on a `FILE.sheaf`, which says when its file has gone back, and to which checkpoints.
+///
+/// Going back also [marks the images](Mark::as_removed) that it removes, but cannot reach one whose
+/// name in Sheaf's directories has gone. Each entry is a fact's digest and a time, the oldest first.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct GoneBack(pub Vec<u8>);
+
+impl GoneBack {
+    const ENTRY: usize = 8 + size_of::<i128>();
+    /// An attribute has little room.
+    const MOST_ENTRIES: usize = 32;
+
+    fn entries(&self) -> impl Iterator<Item = ([u8; 8], i128)> {
+        self.0.as_chunks::<{ Self::ENTRY }>().0.iter().filter_map(|entry| {
+            Some((*entry.first_chunk()?, i128::from_be_bytes(*entry.last_chunk()?)))
+        })
+    }
+
+    /// This record, once the file has gone back to the checkpoint of `attempt` at this `time`.
+    #[must_use]
+    pub fn and_to(&self, attempt: AttemptId, time: i128) -> Self {
+        let follows = Fact::Follows(attempt).digest();
+        let (same, mut entries): (Vec<_>, Vec<_>) = self.entries().partition(|it| it.0 == follows);
+        entries.push((follows, same.iter().fold(time, |last, it| last.max(it.1))));
+        let latest = entries.iter().skip(entries.len().saturating_sub(Self::MOST_ENTRIES));
+        Self(latest.flat_map(|(fact, time)| [&fact[..], &time.to_be_bytes()].concat()).collect())
+    }
+
+    /// Whether the file has gone back past the `image` that has this `mark`, since that was written.
+    pub fn has_passed(&self, image: Stamp, mark: &Mark) -> bool {
+        let facts = mark.0.as_chunks().0;
+        self.entries().any(|(follows, time)| image.modified < time && facts.contains(&follows))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -238,6 +273,20 @@ mod tests {
         assert!(!mark().is_successor(Stamp { inode: 8, ..IMAGE }, HOME, saved(2)));
         assert!(!mark().as_removed().unwrap().is_successor(IMAGE, HOME, saved(2)));
         assert_eq!(Mark::default().as_removed(), None);
+    }
+
+    #[test]
+    fn going_back_passes_only_the_later_images_that_had_been_written() {
+        let has_passed = |record: &GoneBack| record.has_passed(IMAGE, &mark());
+        let never = GoneBack::default();
+        assert!(!has_passed(&never));
+        assert!(!has_passed(&never.and_to(attempt(2), 150)));
+        assert!(!has_passed(&never.and_to(attempt(3), 250)));
+        let once = never.and_to(attempt(2), 250);
+        assert!(has_passed(&once));
+        assert!(has_passed(&once.and_to(attempt(2), 150).and_to(attempt(9), 300)));
+        assert_eq!(once.0[..8], stored(&["follows 0000000000000abc-2"]).0);
+        assert_eq!(once.0[8..], 250i128.to_be_bytes());
     }
 
     fn stored(facts: &[&str]) -> Mark {

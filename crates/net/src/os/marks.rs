@@ -1,5 +1,6 @@
 //! A file's stamp, and its mark, which is an extended attribute.
 
+use std::fs::File;
 use std::io;
 use std::path::Path;
 
@@ -54,7 +55,10 @@ fn stamp_from(found: Statx) -> Stamp {
 }
 
 pub fn set(root: &Dir, path: &str, mark: &[u8]) -> io::Result<()> {
-    let (file, _) = root.open_file(path, OFlags::RDONLY)?;
+    set_on(&root.open_file(path, OFlags::RDONLY)?.0, mark)
+}
+
+pub fn set_on(file: &File, mark: &[u8]) -> io::Result<()> {
     match fs::fsetxattr(file, ATTRIBUTE, mark, XattrFlags::empty()) {
         Err(errno) if REFUSALS.contains(&errno) => Ok(()),
         set => Ok(set?),
@@ -62,7 +66,10 @@ pub fn set(root: &Dir, path: &str, mark: &[u8]) -> io::Result<()> {
 }
 
 pub fn get(root: &Dir, path: &str) -> io::Result<Vec<u8>> {
-    let (file, _) = root.open_file(path, OFlags::RDONLY)?;
+    get_from(&root.open_file(path, OFlags::RDONLY)?.0)
+}
+
+pub fn get_from(file: &File) -> io::Result<Vec<u8>> {
     let mut mark = [0; LONGEST];
     match fs::fgetxattr(file, ATTRIBUTE, &mut mark[..]) {
         Err(errno) if errno == Errno::NODATA || REFUSALS.contains(&errno) => Ok(Vec::new()),

@@ -22,7 +22,7 @@ use std::io::{self, ErrorKind};
 use futures::future::try_join;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::{
-    Description, Format, Found, Mark, Stamp, flat_image, object_path, parse_object,
+    Description, Format, Found, GoneBack, Mark, Stamp, flat_image, object_path, parse_object,
 };
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{AttemptId, ByteRange, Checkpoint, FileName, SheafError, Status};
@@ -380,6 +380,25 @@ impl Change {
         }
     }
 
+    /// Gives up all the images that follow the checkpoint of `attempt` and were written before `time`,
+    /// also those that [`Self::disown_image`] cannot reach.
+    pub(super) async fn note_going_back(
+        &self,
+        attempt: AttemptId,
+        time: i128,
+    ) -> Result<(), SheafError> {
+        let Self { folder, checkpoints, .. } = self;
+        let record = self.gone_back().await?.and_to(attempt, time);
+        let noted = folder.files.set_dir_mark(&checkpoints.dir, record.0).await;
+        noted.map_err(folder.cannot("mark", &checkpoints.dir))
+    }
+
+    async fn gone_back(&self) -> Result<GoneBack, SheafError> {
+        let (files, dir) = (&self.folder.files, &self.checkpoints.dir);
+        let mark = unless_absent(files.dir_mark(dir).await).map_err(files.error("look at", dir))?;
+        Ok(GoneBack(mark.unwrap_or_default()))
+    }
+
     async fn change_mark(&self, image: &str, mark: Mark) -> Result<(), SheafError> {
         let marked = unless_absent(self.folder.files.set_mark(image, mark.0).await);
         unless_unreadable(marked.map(drop).map_err(self.folder.cannot("mark", image)))
@@ -421,7 +440,8 @@ impl Change {
         let Some(home) = self.folder.stamp(&self.checkpoints.dir).await? else { return Ok(false) };
         // This comes last, or the image of a rival's commit could pass for one without a directory.
         let newest = self.checkpoints.latest(1).await?.pop();
-        Ok(newest.is_some_and(|newest| mark.is_successor(stamp, home, newest.identity())))
+        let follows = newest.is_some_and(|it| mark.is_successor(stamp, home, it.identity()));
+        Ok(follows && !self.gone_back().await?.has_passed(stamp, &mark))
     }
 
     /// Such a file may be the last copy of a checkpoint, and only its user knows whether that matters.

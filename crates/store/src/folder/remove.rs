@@ -17,6 +17,10 @@ use super::flat::Commit;
 use super::inherited::read_through;
 use super::objects::for_all;
 
+fn turn_lost() -> SheafError {
+    Status::Unavailable.because("another job has changed the file meanwhile")
+}
+
 impl Folder {
     /// Removes all of `file`, or only the checkpoints `after` one that is whole. This may be repeated,
     /// since it removes nothing that was saved after the command had `seen` the file.
@@ -197,7 +201,8 @@ impl Change {
             let list = async |number| self.folder.images_in(&self.checkpoints.dir_of(number)).await;
             let images = for_all(newer.clone(), list).await?.concat();
             // Losing the turn stops a removal, but not a mark, and later saves' images must get none.
-            self.check_turn().await?;
+            let turn_taken = self.folder.stamp(&self.dir()).await?.ok_or_else(turn_lost)?.modified;
+            self.note_going_back(kept.attempt, turn_taken).await?;
             for_all(images, async |image: String| self.disown_image(&image).await).await?;
         }
         self.remove_in_order(newer.into_iter().rev().collect()).await?;
@@ -300,7 +305,7 @@ impl Change {
         if self.folder.exists(&self.dir()).await? {
             return Ok(());
         }
-        Err(Status::Unavailable.because("another job has changed the file meanwhile"))
+        Err(turn_lost())
     }
 
     async fn remove_in_order(&self, numbers: Vec<Checkpoint>) -> Result<(), SheafError> {

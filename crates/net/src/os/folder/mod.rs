@@ -299,6 +299,15 @@ impl FileSystem for OsFolder {
         self.look(path, marks::get).await
     }
 
+    async fn set_dir_mark(&self, dir: &str, mark: Vec<u8>) -> io::Result<()> {
+        let set = move |root: &Dir, dir: &str| marks::set_on(&root.open_dir(dir)?, &mark);
+        self.change(dir, set).await
+    }
+
+    async fn dir_mark(&self, dir: &str) -> io::Result<Vec<u8>> {
+        self.look(dir, |root: &Dir, dir: &str| marks::get_from(&root.open_dir(dir)?)).await
+    }
+
     async fn check_replace(&self, path: &str) -> io::Result<()> {
         self.change(path, replace::check).await
     }
