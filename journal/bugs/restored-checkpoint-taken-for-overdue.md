@@ -10,6 +10,7 @@
 
 **Cost.** A few more looks in a full folder. In a copy of a folder, a surplus checkpoint may stay until its file's next save.
 
-**Left.** The checkpoint that expired last, if it is moved back and not copied, looks just like one whose expiry was missed.
+**Then.** The checkpoints that expired last, if they were moved back and not copied, still looked like ones whose expiry was missed, and a developer saw three go. A move changes a directory's time of change,
+so one that was changed after the newest was written now counts as put back too (`folder/full_folder_takes_checkpoints_that_were_moved_back`). After `chmod -R`, a surplus checkpoint stays until its file's next save.
 
 **Found by.** A review of the fix.

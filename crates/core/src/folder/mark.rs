@@ -20,6 +20,8 @@ pub struct Stamp {
     pub length: u64,
     /// When it was last written to.
     pub modified: i128,
+    /// When it was last written to, moved, or given other rights.
+    pub changed: i128,
     /// When it was last read, as far as the file system records that.
     pub accessed: i128,
     /// The user who owns it.
@@ -216,7 +218,8 @@ mod tests {
     const HOME: Stamp = stamp(3, 50, 0, 60);
 
     const fn stamp(inode: u64, born: i128, length: u64, modified: i128) -> Stamp {
-        Stamp { inode, born, length, modified, accessed: 0, owner: 1000, is_sticky: false }
+        let (changed, accessed) = (0, 0);
+        Stamp { inode, born, length, modified, changed, accessed, owner: 1000, is_sticky: false }
     }
 
     fn attempt(call: u64) -> AttemptId {

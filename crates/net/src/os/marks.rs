@@ -48,6 +48,7 @@ fn stamp_from(found: Statx) -> Stamp {
         born: if has_birth { nanoseconds(found.stx_btime) } else { 0 },
         length: found.stx_size,
         modified: nanoseconds(found.stx_mtime),
+        changed: nanoseconds(found.stx_ctime),
         accessed: nanoseconds(found.stx_atime),
         owner: found.stx_uid,
         is_sticky: Mode::from_raw_mode(found.stx_mode.into()).contains(Mode::SVTX),

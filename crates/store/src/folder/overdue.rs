@@ -100,11 +100,11 @@ impl Change {
         newest: &Description,
     ) -> Result<Option<Checkpoint>, SheafError> {
         let Some(&lowest) = overdue.iter().min() else { return Ok(None) };
-        let born = async |number| {
+        let stamp = async |number| {
             let stamp = self.folder.stamp(&self.checkpoints.dir_of(number)).await?;
-            Ok::<_, SheafError>(stamp.map_or(0, |stamp| stamp.born))
+            Ok::<_, SheafError>(stamp.unwrap_or_default())
         };
-        let newest_born = born(newest.checkpoint.number).await?;
+        let of_newest = stamp(newest.checkpoint.number).await?;
         let mut numbers = self.checkpoints.numbers().await?;
         numbers.retain(|number| *number >= lowest);
         for pair in numbers.windows(2).rev().filter(|pair| overdue.contains(&pair[0])) {
@@ -116,7 +116,12 @@ impl Change {
                 // A close that replaces an earlier one leaves a gap of its own.
                 base > number.0 && next.checkpoint.replaces == 0
             });
-            if is_below_gap || born(number).await? > newest_born {
+            if is_below_gap {
+                return Ok(Some(number));
+            }
+            // Nothing touches a checkpoint's directory after its commit, but a move does.
+            let own = stamp(number).await?;
+            if own.born > of_newest.born || own.changed > of_newest.modified {
                 return Ok(Some(number));
             }
         }
