@@ -111,10 +111,17 @@ impl Folder {
         while let Some(dir) = unvisited.pop() {
             match self.subdirectories(&dir).await {
                 Err(error) if error.status == Status::Denied => return true,
-                Ok(names) if !dir.ends_with(CHECKPOINTS_SUFFIX) => {
+                // A directory above `top` may have kept the listing from coming this far.
+                Ok(names) if dir.ends_with(CHECKPOINTS_SUFFIX) => {
+                    let has_checkpoint = names.iter().any(|it| parse_checkpoint(it).is_some());
+                    if has_checkpoint {
+                        return true;
+                    }
+                }
+                Ok(names) => {
                     unvisited.extend(names.iter().map(|name| format!("{dir}/{name}")));
                 }
-                _ => {}
+                Err(_) => {}
             }
         }
         false
