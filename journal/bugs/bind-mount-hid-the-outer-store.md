@@ -10,7 +10,6 @@
 
 **Cost.** Each commit reads `/proc/self/mountinfo`. Not measured.
 
-**Still open.** In a container, or on a node that mounts only the inner directory, no path leads to the outer store: `folder/container_hides_the_outer_store`.
-The turn would have to move into `FILE.sheaf`, which both see. That changes the layout, and there was no time for it.
+A container that shows only the inner directory was [mended later](nested-stores-guessed-at-rights.md). The table is now read only if there is a sign.
 
 **Found by.** A tester of the folder, by reading.

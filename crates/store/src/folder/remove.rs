@@ -153,7 +153,13 @@ impl Change {
             true => holder.check_no_save_has_turn().await,
             false => Ok(()),
         };
-        self.take_turn(&may_overtake).await?;
+        match self.take_turn(&may_overtake).await {
+            // There is nothing to remove, and another store may be about to commit.
+            Err(error) if error.status == Status::NotCommitted => {
+                return self.folder.sync_unless_removed(&self.checkpoints.dir).await;
+            }
+            taken => taken?,
+        }
         if !self.is_removal_due(None, seen).await? {
             return Ok(());
         }
