@@ -85,6 +85,11 @@ pub trait FileSystem: Send + Sync {
     async fn close_like(&self, _dir: &str, _goal: &str) -> io::Result<()> {
         Ok(())
     }
+    /// Lets all who can get there into the checkpoint's directory `dir`, which has come to the goal
+    /// that it was [closed like](Self::close_like).
+    async fn open_in_place(&self, _dir: &str) -> io::Result<()> {
+        Ok(())
+    }
     /// Creates a file that holds `contents`, syncs it and closes it.
     async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()>;
     /// Makes the file or the directory at `path` as private as the file `model`, whose bytes it is to hold.

@@ -11,12 +11,14 @@ use rustix::fs::{
     Mode, OFlags, StatxFlags, XattrFlags, fgetxattr, fremovexattr, fsetxattr, lgetxattr,
 };
 use rustix::io::Errno;
+use sheaf_core::folder::DESCRIPTION;
 
 use super::access_list::{Access, ENTER, naming, withholds};
 use super::beneath::{Dir, FILE_MODE};
 use super::file_io::create_shared_in;
+use crate::parent_dir;
 
-pub const ACCESS_LIST: &CStr = c"system.posix_acl_access";
+const ACCESS_LIST: &CStr = c"system.posix_acl_access";
 /// The most that Linux allows for the value of an extended attribute.
 pub const LARGEST_LIST: usize = 64 << 10;
 const OWNER: u32 = 0o700;
@@ -215,14 +217,24 @@ fn is_no_model(error: &io::Error) -> bool {
     matches!(error.kind(), NotFound | NotADirectory | InvalidData | InvalidFilename)
 }
 
-/// Closes the new directory `dir` to whoever cannot enter the directory `goal`, or those of its
-/// ancestors that exist. That also stops one who has opened `dir` already.
-pub fn close_like(root: &Dir, dir: &str, goal: &str) -> io::Result<()> {
+/// A directory that not everybody can enter.
+struct Closed<'a> {
+    path: &'a str,
+    mode: u32,
+    group: u32,
+    /// Its access control list, if that keeps anybody out.
+    list: Option<Vec<u8>>,
+    access: Access,
+}
+
+fn is_closed_by_mode(mode: u32) -> bool {
+    mode & ALL_MAY_ENTER != ALL_MAY_ENTER
+}
+
+/// The closed ones of the directory `goal` and those of its ancestors that exist, the outermost first.
+fn closed_on_the_way<'a>(root: &Dir, goal: &'a str) -> io::Result<Vec<Closed<'a>>> {
     let ends = goal.match_indices('/').map(|(end, _)| end).chain([goal.len()]);
     let mut closed = Vec::new();
-    // Of the directories that only their lists close.
-    let mut lists = Vec::new();
-    let mut ways = Vec::new();
     for path in ends.map(|end| &goal[..end]) {
         let found = match root.stat(path, StatxFlags::MODE | StatxFlags::UID | StatxFlags::GID) {
             // Whatever stands in the way is reported by the step that needs to pass it.
@@ -234,40 +246,64 @@ pub fn close_like(root: &Dir, dir: &str, goal: &str) -> io::Result<()> {
             break;
         }
         let list = closing_list(root, path);
-        let is_closed_by_mode = mode & ALL_MAY_ENTER != ALL_MAY_ENTER;
-        if is_closed_by_mode || list.is_some() {
-            closed.push((path, mode, found.stx_gid));
-            ways.push(Access::of(found.stx_uid, found.stx_gid, mode, list.as_deref()));
+        if is_closed_by_mode(mode) || list.is_some() {
+            let access = Access::of(found.stx_uid, found.stx_gid, mode, list.as_deref());
+            closed.push(Closed { path, mode, group: found.stx_gid, list, access });
         }
-        lists.extend(list.filter(|_| !is_closed_by_mode));
     }
-    let Some(&(innermost, _, group)) = closed.last() else { return Ok(()) };
+    Ok(closed)
+}
+
+/// Closes the new directory `dir` to whoever cannot enter the directory `goal`, or those of its
+/// ancestors that exist. That also stops one who has opened `dir` already.
+pub fn close_like(root: &Dir, dir: &str, goal: &str) -> io::Result<()> {
+    let closed = closed_on_the_way(root, goal)?;
+    let Some(innermost) = closed.last() else { return Ok(()) };
 
     let dir = root.open_dir(dir)?;
     let mut allowed = dir.metadata()?.mode();
     let kept = allowed & (OWNER | SET_GROUP);
-    let list = closing_list(root, innermost);
-    let model = root.open_dir(innermost)?;
+    let model = root.open_dir(innermost.path)?;
     // Where lists and directories differ, one list names those who can pass them all.
-    if closed.iter().any(|(path, ..)| closing_list(root, path) != list)
-        && let Some(access) = ways.into_iter().rev().reduce(|inner, outer| inner.behind(&outer))
+    let ways = closed.iter().rev().map(|it| it.access.clone());
+    if closed.iter().any(|it| it.list != innermost.list)
+        && let Some(access) = ways.reduce(|inner, outer| inner.behind(&outer))
     {
-        fchown(&dir, None, Some(group)).ok();
+        fchown(&dir, None, Some(innermost.group)).ok();
         let joint = access.to_list(dir.metadata()?.gid(), allowed);
         if fsetxattr(&dir, ACCESS_LIST, &joint, XattrFlags::empty()).is_ok() {
             return pass_on_owner(&model, &dir);
         }
     }
-    for (path, mode, gid) in closed {
+    for outer in &closed {
         // A directory has one group, so it cannot ask for membership of two. Colleagues who share
         // by one list may each have a group of their own.
-        let is_alike = gid == group || (list.is_some() && closing_list(root, path) == list);
-        allowed &= if is_alike { mode } else { OWNER };
-    }
-    // Nor can it have two lists.
-    if lists.into_iter().any(|other| list != Some(other)) {
-        allowed &= OWNER;
+        let has_same_list = outer.list == innermost.list;
+        let is_alike = outer.group == innermost.group || (has_same_list && outer.list.is_some());
+        // Nor can it have two lists.
+        let needs_own_list = !has_same_list && !is_closed_by_mode(outer.mode);
+        allowed &= if is_alike && !needs_own_list { outer.mode } else { OWNER };
     }
     set_mode(&dir, pass_on_group(&model, &dir)? & allowed | kept)?;
     pass_on_owner(&model, &dir)
+}
+
+/// For a checkpoint's directory `dir` that [`close_like`] has closed, and that is now in its place.
+/// The directories above it keep strangers out by themselves, and to stand in for several of them
+/// it may have had to shut out colleagues too. So it gets the rights of the innermost alone.
+pub fn open_in_place(root: &Dir, dir: &str) -> io::Result<()> {
+    let closed = closed_on_the_way(root, parent_dir(dir))?;
+    let Some(innermost) = closed.last() else { return Ok(()) };
+    if closed.iter().all(|it| it.group == innermost.group && it.list == innermost.list) {
+        return Ok(());
+    }
+    // The description still shows what its saver's umask allows.
+    let described = root.stat(&format!("{dir}/{DESCRIPTION}"), StatxFlags::MODE)?;
+    let readable = u32::from(described.stx_mode) & ALL_MAY_READ;
+    let allowed = u32::from(described.stx_mode) | readable >> 2;
+
+    let dir = root.open_dir(dir)?;
+    let kept = dir.metadata()?.mode() & (OWNER | SET_GROUP);
+    set_mode(&dir, pass_on_group(&root.open_dir(innermost.path)?, &dir)? & allowed | kept)?;
+    dir.sync_all()
 }

@@ -308,6 +308,10 @@ impl Save {
         let Change { folder, ticket, .. } = &self.change;
         folder.host.step(Step::Renamed).await;
         let (format, number) = (description.policy.format, description.checkpoint.number);
+        let dir = self.change.checkpoints.dir_of(number);
+        if let Err(why) = folder.files.open_in_place(&dir).await {
+            tracing::info!("{} may stay closed to colleagues: {why}", folder.files.show(&dir));
+        }
         let complete = folder.persist(|| self.change.complete(format, number, Commit::Own));
         let ((), expiring) = join(complete, self.expiring(description)).await;
         // Only now is the new checkpoint durable, and a flat file no longer one of the old.

@@ -190,6 +190,10 @@ impl FileSystem for OsFolder {
         self.change(dir, move |root: &Dir, dir: &str| rights::close_like(root, dir, &goal)).await
     }
 
+    async fn open_in_place(&self, dir: &str) -> io::Result<()> {
+        self.change(dir, rights::open_in_place).await
+    }
+
     async fn restrict_like(&self, path: &str, model: &str) -> io::Result<()> {
         let model = model.to_owned();
         let restrict = move |root: &Dir, path: &str| rights::restrict_like(root, path, &model);
