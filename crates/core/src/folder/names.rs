@@ -21,6 +21,8 @@
 //! | `drafts/DRAFT/TICKET/` | a file that is open through MPI-IO: its objects and its records |
 //! | `reads/` | which checkpoints in `SHEAF_FROM` a job has read through MPI-IO |
 //! | `reserve/` | room for recording outcomes when the file system is full |
+//!
+//! A turn may also have a [sign](sign_path) in `FILE.sheaf/`, for as long as it lasts.
 
 use std::fmt;
 

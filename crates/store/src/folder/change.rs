@@ -514,7 +514,8 @@ impl Change {
     /// Frees the turn, if this change has it. The change must have been [settled](Self::settle).
     pub(super) async fn end_turn(&self) -> Result<(), SheafError> {
         self.folder.end_turn_in(&self.work, self.ticket, Some(&self.checkpoints)).await?;
-        self.remove_sign().await;
+        // If this fails, the next change finds that the sign has outlived its turn.
+        self.folder.files.remove_sign(&self.checkpoints.file, self.ticket).await.ok();
         Ok(())
     }
 

@@ -82,13 +82,9 @@ impl Change {
         folder.with_room(&link).await
     }
 
-    /// Takes back the sign of a change whose turn has ended. If that fails, the next change does it.
-    pub(super) async fn remove_sign(&self) {
-        let Self { folder, checkpoints, ticket, .. } = self;
-        if folder.files.remove_sign(&checkpoints.file, *ticket).await.is_ok() {
-            // The sign may have been all that was left of a removed file, or of a failed first save.
-            folder.files.remove_dir(&checkpoints.dir).await.ok();
-        }
+    /// Whether this process has left a sign of its turn.
+    pub(super) fn is_signed(&self) -> bool {
+        self.has_sign.load(Relaxed)
     }
 
     async fn turn_elsewhere(&self) -> Result<Option<TurnElsewhere>, SheafError> {

@@ -172,6 +172,10 @@ impl Change {
         }
         // The oldest first, or a crash would make an older checkpoint the newest.
         self.remove_in_order(self.checkpoints.numbers().await?).await?;
+        // The sign is in the directory, and goes only with the turn.
+        if self.is_signed() {
+            self.overtake().await?;
+        }
         self.folder.files.remove_dir(&self.checkpoints.dir).await.ok();
         Ok(())
     }

@@ -11,7 +11,6 @@
 //! after it anybody can finish it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{join, try_join, try_join3};
 use parking_lot::Mutex;
@@ -329,7 +328,7 @@ impl Save {
             None => folder.persist(|| folder.record_result(*ticket, success.clone())).await,
         };
         // A job may end straight after its save, and must not leave its sign in the user's directory.
-        if self.change.has_sign.load(Relaxed) {
+        if self.change.is_signed() {
             self.change.end_turn().await.ok();
         }
         let rivals = std::mem::take(&mut self.progress.lock().rivals);
