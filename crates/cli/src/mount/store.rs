@@ -114,7 +114,7 @@ impl Store {
         // The names leave out a file that is closed. A model that finds none would start cold.
         let Ok(name) = FileName::new(path) else { return Ok(None) };
         match self.newest(&name).await {
-            Err(closed) if closed.status == sheaf_core::Status::Denied => Err(closed),
+            Err(error) if error.status != sheaf_core::Status::Invalid => Err(error),
             // Its directory can be entered, but not listed.
             Ok(Some(newest)) => Ok(Some(InodeTarget::File(newest))),
             _ if self.client().await.may_hide_files(&name).await => {

@@ -106,8 +106,9 @@ impl Folder {
     }
 
     /// Whether `top` is a directory that may hold files which [`Self::file_names`] cannot find.
+    /// That does not look in `SHEAF_FROM`.
     pub async fn may_hide_files(&self, top: &str) -> bool {
-        let mut unvisited = vec![top.to_owned()];
+        let mut unvisited = vec![format!("{FROM_DIR}/{top}"), top.to_owned()];
         while let Some(dir) = unvisited.pop() {
             match self.subdirectories(&dir).await {
                 Err(error) if error.status == Status::Denied => return true,
