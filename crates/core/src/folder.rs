@@ -69,6 +69,41 @@ pub struct FolderOptions {
     pub only_looks: bool,
 }
 
+/// What a node finds at `SHEAF_FROM`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromSight {
+    /// The look has failed.
+    #[default]
+    Unknown,
+    /// The variable is not set.
+    NotSet,
+    /// There is no such directory.
+    Missing,
+    /// An empty directory, as a bare mount point is.
+    Empty,
+    /// A directory that holds something.
+    Filled,
+}
+
+impl FromSight {
+    /// Whether two nodes that find these cannot be looking at one folder.
+    pub fn contradicts(self, other: Self) -> bool {
+        self != other && self != Self::Unknown && other != Self::Unknown
+    }
+}
+
+impl fmt::Display for FromSight {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Unknown => "cannot be listed",
+            Self::NotSet => "is not set",
+            Self::Missing => "is not a directory",
+            Self::Empty => "is empty",
+            Self::Filled => "holds files",
+        })
+    }
+}
+
 /// What a file in a folder remembers from its first checkpoint.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FilePolicy {

@@ -20,7 +20,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_core::extents::Extents;
-use sheaf_core::folder::{FROM_DIR, Stamp, Ticket};
+use sheaf_core::folder::{FROM_DIR, FromSight, Stamp, Ticket};
 use sheaf_core::{FileName, SheafError, Status};
 
 use crate::Buffer;
@@ -151,6 +151,10 @@ pub trait FileSystem: Send + Sync {
     /// Fails as a rename of one of Sheaf's own files onto `path` would, or the sync of its
     /// directory. It changes nothing.
     async fn check_replace(&self, path: &str) -> io::Result<()>;
+    /// What this process finds at `SHEAF_FROM`. From now on, nothing else passes for that folder.
+    async fn look_at_from(&self) -> FromSight {
+        FromSight::Unknown
+    }
     /// Whether stores above or below this one need a [sign](sheaf_core::folder::sign_path) to see the
     /// turn of `file`, which the caller has.
     async fn needs_sign(&self, _file: &FileName) -> io::Result<bool> {
@@ -250,6 +254,9 @@ pub fn may_be_bad_medium(error: &io::Error) -> bool {
 /// What a caller is told when Sheaf could not `verb` the file that is shown as `path`.
 pub fn file_error(verb: &str, path: &str, error: &io::Error) -> SheafError {
     use io::ErrorKind::*;
+    if let Some(known) = error.get_ref().and_then(|inner| inner.downcast_ref::<SheafError>()) {
+        return known.status.because(format!("cannot {verb} {path}: {}", known.message));
+    }
     let (status, advice) = match error.kind() {
         StorageFull | QuotaExceeded => (Status::NoSpace, ""),
         FileTooLarge => (Status::NoSpace, "; this file system cannot hold so large a file"),

@@ -15,6 +15,7 @@ mod file_io;
 mod flush;
 mod folder;
 mod frame;
+mod from_folder;
 mod frugal_threads;
 mod guest;
 mod handshake;

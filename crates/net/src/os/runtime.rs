@@ -25,6 +25,7 @@ use super::client_cache::ClientCache;
 use super::cluster_file::ClusterFile;
 use super::credentials::Credentials;
 use super::folder::OsFolder;
+use super::from_folder::FromFolder;
 use super::frugal_threads::{FrugalThreads, Work};
 use super::listener::OsListener;
 use super::mount_check::MountCheck;
@@ -52,6 +53,7 @@ struct RuntimeState {
     site: Site,
     cluster_file: ClusterFile,
     mount_check: Arc<MountCheck>,
+    from: Option<Arc<FromFolder>>,
     client_cache: Arc<ClientCache>,
     started: Instant,
     /// Held for reading while a timer is polled, since tokio panics if its threads are gone.
@@ -69,6 +71,7 @@ impl Runtime {
             site: site.clone(),
             cluster_file: ClusterFile::new(site),
             mount_check: Arc::default(),
+            from: site.from.as_deref().map(FromFolder::new).map(Arc::new),
             client_cache: Arc::default(),
             started: Instant::now(),
             stopped: RwLock::new(false),
@@ -267,11 +270,11 @@ impl Machine for Os {
     }
 
     fn file_system(&self) -> Option<Arc<dyn FileSystem>> {
-        let Site { path, from, cluster, .. } = &self.shared.site;
+        let Site { path, cluster, .. } = &self.shared.site;
         let folder = || OsFolder {
             host: Host::new(Arc::new(self.clone())),
             root: path.clone(),
-            from: from.clone(),
+            from: self.shared.from.clone(),
             mount_check: self.shared.mount_check.clone(),
             cache: self.shared.client_cache.clone(),
         };

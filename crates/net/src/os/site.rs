@@ -17,7 +17,7 @@ const SECRET_DIR: &str = "secret";
 /// Fails unless `from`, which `SHEAF_FROM` names, is a directory.
 pub fn check_from(from: &Path) -> Result<(), SheafError> {
     let unusable = |error| file_error("start from", &from.display().to_string(), &error);
-    super::folder::open_from(from).map(drop).map_err(unusable)
+    super::from_folder::FromFolder::new(from).open().map(drop).map_err(unusable)
 }
 
 /// A cluster or a folder, as this machine's files describe it.

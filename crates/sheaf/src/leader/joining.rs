@@ -114,6 +114,7 @@ impl Leader {
         self.state
             .wait_until(|state| state.parent.is_some() || state.protocol.has_obstacle())
             .await;
+        request.mistake = request.mistake.or_else(|| self.meeting.disagreement(&self));
         match self.state.read(|state| state.parent.clone()) {
             Some(parent) => parent.call(&request).await.unwrap_or(true),
             None => true,

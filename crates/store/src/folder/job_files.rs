@@ -12,7 +12,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::digest::Digest;
-use sheaf_core::folder::{JOBS_DIR, OWN_DIR, run_dir};
+use sheaf_core::folder::{FromSight, JOBS_DIR, OWN_DIR, run_dir};
 use sheaf_core::{RunId, SheafError, Status};
 use sheaf_net::{Host, Secret, file_error, if_present, is_full};
 
@@ -33,6 +33,8 @@ pub struct JobFile {
     pub address: String,
     /// The secret by which its leaders authenticate each other.
     pub secret: Secret,
+    /// What its root has found at `SHEAF_FROM`.
+    pub from: FromSight,
 }
 
 /// The files of the jobs that have one name.
@@ -68,6 +70,11 @@ impl JobFiles {
     /// The folder, as a user would write it.
     pub fn folder(&self) -> String {
         self.folder.files.show("")
+    }
+
+    /// What this node finds at `SHEAF_FROM`.
+    pub async fn look_at_from(&self) -> FromSight {
+        self.folder.files.look_at_from().await
     }
 
     /// Fails if the folder is missing or cannot be used. Errors that may pass are ignored.

@@ -13,12 +13,13 @@ use rustix::fs::{self, AtFlags, FileType, OFlags, RenameFlags, StatxFlags};
 use rustix::io::Errno;
 use sheaf_core::FileName;
 use sheaf_core::extents::Extents;
-use sheaf_core::folder::{Stamp, Ticket, sign_path};
+use sheaf_core::folder::{FromSight, Stamp, Ticket, sign_path};
 
 use super::beneath::{Dir, FILE_MODE, check_regular, file_type, identity};
 use super::client_cache::ClientCache;
 use super::file_io::{FileIo, LUSTRE, is_lustre, lost_write};
 use super::flush::flushing;
+use super::from_folder::FromFolder;
 use super::mount_check::MountCheck;
 use super::nested_stores::TakenTurn;
 use super::no_journal::sync_removal;
@@ -45,7 +46,7 @@ pub struct OsFolder {
     pub host: Host,
     pub root: PathBuf,
     /// The folder that `SHEAF_FROM` names.
-    pub from: Option<PathBuf>,
+    pub from: Option<Arc<FromFolder>>,
     pub mount_check: Arc<MountCheck>,
     pub cache: Arc<ClientCache>,
 }
@@ -57,7 +58,7 @@ impl<T, F: FnOnce(&Dir, &str) -> io::Result<T> + Send + 'static> Work<T> for F {
 impl OsFolder {
     fn full_path(&self, path: &str) -> PathBuf {
         match (within_from(path), &self.from) {
-            (Some(rest), Some(from)) => from.join(rest),
+            (Some(rest), Some(from)) => from.path.join(rest),
             _ => self.root.join(path),
         }
     }
@@ -92,7 +93,7 @@ impl OsFolder {
             return self.in_own(path, work).await;
         };
         let from = self.from.clone().ok_or(ErrorKind::NotFound)?;
-        let work = move || work(&open_from(&from)?, &rest);
+        let work = move || work(&from.open()?, &rest);
         wait_for(&self.host, &self.full_path(path), work).await
     }
 
@@ -113,17 +114,6 @@ impl OsFolder {
         };
         wait_for(&self.host, &self.full_path(path), work).await
     }
-}
-
-/// If this folder were merely not found, a job would take it for empty, and start from nothing.
-pub fn open_from(from: &Path) -> io::Result<Dir> {
-    Dir::open(from).map_err(|error| match error.kind() {
-        ErrorKind::NotFound | ErrorKind::NotADirectory => {
-            let why = format!("SHEAF_FROM names {}, which is not a directory", from.display());
-            io::Error::new(ErrorKind::NotADirectory, why)
-        }
-        _ => error,
-    })
 }
 
 fn check_changeable(path: &str) -> io::Result<()> {
@@ -315,6 +305,12 @@ impl FileSystem for OsFolder {
 
     async fn check_replace(&self, path: &str) -> io::Result<()> {
         self.change(path, replace::check).await
+    }
+
+    async fn look_at_from(&self) -> FromSight {
+        let Some(from) = self.from.clone() else { return FromSight::NotSet };
+        let path = from.path.clone();
+        wait_for(&self.host, &path, move || from.sight()).await
     }
 
     async fn needs_sign(&self, file: &FileName) -> io::Result<bool> {

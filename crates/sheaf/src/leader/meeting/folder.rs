@@ -13,6 +13,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use sheaf_coordinator::Context;
+use sheaf_core::folder::FromSight;
 use sheaf_core::message::job::{JoinTree, TreePosition};
 use sheaf_core::{RunId, SheafError, Status, timeouts};
 use sheaf_net::{Backoff, Host, Peer, Secret};
@@ -41,6 +42,10 @@ struct JobFileState {
     published: Option<String>,
     /// Why another leader could not reach the root whose file it last found.
     dial_error: Option<String>,
+    /// What this node has found at `SHEAF_FROM`.
+    from: FromSight,
+    /// What the root has found there, once it has taken this node.
+    roots_from: FromSight,
 }
 
 #[async_trait]
@@ -48,6 +53,8 @@ impl Meeting for InFolder {
     async fn check_store(&self, leader: &Leader) -> Result<(), SheafError> {
         // A leader that failed before any rank could greet it would only be started again.
         leader.state.wait_until(|state| !state.ranks.is_empty()).await;
+        let from = self.files.look_at_from().await;
+        self.state.lock().from = from;
         let patience = 2 * timeouts::job_file_retry(leader.settings.silence);
         outlast_denial(leader, patience, || self.files.check_folder()).await
     }
@@ -61,7 +68,8 @@ impl Meeting for InFolder {
         self.state.lock().unrecorded = unrecorded;
         if root.settings.size > 1 {
             self.files.remove_old().await;
-            let file = JobFile { run, address: root.tree_address.clone(), secret };
+            let from = self.state.lock().from;
+            let file = JobFile { run, address: root.tree_address.clone(), secret, from };
             self.state.lock().contents = Some(file);
             self.publish().await.ok();
         }
@@ -110,6 +118,18 @@ impl Meeting for InFolder {
         }
     }
 
+    /// A node that lacks `SHEAF_FROM` would take its checkpoints for damaged, or for none.
+    fn disagreement(&self, leader: &Leader) -> Option<SheafError> {
+        let JobFileState { from, roots_from, .. } = *self.state.lock();
+        from.contradicts(roots_from).then(|| {
+            Status::Invalid.because(format!(
+                "SHEAF_FROM {from} on node {}, and {roots_from} on that of rank 0. It must be one \
+                 folder that all nodes see",
+                leader.node.name
+            ))
+        })
+    }
+
     /// From one node, a folder that is not shared looks just like a rank that is late, so this can
     /// only be advice.
     fn advice(&self, leader: &Leader) -> String {
@@ -156,6 +176,7 @@ impl InFolder {
         loop {
             for file in self.files.read().await {
                 if let Some(position) = self.ask_for_position(leader, &file).await {
+                    self.state.lock().roots_from = file.from;
                     return (file.run, position);
                 }
             }

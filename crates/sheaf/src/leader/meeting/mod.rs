@@ -42,6 +42,11 @@ pub(super) trait Meeting: Send + Sync {
     /// As any other leader, gets a position in the tree from the root.
     async fn join_tree(&self, leader: &Leader) -> Result<(RunId, TreePosition), SheafError>;
 
+    /// How this node's settings differ from those of the root that has taken it, if that matters.
+    fn disagreement(&self, _leader: &Leader) -> Option<SheafError> {
+        None
+    }
+
     /// What to add to a message that says that ranks have not arrived.
     fn advice(&self, leader: &Leader) -> String;
 }

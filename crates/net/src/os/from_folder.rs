@@ -1,0 +1,87 @@
+//! The folder that `SHEAF_FROM` names, which may be unmounted or removed while a job runs.
+//!
+//! If it then passed for empty, a restart would begin from nothing, and a first save would commit
+//! zeros in the place of what it inherits.
+
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+use rustix::fs::StatxFlags;
+use sheaf_core::Status;
+use sheaf_core::folder::{FromSight, OWN_DIR};
+
+use super::beneath::{Dir, identity};
+
+pub struct FromFolder {
+    pub path: PathBuf,
+    /// Its device and inode, when this process first found it.
+    first_found: OnceLock<(u64, u64)>,
+}
+
+fn is_missing(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+}
+
+/// Sheaf's own directory does not count, since a job that joins may be making it.
+fn is_empty(dir: &Dir) -> io::Result<bool> {
+    for entry in rustix::fs::Dir::new(dir.open_dir("")?)? {
+        if ![".", "..", OWN_DIR].contains(&&*entry?.file_name().to_string_lossy()) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+impl FromFolder {
+    pub fn new(path: &Path) -> Self {
+        Self { path: path.to_owned(), first_found: OnceLock::new() }
+    }
+
+    /// Opens it, unless it has gone or a bare mount point has its place. No error is `NotFound`.
+    pub fn open(&self) -> io::Result<Dir> {
+        let dir = Dir::open(&self.path).map_err(|error| self.explain(error))?;
+        let (device, inode) = identity(&dir.stat("", StatxFlags::INO)?);
+        let (first_device, first_inode) = *self.first_found.get_or_init(|| (device, inode));
+        // A file system that is mounted again may get another device.
+        let is_elsewhere = device != first_device && inode != first_inode;
+        let is_another = device != first_device || inode != first_inode;
+        if is_elsewhere || is_another && is_empty(&dir)? {
+            return Err(self.unmounted());
+        }
+        Ok(dir)
+    }
+
+    /// What this process finds there.
+    pub fn sight(&self) -> FromSight {
+        match self.open().and_then(|dir| is_empty(&dir)) {
+            Ok(true) => FromSight::Empty,
+            Ok(false) => FromSight::Filled,
+            Err(error) if is_missing(&error) => FromSight::Missing,
+            Err(_) => FromSight::Unknown,
+        }
+    }
+
+    fn explain(&self, error: io::Error) -> io::Error {
+        if !is_missing(&error) {
+            return error;
+        }
+        let shown = self.path.display();
+        let Some(&(device, _)) = self.first_found.get() else {
+            let why = format!("SHEAF_FROM names {shown}, which is not a directory");
+            return io::Error::new(ErrorKind::NotADirectory, why);
+        };
+        let above = self.path.ancestors().find_map(|dir| dir.metadata().ok());
+        if above.is_some_and(|above| above.dev() != device) {
+            return self.unmounted();
+        }
+        io::Error::other(Status::Expired.because(format!("SHEAF_FROM, {shown}, has gone")))
+    }
+
+    fn unmounted(&self) -> io::Error {
+        let shown = self.path.display();
+        let why = format!("SHEAF_FROM, {shown}, has gone; its file system may be unmounted");
+        io::Error::new(ErrorKind::NotConnected, why)
+    }
+}
