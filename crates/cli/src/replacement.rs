@@ -79,7 +79,8 @@ fn folder_of(path: &Path) -> Result<&Path> {
 fn check_not_planted(old: &File, folder: &Path) -> Result<()> {
     let (owner, folder) = (old.metadata()?.uid(), folder.metadata()?);
     let is_sticky = Mode::from_bits_truncate(folder.mode()).contains(Mode::S_ISVTX);
-    let is_trusted = !is_sticky || [geteuid().as_raw(), folder.uid()].contains(&owner);
+    let owns_folder = owner == folder.uid() && !sheaf_net::os::is_unmapped(owner);
+    let is_trusted = !is_sticky || owner == geteuid().as_raw() || owns_folder;
     ensure!(is_trusted, "it belongs to user {owner}, in a sticky directory. Choose another name");
     Ok(())
 }

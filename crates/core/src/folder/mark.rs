@@ -31,6 +31,9 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// The owner of a file that may be anybody's, as far as this process can see.
+    pub const UNKNOWN_OWNER: u32 = u32::MAX;
+
     /// Whether both are stamps of one file, which may have changed in between.
     pub fn is_same_file(self, other: Self) -> bool {
         self.inode == other.inode && self.born == other.born
@@ -54,7 +57,7 @@ impl Stamp {
     /// Whether the owner of this file is root, or owns `file` or the directory `dir` above that.
     pub fn owner_rules(self, file: Self, dir: Self) -> bool {
         const ROOT: u32 = 0;
-        [ROOT, file.owner, dir.owner].contains(&self.owner)
+        self.owner != Self::UNKNOWN_OWNER && [ROOT, file.owner, dir.owner].contains(&self.owner)
     }
 }
 

@@ -15,6 +15,7 @@ use rustix::fs::{self, Gid, Mode, Statx, StatxFlags, Uid};
 use sheaf_core::folder::OWN_DIR;
 
 use super::beneath::Dir;
+use super::unmapped::is_unmapped;
 
 /// The mode of a new directory, before the umask.
 const DIR_MODE: Mode = Mode::from_raw_mode(0o777);
@@ -54,7 +55,8 @@ fn check_no_stranger_keeps(root: &Dir, path: &str) -> io::Result<()> {
             Err(error) if dir == path && error.kind() == ErrorKind::NotFound => break,
             found => found?.stx_uid,
         };
-        if ![0, folder.stx_uid, geteuid().as_raw()].contains(&owner) {
+        let rules_folder = [0, folder.stx_uid].contains(&owner) && !is_unmapped(owner);
+        if !rules_folder && owner != geteuid().as_raw() {
             let why = format!(
                 "the folder is sticky, and {dir} belongs to user {owner}, who could swap what is \
                  saved through it. Use a folder of your own"
@@ -67,7 +69,8 @@ fn check_no_stranger_keeps(root: &Dir, path: &str) -> io::Result<()> {
 
 fn hand_over(parent: &Dir, name: &str, folder: &Statx, is_shared: bool) -> io::Result<()> {
     let dir = parent.open_dir(name)?;
-    let mut mode = Mode::from_raw_mode(fs::fstat(&dir)?.st_mode);
+    let found = fs::fstat(&dir)?;
+    let mut mode = Mode::from_raw_mode(found.st_mode);
     // The sticky bit marks the new directory. The folder's owner could have renamed a private one of
     // the guest's into its place, in order to be given that.
     if !mode.contains(Mode::SVTX) {
@@ -76,7 +79,12 @@ fn hand_over(parent: &Dir, name: &str, folder: &Statx, is_shared: bool) -> io::R
     mode.remove(Mode::SVTX);
 
     let mut allowed = Mode::from_raw_mode(folder.stx_mode.into());
-    if fs::fchown(&dir, None, Some(Gid::from_raw(folder.stx_gid))).is_err() {
+    let has_group = match is_unmapped(folder.stx_gid) {
+        // That group cannot be given, but the folder may have passed it on.
+        true => (allowed & mode).contains(Mode::SGID) && found.st_gid == folder.stx_gid,
+        false => fs::fchown(&dir, None, Some(Gid::from_raw(folder.stx_gid))).is_ok(),
+    };
+    if !has_group {
         // What the folder allows its group is not meant for the guest's.
         allowed.set(Mode::RWXG, allowed.contains(Mode::RWXO));
     }
@@ -84,6 +92,9 @@ fn hand_over(parent: &Dir, name: &str, folder: &Statx, is_shared: bool) -> io::R
         mode |= allowed & DIR_MODE;
     }
     fs::fchmod(&dir, mode)?;
+    if is_unmapped(folder.stx_uid) {
+        return Ok(());
+    }
     // Only root may do this.
     Ok(fs::fchown(&dir, Some(Uid::from_raw(folder.stx_uid)), None)?)
 }

@@ -4,11 +4,13 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
+use nix::unistd::geteuid;
 use rustix::fs::{self, AtFlags, Mode, OFlags, Statx, StatxFlags, StatxTimestamp, XattrFlags};
 use rustix::io::Errno;
 use sheaf_core::folder::Stamp;
 
 use super::beneath::Dir;
+use super::unmapped::is_unmapped;
 
 const ATTRIBUTE: &str = "user.sheaf";
 /// A longer value is not one of Sheaf's.
@@ -43,6 +45,7 @@ pub fn stamp_of(path: &Path) -> io::Result<Stamp> {
 
 fn stamp_from(found: Statx) -> Stamp {
     let has_birth = found.stx_mask & StatxFlags::BTIME.bits() != 0;
+    let is_unknown = is_unmapped(found.stx_uid) && found.stx_uid != geteuid().as_raw();
     Stamp {
         inode: found.stx_ino,
         born: if has_birth { nanoseconds(found.stx_btime) } else { 0 },
@@ -50,7 +53,7 @@ fn stamp_from(found: Statx) -> Stamp {
         modified: nanoseconds(found.stx_mtime),
         changed: nanoseconds(found.stx_ctime),
         accessed: nanoseconds(found.stx_atime),
-        owner: found.stx_uid,
+        owner: if is_unknown { Stamp::UNKNOWN_OWNER } else { found.stx_uid },
         is_sticky: Mode::from_raw_mode(found.stx_mode.into()).contains(Mode::SVTX),
     }
 }

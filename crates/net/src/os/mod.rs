@@ -41,6 +41,7 @@ mod sys;
 mod tls;
 #[cfg(debug_assertions)]
 mod traps;
+mod unmapped;
 mod usage;
 mod way;
 mod write_turn;
@@ -61,5 +62,6 @@ pub use runtime::Runtime;
 pub use signals::{GuestStderr, block_signals};
 pub use site::{Site, check_from};
 pub use socket::traffic;
+pub use unmapped::is_unmapped;
 pub(crate) use usage::memory_figure;
 pub use usage::processor_time;

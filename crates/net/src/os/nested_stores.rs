@@ -30,10 +30,9 @@ use sheaf_core::folder::{
 use super::beneath::{Dir, file_type, identity};
 use super::bind_mounts::wider_paths_to;
 use super::client_cache::ClientCache;
+use super::unmapped::is_unmapped;
 use crate::parent_dir;
 
-/// What a user namespace shows for every user that it does not map, root and strangers alike.
-const UNMAPPED: u32 = 65534;
 const FIELDS: StatxFlags = StatxFlags::BASIC_STATS;
 
 /// A turn that is taken in another store.
@@ -179,5 +178,5 @@ fn has_signed(cache: &ClientCache, store: &Path, marker: &str, sign: &Statx) -> 
     }
     // A turn loses its marker just before it ends.
     let owner = store.stat(parent_dir(marker), FIELDS)?.stx_uid;
-    Ok(owner == sign.stx_uid && owner != UNMAPPED)
+    Ok(owner == sign.stx_uid && !is_unmapped(owner))
 }

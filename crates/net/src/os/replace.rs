@@ -10,9 +10,11 @@ use rustix::io::Errno;
 use sheaf_core::folder::OWN_DIR;
 
 use super::beneath::{Dir, device, file_type};
+use super::unmapped::is_unmapped;
 use crate::if_present;
 
-const FIELDS: StatxFlags = StatxFlags::MODE.union(StatxFlags::UID).union(StatxFlags::MNT_ID);
+const FIELDS: StatxFlags =
+    StatxFlags::MODE.union(StatxFlags::UID).union(StatxFlags::GID).union(StatxFlags::MNT_ID);
 
 /// Fails as a rename of a file in Sheaf's own directory onto `path` would, or the sync after it.
 pub fn check(root: &Dir, path: &str) -> io::Result<()> {
@@ -45,9 +47,11 @@ fn denied(why: &str) -> io::Error {
 fn check_removable(parent: &Statx, old: &Statx, user: u32) -> io::Result<()> {
     let fixed = StatxAttributes::IMMUTABLE | StatxAttributes::APPEND;
     let is_sticky = Mode::from_raw_mode(parent.stx_mode.into()).contains(Mode::SVTX);
+    // The root of a user namespace has no say over the files of those whom that does not map.
+    let is_root = user == 0 && !is_unmapped(old.stx_uid) && !is_unmapped(old.stx_gid);
     if (old.stx_attributes | parent.stx_attributes).intersects(fixed) {
         Err(denied("it or its directory is immutable or append-only; see `lsattr`"))
-    } else if is_sticky && ![0, old.stx_uid, parent.stx_uid].contains(&user) {
+    } else if is_sticky && !is_root && ![old.stx_uid, parent.stx_uid].contains(&user) {
         Err(denied("it belongs to another user, and its directory is sticky"))
     } else if old.stx_mnt_id != parent.stx_mnt_id {
         Err(denied("a file is mounted there"))

@@ -1,7 +1,7 @@
 //! Keeping what replaces a private file, or is on its way into a private directory, as private.
 
 use std::ffi::CStr;
-use std::fs::{File, Permissions};
+use std::fs::{File, Metadata, Permissions};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
@@ -16,6 +16,7 @@ use sheaf_core::folder::DESCRIPTION;
 use super::access_list::{Access, ENTER, naming, withholds};
 use super::beneath::{Dir, FILE_MODE};
 use super::file_io::create_shared_in;
+use super::unmapped::{follows_umask, is_unmapped};
 use crate::parent_dir;
 
 const ACCESS_LIST: &CStr = c"system.posix_acl_access";
@@ -38,15 +39,23 @@ pub fn pass_on_rights(from: &File, to: &File) -> io::Result<()> {
     pass_on_owner(from, to)
 }
 
+fn has_group_of(file: &Metadata, model: &Metadata) -> bool {
+    file.gid() == model.gid() && (!is_unmapped(model.gid()) || follows_umask(model.mode()))
+}
+
 /// Passes on the group and the list, and gives the mode that `to` may then have.
 fn pass_on_group(from: &File, to: &File) -> io::Result<u32> {
     let wanted = from.metadata()?;
     let mode = wanted.mode() & (OWNER | GROUP | OTHERS);
-    let has_group = to.metadata()?.gid() == wanted.gid();
-    let has_group = has_group || fchown(to, None, Some(wanted.gid())).is_ok();
+    let may_name_group = !is_unmapped(wanted.gid());
+    let has_group = has_group_of(&to.metadata()?, &wanted)
+        || may_name_group && fchown(to, None, Some(wanted.gid())).is_ok();
     // A colleague must not lock out the owner, whose user and group he cannot give to a file.
     let has_owner = geteuid().is_root() || to.metadata()?.uid() == wanted.uid();
-    if let Some(list) = list_of(from).filter(|_| !(has_owner && has_group)) {
+    if let Some(list) = list_of(from).filter(|_| !(has_owner && has_group))
+        && (has_group || may_name_group)
+        && (has_owner || !is_unmapped(wanted.uid()))
+    {
         let owner = (!has_owner).then(|| wanted.uid());
         let group = (!has_group).then(|| wanted.gid());
         let (list, mask) = naming(&list, owner, group);
@@ -81,9 +90,10 @@ fn pass_on_list(from: &File, to: &File) -> Result<(), Errno> {
 }
 
 fn pass_on_owner(from: &File, to: &File) -> io::Result<()> {
-    if geteuid().is_root() {
+    let owner = from.metadata()?.uid();
+    if geteuid().is_root() && !is_unmapped(owner) {
         // A file system that does not trust root refuses, and `to` then stays root's.
-        fchown(to, Some(from.metadata()?.uid()), None).ok();
+        fchown(to, Some(owner), None).ok();
     }
     Ok(())
 }
@@ -183,7 +193,7 @@ fn restrict_dir(dir: &File, readers: &Readers) -> io::Result<()> {
     if let Readers::Like(model) = readers {
         let wanted = model.metadata()?;
         let has_list = list_of(model).is_some() || list_of(dir).is_some();
-        if !has_list && wanted.gid() == found.gid() && wanted.mode() & GROUP & ALL_MAY_READ != 0 {
+        if !has_list && has_group_of(&found, &wanted) && wanted.mode() & GROUP & ALL_MAY_READ != 0 {
             allowed |= GROUP;
         }
     }
@@ -267,6 +277,7 @@ pub fn close_like(root: &Dir, dir: &str, goal: &str) -> io::Result<()> {
     // Where lists and directories differ, one list names those who can pass them all.
     let ways = closed.iter().rev().map(|it| it.access.clone());
     if closed.iter().any(|it| it.list != innermost.list)
+        && !closed.iter().any(|it| is_unmapped(it.group))
         && let Some(access) = ways.reduce(|inner, outer| inner.behind(&outer))
     {
         fchown(&dir, None, Some(innermost.group)).ok();
@@ -279,7 +290,9 @@ pub fn close_like(root: &Dir, dir: &str, goal: &str) -> io::Result<()> {
         // A directory has one group, so it cannot ask for membership of two. Colleagues who share
         // by one list may each have a group of their own.
         let has_same_list = outer.list == innermost.list;
-        let is_alike = outer.group == innermost.group || (has_same_list && outer.list.is_some());
+        let has_same_group = outer.group == innermost.group
+            && (!is_unmapped(outer.group) || follows_umask(outer.mode));
+        let is_alike = has_same_group || (has_same_list && outer.list.is_some());
         // Nor can it have two lists.
         let needs_own_list = !has_same_list && !is_closed_by_mode(outer.mode);
         allowed &= if is_alike && !needs_own_list { outer.mode } else { OWNER };
@@ -294,7 +307,8 @@ pub fn close_like(root: &Dir, dir: &str, goal: &str) -> io::Result<()> {
 pub fn open_in_place(root: &Dir, dir: &str) -> io::Result<()> {
     let closed = closed_on_the_way(root, parent_dir(dir))?;
     let Some(innermost) = closed.last() else { return Ok(()) };
-    if closed.iter().all(|it| it.group == innermost.group && it.list == innermost.list) {
+    let is_alike = |outer: &Closed| outer.group == innermost.group && outer.list == innermost.list;
+    if closed.iter().all(is_alike) && !is_unmapped(innermost.group) {
         return Ok(());
     }
     // The description still shows what its saver's umask allows.
@@ -304,6 +318,11 @@ pub fn open_in_place(root: &Dir, dir: &str) -> io::Result<()> {
 
     let dir = root.open_dir(dir)?;
     let kept = dir.metadata()?.mode() & (OWNER | SET_GROUP);
-    set_mode(&dir, pass_on_group(&root.open_dir(innermost.path)?, &dir)? & allowed | kept)?;
+    let of_innermost = match is_unmapped(innermost.group) {
+        // It cannot be given that group, so it is left as it would have been made there.
+        true => allowed,
+        false => pass_on_group(&root.open_dir(innermost.path)?, &dir)?,
+    };
+    set_mode(&dir, of_innermost & allowed & (GROUP | OTHERS) | kept)?;
     dir.sync_all()
 }

@@ -226,9 +226,12 @@ impl Change {
         let holder = self.folder.stamp(&self.dir_in_turn()).await?;
         let saved = self.folder.stamp(&self.checkpoints.dir_of(number)).await?;
         if let Some((holder, saved)) = holder.zip(saved)
-            && holder.owner != saved.owner
+            && (holder.owner != saved.owner || holder.owner == Stamp::UNKNOWN_OWNER)
+            && let Some(top) = self.folder.stamp("").await?
             // A job of root's may have given its turn to the folder's owner.
-            && self.folder.stamp("").await?.is_some_and(|top| !holder.owner_rules(saved, top))
+            && !holder.owner_rules(saved, top)
+            // Two unknown owners are taken for colleagues, unless strangers can write the folder.
+            && (holder.owner != saved.owner || top.is_sticky)
         {
             return Ok(false);
         }
