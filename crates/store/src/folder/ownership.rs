@@ -81,6 +81,21 @@ impl Folder {
         Ok(())
     }
 
+    /// Fails if `kept` is flat, and its image has bytes where no rank has declared any. A read through
+    /// Sheaf does not look there, but other programs do.
+    pub async fn check_holes(
+        &self,
+        file: &FileName,
+        kept: &KeptCheckpoint,
+    ) -> Result<(), SheafError> {
+        let change = self.no_change(file)?;
+        let images = self.images_in(&kept.root.dir).await?;
+        if !images.contains(&change.image_of(kept.number, kept.attempt)) {
+            return Ok(());
+        }
+        change.check_image(kept).await
+    }
+
     /// Fails if a file that is not Sheaf's own has the name of the flat `file`.
     pub async fn check_is_own(&self, file: &FileName) -> Result<(), SheafError> {
         let change = self.no_change(file)?;

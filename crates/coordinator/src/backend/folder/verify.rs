@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt};
+use sheaf_core::folder::Format;
 use sheaf_core::image::{Manifest, Segment};
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{ByteRange, FileName, SheafError, Status};
@@ -30,7 +31,7 @@ impl InFolder {
             if record == File::default() {
                 return Err(Status::NotCommitted.because(format!("{file} has no checkpoint")));
             }
-            let reports = self.verify_record(context, &checkpoints, record, progress).await;
+            let reports = self.verify_record(context, file, &checkpoints, record, progress).await;
             if !reports.is_empty() {
                 return Ok(reports);
             }
@@ -41,11 +42,13 @@ impl InFolder {
     async fn verify_record(
         &self,
         context: &Context,
+        file: &FileName,
         checkpoints: &Checkpoints,
         record: File,
         progress: Progress<'_>,
     ) -> Vec<VerifyReport> {
         let mut reports = Vec::new();
+        let is_flat = record.policy.is_some_and(|policy| policy.format == Format::Flat);
         for (checkpoint, damage) in record.damaged {
             reports.push(VerifyReport {
                 checkpoint,
@@ -55,6 +58,10 @@ impl InFolder {
         }
         for kept in &record.checkpoints {
             let mut report = self.read_through(context, kept, progress).await;
+            if is_flat && report.unreadable.is_none() {
+                let checked = retrying(context, || self.folder.check_holes(file, kept)).await;
+                report.unreadable = checked.err();
+            }
             // The manifest need not name every file, and this also tells damage from a removal.
             let has_all_files = retrying(context, || checkpoints.check_files(kept)).await;
             match has_all_files {
