@@ -186,11 +186,14 @@ impl Change {
         let description = self.description_of(number, kept.attempt).await?;
         self.check_removable(Some(number)).await?;
         let format = description.policy.format;
+        let is_flat = seen.policy.map_or(format, |policy| policy.format) == Format::Flat;
         if format == Format::Flat {
             if !self.owns_target().await? {
                 return Err(self.foreign_target());
             }
             self.stage_checkpoint(&kept).await?;
+        } else if is_flat && matches!(self.own_target().await?, Some(Some(_))) {
+            return Err(self.has_no_image(number));
         } else {
             self.check_segments(&kept).await?;
         }
@@ -207,7 +210,7 @@ impl Change {
         let mut newer = self.checkpoints.numbers().await?;
         newer.retain(|it| *it > number);
         // This comes first, since another try would find nothing left to remove, and mark nothing.
-        if format == Format::Flat {
+        if is_flat {
             let list = async |number| self.folder.images_in(&self.checkpoints.dir_of(number)).await;
             let images = for_all(newer.clone(), list).await?.concat();
             // Losing the turn stops a removal, but not a mark, and later saves' images must get none.
@@ -218,6 +221,17 @@ impl Change {
         self.remove_in_order(newer.into_iter().rev().collect()).await?;
         // If another has ended the turn, what was staged has been deleted and not renamed.
         self.check_turn().await
+    }
+
+    /// Why a flat file cannot go back to checkpoint `number`, which has been copied in.
+    fn has_no_image(&self, number: Checkpoint) -> SheafError {
+        let file = self.target();
+        let shown = self.folder.files.show(file);
+        Status::Invalid.because(format!(
+            "checkpoint {number} of {file} is stored in segments, so {shown} cannot go back to it. \
+             Nothing was removed. To go back all the same, and perhaps in segments from then on, \
+             move {shown} away first"
+        ))
     }
 
     /// Fails if this user may not remove all the checkpoints, or all `after` one. Otherwise a removal
