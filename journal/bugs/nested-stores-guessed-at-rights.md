@@ -17,6 +17,7 @@ and the two `strangers_turn_stops_*_in_a_user_namespace`.
 
 **Cost.** Promise 9 has all that Sheaf keeps in `.sheaf`, and a sign is a second name for such a file outside it, during a commit or after a crash in one. Older builds ignore it.
 A save that leaves a sign makes three more changes to directories, and ends its turn before it returns. Not measured. A job that dies in its turn stops the saves of one that cannot reach its store, until
-the sign is deleted or the file is saved through that store.
+the sign is deleted or the file is saved through that store. A read-only mount of it is no better (`folder/dead_turn_behind_a_read_only_mount_stops_all_saves`, open). Even a turn that has committed
+cannot be passed over, since its ranks may be only paused, and learn their outcome from its checkpoint being the newest.
 
 **Left,** by reading. A turn loses its marker one call before it ends. If whoever ends it hangs just there, a removal by its holder that hangs too can still land beside a save that cannot reach that store.

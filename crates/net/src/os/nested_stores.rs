@@ -20,7 +20,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use nix::unistd::geteuid;
-use rustix::fs::{AtFlags, FileType, Mode, Statx, StatxFlags, unlinkat};
+use rustix::fs::{Access, AtFlags, FileType, Mode, Statx, StatxFlags, unlinkat};
+use rustix::io::Errno;
 use sheaf_core::FileName;
 use sheaf_core::folder::{
     CHECKPOINTS_SUFFIX, FILES_DIR, OWN_DIR, TURN_MARKER, Ticket, parse_sign, sign_path, turn_dir,
@@ -158,7 +159,10 @@ fn find_signed_turn(
             let name = path.strip_prefix(store).ok().and_then(Path::to_str);
             let Some(name) = name.and_then(|name| FileName::new(name).ok()) else { continue };
             let marker = format!("{}/{holder}/{TURN_MARKER}", turn_dir(&name));
-            if if_in_sight(has_signed(cache, store, &marker, sign))? == Some(true) {
+            if if_in_sight(has_signed(cache, store, &marker, sign))? == Some(true)
+                // A turn cannot be ended through such a mount, and another path may do better.
+                && rustix::fs::access(store, Access::WRITE_OK) != Err(Errno::ROFS)
+            {
                 return Ok(Some((store.to_owned(), name)));
             }
         }
