@@ -172,6 +172,8 @@ impl Change {
         }
         // The oldest first, or a crash would make an older checkpoint the newest.
         self.remove_in_order(self.checkpoints.numbers().await?).await?;
+        // If another has ended the turn, what has gone may have expired under a save that inherits it.
+        self.check_turn().await?;
         // The sign is in the directory, and goes only with the turn.
         if self.is_signed() {
             self.overtake().await?;
