@@ -26,6 +26,8 @@ if TYPE_CHECKING:
 Cluster: TypeAlias = str | os.PathLike[str] | None
 Pieces: TypeAlias = Sequence[tuple[int, int]]
 T = TypeVar("T")
+# As in Rust: a job that keeps saving must not keep a load of the newest from ever ending.
+_MOST_TRIES = 8
 
 
 class Communicator(Protocol):
@@ -206,20 +208,25 @@ class Job:
 
         def find_and_call() -> T:
             nonlocal expiry
+            tries = 0
             while True:
+                tries += 1
                 found = Checkpoint(self._job.pin(file, checkpoint))
                 before, _ = self._job.progress
                 try:
                     return call(found)
                 except Expired as error:
+                    if checkpoint or tries == _MOST_TRIES:
+                        raise
                     # Unless the call itself said so, the others do not look again.
-                    if checkpoint or self._job.progress != (before + 1, Expired.status):
+                    if self._job.progress != (before + 1, Expired.status):
                         raise
                     expiry = str(error)
 
         def others_go_on(calls: int, status: int) -> bool:
             has_just_looked = calls % 2 == 1
-            return status == 0 if has_just_looked else status == Expired.status and not checkpoint
+            may_try_again = not checkpoint and calls < 2 * _MOST_TRIES
+            return status == 0 if has_just_looked else status == Expired.status and may_try_again
 
         try:
             return self._together(find_and_call, others_go_on)

@@ -10,6 +10,10 @@ use super::Job;
 use crate::blocks::{RankBlocks, call_with_rows, save};
 use crate::{CallArguments, Pinned, View, ViewMut};
 
+/// A load of the newest is tried so often, or a job that keeps saving could keep it from ever ending.
+/// It is a count and no time, so that all ranks stop together.
+const MOST_TRIES: usize = 8;
+
 /// What to report of an `error` in a load, whose earlier try may have filled some memory before its
 /// `expiry`. On the statuses that leave memory untouched, a model goes on with its initial fields.
 fn after(expiry: &Option<SheafError>, error: SheafError) -> SheafError {
@@ -55,11 +59,14 @@ impl Job {
     ) -> Outcome {
         self.loaded = None;
         let mut expiry = None;
+        let mut tries = 0;
         loop {
             let pinned = self.pin(file, checkpoint).map_err(|error| after(&expiry, error))?;
+            tries += 1;
+            let may_try_again = checkpoint.is_none() && tries < MOST_TRIES;
             match self.load_pinned(&pinned, views) {
                 // The newest has been replaced and reclaimed since it was found, so look again.
-                Err(error) if error.status == Status::Expired && checkpoint.is_none() => {
+                Err(error) if error.status == Status::Expired && may_try_again => {
                     expiry = Some(error);
                 }
                 outcome => return outcome.map_err(|error| after(&expiry, error)),
