@@ -67,18 +67,19 @@ fn checkpoints_dir(file: &FileName) -> String {
 
 /// Whether a change through another store could miss the turn of `file` in `root`.
 pub fn needs_sign(root: &Dir, file: &FileName) -> io::Result<bool> {
-    if file.as_str().contains('/') || is_sticky(root, "")? {
+    if file.as_str().contains('/') {
         return Ok(true);
     }
-    let mut is_shared = false;
-    for dir in ["", &checkpoints_dir(file)] {
-        is_shared |= if_in_sight(root.stat(dir, FIELDS))?.is_some_and(|found| {
-            found.stx_uid != geteuid().as_raw()
-                || mode_of(&found).intersects(Mode::WGRP | Mode::WOTH)
-        });
-    }
-    if !is_shared {
+    let turn = root.stat(&turn_dir(file), FIELDS)?;
+    // If there is no such directory yet, it will be made as the turn was.
+    let home = if_in_sight(root.stat(&checkpoints_dir(file), FIELDS))?.unwrap_or(turn);
+    let is_own = [turn.stx_uid, home.stx_uid] == [geteuid().as_raw(); 2];
+    // Then only this user and root can change the file, and both can see and believe the turn.
+    if is_own && !mode_of(&home).intersects(Mode::WGRP | Mode::WOTH) {
         return Ok(false);
+    }
+    if is_sticky(root, "")? {
+        return Ok(true);
     }
     let open_to_all = Mode::RGRP | Mode::XGRP | Mode::ROTH | Mode::XOTH;
     for dir in [OWN_DIR, FILES_DIR, &work_dir(file), &turn_dir(file)] {
@@ -131,12 +132,16 @@ fn turn_beside(
     let names = if_in_sight(cache.refresh(root, &turn).and_then(|()| root.list_dirs(&turn)))?;
     // Under any other spelling it could never be ended.
     let parse = |name: &String| Ticket::parse(name).filter(|it| it.to_string() == *name);
-    match names.iter().flatten().find_map(parse) {
-        Some(holder) if !is_sticky(root, dir)? => {
-            Ok(Some(TakenTurn { holder, place: Some((root_path.join(dir), name)) }))
+    let Some(holder) = names.iter().flatten().find_map(parse) else { return Ok(None) };
+    if is_sticky(root, dir)? {
+        let owner_of = |path: &str| if_in_sight(root.stat(path, FIELDS).map(|it| it.stx_uid));
+        let owner = owner_of(&turn)?.filter(|owner| !is_unmapped(*owner));
+        // Any other user has left a sign, unless he is a stranger.
+        if owner.is_none() || owner != owner_of(&checkpoints_dir(file))? {
+            return Ok(None);
         }
-        _ => Ok(None),
     }
+    Ok(Some(TakenTurn { holder, place: Some((root_path.join(dir), name)) }))
 }
 
 /// The store in which `holder` has the turn that has left this `sign`, and the file's name there.
