@@ -12,7 +12,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 pub use self::history::{Condition, Description, Expiry, Found, error_for_absent, record_of};
-pub use self::mark::{Mark, Stamp};
+pub use self::mark::{GoneBack, Mark, Stamp};
 pub use self::names::*;
 use crate::FileName;
 
@@ -67,6 +67,41 @@ pub struct FolderOptions {
     pub adopts: Option<Stamp>,
     /// Whether the job is one rank that only reads, and must leave the folder as it is.
     pub only_looks: bool,
+}
+
+/// What a node finds at `SHEAF_FROM`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromSight {
+    /// The look has failed.
+    #[default]
+    Unknown,
+    /// The variable is not set.
+    NotSet,
+    /// There is no such directory.
+    Missing,
+    /// An empty directory, as a bare mount point is.
+    Empty,
+    /// A directory that holds something.
+    Filled,
+}
+
+impl FromSight {
+    /// Whether two nodes that find these cannot be looking at one folder.
+    pub fn contradicts(self, other: Self) -> bool {
+        self != other && self != Self::Unknown && other != Self::Unknown
+    }
+}
+
+impl fmt::Display for FromSight {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Unknown => "cannot be listed",
+            Self::NotSet => "is not set",
+            Self::Missing => "is not a directory",
+            Self::Empty => "is empty",
+            Self::Filled => "holds files",
+        })
+    }
 }
 
 /// What a file in a folder remembers from its first checkpoint.
