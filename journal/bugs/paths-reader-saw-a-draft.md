@@ -6,12 +6,11 @@
 
 **Cause.** The dead job left its second link to the previous file. That passed for a user's hard link, so the next draft was the file's own inode, which the reader had open.
 
-**Fix.** Such links are not counted.
+**Fix.** No name that a job has given to the file is counted. At first that left out the draft's own name, which a job that dies just after its rename leaves behind. A tester found that.
 
-**Test.** `paths/reader_sees_a_draft_after_a_crash_in_a_close`.
+**Test.** `paths/reader_sees_a_draft_after_a_crash_in_a_close` and `paths/reader_sees_a_draft_after_a_crash_behind_the_rename`.
 
 **Cost.** One more listing at the open of a file that has several links.
 
 **Still open.** A file that really has a second link, or that only some ranks open, is still its own draft, as in f2a3dec. A new inode would part its links, or leave the
 job's other descriptors behind. `paths/reader_of_a_linked_file_sees_a_draft` shows it, and is expected to fail. There was no time to try more.
-So is one whose job died just after its rename, since the draft's name is then a second link (`paths/reader_sees_a_draft_after_a_crash_behind_the_rename`, found by a tester of this fix).

@@ -158,14 +158,9 @@ fn make_new_if_rights_differ(place: &Place, draft: u64) -> io::Result<()> {
     made.rename_to(&place.draft(draft)).inspect_err(|_| _ = made.remove())
 }
 
-/// Whether its user has given `file` no second name. A job that dies in its commit leaves one too.
+/// Whether its user has given `file` no second name. Jobs give it names too, which a crash leaves.
 fn has_one_name(place: &Place, file: &Status) -> bool {
-    let is_left_over = |&(number, note): &(u64, Note)| {
-        let found = || place.note(number, note).version().ok().flatten();
-        note == Note::Previous && found().is_some_and(|found| found.inode == file.version.inode)
-    };
-    let left_over = || place.notes().unwrap_or_default().into_iter().filter(is_left_over).count();
-    file.links == 1 || file.links as usize == 1 + left_over()
+    file.links == 1 || file.links == 1 + place.count_own_names(file.version.inode)
 }
 
 /// Makes a draft with no handles yet. Gives `None` if MPI is going to refuse the open.

@@ -194,6 +194,10 @@ impl Entry {
         Ok(self.status()?.map(|found| found.version))
     }
 
+    pub fn leads_to(&self, inode: u64) -> io::Result<bool> {
+        Ok(self.version()?.is_some_and(|version| version.inode == inode))
+    }
+
     /// False also if that cannot be found out.
     pub fn is_file(&self) -> bool {
         self.status().is_ok_and(|found| found.is_some_and(|found| found.is_file()))

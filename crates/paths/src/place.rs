@@ -15,6 +15,7 @@
 //!
 //! `DRAFT` and `JOB` are random numbers. Both directories go when they are empty.
 
+use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::hash::{BuildHasher, RandomState};
 use std::os::unix::ffi::OsStrExt;
@@ -186,6 +187,19 @@ impl Place {
         Ok(names.iter().filter_map(|name| parse(name.to_str()?)).collect())
     }
 
+    /// How many names jobs have given to `inode`, other than the file's.
+    pub(crate) fn count_own_names(&self, inode: u64) -> u64 {
+        let name = |(number, note)| match note {
+            Note::Blank | Note::Unsynced | Note::Synced | Note::Spent => Some(self.draft(number)),
+            Note::Next | Note::Copy | Note::Previous => Some(self.note(number, note)),
+            _ => None,
+        };
+        let names = self.notes().unwrap_or_default().into_iter().filter_map(name);
+        let links = names.filter(|name| name.leads_to(inode).unwrap_or(false));
+        // A listing may show a note twice if that is renamed meanwhile.
+        links.map(|link| link.path()).collect::<BTreeSet<_>>().len() as u64
+    }
+
     /// Whether the file is known not to exist.
     pub fn is_missing(&self) -> bool {
         matches!(self.version(), Ok(None))
@@ -197,7 +211,7 @@ impl Place {
 
     /// Whether `inode` has the file's name.
     pub(crate) fn holds(&self, inode: u64) -> io::Result<bool> {
-        Ok(self.version()?.is_some_and(|version| version.inode == inode))
+        self.file().leads_to(inode)
     }
 
     /// Whether the file's directory exists. One that has been removed can still be looked at.
