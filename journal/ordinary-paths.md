@@ -43,6 +43,7 @@ If all ranks open the file, `/proc/self/fd` says exactly whether any has a descr
 | **Keep the inode.** The draft is a link to the file, and before the first change a copy takes the file's name | Descriptors, hard links and the owner all just work. It copies even a file that is then emptied |
 
 So there are two kinds of draft. The new inode is used whenever the job cannot tell the difference, since it is cheaper and also leaves other programs the version that they have open.
+For hard links and the owner alone, the new inode is [copied back after the commit](bugs/paths-crash-parts-links.md).
 
 ### The opens of one job
 

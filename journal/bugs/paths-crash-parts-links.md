@@ -1,22 +1,29 @@
-# Open: on ordinary paths, a crash parts a file's hard links, or changes its owner
+# On ordinary paths, a crash parted a file's hard links, or changed its owner (partly open)
 
 **Showed.** A member of a group updated another's file, which had a second hard link, and was killed. After the restart the file was the member's, and its other name had the dead job's bytes.
+A failed close did the same, and a program that had such a file open read another job's uncommitted bytes.
 
-**Found by.** The outside review.
+**Found by.** The outside review, and testers.
 
-**Cause.** Such a file's draft is its own inode, and a copy has its name until the close. After a crash the copy is the file for good.
+**Cause.** Such a file's draft was its own inode, and a copy had its name until the close.
 
-**Fix.** None: one was tried, and undone. The job's ranks held a lock, and kept a note of the time. A restart that found them dead moved their bytes to a new inode,
-filled the original from the copy, and gave it its name back. That rested on a clock, and a tester of the fix found four ways in which it did more harm than the bug:
+**Fix.** Its draft is now a new inode, which is committed like any other. Only then does the close copy the bytes into the file's own inode, and give that its name back (`crates/paths/src/original.rs`).
+So nothing uncommitted gets there. If the job opens another of the file's names meanwhile, it joins the draft. A descriptor by another name is now noticed too. It used to tear the previous file.
 
-- It reverted a confirmed save by the other name, since any change in the dead job's lifetime passed for its own (`paths/restart_undoes_a_save_by_the_other_name`).
-- One passing fault left the other name all zeros, with no error (`paths/fault_in_a_restart_empties_the_other_name`).
-- A program that had the dead job's draft open read the old file's bytes from it (`paths/restart_changes_the_draft_that_it_reads`).
-- It undid later changes of owner, access list and attributes, and so let a former reader in again (`paths/restart_undoes_a_change_of_rights`).
+**Test.** In `testing/regressions/paths`: `crash_changes_owner_and_parts_links`, `failed_close_shows_under_a_second_link`, `reader_of_a_linked_file_sees_a_draft` and
+`descriptor_of_a_second_link_tears_the_file`. `job_with_both_links_open_loses_a_write`, four unit tests and `UpdatesThatKeepTheInode` guard what worked before.
 
-Leaving such files to MPI would tear files that are protected today. Writing a new inode and copying it back at the close only narrows the window, and a job that also opens the other name would read old bytes.
-For a file that has one name and another owner, that is still worth trying.
+**Cost.** Not measured. One rank compares the whole file at the close, and writes what differs. A file with two names pays that at each handle's close.
+It needs room for its new version twice, and the close fails before the commit if there is none. A fault that outlasts a second in that copy fails the close although the file has its new version, and says so.
+If a rival has put a copy in the file's place meanwhile, the save succeeds and parts the links, with a notice.
 
-**Test.** `paths/crash_changes_owner_and_parts_links` and, without root, `paths/restart_by_some_ranks_leaves_links_parted`, which are expected to fail. The four above hold again.
+## Still open
 
-**Cost.** None.
+- **A crash between the commit and the return of the name** (`crash_in_the_copy_back_parts_links`). That time lasts until the job's last handle ends. No call changes an inode's bytes at one stroke, so another inode must have the name for a while.
+- **A reader of such a file can see both versions** if it reads during or across a close (`reader_of_a_linked_file_sees_a_mix`). The inode that it has open is the one that the other names need changed.
+- **A file of which the job may have a descriptor** is still its own draft: that descriptor writes to the inode, whatever Sheaf does. An open by only some ranks cannot rule one out on the others
+  (`restart_by_some_ranks_leaves_links_parted`, `reader_sees_a_draft_of_some_ranks`, `idle_job_with_two_handles_parts_links`).
+
+Leaving such files to MPI would tear files that are protected today. Mending at the restart was tried, and undone. It cannot tell the dead job's bytes from a later save by the other name,
+except by a clock, and a tester found four ways in which it did more harm than the bug: `restart_undoes_a_save_by_the_other_name`, `fault_in_a_restart_empties_the_other_name`,
+`restart_changes_the_draft_that_it_reads` and `restart_undoes_a_change_of_rights`.

@@ -12,5 +12,4 @@
 
 **Cost.** One more look at the close of a linked draft that was never changed. Not measured.
 
-**Still open.** After a close that fails with writes made, the other name keeps those writes, as after a crash (`paths/failed_close_shows_under_a_second_link`).
-The close could copy the previous bytes back, but would do so twice over on a file system that has just failed. That was not tried, for lack of time.
+What a close that fails with writes made leaves under the other name is [as after a crash](paths-crash-parts-links.md).

@@ -12,5 +12,4 @@
 
 **Cost.** One more listing at the open of a file that has several links.
 
-**Still open.** A file that really has a second link, or that only some ranks open, is still its own draft, as in f2a3dec. A new inode would part its links, or leave the
-job's other descriptors behind. `paths/reader_of_a_linked_file_sees_a_draft` shows it, and is expected to fail. There was no time to try more.
+A file that really has a second link, or that only some ranks open, has [an entry of its own](paths-crash-parts-links.md).

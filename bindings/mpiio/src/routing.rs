@@ -265,6 +265,7 @@ extern "C" fn path_end(
         let place = handle.place().clone();
         let ended = handle.end(comm.into(), ending).map_err(translate)?;
         say_unprotected(&place, ended.obstacle);
+        ended.notice.into_iter().for_each(say_once);
         *has_committed = ended.has_committed;
         *has_written_in_place = ended.has_written_in_place;
         Ok(())

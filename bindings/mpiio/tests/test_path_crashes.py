@@ -27,9 +27,11 @@ class Trial:
         self.file.write_bytes(OLD)
         settings = [f"LD_PRELOAD={library(mpi)}:{rig.dir}/trap.so", f"TRAP={trap}"]
         settings += [f"TRAP_LOG={self.log}", f"TRAP_FOLDER={self.dir}"]
+        self.twin = self.dir.with_suffix(".twin")
         if rig.keeps_inode:
-            os.link(self.file, self.dir.with_suffix(".twin"))
-        self.job = rig.launch(mpi, 2, "env", *settings, "./client", self.file, *arguments)
+            os.link(self.file, self.twin)
+        holder = ["sh", "-c", 'exec "$@" 9<"$0"', self.file] * rig.has_descriptor
+        self.job = rig.launch(mpi, 2, *holder, "env", *settings, "./client", self.file, *arguments)
 
     def calls(self):
         return [line.split() for line in self.log.read_text().splitlines()]
@@ -40,8 +42,10 @@ class Trial:
 
 
 class Trials(PathRig):
-    # A file with a second name keeps its inode, and that is replaced by a copy for a while.
+    # A file with a second name keeps its inode, and another has its name for a while.
     keeps_inode = False
+    # If the job has a descriptor of it, that inode is the draft too.
+    has_descriptor = False
 
     def setUp(self):
         super().setUp()
@@ -187,3 +191,12 @@ class Updates(Trials):
 
 class UpdatesThatKeepTheInode(Updates):
     keeps_inode = True
+
+    def outcome(self, trial):
+        outcome = super().outcome(trial)
+        self.assertTrue(trial.file.samefile(trial.twin), trial.dir)
+        return outcome
+
+
+class UpdatesOfAFileThatIsOpen(Updates):
+    keeps_inode = has_descriptor = True

@@ -1,5 +1,6 @@
 //! Whether an open can begin a draft, and of which kind.
 
+use std::ffi::OsStr;
 use std::{fs, io};
 
 use rustix::fs::{AtFlags, CWD, OFlags, StatxAttributes, StatxFlags, statx};
@@ -10,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::descriptors::{self, Descriptor};
 use crate::entry::{Entry, Status};
 use crate::error::insist;
-use crate::permissions::{Heritage, can_take_owner, make_file_like, mode_of_new_file};
+use crate::permissions::{Heritage, can_replace, can_take_owner, make_file_like, mode_of_new_file};
 use crate::place::{Note, Place, random};
 use crate::record::{Draft, Stage};
 use crate::rivals;
@@ -100,8 +101,9 @@ impl Survey {
 fn descriptors_of(place: &Place) -> Option<Vec<Descriptor>> {
     let Some(file) = place.file().status().ok()? else { return Some(Vec::new()) };
     // One that was opened on an earlier draft has that draft's name.
-    let mut found =
-        descriptors::list(|name, is_deleted| is_deleted || name == place.name()).ok()?;
+    let may_be_of_file =
+        |name: &OsStr, is_deleted| is_deleted || file.links > 1 || name == place.name();
+    let mut found = descriptors::list(may_be_of_file).ok()?;
     found.retain(|it| (it.device, it.inode) == (file.device, file.version.inode));
     Some(found)
 }
@@ -140,12 +142,6 @@ pub fn find_obstacle(
     Ok((!survey.has_one_client && !is_coherent(&place.dir.path())).then(|| why.into()))
 }
 
-fn room_beside(place: &Place) -> io::Result<u64> {
-    let space = place.dir.space()?;
-    // Some file systems do not know their size, and give zero.
-    Ok(if space.f_blocks == 0 { u64::MAX } else { space.f_bavail.saturating_mul(space.f_frsize) })
-}
-
 /// As a rule MPI makes a new file, in the directory of drafts. But that may be older than a change
 /// to the rights of the file's own directory, or be another user's. The draft is then made there.
 fn make_new_if_rights_differ(place: &Place, draft: u64) -> io::Result<()> {
@@ -156,11 +152,6 @@ fn make_new_if_rights_differ(place: &Place, draft: u64) -> io::Result<()> {
     let made = place.dir.join(format!(".sheaf-{draft:016x}"));
     made.create(mode_of_new_file())?;
     made.rename_to(&place.draft(draft)).inspect_err(|_| _ = made.remove())
-}
-
-/// Whether its user has given `file` no second name. Jobs give it names too, which a crash leaves.
-fn has_one_name(place: &Place, file: &Status) -> bool {
-    file.links == 1 || file.links == 1 + place.count_own_names(file.version.inode)
 }
 
 /// Makes a draft with no handles yet. Gives `None` if MPI is going to refuse the open.
@@ -174,7 +165,7 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         None => {}
     }
     let needed = old.as_ref().map_or(0, |old| old.room);
-    let measure = || if needed > 0 { room_beside(place) } else { Ok(u64::MAX) };
+    let measure = || if needed > 0 { place.room() } else { Ok(u64::MAX) };
     let mut room = measure()?;
     // Without a file, no copy of it is of use to anybody.
     if old.is_none() || room / 2 < needed {
@@ -190,6 +181,8 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         inode: 0,
         stage: Stage::Apart,
         base: old.map(|old| old.version),
+        original: None,
+        has_lost_original: false,
         handles: 0,
         has_stand_in: false,
         has_orphaned_changes: false,
@@ -210,15 +203,20 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         // they have open. But it must not be possible for the job to tell.
         // If others take the room for the copy, only a draft that is the file itself can carry on.
         let has_room = room / 2 >= needed;
-        let may_be_new =
-            !survey.has_descriptor && has_room && has_one_name(place, old) && can_take_owner(old);
+        let keeps_original = !(place.is_only_name_of(old) && can_take_owner(old));
+        // What is written to a file that the close deletes must still reach its other names.
+        let can_copy_back = || !request.deletes && can_replace(old, &place.dir);
+        let may_be_new = !survey.has_descriptor && has_room && (!keeps_original || can_copy_back());
         let make_hollow = || {
             let model = place.file().open_inode(old.version.inode, OFlags::RDONLY).ok()??;
-            make_file_like(&entry, &model).and_then(Status::of).ok()
+            let made = make_file_like(&entry, &model).and_then(Status::of).ok()?;
+            // This user owns the draft, and the file's owner may have fewer rights than others.
+            (can_take_owner(old) || entry.check_writable().is_ok()).then_some(made)
         };
         if may_be_new && let Some(made) = make_hollow() {
             draft.stage = Stage::Hollow;
             draft.inode = made.version.inode;
+            draft.original = keeps_original.then_some(old.version);
         } else {
             insist(|| entry.remove().and_then(|()| place.file().link_to(&entry)))?;
             draft.stage = Stage::Linked;

@@ -5,6 +5,7 @@
 //! - A close that fails leaves the previous file at that name, or says that it could not.
 //! - A draft that lacks a write is never committed. It stays in sight, like a dead job's.
 
+use std::cell::Cell;
 use std::{fs, io, thread};
 
 use rustix::fs::OFlags;
@@ -14,6 +15,7 @@ use sheaf_core::timeouts;
 use crate::copy::{Copy, copy_share};
 use crate::entry::{Status, Version};
 use crate::error::{Error, ErrorKind, Result, if_present, insist, may_pass};
+use crate::original;
 use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Locked, Record, Stage};
 use crate::rivals::{self, Overtaken, conflict, is_base};
@@ -44,6 +46,8 @@ pub struct Ended {
     pub has_written_in_place: bool,
     /// Why it was not, unless the user has been told.
     pub obstacle: Option<String>,
+    /// What else the user must be told.
+    pub notice: Option<String>,
 }
 
 /// What all the ranks of a handle have done to the draft.
@@ -87,6 +91,17 @@ pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes)
         let outcome = settle(place, draft, ending, changes, &own);
         // A close that has failed must not be made good, in part, by another handle's.
         draft.is_spoiled |= outcome.is_err();
+        let outcome = if draft.stage == Stage::InPlace {
+            let has_committed = matches!(outcome, Ok(true));
+            let has_written = changes != Changes::None && ending != Ending::WithOthers;
+            let updated = original::update(place, draft, has_committed || has_written);
+            outcome.and(updated.map(|notice| ended.notice = notice)).map(|()| has_committed)
+        } else {
+            outcome
+        };
+        if draft.handles == 0 && draft.original.is_some() {
+            place.note(id, Note::Copy).remove().ok();
+        }
         let is_worth_keeping = is_displaced || (draft.stage == Stage::Apart && draft.is_spoiled);
         if draft.handles == 0 && !is_worth_keeping {
             place.note(id, Note::StandIn).remove().ok();
@@ -209,7 +224,8 @@ fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
     let opened = open(OFlags::RDONLY).or_else(|_| open(OFlags::WRONLY))?.ok_or_else(gone)?;
     // A handle that has changed nothing has not synced, and may be committing for others.
     opened.sync_all()?;
-    let committed = Status::of(&opened)?.version;
+    let committed = Status::of(&opened)?;
+    original::hold(place, draft, &committed)?;
     let previous = place.note(draft.id, Note::Previous);
     let kept =
         insist(|| previous.remove().and_then(|()| if_present(place.file().link_to(&previous))));
@@ -222,7 +238,7 @@ fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
     place.hidden_dir().find_lost_names();
     previous.remove().ok();
     published?.clear(place, own);
-    draft.base = Some(committed);
+    draft.base = Some(committed.version);
     if draft.handles > 0 {
         place.note_in_place(draft.id);
     }
@@ -232,10 +248,17 @@ fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
 /// Gives the draft the file's name durably, or else takes it back. `has_previous` says whether there
 /// was a file, unless that could not be given its second name.
 fn publish(place: &Place, draft: &mut Draft, has_previous: io::Result<bool>) -> Result<Overtaken> {
-    let is_expected =
-        |found: Option<Version>| found.is_none_or(|found| is_base(place, found, draft.base));
+    let replaced = Cell::new(None);
+    let is_expected = |found: Option<Version>| {
+        replaced.set(found);
+        found.is_none_or(|found| is_base(place, found, draft.base))
+    };
     let entry = place.draft(draft.id);
     let overtaken = rivals::replace(place, draft.id, &entry, draft.inode, is_expected)?;
+    // A rival that has put a copy in the original's place may write to the original at any time.
+    if draft.original.is_some() && replaced.get() != draft.original {
+        draft.has_lost_original = true;
+    }
     // Until the new name is durable, the draft's may be the only one that a loss of power leaves.
     let Err(error) = place.dir.sync_dir().map_err(Error::from) else {
         draft.stage = Stage::InPlace;

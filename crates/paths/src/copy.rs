@@ -108,13 +108,52 @@ pub fn copy_share(comm: Comm, place: &Place, id: u64, stage: Stage, work: Work) 
     let target = if stage == Stage::Hollow { place.draft(id) } else { place.note(id, Note::Copy) };
     let target = open(&target, work.target_inode, OFlags::WRONLY)?;
     let source = open(&place.file(), work.source_inode, OFlags::RDONLY)?;
-    // ceph-fuse's page cache can keep bytes that other nodes have overwritten. Those must neither be
-    // copied, nor be left there for MPI to read. FUSE needs no alignment for direct I/O.
-    if place.dir.is_on_fuse() {
-        fcntl_setfl(&source, OFlags::DIRECT).ok();
-        fcntl_setfl(&target, OFlags::DIRECT).ok();
-    }
+    bypass_stale_cache(place, &source, &target);
     Ok(copy_range(&source, &target, share)?)
+}
+
+/// ceph-fuse's page cache can keep bytes that other nodes have overwritten. Those must neither be
+/// copied, nor be left there for MPI to read. FUSE needs no alignment for direct I/O.
+fn bypass_stale_cache(place: &Place, source: &File, target: &File) {
+    if place.dir.is_on_fuse() {
+        fcntl_setfl(source, OFlags::DIRECT).ok();
+        fcntl_setfl(target, OFlags::DIRECT).ok();
+    }
+}
+
+/// Gives `target` the bytes of `source`, and syncs it. Somebody may be reading `target`, so what is
+/// the same in both stays untouched. But a call that `is_repeated` writes all: after a failed sync,
+/// the page cache shows bytes that the disk lacks.
+pub fn make_equal(
+    place: &Place,
+    source: &File,
+    target: &File,
+    is_repeated: bool,
+) -> io::Result<()> {
+    bypass_stale_cache(place, source, target);
+    let size = source.metadata()?.len();
+    target.set_len(size)?;
+    let mut wanted = vec![0; STEP as usize];
+    let mut found = vec![0; STEP as usize];
+    let next_of_either = |start| {
+        let data = [source, target].map(|file| next_data(file, start..size));
+        data.into_iter().flatten().min_by_key(|data| data.start)
+    };
+    let mut start = 0;
+    while let Some(data) = next_of_either(start) {
+        for offset in data.clone().step_by(STEP as usize) {
+            let length = STEP.min(data.end - offset) as usize;
+            source.read_exact_at(&mut wanted[..length], offset)?;
+            let is_equal = !is_repeated
+                && target.read_exact_at(&mut found[..length], offset).is_ok()
+                && found[..length] == wanted[..length];
+            if !is_equal {
+                target.write_all_at(&wanted[..length], offset)?;
+            }
+        }
+        start = data.end;
+    }
+    target.sync_all()
 }
 
 /// A name that no longer leads to the `inode` has been taken by a rival's commit, or by a stranger.

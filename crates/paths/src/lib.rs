@@ -8,6 +8,7 @@
 //!   `record` of it, under a lock.
 //! - A [`Handle`] is told of each access, sync and close. Before the first change to a file that is
 //!   not emptied it has to `copy` the file, so that the previous version stays whole.
+//! - `original` keeps the inode of a file that has a second hard link, or another owner.
 //! - `rivals` decides between jobs, and deals with what dead ones have left.
 //!
 //! Rank zero of an open is its *leader*, which alone changes directories.
@@ -25,6 +26,7 @@ mod error;
 mod flush;
 mod handle;
 mod opening;
+mod original;
 mod permissions;
 mod place;
 mod reading;

@@ -11,6 +11,7 @@ use crate::beginning::{Clobber, Request, Survey, begin, find_obstacle};
 use crate::closing::{Ending, discard};
 use crate::error::{Error, ErrorKind, Result, insist, may_pass};
 use crate::handle::Handle;
+use crate::original;
 use crate::place::{Note, Place, random};
 use crate::reading::Witness;
 use crate::record::{Draft, Locked, Record, Stage};
@@ -87,6 +88,10 @@ struct Plan {
 /// If the job may have a draft of the file, and this open can neither join it nor rule that out.
 /// Or if other jobs replace the file during every try to open it.
 pub fn open(comm: Comm, place: &Place, request: Request, mpi: &mut dyn MpiFile) -> Result<Opened> {
+    // A library that removes the file before it opens it means only the name that it has given.
+    let is_followed = request.clobber != Clobber::Remove;
+    let first = is_followed.then(|| original::follow_hard_link(place, || request.job)).flatten();
+    let place = first.as_ref().unwrap_or(place);
     let explain = |error: Error| error.explained(|why| format!("cannot open {place}: {why}"));
     let mut setbacks = Setbacks::default();
     for _ in 0..timeouts::PATH_READ_TRIES {
@@ -149,6 +154,9 @@ fn open_once(
         let stage = Stage::ALL[stage as usize];
         if is_made > 0 {
             mpi.expect_draft();
+        }
+        if is_new > 0 && stage == Stage::Hollow {
+            original::remember(place);
         }
         // A rank may have given another hard link of the file. OMPIO hangs if only some ranks' opens fail.
         let is_missing = has_created == 0 && matches!(place.draft(id).status(), Ok(None));
@@ -335,6 +343,8 @@ impl Plan {
 
 /// Where the file's bytes are for the `job`, if they are not at its path.
 pub fn draft_path(place: &Place, job: u64) -> Option<PathBuf> {
+    let first = original::follow_hard_link(place, || job);
+    let place = first.as_ref().unwrap_or(place);
     let mut record = Record::read(place, job).ok()?;
     // Another rank may be copying the file, under the lock. The copy may lack the caller's last writes.
     if record.drafts.last().is_some_and(|draft| draft.stage == Stage::Linked) {
@@ -345,7 +355,10 @@ pub fn draft_path(place: &Place, job: u64) -> Option<PathBuf> {
 }
 
 /// Whether a job has a draft of the file. `job` gives its name, and is asked only if some job has one.
-pub fn is_open_in(place: &Place, job: impl FnOnce() -> u64) -> bool {
+pub fn is_open_in(place: &Place, job: impl Fn() -> u64) -> bool {
+    if original::follow_hard_link(place, &job).is_some() {
+        return true;
+    }
     let notes = insist(|| place.notes()).unwrap_or_default();
     notes.iter().any(|(_, note)| *note == Note::Record) && Record::may_exist(place, job())
 }

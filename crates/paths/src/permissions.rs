@@ -192,3 +192,9 @@ fn copy_attributes(from: &File, to: &File) -> io::Result<()> {
 pub fn can_take_owner(model: &Status) -> bool {
     geteuid().is_root() || geteuid().as_raw() == model.owner
 }
+
+/// Whether this process is sure to be allowed to rename another file over `file`, which is in `dir`.
+pub fn can_replace(file: &Status, dir: &Entry) -> bool {
+    let is_open = |dir: Status| dir.mode & STICKY == 0 || can_take_owner(&dir);
+    can_take_owner(file) || dir.status().is_ok_and(|dir| dir.is_some_and(is_open))
+}

@@ -8,7 +8,7 @@
 //! | `.NAME/DRAFT.spent` | the note, once the draft has become the file, or a blank one has lost to a rival |
 //! | `.NAME/DRAFT.flawed` | the same, from a rank whose write has failed. One that may yet be repeated has a number of its own |
 //! | `.NAME/DRAFT.next` | what is about to be renamed to `D/NAME` |
-//! | `.NAME/DRAFT.copy` | a copy of the previous version that is being made |
+//! | `.NAME/DRAFT.copy` | a copy of the previous version that is being made, or the [original](crate::original) |
 //! | `.NAME/DRAFT.standin` | a symbolic link whose text is two inodes: of that copy, and of the file for which it stands in |
 //! | `.NAME/DRAFT.previous` | the previous version, until the commit that replaces it is durable |
 //! | `.NAME/JOB.record`, `.lock` and `.new` | the job's [record](crate::record) |
@@ -22,7 +22,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
 
-use crate::entry::{Entry, Version};
+use crate::entry::{Entry, Status, Version};
 use crate::error::{if_present, insist};
 use crate::permissions;
 
@@ -80,8 +80,9 @@ pub struct Place {
     pub(crate) given: PathBuf,
     /// The directory that has the file.
     pub(crate) dir: Entry,
-    /// The program's own path, if that is a symbolic link.
+    /// The program's own path, if that is a symbolic link, or another hard link.
     pub(crate) link: Option<PathBuf>,
+    pub(crate) is_by_hard_link: bool,
     /// The file's directory as MPI is to be given it: with the program's prefix, and relative if the
     /// program's path was. ROMIO refuses an absolute path if the working directory has a colon.
     dir_for_mpi: OsString,
@@ -107,11 +108,22 @@ impl Place {
                     let path = std::path::absolute(&target).ok()?;
                     let link = std::path::absolute(given).ok().filter(|given| *given != path);
                     let dir = Entry::top(path.parent()?);
-                    return Some(Self { path, given: given.to_owned(), dir, link, dir_for_mpi });
+                    let given = given.to_owned();
+                    let is_by_hard_link = false;
+                    return Some(Self { path, given, dir, link, is_by_hard_link, dir_for_mpi });
                 }
             }
         }
         None
+    }
+
+    /// This file, for a program that has given the path of `other`, which is a hard link of it.
+    pub(crate) fn reached_by(self, other: &Self) -> Self {
+        let (driver, _) = Self::split_driver(other.dir_for_mpi.as_bytes());
+        let mut dir_for_mpi = OsStr::from_bytes(driver).to_owned();
+        dir_for_mpi.push(&self.dir_for_mpi);
+        let link = Some(other.link.clone().unwrap_or_else(|| other.path.clone()));
+        Self { given: other.given.clone(), link, is_by_hard_link: true, dir_for_mpi, ..self }
     }
 
     /// The prefix that names a file system, which may be empty, and the rest.
@@ -187,8 +199,21 @@ impl Place {
         Ok(names.iter().filter_map(|name| parse(name.to_str()?)).collect())
     }
 
+    /// Whether its user has given `file` no second name. Jobs give it names too, which a crash leaves.
+    pub(crate) fn is_only_name_of(&self, file: &Status) -> bool {
+        file.links == 1 || file.links == 1 + self.count_own_names(file.version.inode)
+    }
+
+    /// How many bytes are free beside the file.
+    pub(crate) fn room(&self) -> io::Result<u64> {
+        let space = self.dir.space()?;
+        let free = space.f_bavail.saturating_mul(space.f_frsize);
+        // Some file systems do not know their size, and give zero.
+        Ok(if space.f_blocks == 0 { u64::MAX } else { free })
+    }
+
     /// How many names jobs have given to `inode`, other than the file's.
-    pub(crate) fn count_own_names(&self, inode: u64) -> u64 {
+    fn count_own_names(&self, inode: u64) -> u64 {
         let name = |(number, note)| match note {
             Note::Blank | Note::Unsynced | Note::Synced | Note::Spent => Some(self.draft(number)),
             Note::Next | Note::Copy | Note::Previous => Some(self.note(number, note)),

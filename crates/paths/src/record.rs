@@ -42,9 +42,8 @@ pub enum Access {
 pub enum Stage {
     /// The draft is a new inode, and one hole. The file must be copied into it before any access.
     Hollow,
-    /// The draft is a second name of the file's own inode, which keeps descriptors and hard links
-    /// working. A copy must take the file's name before any change, and at once if a descriptor can
-    /// make one.
+    /// The draft is a second name of the file's own inode, which keeps descriptors working. A copy
+    /// must take the file's name before any change, and at once if a descriptor can make one.
     Linked,
     /// The draft and the file are apart, and a commit will rename one onto the other.
     Apart,
@@ -76,6 +75,10 @@ pub struct Draft {
     pub stage: Stage,
     /// What a commit expects to replace. After the commit, what that has left.
     pub base: Option<Version>,
+    /// The file's own inode, if that must get the committed bytes, as the job has last seen it.
+    pub original: Option<Version>,
+    /// Whether something else had the original's name at the commit.
+    pub has_lost_original: bool,
     /// How many opens have it.
     pub handles: u32,
     /// Whether it is the file's own inode, whose name a copy has taken.

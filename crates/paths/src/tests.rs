@@ -4,7 +4,7 @@
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt, PermissionsExt, symlink};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::thread;
 
@@ -345,4 +345,74 @@ fn a_failed_write_is_made_good_only_by_writing_all_its_bytes_again() {
         assert_eq!(first.end(Ending::Commit).is_ok(), is_made_good);
         assert_eq!(text(&path), if is_made_good { "aaaarb" } else { "before" });
     }
+}
+
+/// A file, and its second hard link in another directory.
+fn linked_file_with(text: &str) -> (tempfile::TempDir, PathBuf, PathBuf) {
+    let (dir, path) = file_with(text);
+    fs::create_dir(dir.path().join("other")).unwrap();
+    let twin = dir.path().join("other/twin");
+    fs::hard_link(&path, &twin).unwrap();
+    (dir, path, twin)
+}
+
+fn are_one_file(first: &Path, second: &Path) -> bool {
+    fs::metadata(first).unwrap().ino() == fs::metadata(second).unwrap().ino()
+}
+
+#[test]
+fn a_second_name_gets_only_what_is_committed() {
+    let (_dir, path, twin) = linked_file_with("before");
+    let mut dead = Open::new(&path, 1, true).unwrap();
+    dead.write(0, b"xxx").unwrap();
+    drop(dead);
+    assert_eq!(text(&twin), "before");
+
+    let mut first = Open::new(&path, 2, true).unwrap();
+    let mut second = Open::new(&path, 2, false).unwrap();
+    first.write(0, b"a").unwrap();
+    first.end(Ending::Commit).unwrap();
+    assert_eq!(text(&twin), "aefore");
+    second.write(6, b"b").unwrap();
+    second.end(Ending::Commit).unwrap();
+    assert_eq!(text(&twin), "aeforeb");
+    assert!(are_one_file(&path, &twin));
+    assert_eq!(fs::metadata(&path).unwrap().nlink(), 2);
+}
+
+#[test]
+fn a_second_name_gets_the_new_size_and_the_new_holes() {
+    let (_dir, path, twin) = linked_file_with(&"o".repeat(5 << 20));
+    let mut open = Open::new(&path, 1, true).unwrap();
+    open.handle.before(Some(Comm::ALONE), Access::Resize(0)).unwrap();
+    open.file.set_len(0).unwrap();
+    open.write(3 << 20, b"a").unwrap();
+    open.end(Ending::Commit).unwrap();
+    assert!(text(&twin) == "\0".repeat(3 << 20) + "a");
+    assert!(are_one_file(&path, &twin));
+}
+
+#[test]
+fn a_save_by_the_second_name_is_never_undone() {
+    let (_dir, path, twin) = linked_file_with("before");
+    let mut first = Open::new(&path, 1, true).unwrap();
+    let leaked = Open::new(&path, 1, false).unwrap();
+    first.write(0, b"a").unwrap();
+    first.end(Ending::Commit).unwrap();
+    fs::write(&twin, "a later save").unwrap();
+    leaked.end(Ending::WithOthers).unwrap();
+    assert_eq!(text(&path), "aefore");
+    assert_eq!(text(&twin), "a later save");
+}
+
+#[test]
+fn an_inode_that_a_rival_can_write_never_gets_the_name_back() {
+    let (_dir, path, _twin) = linked_file_with("before");
+    let mut winner = Open::new(&path, 1, true).unwrap();
+    winner.write(0, b"a").unwrap();
+    let _descriptor = File::options().write(true).open(&path).unwrap();
+    let rival = Open::new(&path, 2, false).unwrap();
+    winner.end(Ending::Commit).unwrap();
+    rival.file.write_all_at(b"x", 1).unwrap();
+    assert_eq!(text(&path), "aefore");
 }

@@ -1,0 +1,157 @@
+//! Keeping the inode of a file that has a second hard link, or another owner.
+//!
+//! Such a file's draft is a new inode like any other, and is committed like any other. Only then are
+//! its bytes copied into the *original*, which gets the name back when the last handle ends.
+//!
+//! Invariants:
+//! - The original gets no byte that has not been at the file's name. So a crash before the commit, or a
+//!   commit that fails, changes nothing under any name.
+//! - It is changed only while it does not have the file's name, and only if nobody else has changed it.
+//! - It waits under the name `.copy`, which a rival's commit removes. So it never undoes that commit.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread;
+
+use rustix::fs::OFlags;
+use sheaf_core::timeouts;
+
+use crate::copy::make_equal;
+use crate::entry::{Status, Version};
+use crate::error::{Error, ErrorKind, Result, if_present, insist};
+use crate::place::{Note, Place};
+use crate::record::{Draft, Record};
+use crate::rivals::{self, conflict};
+
+/// By an original's device and inode, the path under which this job last began a draft of it.
+type Drafted = BTreeMap<(u64, u64), PathBuf>;
+
+fn drafted() -> MutexGuard<'static, Drafted> {
+    static DRAFTED: Mutex<Drafted> = Mutex::new(BTreeMap::new());
+    DRAFTED.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Lets this process find the job's new draft by the file's other names. Every process of the job does
+/// so, and none forgets at its own close, since others may still have handles.
+pub fn remember(place: &Place) {
+    if let Ok(Some(file)) = place.file().status()
+        && file.links > 1
+    {
+        drafted().insert((file.device, file.version.inode), place.path.clone());
+    }
+}
+
+/// If the job has a draft of this very inode under another name, the place of that draft. `job` gives
+/// the job's name, and is asked only if that is likely.
+pub fn follow_hard_link(place: &Place, job: impl FnOnce() -> u64) -> Option<Place> {
+    if drafted().is_empty() {
+        return None;
+    }
+    let file = place.file().status().ok()??;
+    let path = drafted().get(&(file.device, file.version.inode))?.clone();
+    let first = Place::of(path.as_os_str().as_bytes())?;
+    let job = job();
+    if Record::may_exist(place, job) {
+        return None;
+    }
+    let mut record = Record::read(&first, job).ok()?;
+    let original = record.current(&first).ok()??.original?;
+    // The inode may have gone since it was remembered, and another file may have its number.
+    (original.inode == file.version.inode).then(|| first.reached_by(place))
+}
+
+/// Comes before the commit, which can still fail without harm. Gives the original its waiting name.
+pub fn hold(place: &Place, draft: &Draft, committed: &Status) -> Result<()> {
+    let Some(original) = draft.original else { return Ok(()) };
+    let Some(file) = place.file().status()?.filter(|file| file.version == original) else {
+        return Ok(());
+    };
+    let growth = committed.room.saturating_sub(file.room);
+    if growth > 0 && !place.is_only_name_of(&file) && place.room()? < growth {
+        return Err(ErrorKind::NoSpace.because("there is no room for it under its other names"));
+    }
+    let waiting = place.note(draft.id, Note::Copy);
+    insist(|| waiting.remove().and_then(|()| if_present(place.file().link_to(&waiting))))?;
+    Ok(())
+}
+
+/// Follows a close of a committed `draft`, through a handle that `has_changed` it or not. Gives a
+/// notice for the user if the file has had to become another inode.
+///
+/// # Errors
+/// If one of the file's other names is left with neither the previous version nor this one. Or if the
+/// handle was opened by such a name, and its changes have not reached that.
+pub fn update(place: &Place, draft: &mut Draft, has_changed: bool) -> Result<Option<String>> {
+    let Some(expected) = draft.original else { return Ok(None) };
+    let waiting = place.note(draft.id, Note::Copy);
+    let has_other_names = !waiting.status().is_ok_and(|it| it.is_none_or(|it| it.links == 1));
+    let is_last = draft.handles == 0;
+    if !(is_last || (has_changed && (has_other_names || place.is_by_hard_link))) {
+        return Ok(None);
+    }
+    let mut is_torn = false;
+    let updated = copy_back(place, draft, expected, &mut is_torn).and_then(|committed| {
+        if is_last { give_name_back(place, draft.id, committed, expected.inode) } else { Ok(()) }
+    });
+    let Err(error) = updated else { return Ok(None) };
+    draft.original = None;
+    waiting.remove().ok();
+    if (is_torn && has_other_names) || (has_changed && place.is_by_hard_link) {
+        let state = "It has the new version, but its other hard links may have only a part of that";
+        return Err(error.explained(|why| format!("{why}. {state}")));
+    }
+    let why = error.message.unwrap_or_default();
+    Ok(Some(format!("{place} is saved, but may have lost its owner or its hard links: {why}")))
+}
+
+/// Gives the version that it has copied.
+fn copy_back(
+    place: &Place,
+    draft: &mut Draft,
+    expected: Version,
+    is_torn: &mut bool,
+) -> Result<Version> {
+    let waiting = place.note(draft.id, Note::Copy);
+    let (source, target) = outlast_faults(|| -> Result<(File, File)> {
+        let source = place.draft(draft.id).open_inode(draft.inode, OFlags::RDONLY)?;
+        let target = waiting.open_inode(expected.inode, OFlags::RDWR)?.ok_or_else(conflict)?;
+        // Otherwise a save by one of its other names would be undone.
+        if draft.has_lost_original || Status::of(&target)?.version != expected {
+            return Err(conflict());
+        }
+        Ok((source.ok_or_else(conflict)?, target))
+    })?;
+    let committed = Status::of(&source)?.version;
+    outlast_faults(|| {
+        let is_repeated = std::mem::replace(is_torn, true);
+        Ok(make_equal(place, &source, &target, is_repeated)?)
+    })?;
+    *is_torn = false;
+    draft.original = Some(Status::of(&target)?.version);
+    Ok(committed)
+}
+
+fn give_name_back(place: &Place, id: u64, committed: Version, original: u64) -> Result<()> {
+    let waiting = place.note(id, Note::Copy);
+    outlast_faults(|| {
+        if !place.holds(original)? {
+            rivals::replace(place, id, &waiting, original, |found| found == Some(committed))?;
+            place.incomplete_dir().find_lost_names();
+        }
+        Ok(place.dir.sync_dir()?)
+    })
+}
+
+/// Makes a call that is safe to repeat until it succeeds, or a fault has lasted for a second.
+fn outlast_faults<T>(mut call: impl FnMut() -> Result<T>) -> Result<T> {
+    for pause in timeouts::PATH_FAULT_PAUSES {
+        match call() {
+            Err(Error { kind: ErrorKind::Io | ErrorKind::NoSpace, .. }) => thread::sleep(pause),
+            outcome => return outcome,
+        }
+    }
+    call()
+}
