@@ -13,10 +13,10 @@ And one rank opened a file with two hard links for writing, and wrote nothing. A
 
 **Cost.** A process that opens the file during the lease's few microseconds sends the rank a `SIGURG`, which is ignored by default.
 
-**Still open,** if the file is on a shared file system, is another user's, or is open for writing already.
+**The file that came back** still did if it was on a shared file system, was another user's, or was open for writing already. The copy now keeps a second name until the first change.
+If that is its only one by then, the draft is discarded, and a new open begins another (`paths/unlinked_file_comes_back`). An earlier try let that open share the discarded draft
+(`paths/file_made_after_an_unlink_is_lost`). It costs each rank two calls before its first change, and a job that dies before then leaves the link until the next commit.
 
-- The second job (`paths/idle_job_with_two_handles_parts_links`). It cannot take the inode back, since the first is alive and may write through a descriptor at any time.
-- The file that comes back (`paths/unlinked_file_comes_back`). A fix was tried, and undone: the first change discarded the draft if the copy had been unlinked.
-  A tester found that a handle which had created the file anew shared that draft, so that its close succeeded and left no file (`paths/file_made_after_an_unlink_is_lost`, which holds again).
+**Still open** in those cases is the second job (`paths/idle_job_with_two_handles_parts_links`). It cannot take the inode back, since the first is alive and may write through a descriptor at any time.
 
 The early copy stays, since without it such a descriptor tears the previous file, which is worse. Nothing else shows the descriptors of ranks that are outside the open.

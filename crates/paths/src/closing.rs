@@ -75,6 +75,10 @@ pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes)
             return if changes == Changes::None { Ok(false) } else { Err(conflict()) };
         };
         draft.handles -= 1;
+        if draft.has_stand_in {
+            discard_if_unlinked(place, draft).ok();
+            place.note(id, Note::Copy).remove().ok();
+        }
         // If the original cannot have its name back now, it stays in sight, as after a crash.
         let is_displaced = draft.stage == Stage::Linked
             && draft.handles == 0
@@ -318,6 +322,19 @@ pub fn discard(place: &Place, draft: &mut Draft) -> Result<()> {
     draft.stage = Stage::Removed;
     place.note(draft.id, Note::StandIn).remove().ok();
     place.remove_draft(draft.id);
+    Ok(())
+}
+
+/// Discards a `draft` that is the file's own inode, if the copy that stands in for it has been unlinked
+/// before any change. If that has only been renamed, the draft is still to be committed.
+pub fn discard_if_unlinked(place: &Place, draft: &mut Draft) -> Result<()> {
+    if !(draft.stage == Stage::Apart && draft.has_stand_in && place.is_missing()) {
+        return Ok(());
+    }
+    let copy = place.note(draft.id, Note::Copy);
+    if copy.status()?.is_some_and(|copy| copy.links == 1) {
+        discard(place, draft)?;
+    }
     Ok(())
 }
 

@@ -50,6 +50,8 @@ pub struct Handle {
     /// Whether the draft has been left without the file's tail, for a resize that is yet to be made.
     has_cut_early: bool,
     is_kept_for_user: bool,
+    /// Whether the draft is the file's own inode, and this rank has changed nothing yet.
+    pub(crate) may_be_unlinked: bool,
     /// What [`ENDS`] was when this rank last looked whether the draft had been committed.
     ends_at_last_look: Option<u64>,
     /// Why the file has had to be left unprotected, until the caller takes it.
@@ -89,6 +91,7 @@ impl Handle {
             has_excused_loss: false,
             has_cut_early: false,
             is_kept_for_user: false,
+            may_be_unlinked: false,
             ends_at_last_look: None,
             obstacle: None,
         }
@@ -160,10 +163,27 @@ impl Handle {
         if changes && let Err(error) = &ready {
             self.note_loss(error.kind);
         }
+        if changes && ready.is_ok() && std::mem::take(&mut self.may_be_unlinked) {
+            self.follow_unlink().ok();
+            // From now on the draft has bytes that only the job's own deletion may drop.
+            self.place.note(self.draft, Note::Copy).remove().ok();
+        }
         if changes && ready.is_ok() && comm.is_none_or(|comm| comm.rank == 0) {
             self.look_for_commit().ok();
         }
         ready.map_err(|error| error.explained(|why| format!("cannot use {}: {why}", self.place)))
+    }
+
+    /// A program may remove the name of a scratch file just after the open. It must then stay gone.
+    fn follow_unlink(&self) -> Result<()> {
+        if !self.place.is_missing() {
+            return Ok(());
+        }
+        let mut locked = Locked::take(&self.place, self.job)?;
+        if let Some(draft) = locked.record.draft(self.draft) {
+            closing::discard_if_unlinked(&self.place, draft)?;
+        }
+        Ok(locked.save()?)
     }
 
     /// Has the user told before a change in place, since the job may not live to close the file. To
@@ -313,7 +333,8 @@ impl Handle {
             let mut locked = locked.take().expect("the leader has the lock");
             let draft = locked.record.draft(self.draft).expect("it was there under this lock");
             let finished = copy.and_then(|copy| copied.and_then(|()| copy.finish(place, draft)));
-            if draft.stage == Stage::Linked {
+            // A copy keeps this second name until the first change, to show an unlink from a rename.
+            if draft.stage == Stage::Linked && finished.is_err() {
                 place.note(draft.id, Note::Copy).remove().ok();
             }
             draft.stage = match finished {

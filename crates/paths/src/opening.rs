@@ -8,7 +8,7 @@ use sheaf_core::comm::Comm;
 use sheaf_core::timeouts;
 
 use crate::beginning::{Clobber, Request, Survey, begin, find_obstacle};
-use crate::closing::{Ending, discard};
+use crate::closing::{Ending, discard, discard_if_unlinked};
 use crate::error::{Error, ErrorKind, Result, insist, may_pass};
 use crate::handle::Handle;
 use crate::original;
@@ -116,35 +116,37 @@ fn open_once(
     let mut opened = Opened::default();
     let mut plan = None;
     let mut readers_lock = None;
-    let [id, stage, is_new, has_created, is_made, copies_at_once, is_fault] = comm.lead(|| {
-        let decision = decide(place, request, survey, setbacks)?;
-        opened.leftovers = rivals::leftovers(place, request.job);
-        let Plan { draft, is_new, .. } = match decision {
-            Decision::Use(decided) => plan.insert(*decided),
-            Decision::TryAgain => return Ok([0, 0, 0, 0, 0, 0, 1]),
-            Decision::ReadUnder(locked) => {
-                readers_lock = Some(*locked);
-                return Ok([0; 7]);
-            }
-            Decision::LeaveToMpi(obstacle) => {
-                opened.obstacle = obstacle;
-                return carry_out(request.clobber, place).map(|()| [0; 7]);
-            }
-        };
-        opened.leftovers.retain(|path| *path != place.draft(draft.id).path());
-        let is_made = draft.is_unborn() && place.draft(draft.id).is_file();
-        let copies_at_once =
-            request.writes && draft.stage == Stage::Linked && survey.may_be_written(place);
-        Ok([
-            draft.id,
-            draft.stage as u64,
-            (*is_new).into(),
-            draft.is_unborn().into(),
-            is_made.into(),
-            copies_at_once.into(),
-            0,
-        ])
-    })?;
+    let [id, stage, is_new, has_created, is_made, copies_at_once, has_stand_in, is_fault] = comm
+        .lead(|| {
+            let decision = decide(place, request, survey, setbacks)?;
+            opened.leftovers = rivals::leftovers(place, request.job);
+            let Plan { draft, is_new, .. } = match decision {
+                Decision::Use(decided) => plan.insert(*decided),
+                Decision::TryAgain => return Ok([0, 0, 0, 0, 0, 0, 0, 1]),
+                Decision::ReadUnder(locked) => {
+                    readers_lock = Some(*locked);
+                    return Ok([0; 8]);
+                }
+                Decision::LeaveToMpi(obstacle) => {
+                    opened.obstacle = obstacle;
+                    return carry_out(request.clobber, place).map(|()| [0; 8]);
+                }
+            };
+            opened.leftovers.retain(|path| *path != place.draft(draft.id).path());
+            let is_made = draft.is_unborn() && place.draft(draft.id).is_file();
+            let copies_at_once =
+                request.writes && draft.stage == Stage::Linked && survey.may_be_written(place);
+            Ok([
+                draft.id,
+                draft.stage as u64,
+                (*is_new).into(),
+                draft.is_unborn().into(),
+                is_made.into(),
+                copies_at_once.into(),
+                draft.has_stand_in.into(),
+                0,
+            ])
+        })?;
     if is_fault > 0 {
         setbacks.pause_after_fault();
         return Ok(None);
@@ -169,6 +171,7 @@ fn open_once(
         match entered {
             Ok(()) if is_open => {
                 let mut handle = Handle::new(place, request.job, id, request.writes, stage);
+                handle.may_be_unlinked = has_stand_in > 0 || stage == Stage::Linked;
                 if has_created > 0 {
                     handle.note_change();
                 }
@@ -275,6 +278,13 @@ fn decide(
             return Ok(Decision::LeaveToMpi(request.writes.then(|| error.to_string())));
         }
     };
+    // Otherwise an open that creates the file anew would join a draft that is about to be discarded.
+    if let Some(draft) = locked.record.drafts.last_mut().filter(|draft| draft.has_stand_in) {
+        discard_if_unlinked(place, draft)?;
+        if draft.stage == Stage::Removed {
+            locked.save()?;
+        }
+    }
     match locked.record.current(place)? {
         Some(draft) if request.clobber == Clobber::Remove => {
             discard(place, draft)?;

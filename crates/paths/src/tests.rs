@@ -416,3 +416,23 @@ fn an_inode_that_a_rival_can_write_never_gets_the_name_back() {
     rival.file.write_all_at(b"x", 1).unwrap();
     assert_eq!(text(&path), "aefore");
 }
+
+#[test]
+fn a_file_that_was_copied_at_the_open_stays_gone_only_if_it_is_unlinked_before_any_change() {
+    type Step = fn(&Path);
+    let unlink: Step = |path| fs::remove_file(path).unwrap();
+    let rename: Step = |path| fs::rename(path, path.with_extension("old")).unwrap();
+    let nothing: Step = |_| ();
+    for (before, after, is_saved) in
+        [(unlink, nothing, false), (rename, nothing, true), (nothing, unlink, true)]
+    {
+        let (_dir, path) = file_with("before");
+        let _descriptor = File::options().write(true).open(&path).unwrap();
+        let mut open = Open::new(&path, 1, true).unwrap();
+        before(&path);
+        open.write(0, b"a").unwrap();
+        after(&path);
+        open.end(Ending::Commit).unwrap();
+        assert_eq!(fs::read_to_string(&path).ok().as_deref(), is_saved.then_some("aefore"));
+    }
+}
