@@ -9,6 +9,6 @@ and the first handle's close failed. A rank without the setting that spelled the
 
 **Fix.** Such an open now looks beside the file for its job's record, and joins the draft if there is one.
 
-**Test.** `paths/second_path_of_a_file_reads_old_bytes`, which now has both cases.
+**Test.** `paths/second_path_of_a_file_reads_old_bytes`, which now has both cases, and `paths/rank_without_the_setting_writes_in_place`.
 
 **Cost.** Every open that is left to MPI makes about six more system calls on its first rank. Not measured.
