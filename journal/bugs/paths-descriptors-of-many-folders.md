@@ -12,5 +12,5 @@
 
 **Cost.** One more open in each call on such a folder. Not measured.
 
-**Still open.** A tester of the fix found that if such a further folder is renamed while its file is open, the close fails and leaves the previous file (`paths/close_fails_in_a_renamed_one_of_many_folders`).
-Nothing but a descriptor follows a folder that is renamed. The fix stays: both bugs give an error and lose nothing, and the old one needed no rename.
+**A tester of the fix** found that if such a further folder was renamed while its file was open, the close failed (`paths/close_fails_in_a_renamed_one_of_many_folders`).
+MPI's own descriptor of the draft follows the rename, so the layer now finds the folder again by that, and holds it for the close. Each call on such a folder then lists the process's descriptors.

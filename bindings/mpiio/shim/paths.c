@@ -250,7 +250,7 @@ int close_path(struct file *file, bool is_one_of_several) {
 
     enum ending ending = ending_of(file, is_one_of_several);
     begin_collective(file);
-    bool needs_sync = path_needs_sync(file->path, file->ranks, ending);
+    bool needs_sync = path_begin_close(file->path, file->ranks, ending);
     /* On Lustre a close takes the error of a failed write-back, and OMPIO drops that. */
     if (needs_sync) path_sync(file->path);
     /* Some file systems report a failed write only now, so the commit comes after this. */

@@ -53,7 +53,7 @@ void path_after(struct path_handle *handle, bool was_refused, bool has_failed);
 void path_after_write(struct path_handle *handle, const struct comm *ranks, const struct span *span,
                       bool was_refused, bool has_failed);
 void path_after_resize(struct path_handle *handle, struct comm ranks, bool is_empty);
-bool path_needs_sync(struct path_handle *handle, struct comm ranks, enum ending ending);
+bool path_begin_close(struct path_handle *handle, struct comm ranks, enum ending ending);
 /* An alarm tells the job's other handles that the draft lacks a write. Unlike the handle, it may be
  * used in the middle of any call. */
 struct path_alarm *path_make_alarm(struct path_handle *handle);

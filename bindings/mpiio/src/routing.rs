@@ -220,8 +220,8 @@ extern "C" fn path_after_resize(handle: &Handle, comm: MpiComm, is_empty: bool) 
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn path_needs_sync(handle: &Handle, comm: MpiComm, ending: Ending) -> bool {
-    handle.lock().needs_sync(comm.into(), ending)
+extern "C" fn path_begin_close(handle: &Handle, comm: MpiComm, ending: Ending) -> bool {
+    handle.lock().begin_close(comm.into(), ending)
 }
 
 #[unsafe(no_mangle)]

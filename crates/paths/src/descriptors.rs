@@ -1,10 +1,13 @@
 //! The descriptors that this process has of a file, whoever has opened them.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::{fs, io};
+
+use crate::place::INCOMPLETE;
 
 /// What the kernel adds to a descriptor's path once the name has been removed or renamed over, even
 /// if the inode has got it back.
@@ -46,4 +49,14 @@ pub fn list(is_wanted: impl Fn(&OsStr, bool) -> bool) -> io::Result<Vec<Descript
         descriptors.extend(describe(entry?.path()));
     }
     Ok(descriptors)
+}
+
+/// The present paths of the directories in whose `sheaf-incomplete` this process has a file open.
+pub fn dirs_with_open_drafts() -> io::Result<BTreeSet<PathBuf>> {
+    let dir_of = |link: PathBuf| {
+        let target = fs::read_link(link).ok()?;
+        let drafts = target.parent().filter(|dir| dir.ends_with(INCOMPLETE))?;
+        drafts.parent().map(PathBuf::from)
+    };
+    Ok(fs::read_dir("/proc/self/fd")?.filter_map(|entry| dir_of(entry.ok()?.path())).collect())
 }

@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - Every call starts at a descriptor of that directory, so it does not matter if it is renamed.
-//!   In a process that has files open in too many directories, the call then fails.
+//!   A process that has files open in too many directories finds it again by MPI's descriptor of a draft.
 //! - No call follows a symbolic link below it.
 //! - A file is made only under a name that is free. Whoever writes to one that exists, or copies
 //!   it, says which inode it must be: a private file can be renamed to any of these names.
@@ -20,6 +20,7 @@ use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, Stat, StatVfs};
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
+use crate::descriptors;
 use crate::error::{if_present, insist};
 
 /// Opens a directory only to look up names in it, which needs no right to read it.
@@ -99,7 +100,11 @@ type Identity = (u64, u64);
 enum Found {
     Kept(Arc<OwnedFd>),
     /// No descriptor could be spared, so each call opens the directory again.
-    Seen(Identity),
+    /// That lasts until it is `held` for a close.
+    Seen {
+        identity: Identity,
+        held: OnceLock<Arc<OwnedFd>>,
+    },
 }
 
 impl Top {
@@ -113,11 +118,20 @@ impl Top {
         };
         match found {
             Found::Kept(descriptor) => Ok(descriptor.clone()),
-            Found::Seen(identity) => match if_present(open_top(&self.path))? {
-                Some((opened, found)) if found == *identity => Ok(opened),
-                _ => Err(io::Error::other("its directory has been moved")),
-            },
+            Found::Seen { identity, held } => {
+                held.get().map_or_else(|| self.find_again(*identity), |held| Ok(held.clone()))
+            }
         }
+    }
+
+    fn find_again(&self, identity: Identity) -> io::Result<Arc<OwnedFd>> {
+        let if_same = |(opened, found)| (found == identity).then_some(opened);
+        if let Some(opened) = if_present(open_top(&self.path))?.and_then(if_same) {
+            return Ok(opened);
+        }
+        let candidates = descriptors::dirs_with_open_drafts()?;
+        let moved = candidates.iter().find_map(|path| open_top(path).ok().and_then(if_same));
+        moved.ok_or_else(|| io::Error::other("its directory has been moved"))
     }
 }
 
@@ -142,7 +156,7 @@ fn find(path: &Path) -> io::Result<Found> {
         return Ok(Found::Kept(shared));
     }
     if getrlimit(Resource::Nofile).current.is_some_and(|most| kept.len() as u64 > most / ONE_IN) {
-        return Ok(Found::Seen(identity));
+        return Ok(Found::Seen { identity, held: OnceLock::new() });
     }
     kept.insert(key, Arc::downgrade(&opened));
     Ok(Found::Kept(opened))
@@ -164,6 +178,15 @@ impl Entry {
 
     pub fn join(&self, name: impl AsRef<Path>) -> Self {
         Self { top: self.top.clone(), below: self.below.join(name) }
+    }
+
+    /// Keeps a descriptor of the file's directory from now on, even if none could be spared so far.
+    pub fn hold_top(&self) {
+        if let Some(Found::Seen { held, .. }) = self.top.found.get()
+            && let Ok(descriptor) = self.top.descriptor()
+        {
+            held.set(descriptor).ok();
+        }
     }
 
     /// For messages, and for other libraries.

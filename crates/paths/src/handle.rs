@@ -382,8 +382,10 @@ impl Handle {
         }
     }
 
-    /// Whether the ranks must sync before a close with this `ending`.
-    pub fn needs_sync(&self, comm: Comm, ending: Ending) -> bool {
+    /// Begins a close with this `ending`, and says whether the ranks must sync.
+    pub fn begin_close(&self, comm: Comm, ending: Ending) -> bool {
+        // MPI's descriptor, which is about to go, may be all that leads to a renamed directory.
+        self.place.dir.hold_top();
         let is_doomed = ending == Ending::Delete && self.place.link.is_none();
         comm.any(self.is_unsynced && !is_doomed)
     }

@@ -26,7 +26,7 @@ use crate::entry::{Entry, Status, Version};
 use crate::error::{if_present, insist};
 use crate::permissions;
 
-const INCOMPLETE: &str = "sheaf-incomplete";
+pub(crate) const INCOMPLETE: &str = "sheaf-incomplete";
 /// What ROMIO lets a program put before a path, to name the file system. It also takes capitals.
 const DRIVERS: [&str; 8] =
     ["ufs:", "nfs:", "lustre:", "gpfs:", "xfs:", "panfs:", "pvfs2:", "beegfs:"];
