@@ -6,9 +6,9 @@
 
 **Cause.** The dead job left its second link to the previous file. That passed for a user's hard link, so the next draft was the file's own inode, which the reader had open.
 
-**Fix.** No name that a job has given to the file is counted. At first that left out the draft's own name, which a job that dies just after its rename leaves behind. A tester found that.
+**Fix.** No name that a job has given to the file is counted. At first that left out the draft's own name, which a job leaves behind if it dies just after its rename, or with a linked draft that it has not changed. Testers found those.
 
-**Test.** `paths/reader_sees_a_draft_after_a_crash_in_a_close` and `paths/reader_sees_a_draft_after_a_crash_behind_the_rename`.
+**Test.** `paths/reader_sees_a_draft_after_a_crash_in_a_close`, `paths/reader_sees_a_draft_after_a_crash_behind_the_rename` and `paths/reader_sees_a_draft_after_an_idle_job_died`.
 
 **Cost.** One more listing at the open of a file that has several links.
 
