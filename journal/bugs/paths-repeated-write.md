@@ -13,5 +13,9 @@ Until nothing is owed, a note keeps every handle from committing.
 
 **Cost.** One more reduction after each blocking collective write, and a listing of one small directory in each commit. Not measured.
 
-**Still open,** for lack of time. The close fails as before, and leaves the previous file, if the handle has made nonblocking or split writes, or has used the shared pointer (`close_fails_after_a_repeated_nonblocking_write`).
+**Nonblocking writes** were left out at first. An independent one that fails in its own call is now owed like a blocking one, and one that has ended no longer makes later failures final
+(`close_fails_after_a_repeated_nonblocking_write`, `repeated_nonblocking_write_is_matched_to_its_bytes`).
+
+**Still open.** MPI may carry on another write within the call that fails, and the layer cannot tell whose bytes were lost. So the close fails as before, and leaves the previous file, if a nonblocking write
+was under way, or the handle has made a nonblocking or split collective one, or has used the shared pointer (`close_fails_after_a_repeated_write_beside_a_shared_one`).
 So it does if a view with gaps was set anew or was written at the pointer, or if another rank or handle repeats the write.

@@ -20,7 +20,7 @@ enum { PAUSE_MICROSECONDS = 1000, MOST_PAUSES = 10000 };
 
 _Thread_local struct watch *being_changed;
 _Thread_local uint64_t bytes_written;
-_Thread_local bool is_in_read, is_in_blocking_write, has_write_failed;
+_Thread_local bool is_in_read, is_in_own_write, has_write_failed;
 
 static struct watch *_Atomic watches;
 static pthread_rwlock_t watches_lock = PTHREAD_RWLOCK_INITIALIZER;
@@ -73,11 +73,13 @@ static void spoil(struct watch *watch, int descriptor __attribute__((unused))) {
 static _Thread_local bool is_of_this_call, may_be_of_another;
 
 static void find_owner(struct watch *watch, int descriptor __attribute__((unused))) {
-    is_of_this_call |= is_in_blocking_write && watch == being_changed;
+    is_of_this_call |= is_in_own_write && watch == being_changed;
     may_be_of_another |= watch->may_write_later;
+    if (watch->has_begun_nonblocking) may_be_of_another |= watch != being_changed || watch->running > 0;
 }
 
-/* The program can repeat a blocking write. But MPI may carry on a nonblocking one during any call. */
+/* The program can repeat a write whose own call fails. But MPI may carry on a nonblocking one during
+ * any call. */
 static void note_failed_write(int descriptor) {
     is_of_this_call = may_be_of_another = false;
     visit_watches(descriptor, find_owner);
@@ -161,12 +163,16 @@ WATCH(pwritev, (int file, const struct iovec *parts, int count, off_t at), (file
 WATCH(pwritev64, (int file, const struct iovec *parts, int count, off64_t at),
       (file, parts, count, at), parts, count, at)
 
+static void note_loss(int descriptor) {
+    visit_watches(descriptor, spoil);
+}
+
 /* For a call that gives zero or fails: says whether it must be made again. */
-static bool must_repeat(int descriptor, int result, int *pauses) {
+static bool must_repeat(int descriptor, int result, int *pauses, void note_failure(int descriptor)) {
     if (result == 0 || !is_draft(descriptor)) return false;
     if (is_worth_repeating(pauses)) return true;
     /* These are the caller's mistakes, and lose nothing. */
-    if (errno != EINVAL && errno != EBADF) visit_watches(descriptor, spoil);
+    if (errno != EINVAL && errno != EBADF) note_failure(descriptor);
     return false;
 }
 
@@ -176,7 +182,7 @@ static bool must_repeat(int descriptor, int result, int *pauses) {
     int watched_##function parameters {                                                            \
         int result, pauses = 0;                                                                    \
         do result = NEXT(function) arguments;                                                      \
-        while (must_repeat(file, result, &pauses));                                                \
+        while (must_repeat(file, result, &pauses, note_loss));                                     \
         return result;                                                                             \
     }
 
@@ -223,7 +229,7 @@ static void count_end(struct watch *watch, int descriptor) {
     int watched_aio_write##suffix(struct aiocb##suffix *block) {                                   \
         int result, pauses = 0, file = block->aio_fildes;                                          \
         do result = NEXT(aio_write##suffix)(block);                                                \
-        while (must_repeat(file, result, &pauses));                                                \
+        while (must_repeat(file, result, &pauses, note_failed_write));                             \
         if (result == 0) visit_watches(file, count_start);                                         \
         return result;                                                                             \
     }                                                                                              \

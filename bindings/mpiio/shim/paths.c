@@ -147,7 +147,7 @@ int before_access(struct file *file, struct transfer transfer, const int64_t *si
 }
 
 int prepare_access(struct file *file, struct transfer transfer, const int64_t *size) {
-    is_in_blocking_write = false;
+    is_in_own_write = false;
     const struct comm *ranks = transfer.together ? &file->ranks : NULL;
     if (ranks) begin_collective(file);
     int class = mpi_class(path_before(file->path, ranks, transfer.writes, size));

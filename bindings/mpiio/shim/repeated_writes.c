@@ -1,4 +1,4 @@
-/* Which bytes a blocking write to an ordinary path is for. A program that is told of a failure may
+/* Which bytes a write to an ordinary path is for. A program that is told of a failure may
  * write them again, and its close must then succeed, as it does without this library. */
 #include "shim.h"
 
@@ -29,20 +29,22 @@ int after_view(struct file *file, int code, MPI_Offset displacement, MPI_Datatyp
     return code;
 }
 
-int before_write(struct file *file, struct blocking_write *call) {
+int before_write(struct file *file, struct own_write *call) {
     /* In a view with gaps, ROMIO counts every piece up to the pointer. */
     if (!call->has_offset && file->view.kind == WITHOUT_GAPS && !(file->mode & MPI_MODE_SEQUENTIAL))
         call->has_offset = NATIVE(File_get_position)(file->handle, &call->offset) == MPI_SUCCESS;
     int class = prepare_access(file, (struct transfer){true, call->together}, NULL);
     if (class != MPI_SUCCESS) return class;
-    is_in_blocking_write = true;
+    /* MPI may carry on an earlier nonblocking write in this call, and a failure may be that one's. */
+    is_in_own_write = file->watch.running == 0;
+    if (!call->is_blocking) file->watch.has_begun_nonblocking = true;
     has_write_failed = false;
     /* A handler that throws or jumps would leave the other ranks in after_write. */
     defer_handler(true);
     return MPI_SUCCESS;
 }
 
-static bool find_span(const struct file *file, const struct blocking_write *call, struct span *span) {
+static bool find_span(const struct file *file, const struct own_write *call, struct span *span) {
     if (file->view.kind == UNKNOWN_VIEW || !call->has_offset || call->offset < 0) return false;
     if (call->count < 0 || call->type == MPI_DATATYPE_NULL) return false;
     MPI_Count size = 0;
@@ -52,10 +54,10 @@ static bool find_span(const struct file *file, const struct blocking_write *call
     return true;
 }
 
-int after_write(struct file *file, const struct blocking_write *call, int code) {
+int after_write(struct file *file, const struct own_write *call, int code) {
     bool has_failed = has_write_failed || tells_of_failure(code);
     defer_handler(false);
-    is_in_blocking_write = false;
+    is_in_own_write = false;
     being_changed = NULL;
     if (file->watch.has_failed) path_after(file->path, false, true);
 

@@ -22,8 +22,10 @@ struct watch {
     struct path_alarm *alarm;
     /* MPI's descriptor, once that has had a nonblocking write, and how many of those have not ended. */
     _Atomic int descriptor, running;
-    /* Whether a write has been begun that may go on during a later call. */
+    /* Whether a write has been begun that may go on during a later call, with nothing to show its end. */
     _Atomic bool may_write_later;
+    /* Whether an independent nonblocking write has been begun. `running` shows the end of those. */
+    _Atomic bool has_begun_nonblocking;
     /* How many blocking writes have failed, and have yet to tell the handle. */
     _Atomic int untold;
     struct watch *next;
@@ -138,16 +140,17 @@ bool tells_of_failure(int code);
 
 /* repeated_writes.c */
 
-/* A blocking write to an ordinary path, at an offset or else at the rank's own pointer. */
-struct blocking_write {
-    bool together, has_offset;
+/* A write to an ordinary path that is blocking or independent, at an offset or else at the rank's own
+ * pointer. */
+struct own_write {
+    bool together, is_blocking, has_offset;
     MPI_Offset offset;
     MPI_Count count;
     MPI_Datatype type;
 };
 /* In place of before_access and after_change. */
-int before_write(struct file *file, struct blocking_write *call);
-int after_write(struct file *file, const struct blocking_write *call, int code);
+int before_write(struct file *file, struct own_write *call);
+int after_write(struct file *file, const struct own_write *call, int code);
 /* Follows MPI_File_set_view, which has given `code`. */
 int after_view(struct file *file, int code, MPI_Offset displacement, MPI_Datatype elementary,
                MPI_Datatype tile, const char *representation);
@@ -155,7 +158,7 @@ int after_view(struct file *file, int code, MPI_Offset displacement, MPI_Datatyp
 /* failed_writes.c */
 
 /* Whether this thread is between before_write and after_write, and whether that write has failed. */
-extern _Thread_local bool is_in_blocking_write, has_write_failed;
+extern _Thread_local bool is_in_own_write, has_write_failed;
 
 /* The draft that this thread is having MPI change, or null. */
 extern _Thread_local struct watch *being_changed;

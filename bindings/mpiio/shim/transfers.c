@@ -83,8 +83,8 @@ static int end_split(struct file *file, MPI_Status *status) {
 #define TAKE_OVER_TRANSFER(name, parameters, arguments, action, writes, together, is_shared, form, \
                            has_offset, offset)                                                     \
     TAKE_OVER_BOTH(name, parameters, arguments, action, ({                                         \
-        struct blocking_write call = {together, has_offset, offset, count, type};                  \
-        int code = writes && MAY_WAIT_##form && !is_shared                                         \
+        struct own_write call = {together, MAY_WAIT_##form, has_offset, offset, count, type};      \
+        int code = writes && (MAY_WAIT_##form || !together) && !is_shared                          \
             ? before_write(file, &call) ?: after_write(file, &call, NATIVE(File_##name) arguments) \
             : ACCESS_PATH(name, arguments, writes, together && MAY_WAIT_##form, NULL);             \
         writes && !together ? AFTER_##form(code) : code;                                           \
