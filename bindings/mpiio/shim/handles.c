@@ -239,6 +239,16 @@ static uint64_t draft_of(const struct file *file) {
     return file->core ? core_draft(file->core) : path_draft(file->path);
 }
 
+bool pass_failure_on(uint64_t draft) {
+    bool is_passed = false;
+    pthread_rwlock_rdlock(&files_lock);
+    for (struct file *it = files; it; it = it->next)
+        if (it->path && it->is_main_handle && path_draft(it->path) == draft)
+            is_passed = it->watch.has_failed = true;
+    pthread_rwlock_unlock(&files_lock);
+    return is_passed;
+}
+
 EXPORT(File_close, (MPI_File *handle)) {
     struct file *file = handle ? find_open_or_finalized(*handle) : NULL;
     if (!file) return NATIVE(File_close)(handle);

@@ -260,7 +260,10 @@ int close_path(struct file *file, bool is_one_of_several) {
     /* An MPI may hold writes back until its close, as OMPIO can with the shared pointer. */
     if (needs_sync) path_sync(file->path);
 
+    uint64_t draft = path_draft(file->path);
     int class = end_path(file, ending);
+    /* After an error PnetCDF would skip the common close, in which the other ranks wait. */
+    if (class != MPI_SUCCESS && is_one_of_several && pass_failure_on(draft)) class = MPI_SUCCESS;
     if (class != MPI_SUCCESS) class = fail_with_handler(handler, class);
     PMPI_Errhandler_free(&handler);
     return class;

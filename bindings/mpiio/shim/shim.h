@@ -98,6 +98,8 @@ void route_alone(const char *path, struct route *route);
 struct file *find_file(MPI_File handle);
 /* Whether this process writes the file at `path` through a handle that has been left to MPI. */
 bool is_written_by_mpi(const char *path);
+/* Makes the close of PnetCDF's common handle on this draft fail. False if the process has none. */
+bool pass_failure_on(uint64_t draft);
 /* Closes the files that are still open, and commits those whose writes were all synced. */
 void finalize_files(void);
 /* A duplicate, on which an error ends the job. */
