@@ -14,6 +14,7 @@ use crate::closing::{self, Changes, Ended, Ending, IN_PLACE};
 use crate::copy::{Copy, Work, copy_share};
 use crate::debts::{Debts, Span};
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
+use crate::flush::Flusher;
 use crate::place::{Note, Place, random};
 use crate::record::{Access, Draft, Locked, Record, Stage, Wait};
 use crate::rivals::{self, conflict};
@@ -165,8 +166,6 @@ impl Handle {
         }
         if changes && ready.is_ok() && std::mem::take(&mut self.may_be_unlinked) {
             self.follow_unlink().ok();
-            // From now on the draft has bytes that only the job's own deletion may drop.
-            self.place.note(self.draft, Note::Copy).remove().ok();
         }
         if changes && ready.is_ok() && comm.is_none_or(|comm| comm.rank == 0) {
             self.look_for_commit().ok();
@@ -176,14 +175,20 @@ impl Handle {
 
     /// A program may remove the name of a scratch file just after the open. It must then stay gone.
     fn follow_unlink(&self) -> Result<()> {
-        if !self.place.is_missing() {
+        let copy = self.place.note(self.draft, Note::Copy);
+        if matches!(copy.status(), Ok(None)) {
             return Ok(());
         }
-        let mut locked = Locked::take(&self.place, self.job)?;
-        if let Some(draft) = locked.record.draft(self.draft) {
-            closing::discard_if_unlinked(&self.place, draft)?;
+        if self.place.is_missing() {
+            let mut locked = Locked::take(&self.place, self.job)?;
+            if let Some(draft) = locked.record.draft(self.draft) {
+                closing::discard_if_unlinked(&self.place, draft)?;
+            }
+            locked.save()?;
         }
-        Ok(locked.save()?)
+        // From now on the draft has bytes that only the job's own deletion may drop.
+        let _flusher = Flusher::start(&self.place.hidden_dir());
+        Ok(copy.remove()?)
     }
 
     /// Has the user told before a change in place, since the job may not live to close the file. To
