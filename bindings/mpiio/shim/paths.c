@@ -147,7 +147,7 @@ int before_access(struct file *file, struct transfer transfer, const int64_t *si
 }
 
 int prepare_access(struct file *file, struct transfer transfer, const int64_t *size) {
-    is_in_blocking_write = false;
+    is_in_own_write = false;
     const struct comm *ranks = transfer.together ? &file->ranks : NULL;
     if (ranks) begin_collective(file);
     int class = mpi_class(path_before(file->path, ranks, transfer.writes, size));
@@ -250,7 +250,7 @@ int close_path(struct file *file, bool is_one_of_several) {
 
     enum ending ending = ending_of(file, is_one_of_several);
     begin_collective(file);
-    bool needs_sync = path_needs_sync(file->path, file->ranks, ending);
+    bool needs_sync = path_begin_close(file->path, file->ranks, ending);
     /* On Lustre a close takes the error of a failed write-back, and OMPIO drops that. */
     if (needs_sync) path_sync(file->path);
     /* Some file systems report a failed write only now, so the commit comes after this. */
@@ -260,7 +260,10 @@ int close_path(struct file *file, bool is_one_of_several) {
     /* An MPI may hold writes back until its close, as OMPIO can with the shared pointer. */
     if (needs_sync) path_sync(file->path);
 
+    uint64_t draft = path_draft(file->path);
     int class = end_path(file, ending);
+    /* After an error PnetCDF would skip the common close, in which the other ranks wait. */
+    if (class != MPI_SUCCESS && is_one_of_several && pass_failure_on(draft)) class = MPI_SUCCESS;
     if (class != MPI_SUCCESS) class = fail_with_handler(handler, class);
     PMPI_Errhandler_free(&handler);
     return class;
@@ -302,8 +305,8 @@ int close_left_to_mpi(struct file *file) {
 /* MPI's own I/O may have shut down by now. It is not needed, since only a file that is synced counts. */
 int finalize_path(struct file *file) {
     begin_collective(file);
-    /* A reader that was never closed must not delete what has been saved under its name since. */
-    return end_path(file, file->mode & MPI_MODE_RDONLY ? WITH_OTHERS : ending_of(file, true));
+    /* A handle that was never closed must not delete what has been saved under its name since. */
+    return end_path(file, WITH_OTHERS);
 }
 
 int delete_path(const char *path, MPI_Info info) {
