@@ -11,4 +11,4 @@
 **Test.** The second case of `stored/reset_connection_fails_all_later_nonblocking_calls`, and `a_value_that_is_given_again_counts_once_and_gets_the_same_result`.
 
 **Cost.** If a rank cannot connect again, the others wait 10 minutes for it, as for a late rank. A call that fails takes a second longer. Each call has one round trip fewer.
-A reset while the shared pointer moves still fails that one call. One in atomic mode [fails the close too](reset-in-atomic-mode.md).
+Locks and the shared pointer [were mended later](reset-in-atomic-mode.md).

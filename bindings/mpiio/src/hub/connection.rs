@@ -14,8 +14,8 @@ use crate::error::{Class, Result};
 pub const MAX_VALUE: u64 = 1 << 26;
 /// How often a rank connects, if the hub hangs up on it to make way for others.
 const GREETINGS: u32 = 20;
-/// How often a rank gives its value for one round, if its connection breaks.
-const ROUND_TRIES: u32 = 10;
+/// How often a rank sends one request, if its connection breaks.
+const REQUEST_TRIES: u32 = 10;
 
 pub type HubSecret = [u8; 16];
 
@@ -65,8 +65,8 @@ pub struct Hello {
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
 pub struct RequestHeader {
     words: [u64; 3],
-    /// How many rounds the rank has seen end. It tells a request that is repeated from the next.
-    pub round: u64,
+    /// Tells a request that is repeated from the next. In nonblocking calls it is the round's number.
+    pub serial: u64,
     pub length: u64,
 }
 
@@ -126,50 +126,37 @@ impl HubRequest {
 }
 
 /// A connection to the hub, which is opened by the first request. A request that fails may have
-/// taken effect. So it is sent again only if it is for a round, which the hub knows by its number.
+/// taken effect. It is sent again with the same serial number, by which the hub knows it.
 pub struct HubConnection {
     invitation: Invitation,
     rank: u32,
     stream: Option<TcpStream>,
-    round: u64,
+    serial: u64,
 }
 
 impl HubConnection {
     pub fn new(invitation: Invitation, rank: u32) -> Self {
-        Self { invitation, rank, stream: None, round: 0 }
+        Self { invitation, rank, stream: None, serial: 0 }
     }
 
     /// Says that no call is under way. A connection that turns out to be broken is dropped, and the
     /// next request makes another.
     pub fn idle(&mut self) {
         if self.stream.is_some() {
-            self.ask(HubRequest::Idle, &[]).ok();
+            self.send(&self.message(HubRequest::Idle, &[])).ok();
         }
     }
 
     pub fn ask(&mut self, request: HubRequest, value: &[u8]) -> Result<Vec<u8>> {
-        use HubRequest::{Advance, Join, LockToRead, LockToWrite, Max, Start, Sum};
-        // A firewall may have reset the connection while it was idle. That must show before a request
-        // which cannot be sent again.
-        if matches!(request, Advance { .. } | LockToRead { .. } | LockToWrite { .. }) {
-            self.idle();
-        }
-        let header = RequestHeader {
-            words: request.encode(),
-            round: self.round,
-            length: value.len() as u64,
-        };
-        let message = [bytemuck::bytes_of(&header), value].concat();
+        let message = self.message(request, value);
+        self.serial += 1;
         let mut reply = self.send(&message);
-        if matches!(request, Start | Max | Sum | Join) {
-            for _ in 1..ROUND_TRIES {
-                if reply.as_ref().err().is_none_or(is_timeout) {
-                    break;
-                }
-                std::thread::sleep(timeouts::HUB_RETRY_PAUSE);
-                reply = self.send(&message);
+        for _ in 1..REQUEST_TRIES {
+            if reply.as_ref().err().is_none_or(is_timeout) {
+                break;
             }
-            self.round += 1;
+            std::thread::sleep(timeouts::HUB_RETRY_PAUSE);
+            reply = self.send(&message);
         }
         reply.map_err(|error| {
             let rank = self.rank;
@@ -179,6 +166,12 @@ impl HubConnection {
                  SHEAF_INTERFACE chooses the network, and rank 0 may need a higher `ulimit -n`"
             ))
         })
+    }
+
+    fn message(&self, request: HubRequest, value: &[u8]) -> Vec<u8> {
+        let length = value.len() as u64;
+        let header = RequestHeader { words: request.encode(), serial: self.serial, length };
+        [bytemuck::bytes_of(&header), value].concat()
     }
 
     fn send(&mut self, message: &[u8]) -> io::Result<Vec<u8>> {
@@ -218,7 +211,7 @@ impl HubConnection {
             // A rank zero that has no descriptor left never accepts the connection.
             stream.set_read_timeout(Some(timeouts::HUB_CONNECT))?;
             greetings_left -= 1;
-            // Unlike a request, a greeting changes nothing, so it may be sent again.
+            // A greeting changes nothing, so it may be sent again.
             match exchange(&mut stream, bytemuck::bytes_of(&self.hello())) {
                 Err(_) if greetings_left > 0 => {}
                 greeted => {

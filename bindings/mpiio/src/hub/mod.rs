@@ -21,7 +21,7 @@ use self::connection::{Endpoint, HubSecret, Invitation};
 pub use self::connection::{HubConnection, HubRequest};
 use self::state::HubState;
 pub use self::state::number;
-use crate::error::Result;
+use crate::error::{Class, Result};
 
 /// One rank's access to the hub of one open file.
 pub struct Hub {
@@ -79,9 +79,10 @@ impl Hub {
         };
         self.connection.ask(lock, &[])?;
         let result = work();
-        // If this fails, the lock may have been lost before the work was done.
-        self.connection.ask(HubRequest::Unlock, &[])?;
+        let was_held = number(&self.connection.ask(HubRequest::Unlock, &[])?) != 0;
         self.connection.rest();
+        let why = "a call in atomic mode has lost its lock, with its connection to rank 0";
+        Class::IO.unless(was_held, why)?;
         result
     }
 

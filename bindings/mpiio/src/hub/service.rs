@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::connection::{Hello, HubRequest, HubSecret, MAX_VALUE, RequestHeader};
-use super::state::{Combination, HubReply, HubState};
+use super::state::{Combination, HubReply, HubState, Link};
 
 /// Up to this many bytes of a reply are copied behind its length, so that both go in one packet.
 const SENT_WITH_LENGTH: usize = 1024;
@@ -108,29 +109,36 @@ impl Stranger {
 }
 
 async fn greet(mut stream: TcpStream) -> io::Result<()> {
+    static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
     let mut hello = Hello::default();
     timeout(timeouts::HUB_CONNECT, stream.read_exact(bytemuck::bytes_of_mut(&mut hello))).await??;
     let group = GROUPS.lock().get(&hello.secret).and_then(Weak::upgrade);
     let group = group.ok_or(io::ErrorKind::PermissionDenied)?;
     stream.set_nodelay(true)?;
-    let peer =
-        ConnectedRank { group, rank: hello.rank as u32, holds_lock: false, has_started: false };
+    let link = Link { rank: hello.rank as u32, number: CONNECTIONS.fetch_add(1, Relaxed) };
+    let peer = ConnectedRank { group, link, holds_lock: false, has_started: false };
     tokio::spawn(serve(stream, peer));
     Ok(())
 }
 
 async fn serve(mut stream: TcpStream, mut peer: ConnectedRank) {
     let Err(error) = answer_all(&mut stream, &mut peer).await;
-    let mut group = peer.group.lock();
-    if peer.holds_lock {
-        group.unlock(peer.rank);
-    }
+    drop(stream);
+    // A rank that hangs up has given its call up. After a reset it connects again.
+    let has_hung_up =
+        matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData);
     if peer.has_started {
-        match error.kind() {
-            // The rank has hung up, and so has given the call up.
-            io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData => group.break_rounds(),
-            _ => group.has_had_reset = true,
+        match has_hung_up {
+            true => peer.group.lock().break_rounds(),
+            false => peer.group.lock().has_had_reset = true,
         }
+    }
+    if peer.holds_lock {
+        if !has_hung_up {
+            // The rank may be writing still, and learns of the reset only when it has finished.
+            sleep(timeouts::HUB_LOCK_AFTER_RESET).await;
+        }
+        peer.group.lock().give_up_lock(peer.link);
     }
 }
 
@@ -147,16 +155,16 @@ async fn answer_all(stream: &mut TcpStream, peer: &mut ConnectedRank) -> io::Res
         let mut value = vec![0; header.length as usize];
         stream.read_exact(&mut value).await?;
         reply = peer
-            .answer(request, header.round, value)
+            .answer(request, header.serial, value)
             .await
             .ok_or(io::ErrorKind::ConnectionAborted)?;
     }
 }
 
-/// One connection of one rank. Whatever it holds is given up when the connection ends.
+/// What the hub's thread knows of one connection.
 struct ConnectedRank {
     group: Arc<Mutex<HubState>>,
-    rank: u32,
+    link: Link,
     holds_lock: bool,
     has_started: bool,
 }
@@ -165,25 +173,19 @@ impl ConnectedRank {
     async fn answer(
         &mut self,
         request: HubRequest,
-        round: u64,
+        serial: u64,
         value: Vec<u8>,
     ) -> Option<HubReply> {
         let group = &self.group;
-        let rank = self.rank;
         let how = match request {
-            HubRequest::Advance { epoch, by } => {
-                return Some(group.lock().advance(epoch, by).to_le_bytes().into());
-            }
-            HubRequest::LockToRead { start, end } | HubRequest::LockToWrite { start, end } => {
-                self.holds_lock = true;
-                let is_exclusive = matches!(request, HubRequest::LockToWrite { .. });
-                let granted = group.lock().lock(rank, start..end, is_exclusive);
-                return granted.await.ok();
-            }
-            HubRequest::Unlock => {
-                self.holds_lock = false;
-                group.lock().unlock(rank);
-                return Some(HubReply::default());
+            HubRequest::Advance { .. }
+            | HubRequest::LockToRead { .. }
+            | HubRequest::LockToWrite { .. }
+            | HubRequest::Unlock => {
+                self.holds_lock =
+                    !matches!(request, HubRequest::Advance { .. } | HubRequest::Unlock);
+                let reply = group.lock().answer(self.link, serial, request);
+                return reply.await.ok();
             }
             HubRequest::Idle => {
                 self.has_started = false;
@@ -194,7 +196,7 @@ impl ConnectedRank {
             HubRequest::Join => Combination::Joined,
         };
         self.has_started = true;
-        let mut reply = group.lock().contribute(rank, round, value, how);
+        let mut reply = group.lock().contribute(self.link.rank, serial, value, how);
         loop {
             if let Ok(reply) = timeout(timeouts::NONBLOCKING_START, &mut reply).await {
                 return reply.ok();

@@ -6,6 +6,8 @@ use std::sync::Arc;
 
 use tokio::sync::oneshot::{Receiver, Sender, channel};
 
+use super::connection::HubRequest;
+
 /// The bytes of a reply. A *round* is a collective operation through the hub: every rank
 /// contributes a value, and all share one reply, which combines the values.
 pub type HubReply = Arc<[u8]>;
@@ -17,6 +19,21 @@ pub enum Combination {
     Sum,
     /// All the values, in the order of the ranks.
     Joined,
+}
+
+/// One connection of one rank. A rank's later connections have higher numbers.
+#[derive(Clone, Copy)]
+pub struct Link {
+    pub rank: u32,
+    pub number: u64,
+}
+
+/// A rank's last request for a lock or the shared pointer, which it repeats if its connection breaks.
+#[derive(Default)]
+struct LastRequest {
+    link: u64,
+    /// The request's serial number and its result, unless it was for a lock.
+    answered: Option<(u64, u64)>,
 }
 
 struct Lock {
@@ -36,6 +53,7 @@ pub struct HubState {
     epoch: u64,
     /// The locks that are held or awaited, the oldest first.
     locks: Vec<Lock>,
+    last_requests: BTreeMap<u32, LastRequest>,
     round: BTreeMap<u32, (Vec<u8>, Sender<HubReply>)>,
     /// How many rounds have ended.
     ended: u64,
@@ -52,6 +70,42 @@ impl HubState {
         Self { size: size as usize, ..Self::default() }
     }
 
+    /// Answers a `request` for a lock or the shared pointer. One whose `serial` has come before takes
+    /// effect only once. [`HubRequest::Unlock`] is told 1 if the rank still had its lock.
+    pub fn answer(&mut self, link: Link, serial: u64, request: HubRequest) -> Receiver<HubReply> {
+        let (waiter, reply) = channel();
+        let last = self.last_requests.entry(link.rank).or_default();
+        // The rank has repeated this on a later connection, and may have gone on since.
+        if link.number < last.link {
+            return reply;
+        }
+        let earlier = last.answered.filter(|(answered, _)| *answered == serial);
+        let result = match (request, earlier) {
+            (HubRequest::LockToRead { start, end } | HubRequest::LockToWrite { start, end }, _) => {
+                // The rank has not been told of any lock that it has, or has given that up.
+                self.unlock(link.rank);
+                self.last_requests
+                    .insert(link.rank, LastRequest { link: link.number, answered: None });
+                let is_exclusive = matches!(request, HubRequest::LockToWrite { .. });
+                return self.lock(link.rank, start..end, is_exclusive);
+            }
+            (_, Some((_, result))) => result,
+            (HubRequest::Advance { epoch, by }, None) => self.advance(epoch, by),
+            (_, None) => self.unlock(link.rank).into(),
+        };
+        let answered = Some((serial, result));
+        self.last_requests.insert(link.rank, LastRequest { link: link.number, answered });
+        waiter.send(result.to_le_bytes().into()).ok();
+        reply
+    }
+
+    /// Ends the lock that was asked for over `link`, unless its rank has come back since.
+    pub fn give_up_lock(&mut self, link: Link) {
+        if self.last_requests.get(&link.rank).is_some_and(|last| last.link == link.number) {
+            self.unlock(link.rank);
+        }
+    }
+
     /// Moves the shared pointer, and says how far it had moved in this `epoch` before.
     pub fn advance(&mut self, epoch: u64, by: u64) -> u64 {
         let before = if epoch == self.epoch { self.moved } else { 0 };
@@ -61,16 +115,19 @@ impl HubState {
     }
 
     /// Answers once no older request conflicts, so a writer is never starved by readers.
-    pub fn lock(&mut self, rank: u32, bytes: Range<u64>, is_exclusive: bool) -> Receiver<HubReply> {
+    fn lock(&mut self, rank: u32, bytes: Range<u64>, is_exclusive: bool) -> Receiver<HubReply> {
         let (waiter, granted) = channel();
         self.locks.push(Lock { rank, bytes, is_exclusive, waiter: Some(waiter) });
         self.grant(self.locks.len() - 1);
         granted
     }
 
-    pub fn unlock(&mut self, rank: u32) {
+    /// Says whether the rank had a lock, or was waiting for one.
+    fn unlock(&mut self, rank: u32) -> bool {
+        let before = self.locks.len();
         self.locks.retain(|lock| lock.rank != rank);
         (0..self.locks.len()).for_each(|index| self.grant(index));
+        self.locks.len() < before
     }
 
     fn grant(&mut self, index: usize) {
@@ -154,6 +211,42 @@ mod tests {
         assert_eq!((writer.try_recv(), later_reader.try_recv()), (Ok([].into()), Err(Empty)));
         group.unlock(2);
         assert!(later_reader.try_recv().is_ok());
+    }
+
+    const WRITE: HubRequest = HubRequest::LockToWrite { start: 0, end: 1 };
+
+    fn ask(group: &mut HubState, link: Link, serial: u64, request: HubRequest) -> Option<u64> {
+        group.answer(link, serial, request).try_recv().ok().map(|reply| number(&reply))
+    }
+
+    #[test]
+    fn a_request_that_is_repeated_on_a_new_connection_takes_effect_once() {
+        let mut group = HubState::new(2);
+        let [first, second, third] = [1, 2, 3].map(|number| Link { rank: 1, number });
+        let advance = HubRequest::Advance { epoch: 0, by: 5 };
+        assert_eq!(ask(&mut group, first, 0, advance), Some(0));
+        assert_eq!(ask(&mut group, second, 0, advance), Some(0));
+        assert_eq!(ask(&mut group, second, 1, advance), Some(5));
+        assert_eq!(ask(&mut group, first, 0, advance), None);
+        assert_eq!(group.advance(0, 0), 10);
+
+        assert!(ask(&mut group, second, 2, WRITE).is_some());
+        assert!(ask(&mut group, third, 2, WRITE).is_some());
+        let mut rival = group.answer(Link { rank: 0, number: 4 }, 0, WRITE);
+        group.give_up_lock(second);
+        assert_eq!(rival.try_recv(), Err(Empty));
+        assert_eq!(ask(&mut group, third, 3, HubRequest::Unlock), Some(1));
+        assert_eq!(ask(&mut group, Link { rank: 1, number: 5 }, 3, HubRequest::Unlock), Some(1));
+        assert!(rival.try_recv().is_ok());
+    }
+
+    #[test]
+    fn a_rank_that_comes_back_too_late_learns_that_its_lock_has_gone() {
+        let mut group = HubState::new(2);
+        let [first, second] = [1, 2].map(|number| Link { rank: 1, number });
+        assert!(ask(&mut group, first, 0, WRITE).is_some());
+        group.give_up_lock(first);
+        assert_eq!(ask(&mut group, second, 1, HubRequest::Unlock), Some(0));
     }
 
     #[test]

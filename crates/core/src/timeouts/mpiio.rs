@@ -10,13 +10,17 @@ pub const HUB_CONNECT: Duration = Duration::from_secs(20);
 /// its place. A rank shows the secret as soon as it has connected, and tries again if it was slow.
 pub const HUB_GRACE: Duration = Duration::from_millis(50);
 
-/// The pause before a rank whose connection has broken in a nonblocking call connects again. It tries
+/// The pause before a rank whose connection has broken connects again. It tries
 /// a few times, since whatever has reset one connection may reset the next.
 pub const HUB_RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// How long the ranks that have started a nonblocking call wait for the rest. The call then fails on
 /// all of them, so a late rank gets as long as in any other call.
 pub const NONBLOCKING_START: Duration = super::DEFAULT_LATENESS;
+
+/// How long a lock of atomic mode outlasts a connection that was reset. Its rank comes back only when
+/// it has moved its bytes, so it gets as long as a late rank.
+pub const HUB_LOCK_AFTER_RESET: Duration = super::DEFAULT_LATENESS;
 
 /// The longest pause between tries to leave a draft while the store does not answer. It is short,
 /// because the job's other processes may commit that draft as soon as the store is back.
