@@ -8,9 +8,6 @@
 
 **Fix.** The notes are numbered, and the last counts. A process notes a read again if it has read another checkpoint since.
 
-Still open: a process that reads again through a handle does not know that another process has noted another checkpoint meanwhile. The save then inherits from that one.
-Looking at the notes in every read would cure it. But ranks that read different checkpoints side by side would then leave a note for each read. There was no time for a better design.
-
-**Test.** `stored/first_save_inherits_from_the_highest_read_not_the_last`. `stored/first_save_misses_a_read_through_an_older_handle` shows what is left.
+**Test.** `stored/first_save_inherits_from_the_highest_read_not_the_last`. It left [a read through an older handle](first-save-missed-a-read.md).
 
 **Cost.** One more field in a note's name, and one more note whenever a job turns to another checkpoint. Not measured.

@@ -58,8 +58,6 @@ pub struct OpenDraft {
     ahead: ReadAhead,
     /// The checkpoint in `SHEAF_FROM` that the open has begun from, if it has.
     source: Option<Source>,
-    /// Whether this rank has told the store of a read from that.
-    has_noted_read: bool,
     /// Calls through handles that have outlasted the open fail.
     has_ended: bool,
 }
@@ -134,7 +132,6 @@ impl OpenDraft {
             stored,
             ahead: ReadAhead::default(),
             source: None,
-            has_noted_read: false,
             has_ended: false,
         }
     }
@@ -281,17 +278,15 @@ impl OpenDraft {
         }
     }
 
-    fn note_read_in_store(&mut self, source: Source) -> Result<()> {
-        // The process may have read another checkpoint since, through another open.
-        let is_noted = self.has_noted_read && last_read::own(&self.name) == Some(source);
+    /// Every read does this, since any process of the job may have read another checkpoint meanwhile.
+    fn note_read_in_store(&self, source: Source) -> Result<()> {
         // A job without a name is one whose ranks write only together.
-        if !is_noted && self.options.job != 0 {
-            let session = self.stored.session;
-            let job = Session::job_draft(self.options.job, &self.name, true);
-            session.wait(session.store().note_read(job, source))?;
-            self.has_noted_read = true;
+        if self.options.job == 0 {
+            return Ok(());
         }
-        Ok(())
+        let session = self.stored.session;
+        let job = Session::job_draft(self.options.job, &self.name, true);
+        session.wait(session.store().note_read(job, source))
     }
 
     /// Collective. Whether every rank's `runs` are within a revision that it can read by itself.

@@ -20,15 +20,10 @@ pub fn note(name: &FileName, source: Source) {
     LAST_READ.lock().insert(name.clone(), source);
 }
 
-/// What this process has last read.
-pub fn own(name: &FileName) -> Option<Source> {
-    LAST_READ.lock().get(name).copied()
-}
-
 /// Collective. What any of the ranks has last read. A reader opens the newest checkpoint, so of
 /// several that is the highest.
 pub fn of_any(comm: Comm, name: &FileName) -> Option<Source> {
-    let own = own(name);
+    let own = LAST_READ.lock().get(name).copied();
     if !comm.any(own.is_some()) {
         return None;
     }

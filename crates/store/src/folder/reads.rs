@@ -9,6 +9,7 @@ use sheaf_core::{AttemptId, Call, Checkpoint, RunId, SheafError, timeouts};
 use super::Folder;
 
 struct Note {
+    path: String,
     draft: RunId,
     read: (Checkpoint, AttemptId),
     date: u64,
@@ -23,11 +24,16 @@ fn parse(name: &str) -> Option<Note> {
     let saver = AttemptId { run: parse_run(run)?, call: Call(call.parse().ok()?) };
     let read = (Checkpoint(number.parse().ok()?), saver);
     Some(Note {
+        path: format!("{READS_DIR}/{name}"),
         draft: parse_run(draft)?,
         read,
         date: date.parse().ok()?,
         order: order.parse().ok()?,
     })
+}
+
+fn last_of(notes: &[Note]) -> Option<&Note> {
+    notes.iter().rfind(|note| note.read != Folder::DELETED)
 }
 
 impl Folder {
@@ -41,11 +47,27 @@ impl Folder {
         draft: RunId,
         read: (Checkpoint, AttemptId),
     ) -> Result<(), SheafError> {
-        let order = match self.last_note(draft).await? {
+        let notes = self.notes_of(draft).await?;
+        let order = match last_of(&notes) {
             Some(last) if last.read == read => return Ok(()),
             Some(last) => last.order.saturating_add(1),
             None => 0,
         };
+        self.add_note(draft, read, order).await?;
+        // Ranks that read two checkpoints by turns would otherwise leave a note for each read. The
+        // first of each stays, since a listing may miss both a new note and the one that it replaces.
+        for replaced in notes.iter().filter(|note| note.read == read).skip(1) {
+            self.files.remove(&replaced.path).await.ok();
+        }
+        Ok(())
+    }
+
+    async fn add_note(
+        &self,
+        draft: RunId,
+        read: (Checkpoint, AttemptId),
+        order: u64,
+    ) -> Result<(), SheafError> {
         let (Checkpoint(number), AttemptId { run, call }) = read;
         let date = self.host.date();
         let path = format!(
@@ -61,12 +83,7 @@ impl Folder {
         &self,
         draft: RunId,
     ) -> Result<Option<(Checkpoint, AttemptId)>, SheafError> {
-        Ok(self.last_note(draft).await?.map(|note| note.read))
-    }
-
-    async fn last_note(&self, draft: RunId) -> Result<Option<Note>, SheafError> {
-        let reads = self.notes_of(draft).await?.into_iter().filter(|it| it.read != Self::DELETED);
-        Ok(reads.max_by_key(|note| (note.order, note.read)))
+        Ok(last_of(&self.notes_of(draft).await?).map(|note| note.read))
     }
 
     /// Whether the job has deleted the file, whatever it has read before or since.
@@ -74,9 +91,13 @@ impl Folder {
         Ok(self.notes_of(draft).await?.iter().any(|note| note.read == Self::DELETED))
     }
 
+    /// The oldest comes first.
     async fn notes_of(&self, draft: RunId) -> Result<Vec<Note>, SheafError> {
         let names = self.list(READS_DIR).await?;
-        Ok(names.iter().filter_map(|name| parse(name)).filter(|it| it.draft == draft).collect())
+        let mut notes: Vec<_> =
+            names.iter().filter_map(|name| parse(name)).filter(|it| it.draft == draft).collect();
+        notes.sort_by_key(|note| (note.order, note.read));
+        Ok(notes)
     }
 
     /// Removes the notes for `draft`, whose file now has a checkpoint, and those of forgotten jobs.

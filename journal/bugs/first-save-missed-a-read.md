@@ -1,0 +1,13 @@
+# Under SHEAF_FROM, a first save missed a read through an older handle
+
+**Showed.** Rank 0 read checkpoint 1, rank 1 read 2, and rank 0 read 1 again through its handle. The first save inherited from 2.
+
+**Found by.** A tester of [the numbered notes](first-save-went-by-the-highest-read.md).
+
+**Cause.** A handle noted only its first read, and could not know that another process had noted another checkpoint since.
+
+**Fix.** Every read from `SHEAF_FROM` looks at the notes. A new note replaces the earlier ones of its checkpoint but the first, so reads by turns leave two for each.
+
+**Test.** `stored/first_save_misses_a_read_through_an_older_handle`.
+
+**Cost.** One listing of `.sheaf/reads` for each such read, by one rank if the read is collective. COST
