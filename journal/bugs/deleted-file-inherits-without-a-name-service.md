@@ -1,14 +1,16 @@
-# Under `SHEAF_FROM`, a deleted file can still inherit (open)
+# Under `SHEAF_FROM`, a job without a name forgot what it had deleted or read
 
 **Showed.** Under MPICH with `-nameserver`, one rank deleted the file before the job's first open. In 5 of 8 runs the file that was then created had the other run's bytes.
-So it has if the job keeps open a handle that it opened, without creating, after the deletion.
+A rank's read at that time was unknown to a later open by other ranks, which inherited from a newer checkpoint.
 
-**Found by.** A tester of the note that a deletion leaves.
+**Found by.** A tester of the note that a deletion leaves. A developer found the twin for reads.
 
-**Cause.** The job has no name yet, so the note is left under the process's own. In the second case the new open joins a draft that has inherited.
+**Cause.** The job had no name yet, so the note was left under the process's own, or not at all.
 
-**Fix.** None yet, for lack of time. The open could ask whether any of its ranks has deleted the file, as it does for reads.
+**Fix.** Each process remembers both, and notes them in the meeting that names the job. If one cannot, the job stays without a name, and so writes no stored file, until the next meeting.
 
-**Test.** `stored/deleted_file_inherits_without_a_name_service`, which is expected to fail.
+An open that creates the file still joins a handle that the job has open for writing, even if that one has found the other run's file since the deletion. To empty the file would drop what that handle has written.
 
-**Cost.** None.
+**Test.** `stored/deleted_file_inherits_without_a_name_service`.
+
+**Cost.** One more reduction in a job.

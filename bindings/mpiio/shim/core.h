@@ -96,6 +96,8 @@ void core_finish(void);
 /* MPI_Finalize closes the files in the order of these numbers, the oldest first among equals. */
 uint64_t core_draft(struct core_file *file);
 int core_delete(const char *path, uint64_t job);
+/* Every rank calls this before a job that has used files without a name takes one. */
+int core_note_under_name(uint64_t job);
 int core_transfer(struct core_file *file, const struct call *call, uint64_t *moved);
 int core_start(struct core_file *file, const struct call *call, struct core_completion **completion);
 /* Ends the calls that wait only for MPI. It calls MPI. */

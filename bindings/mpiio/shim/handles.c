@@ -291,8 +291,12 @@ EXPORT(File_delete, (const char *path, MPI_Info info)) {
     if (route.kind == ORDINARY) return delete_path(path, info);
     uint64_t job = 0;
     find_twin(tally_of(path), NULL, &job);
+    /* Another thread's open must not name the job in the middle of a deletion that has no name. */
+    count_nameless_open(+1);
     if (!job) job = job_name(MPI_COMM_SELF);
-    int class = mpi_class(core_delete(route.name, job ?: process_name()));
+    if (job) count_nameless_open(-1);
+    int class = mpi_class(core_delete(route.name, job));
+    if (!job) count_nameless_open(-1);
     return class == MPI_SUCCESS ? class : fail_without_file(class);
 }
 

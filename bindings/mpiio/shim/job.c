@@ -197,8 +197,16 @@ static void name_whole_job(MPI_Comm comm) {
 
     PMPI_Allreduce(MPI_IN_PLACE, most, COUNT, MPI_INT64_T, MPI_MAX, comm);
 
+    uint64_t name = most[KNOWN];
+    if (!name && !most[NAMELESS]) {
+        int has_failed = core_note_under_name(most[PROPOSED]) != 0;
+        PMPI_Allreduce(MPI_IN_PLACE, &has_failed, 1, MPI_INT, MPI_MAX, comm);
+        /* Without a name no stored file can be written. The next meeting tries again. */
+        if (!has_failed) name = most[PROPOSED];
+    }
+
     pthread_mutex_lock(&counts_lock);
-    if (most[KNOWN] || !most[NAMELESS]) known_name = most[KNOWN] ?: most[PROPOSED];
+    if (name) known_name = name;
     undecided_meetings--;
     pthread_cond_broadcast(&meeting_has_decided);
     pthread_mutex_unlock(&counts_lock);

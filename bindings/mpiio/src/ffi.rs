@@ -146,6 +146,11 @@ unsafe extern "C" fn core_delete(name: *const c_char, job: u64) -> c_int {
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn core_note_under_name(job: u64) -> c_int {
+    guarded(|| Ok(sheaf_file::note_under_name(job)?))
+}
+
+#[unsafe(no_mangle)]
 unsafe extern "C" fn core_transfer(
     file: &Handle,
     call: &TransferArguments,

@@ -280,7 +280,7 @@ impl OpenDraft {
 
     /// Every read does this, since any process of the job may have read another checkpoint meanwhile.
     fn note_read_in_store(&self, source: Source) -> Result<()> {
-        // A job without a name is one whose ranks write only together.
+        // A job without a name notes its reads when it gets one, which is before it can write.
         if self.options.job == 0 {
             return Ok(());
         }

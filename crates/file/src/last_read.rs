@@ -1,7 +1,7 @@
 //! Which checkpoint of a file the job has last read in `SHEAF_FROM`.
 //!
 //! The file's first save inherits from that one, although the other run may have saved more since.
-//! The store has a note of it too, unless the ranks that read did not know their job's name.
+//! The store has a note of it too, as soon as the job has a name.
 
 use std::collections::BTreeMap;
 
@@ -18,6 +18,11 @@ static LAST_READ: Mutex<BTreeMap<FileName, Source>> = Mutex::new(BTreeMap::new()
 /// Notes that this process has read from `source`.
 pub fn note(name: &FileName, source: Source) {
     LAST_READ.lock().insert(name.clone(), source);
+}
+
+/// What this process has last read of each file.
+pub fn own() -> BTreeMap<FileName, Source> {
+    LAST_READ.lock().clone()
 }
 
 /// Collective. What any of the ranks has last read. A reader opens the newest checkpoint, so of

@@ -36,7 +36,7 @@ pub use sheaf_core::open_file::HandleId;
 pub use self::access::{Access, AccessRuns, Strides};
 pub use self::draft::OpenOptions;
 pub use self::file::OpenFile;
-pub use self::session::{delete, finish, start};
+pub use self::session::{delete, finish, note_under_name, start};
 pub use self::state::{Closing, FileState, SharedState, lock_together};
 pub use sheaf_core::comm::{Collectives, Comm, Failure};
 

@@ -61,6 +61,14 @@ pub trait Drafts: Send + Sync {
         read: (Checkpoint, AttemptId),
     ) -> Result<(), SheafError>;
 
+    /// As [`Self::note_read`], for a read from before the job had a name. Of those the highest counts.
+    async fn note_early_read(
+        &self,
+        context: &Context,
+        job: JobDraft,
+        read: (Checkpoint, AttemptId),
+    ) -> Result<(), SheafError>;
+
     /// Notes that `owner` has reached a `stage`.
     async fn note_stage(
         &self,

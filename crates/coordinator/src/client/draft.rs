@@ -57,7 +57,7 @@ impl StoreClient {
 
     /// As [`Self::remove`], for a `job` to which the file may exist only as its draft.
     pub async fn remove_in(&self, job: JobDraft, file: &FileName) -> Result<(), SheafError> {
-        self.context.backend.note_deletion(&self.context, job, file).await?;
+        self.note_deletion(job, file).await?;
         // The draft comes first. Otherwise it could be committed between the two, and stay.
         let had_draft = self.context.backend.end_new_draft(&self.context, job.id).await?;
         match self.remove(file).await {
@@ -79,6 +79,20 @@ impl StoreClient {
         read: (Checkpoint, AttemptId),
     ) -> Result<(), SheafError> {
         self.context.backend.note_read(&self.context, job, read).await
+    }
+
+    /// As [`Self::note_read`], for a read from before the job had a name. Of those the highest counts.
+    pub async fn note_early_read(
+        &self,
+        job: JobDraft,
+        read: (Checkpoint, AttemptId),
+    ) -> Result<(), SheafError> {
+        self.context.backend.note_early_read(&self.context, job, read).await
+    }
+
+    /// Tells all the processes of a `job` that one has deleted `file`, which `SHEAF_FROM` may still have.
+    pub async fn note_deletion(&self, job: JobDraft, file: &FileName) -> Result<(), SheafError> {
+        self.context.backend.note_deletion(&self.context, job, file).await
     }
 
     /// Begins a draft of the next checkpoint of `file`, which no other open shares.

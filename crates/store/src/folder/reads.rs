@@ -62,6 +62,15 @@ impl Folder {
         Ok(())
     }
 
+    /// Notes a read from before the job had a name. Nothing says in which order its ranks made those.
+    pub async fn note_early_read(
+        &self,
+        draft: RunId,
+        read: (Checkpoint, AttemptId),
+    ) -> Result<(), SheafError> {
+        self.add_note(draft, read, 0).await
+    }
+
     async fn add_note(
         &self,
         draft: RunId,

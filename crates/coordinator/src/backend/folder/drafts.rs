@@ -423,6 +423,15 @@ impl Drafts for InFolder {
         retrying(context, || self.folder.note_read(job.id, read)).await
     }
 
+    async fn note_early_read(
+        &self,
+        context: &Context,
+        job: JobDraft,
+        read: (Checkpoint, AttemptId),
+    ) -> Result<(), SheafError> {
+        retrying(context, || self.folder.note_early_read(job.id, read)).await
+    }
+
     async fn note_deletion(
         &self,
         context: &Context,

@@ -81,6 +81,15 @@ impl Drafts for OnServers {
         Ok(())
     }
 
+    async fn note_early_read(
+        &self,
+        _: &Context,
+        _: JobDraft,
+        _: (Checkpoint, AttemptId),
+    ) -> Result<(), SheafError> {
+        Ok(())
+    }
+
     async fn note_deletion(
         &self,
         _: &Context,
