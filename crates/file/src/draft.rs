@@ -537,10 +537,9 @@ impl OpenDraft {
         let session = self.stored.session;
         if comm.rank == 0 {
             let departure = self.spoiling_departure();
-            // A store that has just missed a departure is not waited for again.
-            let is_told = !session.has_departures(&self.name)
-                && session.wait(session.store().depart(departure)).is_ok();
-            if !is_told {
+            // Even a store that has just missed a departure is asked. On servers nothing but this
+            // wait keeps another process from committing the draft after the close has failed.
+            if session.wait(session.store().depart(departure)).is_err() {
                 session.remember_departure(&self.name, departure);
                 session.keep_departing(departure);
             }
