@@ -353,11 +353,15 @@ impl File {
         }
     }
 
+    /// Whether the job's readers are to see this draft, and not the `real` file's newest checkpoint.
+    pub fn is_synced_over(&self, real: &Self) -> bool {
+        self.draft.as_ref().is_some_and(|record| record.is_synced) && self.is_current_draft(real)
+    }
+
     /// Moves the draft of a read-only open on to what its job has synced in the `shared` draft, or
     /// else to the `real` file's newest checkpoint.
     pub fn follow(&mut self, shared: &Self, real: &Self) {
-        let is_synced = shared.draft.as_ref().is_some_and(|record| record.is_synced);
-        let source = if is_synced && shared.is_current_draft(real) { shared } else { real };
+        let source = if shared.is_synced_over(real) { shared } else { real };
         if let (Some(new), [old], Some(record)) =
             (source.checkpoints.last(), &mut self.checkpoints[..], &mut self.draft)
             && !new.root.is_same_manifest(&old.root)

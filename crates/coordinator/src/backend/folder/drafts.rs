@@ -302,9 +302,16 @@ impl InFolder {
         let own = self.draft_of(owner, owner.id.run).await?;
         let shared = owner.retrying(|| self.folder.draft(job.id)).await?;
         let newest = self.newest(owner, file).await?;
-        let whole = newest.record.newest()?;
+        let shared = newest.caught_up(shared.as_ref());
+        // A job that has emptied the file and synced needs nothing of a damaged checkpoint.
+        let is_rewritten = shared.is_synced_over(&newest.record)
+            && !shared.checkpoints.iter().any(KeptCheckpoint::is_unknown);
+        let whole = match newest.record.newest() {
+            Err(_) if is_rewritten => None,
+            whole => whole?,
+        };
         let mut record = own.record.clone();
-        record.follow(&newest.caught_up(shared.as_ref()), &newest.record);
+        record.follow(&shared, &newest.record);
         if record == own.record {
             return Ok(Try::Done(own.into()));
         }
