@@ -130,7 +130,7 @@ async fn serve(mut stream: TcpStream, mut peer: ConnectedRank) {
     if peer.has_started {
         match has_hung_up {
             true => peer.group.lock().break_rounds(),
-            false => peer.group.lock().has_had_reset = true,
+            false => peer.group.lock().note_reset(peer.link),
         }
     }
     if peer.holds_lock {
@@ -196,6 +196,7 @@ impl ConnectedRank {
             HubRequest::Join => Combination::Joined,
         };
         self.has_started = true;
+        group.lock().note_caller(self.link);
         let mut reply = group.lock().contribute(self.link.rank, serial, value, how);
         loop {
             if let Ok(reply) = timeout(timeouts::NONBLOCKING_START, &mut reply).await {
@@ -203,7 +204,7 @@ impl ConnectedRank {
             }
             // A rank that cannot connect never comes. The call then fails on all ranks.
             let mut group = group.lock();
-            if matches!(request, HubRequest::Start) || group.has_had_reset {
+            if matches!(request, HubRequest::Start) || group.is_a_rank_away() {
                 group.break_rounds();
             }
         }

@@ -1,6 +1,6 @@
 //! What the hub keeps for the ranks of one open file. It does no I/O and reads no clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -59,8 +59,10 @@ pub struct HubState {
     ended: u64,
     /// The result of the last of those, for a rank whose connection broke before it arrived.
     last: HubReply,
-    /// Whether a connection has been reset during a call. Its rank may never manage to come back.
-    pub has_had_reset: bool,
+    /// The number of each rank's newest connection for rounds.
+    callers: BTreeMap<u32, u64>,
+    /// The ranks for which that has been reset during a call. They may never manage to come back.
+    away: BTreeSet<u32>,
     /// Whether a rank has left that took part in rounds. No further round can end.
     is_broken: bool,
 }
@@ -167,6 +169,25 @@ impl HubState {
         result
     }
 
+    /// Notes that a rank has given a value over `link`.
+    pub fn note_caller(&mut self, link: Link) {
+        if self.callers.get(&link.rank).is_none_or(|newest| *newest < link.number) {
+            self.callers.insert(link.rank, link.number);
+            self.away.remove(&link.rank);
+        }
+    }
+
+    /// Notes that `link` was reset during a call. The hub may learn that after its rank is back.
+    pub fn note_reset(&mut self, link: Link) {
+        if self.callers.get(&link.rank) == Some(&link.number) {
+            self.away.insert(link.rank);
+        }
+    }
+
+    pub fn is_a_rank_away(&self) -> bool {
+        !self.away.is_empty()
+    }
+
     /// Fails the current round and all later ones, because a rank that has started nonblocking
     /// calls has disconnected.
     pub fn break_rounds(&mut self) {
@@ -247,6 +268,20 @@ mod tests {
         assert!(ask(&mut group, first, 0, WRITE).is_some());
         group.give_up_lock(first);
         assert_eq!(ask(&mut group, second, 1, HubRequest::Unlock), Some(0));
+    }
+
+    #[test]
+    fn a_rank_is_away_only_until_it_has_connected_again() {
+        let mut group = HubState::new(2);
+        let [first, second, third] = [1, 2, 3].map(|number| Link { rank: 1, number });
+        group.note_caller(first);
+        group.note_reset(first);
+        assert!(group.is_a_rank_away());
+        group.note_caller(second);
+        assert!(!group.is_a_rank_away());
+        group.note_caller(third);
+        group.note_reset(second);
+        assert!(!group.is_a_rank_away());
     }
 
     #[test]
