@@ -208,6 +208,13 @@ module sheaf
       type(c_ptr), value :: buffer
     end function
 
+    ! gfortran's own IS_CONTIGUOUS counts a stride in whole cells, and so overlooks a gap that is
+    ! smaller than a cell. This counts bytes. `data` must be an array whose type the caller knows.
+    integer(c_int) function c_is_contiguous(data) bind(c, name="CFI_is_contiguous")
+      import
+      type(*), intent(in) :: data(..)
+    end function
+
     type(c_ptr) function c_last_error() bind(c, name="sheaf_last_error")
       import
     end function
@@ -605,7 +612,7 @@ contains
     character(len=*), intent(in) :: name
     integer, intent(in) :: type
     type(*), target :: data(..)
-    logical(c_bool), intent(in) :: is_dense
+    logical, intent(in) :: is_dense
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
     type(variable) :: new
@@ -679,7 +686,7 @@ contains
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
     integer(c_int32_t), target :: nothing(0)
-    call add(layout, name, INT32, nothing, .true._c_bool)
+    call add(layout, name, INT32, nothing, .true.)
     layout%variables(length(layout))%refusal = c_text("is not allocated")
   end subroutine
 
@@ -700,11 +707,13 @@ contains
     integer(c_int32_t), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
+    logical :: is_dense
     if (.not. associated(data)) then
       call add_unallocated(layout, name)
     else
-      call add(layout, name, INT32, data, has_no_gaps(data), shape, start, halo, halo_after, &
-        dimensions)
+      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
+      if (.not. is_dense) is_dense = c_is_contiguous(data) /= 0
+      call add(layout, name, INT32, data, is_dense, shape, start, halo, halo_after, dimensions)
     end if
   end subroutine
 
@@ -714,11 +723,13 @@ contains
     integer(c_int64_t), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
+    logical :: is_dense
     if (.not. associated(data)) then
       call add_unallocated(layout, name)
     else
-      call add(layout, name, INT64, data, has_no_gaps(data), shape, start, halo, halo_after, &
-        dimensions)
+      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
+      if (.not. is_dense) is_dense = c_is_contiguous(data) /= 0
+      call add(layout, name, INT64, data, is_dense, shape, start, halo, halo_after, dimensions)
     end if
   end subroutine
 
@@ -728,11 +739,13 @@ contains
     real(c_float), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
+    logical :: is_dense
     if (.not. associated(data)) then
       call add_unallocated(layout, name)
     else
-      call add(layout, name, FLOAT32, data, has_no_gaps(data), shape, start, halo, halo_after, &
-        dimensions)
+      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
+      if (.not. is_dense) is_dense = c_is_contiguous(data) /= 0
+      call add(layout, name, FLOAT32, data, is_dense, shape, start, halo, halo_after, dimensions)
     end if
   end subroutine
 
@@ -742,11 +755,13 @@ contains
     real(c_double), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
+    logical :: is_dense
     if (.not. associated(data)) then
       call add_unallocated(layout, name)
     else
-      call add(layout, name, FLOAT64, data, has_no_gaps(data), shape, start, halo, halo_after, &
-        dimensions)
+      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
+      if (.not. is_dense) is_dense = c_is_contiguous(data) /= 0
+      call add(layout, name, FLOAT64, data, is_dense, shape, start, halo, halo_after, dimensions)
     end if
   end subroutine
 
@@ -756,11 +771,13 @@ contains
     complex(c_float_complex), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
+    logical :: is_dense
     if (.not. associated(data)) then
       call add_unallocated(layout, name)
     else
-      call add(layout, name, COMPLEX64, data, has_no_gaps(data), shape, start, halo, halo_after, &
-        dimensions)
+      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
+      if (.not. is_dense) is_dense = c_is_contiguous(data) /= 0
+      call add(layout, name, COMPLEX64, data, is_dense, shape, start, halo, halo_after, dimensions)
     end if
   end subroutine
 
@@ -770,11 +787,13 @@ contains
     complex(c_double_complex), intent(in), pointer, asynchronous :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
     character(len=*), intent(in), optional :: dimensions(:)
+    logical :: is_dense
     if (.not. associated(data)) then
       call add_unallocated(layout, name)
     else
-      call add(layout, name, COMPLEX128, data, has_no_gaps(data), shape, start, halo, halo_after, &
-        dimensions)
+      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
+      if (.not. is_dense) is_dense = c_is_contiguous(data) /= 0
+      call add(layout, name, COMPLEX128, data, is_dense, shape, start, halo, halo_after, dimensions)
     end if
   end subroutine
 end module
