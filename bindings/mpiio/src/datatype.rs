@@ -36,6 +36,12 @@ impl TypeLayout {
         let description = datatype.describe();
         let parts = description.parts().iter().map(|part| Self::native(*part));
         let layout = construct(&description, &parts.collect::<Result<Vec<_>>>()?)?;
+        // The MPIs differ on a distributed array that has several ranks along an undistributed axis.
+        Class::TYPE.unless(
+            layout.size() == description.size as u64,
+            "a datatype has another size than its constructor's arguments give. In a darray, \
+             an axis with MPI_DISTRIBUTE_NONE must have one rank",
+        )?;
         Ok(Self { layout, extent: description.extent })
     }
 
@@ -65,6 +71,10 @@ impl External {
             let size = Signature::predefined(description.fields)?.external;
             let element = TypeLayout { layout: Layout::dense(size), extent: size as i64 };
             return Ok(Self { element, lower_bound: 0, is_resized: false });
+        }
+        if description.constructor == Constructor::DistributedArray {
+            // Only the native layout can be compared with MPI's.
+            TypeLayout::native(datatype)?;
         }
         let parts = description.parts().iter().map(|part| Self::of(*part));
         let parts = parts.collect::<Result<Vec<_>>>()?;
