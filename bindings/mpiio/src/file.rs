@@ -69,7 +69,9 @@ impl File {
     /// Says whether the close has committed a change.
     pub fn close(self, how: Closing) -> Result<bool> {
         let name = self.open.name().clone();
-        let how = if self.mode.delete_on_close { Closing::Discard } else { how };
+        // The end of the program is no close, and must not delete what other handles have saved.
+        let deletes = self.mode.delete_on_close && how != Closing::IfSynced;
+        let how = if deletes { Closing::Discard } else { how };
         let mut closed = self.open.close(how).map_err(Error::from);
         // No call returns this error, so the message must say all.
         if let (Closing::IfSynced, Err(Error { message: Some(why), .. })) = (how, &mut closed) {
