@@ -302,8 +302,8 @@ int close_left_to_mpi(struct file *file) {
 /* MPI's own I/O may have shut down by now. It is not needed, since only a file that is synced counts. */
 int finalize_path(struct file *file) {
     begin_collective(file);
-    /* A reader that was never closed must not delete what has been saved under its name since. */
-    return end_path(file, file->mode & MPI_MODE_RDONLY ? WITH_OTHERS : ending_of(file, true));
+    /* A handle that was never closed must not delete what has been saved under its name since. */
+    return end_path(file, WITH_OTHERS);
 }
 
 int delete_path(const char *path, MPI_Info info) {

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Promises 55 and 59. A job opens its restart file with MPI_MODE_RDONLY | MPI_MODE_DELETE_ON_CLOSE, and never closes that handle. It then
-saves the file, and the close succeeds. After MPI_Finalize the save must be there, as it is with MPI alone and under SHEAF_PATHS.
+saves the file, and the close succeeds. After MPI_Finalize the save must be there, as it is with MPI alone, stored or ordinary.
 So it must if that handle may write. In the control the reader lacks the flag."""
 from steps import *
 
@@ -30,11 +30,12 @@ int main(int count, char **words) {
 
 
 def left(store, path, mpi, *flag):
-    with Launch(store, [compiled(SCRATCH / "leak.c", cc=f"mpicc.{mpi}"), path, *flag], 2, mpi) as job:
+    with Launch(store, [compiled(SCRATCH / "leak.c", cc=f"mpicc.{mpi}"), path, *flag], 2, mpi, SHEAF_PATHS="*.nc") as job:
         require(job.ends() and job.process.returncode == 0, f"the job failed: {job.err()[-300:]}")
-        return exported(store, "f") if store.env else runs((job.dir / path).read_bytes())
+        return exported(store, "f") if path.startswith("sheaf:") else (job.dir / path).exists() and runs((job.dir / path).read_bytes())
 
 
-require(left(Plain, "f", "mpich", "reader") == left(Folder(), "sheaf:f", "mpich") == "b*2", "a control went wrong")
-found = {(mpi, kind): left(Folder(), "sheaf:f", mpi, kind) for mpi in MPIEXEC for kind in ("reader", "writer")}
+require(left(Plain, "f", "mpich", "reader") == left(Plain, "f", "mpich", "writer") == left(Folder(), "sheaf:f", "mpich") == "b*2", "a control went wrong")
+found = {(path, mpi, kind): left(Folder(), path, mpi, kind)
+         for path in ("sheaf:f", "f.nc") for mpi in MPIEXEC for kind in ("reader", "writer")}
 verdict(set(found.values()) == {"b*2"}, f"the file should be b*2, and is {found}")
