@@ -211,8 +211,8 @@ class Judge:
             return
         if status in (UNAVAILABLE, NO_SPACE) and touches(record.flaky, start, call.last):
             return
-        # MPI has no status for lack of room that tells it from other errors here.
-        if call.verb in SAVES + ("write",) and (status == NO_SPACE or call.mpi) and touches(record.full, start, call.last):
+        # On an ordinary path the writes are MPI's own, and it need not tell lack of room from other errors.
+        if call.verb in SAVES + ("write",) and (status == NO_SPACE or call.file == "path") and touches(record.full, start, call.last):
             return self.hold([33], call)
         if call.verb in ("write", "close") and self.histories[call.file].has_rival(call):
             return
