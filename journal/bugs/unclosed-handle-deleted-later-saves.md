@@ -1,7 +1,7 @@
-# `MPI_Finalize` deleted a file for a handle that was never closed
+# `MPI_Finalize` deleted a stored file for a handle that was never closed
 
 **Showed.** A job opened its restart file with `MPI_MODE_DELETE_ON_CLOSE`, never closed that handle, and saved the file. After `MPI_Finalize` all its checkpoints had gone.
-Under `SHEAF_PATHS` the same happened if that handle could write.
+[Ordinary paths](paths-unclosed-handle-deleted-a-save.md) had a twin.
 
 **Found by.** A tester.
 
