@@ -155,7 +155,8 @@ These change only the set-up, for [these reasons](bugs/tests-that-failed-by-chan
 | The scripts' `Cluster` | It sends no `SIGCONT` at its end. `sheaf down` kills paused processes too |
 | `descendants`, `has_hub`, `flat_save_opens_what_was_closed`, `stranger_takes_the_turn_to_write`, `failed_close_is_committed_by_a_process_outside_it` | Their listings skip what vanishes |
 | The scripts' `compiled` | Threads take turns |
-| The scripts in `paths/` | `steps.c` appends its lines to their file itself |
+| The scripts in `paths/` | The ranks append their lines to their file themselves. Killing a job waits for its ranks |
+| `open_beside_another_threads_close_fails` | **A limit has changed.** It waits 220 s for its job, and not 100 s, before it says `missed`. The verdict is the same |
 | `copied_in_checkpoint_is_inherited_unsynced`, and the two on ext4 without a journal | What the power cut has left is mounted from a new file |
 | The end-to-end tests on a tmpfs | They have their own network namespace |
 | `an_emptied_server_does_not_vouch_for_a_backup_that_has_no_files` | It copies the catalog only once that has paused |
