@@ -19,6 +19,7 @@ def survives(last, form):
             for number in range(1, last + 1):
                 require(job.save(LOAD, "state", number).status == OK, "a save failed")
         # The loop device's file holds only what has reached the disk.
+        AFTER.unlink(missing_ok=True)  # A mount namespace may still hold the last copy.
         run("cp", "--sparse=always", DISK, AFTER)
     require(attempt("e2fsck", "-fy", AFTER).returncode < 4, "e2fsck could not repair the disk")
     with mounted("-o", "loop", AFTER) as place, Job(Folder(place / "store"), ranks=3) as job:
