@@ -254,7 +254,7 @@ impl Save {
         folder.files.rename(&self.dir(), &target).await.map_err(folder.cannot("make", &target))
     }
 
-    async fn take_turn(&self) -> Result<(), SheafError> {
+    pub(super) async fn take_turn(&self) -> Result<(), SheafError> {
         match self.change.take_turn(|_| self.check_base()).await {
             Err(error) if error.status == Status::NotCommitted => self.check_base().await?,
             taken => return taken,
