@@ -6,8 +6,8 @@
 
 **Cause.** The load began again whenever its checkpoint had expired, without a limit, in Rust and in Python.
 
-**Fix.** It gives `SHEAF_EXPIRED` after eight tries.
+**Fix.** It gives `SHEAF_EXPIRED` after five tries.
 
 **Test.** `folder/load_of_the_newest_never_ends_beside_a_saver`.
 
-**Cost.** A ninth try might have succeeded.
+**Cost.** A sixth try might have succeeded.

@@ -27,7 +27,7 @@ Cluster: TypeAlias = str | os.PathLike[str] | None
 Pieces: TypeAlias = Sequence[tuple[int, int]]
 T = TypeVar("T")
 # As in Rust: a job that keeps saving must not keep a load of the newest from ever ending.
-_MOST_TRIES = 8
+_MOST_TRIES = 5
 
 
 class Communicator(Protocol):

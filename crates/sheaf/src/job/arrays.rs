@@ -12,7 +12,7 @@ use crate::{CallArguments, Pinned, View, ViewMut};
 
 /// A load of the newest is tried so often, or a job that keeps saving could keep it from ever ending.
 /// It is a count and no time, so that all ranks stop together.
-const MOST_TRIES: usize = 8;
+const MOST_TRIES: usize = 5;
 
 /// What to report of an `error` in a load, whose earlier try may have filled some memory before its
 /// `expiry`. On the statuses that leave memory untouched, a model goes on with its initial fields.
