@@ -217,6 +217,11 @@ impl Entry {
         Ok(self.status()?.map(|found| found.version))
     }
 
+    /// Its device and inode, if those can be found out.
+    pub fn identity(&self) -> Option<Identity> {
+        self.status().ok()?.map(|found| (found.device, found.version.inode))
+    }
+
     pub fn leads_to(&self, inode: u64) -> io::Result<bool> {
         Ok(self.version()?.is_some_and(|version| version.inode == inode))
     }

@@ -18,6 +18,7 @@ use crate::flush::Flusher;
 use crate::place::{Note, Place, random};
 use crate::record::{Access, Draft, Locked, Record, Stage, Wait};
 use crate::rivals::{self, conflict};
+use crate::writers::Writer;
 
 /// How many handles this process has ended. Any of those may have committed a draft that others share.
 static ENDS: AtomicU64 = AtomicU64::new(0);
@@ -31,6 +32,7 @@ pub struct Handle {
     /// False for a reader of the file itself, which is here only to delete that at the close.
     has_draft: bool,
     writes: bool,
+    listing: Option<Writer>,
     /// The draft has reached this stage, at least.
     stage: Stage,
     /// The same, as all the ranks know it. It decides whether they communicate, so they must agree.
@@ -80,6 +82,7 @@ impl Handle {
             draft,
             has_draft: true,
             writes,
+            listing: writes.then(|| Writer::list(place, job, draft)),
             stage,
             agreed_stage: stage,
             has_changed: false,
@@ -116,10 +119,10 @@ impl Handle {
     /// The draft's device and inode, as this node sees them. A caller that cannot know those cannot
     /// watch for failed writes, so the close of a handle that writes then fails.
     pub fn identify(&mut self) -> Option<(u64, u64)> {
-        let found = self.place.draft(self.draft).status().ok().flatten();
+        let found = self.place.draft(self.draft).identity();
         self.is_unwatched = found.is_none();
         self.after(false, false);
-        found.map(|found| (found.device, found.version.inode))
+        found
     }
 
     /// A number that all the job's handles on this draft have, and no others.
@@ -465,7 +468,8 @@ impl Handle {
     ///
     /// # Errors
     /// If a change through this handle is not at the file's name, or may not outlast a loss of power.
-    pub fn end(self, comm: Comm, ending: Ending) -> Result<Ended> {
+    pub fn end(mut self, comm: Comm, ending: Ending) -> Result<Ended> {
+        drop(self.listing.take());
         if !self.has_draft {
             if ending == Ending::Delete {
                 comm.lead(|| closing::delete_after_reading(&self.place, self.job))?;

@@ -35,6 +35,7 @@ mod rivals;
 mod routes;
 #[cfg(test)]
 mod tests;
+mod writers;
 
 pub use self::beginning::{Clobber, Request};
 pub use self::closing::{Ended, Ending, delete};

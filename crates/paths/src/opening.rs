@@ -16,6 +16,7 @@ use crate::place::{Note, Place, random};
 use crate::reading::Witness;
 use crate::record::{Draft, Locked, Record, Stage};
 use crate::rivals::{self, conflict};
+use crate::writers;
 
 const OUT_OF_REACH: &str = "some ranks do not find its draft. They should all give the same path";
 
@@ -118,7 +119,9 @@ fn open_once(
     let mut readers_lock = None;
     let [id, stage, is_new, has_created, is_made, copies_at_once, has_stand_in, is_fault] = comm
         .lead(|| {
-            let decision = decide(place, request, survey, setbacks)?;
+            // An open by all of several ranks is a save of its own, whatever handle the job has leaked.
+            let may_be_a_part = request.writes && !(request.is_whole_job && comm.size > 1);
+            let decision = decide(place, request, may_be_a_part, survey, setbacks)?;
             opened.leftovers = rivals::leftovers(place, request.job);
             let Plan { draft, is_new, .. } = match decision {
                 Decision::Use(decided) => plan.insert(*decided),
@@ -248,9 +251,18 @@ fn carry_out(clobber: Clobber, place: &Place) -> Result<()> {
 fn decide(
     place: &Place,
     request: Request,
+    may_be_a_part: bool,
     survey: Survey,
     setbacks: &Setbacks,
 ) -> Result<Decision> {
+    let check_for_loss = || {
+        if may_be_a_part && writers::has_lost(place, request.job)? {
+            let advice = "Close the job's other handle on it first";
+            return Err(conflict().explained(|why| format!("{why}. {advice}")));
+        }
+        Ok(())
+    };
+    check_for_loss()?;
     let is_passing = |error: &io::Error| setbacks.allows_a_fault() && may_pass(error);
     let obstacle = match request.writes.then(|| find_obstacle(place, request, survey)) {
         None => None,
@@ -299,6 +311,8 @@ fn decide(
     if !request.writes {
         return Ok(Decision::ReadUnder(Box::new(locked)));
     }
+    // A rival may have committed while this open waited for the lock.
+    check_for_loss()?;
     if !may_begin {
         return Ok(Decision::LeaveToMpi(obstacle));
     }
