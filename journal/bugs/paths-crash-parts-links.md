@@ -11,7 +11,7 @@ A failed close did the same, and a program that had such a file open read anothe
 So nothing uncommitted gets there. If the job opens another of the file's names meanwhile, it joins the draft. A descriptor by another name is now noticed too. It used to tear the previous file.
 
 **Test.** In `testing/regressions/paths`: `crash_changes_owner_and_parts_links`, `failed_close_shows_under_a_second_link`, `reader_of_a_linked_file_sees_a_draft` and
-`descriptor_of_a_second_link_tears_the_file`. `job_with_both_links_open_loses_a_write`, four unit tests and `UpdatesThatKeepTheInode` guard what worked before.
+`descriptor_of_a_second_link_tears_the_file`. `job_with_both_links_open_loses_a_write`, five unit tests and `UpdatesThatKeepTheInode` guard what worked before.
 
 **Cost.** Not measured. One rank compares the whole file at the close, and writes what differs. A file with two names pays that at each handle's close.
 It needs room for its new version twice, and the close fails before the commit if there is none. A fault that outlasts a second in that copy fails the close although the file has its new version, and says so.

@@ -148,7 +148,7 @@ fn settle(
     match (draft.stage, changes) {
         (Stage::Removed, _) => Ok(false),
         _ if ending == Ending::Delete && place.link.is_none() => {
-            discard(place, draft)?;
+            unname(place, draft)?;
             place.file().remove()?;
             Ok(false)
         }
@@ -311,14 +311,35 @@ fn take_back(place: &Place, draft: &Draft, has_previous: bool) -> Result<()> {
     Ok(())
 }
 
-/// Takes its name away from a `draft`, whose file is about to be removed. The caller has the lock.
-pub fn discard(place: &Place, draft: &mut Draft) -> Result<()> {
-    // Its handles can still read, and soon there is no file to copy.
+/// The handles of a hollow `draft` can still read, and soon there is no file to copy.
+fn fill_for_handles(place: &Place, draft: &mut Draft) -> Result<()> {
     if draft.stage == Stage::Hollow && draft.handles > 0 {
         let copy = Copy::begin(place, draft, Access::Read)?;
         copy_share(Comm::ALONE, place, draft.id, Stage::Hollow, copy.work)?;
         copy.finish(place, draft)?;
+        draft.stage = Stage::Apart;
     }
+    Ok(())
+}
+
+/// As [`discard`], unless the file has other names. Those must still get what its handles write.
+fn unname(place: &Place, draft: &mut Draft) -> Result<()> {
+    fill_for_handles(place, draft)?;
+    if draft.stage == Stage::Hollow || draft.is_spoiled || !original::is_linked(place, draft)? {
+        return discard(place, draft);
+    }
+    if draft.stage == Stage::Apart {
+        let status = place.draft(draft.id).status()?.ok_or_else(conflict)?;
+        original::hold(place, draft, &status)?;
+        draft.stage = Stage::InPlace;
+        place.note_in_place(draft.id);
+    }
+    Ok(())
+}
+
+/// Takes its name away from a `draft`, whose file is about to be removed. The caller has the lock.
+pub fn discard(place: &Place, draft: &mut Draft) -> Result<()> {
+    fill_for_handles(place, draft)?;
     draft.stage = Stage::Removed;
     place.note(draft.id, Note::StandIn).remove().ok();
     place.remove_draft(draft.id);
@@ -351,7 +372,7 @@ pub fn delete(place: &Place, job: u64) -> Result<bool> {
         }
         let mut locked = Locked::take(place, job)?;
         let Some(draft) = locked.record.current(place)? else { return Ok(false) };
-        discard(place, draft)?;
+        unname(place, draft)?;
         locked.save()?;
         place.file().remove()?;
         Ok(true)

@@ -4,8 +4,8 @@
 //! its bytes copied into the *original*, which gets the name back when the last handle ends.
 //!
 //! Invariants:
-//! - The original gets no byte that has not been at the file's name. So a crash before the commit, or a
-//!   commit that fails, changes nothing under any name.
+//! - The original gets no byte before a commit, or the job's own removal of the name. So a crash before
+//!   those, or a commit that fails, changes nothing under any name.
 //! - It is changed only while it does not have the file's name, and only if nobody else has changed it.
 //! - It waits under the name `.copy`, which a rival's commit removes. So it never undoes that commit.
 
@@ -23,7 +23,7 @@ use crate::copy::make_equal;
 use crate::entry::{Status, Version};
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::place::{Note, Place};
-use crate::record::{Draft, Record};
+use crate::record::{Draft, Record, Stage};
 use crate::rivals::{self, conflict};
 
 /// By an original's device and inode, the path under which this job last began a draft of it.
@@ -63,6 +63,17 @@ pub fn follow_hard_link(place: &Place, job: impl FnOnce() -> u64) -> Option<Plac
     (original.inode == file.version.inode).then(|| first.reached_by(place))
 }
 
+/// Whether the `draft` has an original with names other than the file's.
+pub fn is_linked(place: &Place, draft: &Draft) -> Result<bool> {
+    let Some(original) = draft.original else { return Ok(false) };
+    if draft.stage == Stage::InPlace {
+        let waiting = place.note(draft.id, Note::Copy).status()?;
+        return Ok(waiting.is_some_and(|waiting| waiting.links > 1));
+    }
+    let file = place.file().status()?;
+    Ok(file.is_some_and(|file| file.version == original && !place.is_only_name_of(&file)))
+}
+
 /// Comes before the commit, which can still fail without harm. Gives the original its waiting name.
 pub fn hold(place: &Place, draft: &Draft, committed: &Status) -> Result<()> {
     let Some(original) = draft.original else { return Ok(()) };
@@ -87,7 +98,7 @@ pub fn hold(place: &Place, draft: &Draft, committed: &Status) -> Result<()> {
 pub fn update(place: &Place, draft: &mut Draft, has_changed: bool) -> Result<Option<String>> {
     let Some(expected) = draft.original else { return Ok(None) };
     let waiting = place.note(draft.id, Note::Copy);
-    let has_other_names = !waiting.status().is_ok_and(|it| it.is_none_or(|it| it.links == 1));
+    let has_other_names = is_linked(place, draft).unwrap_or(true);
     let is_last = draft.handles == 0;
     if !(is_last || (has_changed && (has_other_names || place.is_by_hard_link))) {
         return Ok(None);
@@ -137,7 +148,8 @@ fn copy_back(
 fn give_name_back(place: &Place, id: u64, committed: Version, original: u64) -> Result<()> {
     let waiting = place.note(id, Note::Copy);
     outlast_faults(|| {
-        if !place.holds(original)? {
+        // A name that the program has removed stays away.
+        if place.version()?.is_some_and(|found| found.inode != original) {
             rivals::replace(place, id, &waiting, original, |found| found == Some(committed))?;
             place.incomplete_dir().find_lost_names();
         }

@@ -436,3 +436,21 @@ fn a_file_that_was_copied_at_the_open_stays_gone_only_if_it_is_unlinked_before_a
         assert_eq!(fs::read_to_string(&path).ok().as_deref(), is_saved.then_some("aefore"));
     }
 }
+
+#[test]
+fn a_second_name_gets_what_is_written_although_the_job_deletes_the_first() {
+    for is_by_close in [false, true] {
+        let (_dir, path, twin) = linked_file_with("before");
+        let mut open = Open::new(&path, 1, true).unwrap();
+        if is_by_close {
+            Open::new(&path, 1, true).unwrap().end(Ending::Delete).unwrap();
+        } else {
+            assert!(crate::delete(open.handle.place(), 1).unwrap());
+        }
+        open.write(0, b"a").unwrap();
+        open.end(Ending::Commit).unwrap();
+        assert!(!path.exists());
+        assert_eq!(text(&twin), "aefore");
+        assert_eq!(fs::metadata(&twin).unwrap().nlink(), 1);
+    }
+}
