@@ -1,14 +1,15 @@
-# The MPI-IO layer aborts if there is no memory at all (open)
+# The MPI-IO layer aborted if there was no memory at all
 
 **Showed.** With `malloc` exhausted, `MPI_File_iwrite_at_all` ended the job with `MPI_Abort`.
 
 **Found by.** The fix of [large datatypes](large-datatype-aborted.md), which left it.
 
-**Cause.** `allocate` aborts if it cannot get the record of a request, an open file or an agreement. So does a gather, for four bytes a rank.
+**Cause.** `allocate` aborted if it could not get the record of a request, an open file or an agreement. So did a gather, for four bytes a rank.
 
-**Fix.** None, and none was tried. These calls are collective, so a rank that only returned an error would leave the others waiting. To tell them it runs Rust code,
-whose small allocations abort too, and MPI, which needs memory as well. A fix needs an allocator with a reserve, and there was no time for that.
+**Fix.** These calls are collective, so a rank that only returned an error would leave the others waiting. The layer's small allocations, in C and in Rust, now fall back on a reserve of 1 MiB, and the call goes on.
 
-**Test.** `paths/full_heap_aborts_the_job`, expected to fail.
+**Test.** `paths/full_heap_aborts_the_job`.
 
-**Cost.** None.
+**Cost.** 1 MiB of addresses, which is untouched until it is needed, and one comparison at each release of memory.
+
+**Still open.** The reserve starts over only when all its blocks are back. A job that goes on with a full heap can spend it, and is then aborted as before. MPI's own allocations get nothing from it.

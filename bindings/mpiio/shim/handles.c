@@ -222,7 +222,7 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
 
     opened.is_left_to_mpi = !is_open(&opened);
     if (!opened.is_left_to_mpi || opened.is_nameless || opened.watch.inode) {
-        struct file *file = allocate(1, sizeof *file);
+        struct file *file = allocate(sizeof *file);
         *file = opened;
         if (file->watch.alarm) start_watch(&file->watch);
         set_link(file->handle, &file);
@@ -263,7 +263,7 @@ EXPORT(File_close, (MPI_File *handle)) {
                 : file->is_left_to_mpi ? close_left_to_mpi(file)
                                        : file->final_class;
     if (file->is_nameless) count_nameless_open(-1);
-    free(file);
+    core_release(file, sizeof *file);
     *handle = MPI_FILE_NULL;
     return class;
 }

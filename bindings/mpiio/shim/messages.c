@@ -37,7 +37,7 @@ struct started_max {
 };
 
 struct started_max *shim_start_max(int comm, uint64_t value) {
-    struct started_max *started = allocate(1, sizeof *started);
+    struct started_max *started = allocate(sizeof *started);
     started->value = value;
     PMPI_Iallreduce(MPI_IN_PLACE, &started->value, 1, MPI_INT64_T, MPI_MAX, MPI_Comm_f2c(comm),
                     &started->request);
@@ -50,6 +50,6 @@ bool shim_test_max(struct started_max *started, uint64_t *largest) {
     NATIVE(Test)(&started->request, &has_ended, MPI_STATUS_IGNORE);
     if (!has_ended) return false;
     *largest = started->value;
-    free(started);
+    core_release(started, sizeof *started);
     return true;
 }

@@ -32,7 +32,7 @@ static void remove_if_over(struct request *request) {
     while (before != request && before->next != request) before = before->next;
     if (before == request) requests = request->next;
     else before->next = request->next;
-    free(request);
+    core_release(request, sizeof *request);
 }
 
 /* If query() returned an error, MPI would give it to the error handler of MPI_COMM_WORLD, which
@@ -68,10 +68,10 @@ static int cancel(void *state __attribute__((unused)), int done __attribute__((u
 }
 
 int start_request(struct file *file, const struct call *call, MPI_Request *handle) {
-    struct request *request = allocate(1, sizeof *request);
+    struct request *request = allocate(sizeof *request);
     int class = mpi_class(core_start(file->core, call, &request->completion));
     if (class != MPI_SUCCESS) {
-        free(request);
+        core_release(request, sizeof *request);
         return class;
     }
     PMPI_Grequest_start(query, release, cancel, request, handle);

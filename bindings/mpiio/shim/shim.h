@@ -226,8 +226,9 @@ int start_request(struct file *file, const struct call *call, MPI_Request *reque
 void complete_requests(void);
 /* The numbers in a predefined type. */
 void describe_fields(MPI_Datatype type, int combiner, int size, struct number fields[2]);
-/* Zeroed, and never null: as in MPI itself, finding no memory for so little is fatal. */
-void *allocate(size_t count, size_t size);
+/* Zeroed, and never null: if even the reserve has no room for so little, that is fatal. The record is
+ * freed with core_release. */
+void *allocate(size_t size);
 /* The `lengths` are every rank's. */
 void shim_gather_bytes(int comm, const void *mine, const int *lengths, void *all, bool to_all);
 void take_hints(struct file *file, MPI_Info info);

@@ -25,12 +25,11 @@ void shim_gather_bytes(int handle, const void *mine, const int *lengths, void *a
     int rank, size;
     PMPI_Comm_rank(comm, &rank);
     PMPI_Comm_size(comm, &size);
-    int *starts = calloc(size, sizeof *starts);
-    if (!starts) PMPI_Abort(comm, MPI_ERR_NO_MEM);
+    int *starts = allocate(size * sizeof *starts);
     for (int i = 1; i < size; i++) starts[i] = starts[i - 1] + lengths[i - 1];
     if (to_all) PMPI_Allgatherv(mine, lengths[rank], MPI_BYTE, all, lengths, starts, MPI_BYTE, comm);
     else PMPI_Gatherv(mine, lengths[rank], MPI_BYTE, all, lengths, starts, MPI_BYTE, 0, comm);
-    free(starts);
+    core_release(starts, size * sizeof *starts);
 }
 
 void shim_broadcast(int comm, void *bytes, size_t length) {
@@ -105,8 +104,8 @@ void drop_type(MPI_Datatype type) {
     if (constructor_of(type) != PREDEFINED) PMPI_Type_free(&type);
 }
 
-void *allocate(size_t count, size_t size) {
-    void *memory = calloc(count + 1, size);
+void *allocate(size_t size) {
+    void *memory = core_allocate(size);
     if (!memory) PMPI_Abort(MPI_COMM_WORLD, MPI_ERR_NO_MEM);
     return memory;
 }

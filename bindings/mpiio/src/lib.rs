@@ -25,6 +25,7 @@ mod handle;
 mod hub;
 mod layout;
 mod mpi;
+mod reserve;
 mod routes;
 mod routing;
 mod user_buffer;
