@@ -5,10 +5,12 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
 import time
 import unittest
+from contextlib import suppress
 from pathlib import Path
 
 CLIENTS = Path(__file__).resolve().parent / "clients"
@@ -28,6 +30,29 @@ LAUNCH = {
 
 def library(mpi):
     return BUILD / f"libsheaf_mpiio_{mpi}.so"
+
+
+def sockets_of(process, kind):
+    """The rows of /proc/net/KIND, "tcp" or "unix", for the sockets that a process has open."""
+    opened = set()
+    for link in Path(f"/proc/{process}/fd").iterdir():
+        # The process goes on, and may have closed it since the listing.
+        with suppress(FileNotFoundError):
+            opened.add(os.readlink(link))
+    # The table comes in pages. One reading can skip a row if another socket closes between two.
+    table = "".join(Path(f"/proc/net/{kind}").read_text(errors="replace") for _ in range(3))
+    inode_at = {"tcp": 9, "unix": 6}[kind]
+    rows = [row for row in map(str.split, table.splitlines()) if len(row) > inode_at]
+    return [row for row in rows if f"socket:[{row[inode_at]}]" in opened]
+
+
+def has_ended(process):
+    """A process shows as a zombie once its first thread has ended. The others may still be at work."""
+    try:
+        status = Path(f"/proc/{process}/status").read_text()
+    except OSError:
+        return True
+    return "\nState:\tZ" in status and "\nThreads:\t1\n" in status
 
 
 class Rig(unittest.TestCase):
@@ -60,9 +85,17 @@ class Rig(unittest.TestCase):
 
     def start(self, *command):
         words, pipe = [str(word) for word in command], subprocess.PIPE
+        env = self.env
+        if words[0] == "mpiexec.openmpi":
+            # Launchers fail if one makes a folder that they share just as another makes or removes it.
+            own = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
+            env = env | {"TMPDIR": self.enterContext(own)}
         process = subprocess.Popen(
-            words, cwd=self.dir, env=self.env, text=True, stdin=pipe, stdout=pipe, stderr=pipe
+            words, cwd=self.dir, env=env, text=True, stdin=pipe, stdout=pipe, stderr=pipe
         )
+        if words[0] == "mpiexec.mpich":
+            # It fails if its input ends just as the job does, so `communicate` must not end that.
+            self.addCleanup(os.close, os.dup(process.stdin.fileno()))
         self.addCleanup(process.__exit__, None, None, None)
         self.addCleanup(process.terminate)
         return process
@@ -102,7 +135,11 @@ class Rig(unittest.TestCase):
 
     def shared_name_server(self):
         """Starts one, and gives the command that launches a job on it."""
-        port = 15200 + os.getpid() % 800
+        # This keeps the port from everybody else. The server can bind it too, since this does not listen.
+        holder = self.enterContext(socket.socket())
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("", 0))
+        port = holder.getsockname()[1]
         self.start("hydra_nameserver", "-port", port)
         is_up = lambda: subprocess.run(["ss", "-Hltn", f"sport = :{port}"], capture_output=True).stdout
         self.eventually("the name server listened", is_up)
@@ -133,6 +170,7 @@ class Rig(unittest.TestCase):
     def destroy(self, server):
         """Kills a server, and removes its disk."""
         os.kill(server["pid"], signal.SIGKILL)
+        self.eventually("the server had ended", lambda: has_ended(server["pid"]))
         shutil.rmtree(self.dir / server["dir"])
 
     def stored_bytes(self):

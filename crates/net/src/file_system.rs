@@ -20,23 +20,17 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_core::extents::Extents;
-use sheaf_core::folder::{FROM_DIR, Stamp, Ticket};
+use sheaf_core::folder::{FROM_DIR, FromSight, Stamp, Ticket};
 use sheaf_core::{FileName, SheafError, Status};
 
 use crate::Buffer;
 
 /// A turn that a change has in a store above or below this one.
 pub struct TurnElsewhere {
-    /// That store.
-    pub store: Arc<dyn FileSystem>,
-    /// The name by which it knows the same file.
-    pub file: FileName,
     /// The change that has the turn.
     pub holder: Ticket,
-    /// Whether that store is the outer one.
-    pub is_above: bool,
-    /// Whether the holder's user is known to be one who may write here. Only then may it be finished.
-    pub is_trusted: bool,
+    /// That store and the name by which it knows the same file, unless this process cannot get there.
+    pub place: Option<(Arc<dyn FileSystem>, FileName)>,
 }
 
 /// The programs on this machine that read the files of one directory.
@@ -91,6 +85,11 @@ pub trait FileSystem: Send + Sync {
     async fn close_like(&self, _dir: &str, _goal: &str) -> io::Result<()> {
         Ok(())
     }
+    /// Lets all who can get there into the checkpoint's directory `dir`, which has come to the goal
+    /// that it was [closed like](Self::close_like).
+    async fn open_in_place(&self, _dir: &str) -> io::Result<()> {
+        Ok(())
+    }
     /// Creates a file that holds `contents`, syncs it and closes it.
     async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()>;
     /// Makes the file or the directory at `path` as private as the file `model`, whose bytes it is to hold.
@@ -141,11 +140,37 @@ pub trait FileSystem: Send + Sync {
     async fn set_mark(&self, path: &str, mark: Vec<u8>) -> io::Result<()>;
     /// What [`Self::set_mark`] has attached to a file, or else no bytes.
     async fn mark(&self, path: &str) -> io::Result<Vec<u8>>;
+    /// As [`Self::set_mark`], for a directory.
+    async fn set_dir_mark(&self, _dir: &str, _mark: Vec<u8>) -> io::Result<()> {
+        Ok(())
+    }
+    /// As [`Self::mark`], for a directory.
+    async fn dir_mark(&self, _dir: &str) -> io::Result<Vec<u8>> {
+        Ok(Vec::new())
+    }
     /// Fails as a rename of one of Sheaf's own files onto `path` would, or the sync of its
     /// directory. It changes nothing.
     async fn check_replace(&self, path: &str) -> io::Result<()>;
-    /// The turn of `file` in a store above or below this one, if a change has that.
-    async fn turn_elsewhere(&self, _file: &str) -> io::Result<Option<TurnElsewhere>> {
+    /// What this process finds at `SHEAF_FROM`. From now on, nothing else passes for that folder.
+    async fn look_at_from(&self) -> FromSight {
+        FromSight::Unknown
+    }
+    /// Whether stores above or below this one need a [sign](sheaf_core::folder::sign_path) to see the
+    /// turn of `file`, which the caller has.
+    async fn needs_sign(&self, _file: &FileName) -> io::Result<bool> {
+        Ok(false)
+    }
+    /// Removes the sign of `holder`, and fails if there is none.
+    async fn remove_sign(&self, _file: &FileName, _holder: Ticket) -> io::Result<()> {
+        Err(io::ErrorKind::NotFound.into())
+    }
+    /// The turn of `file` in a store above or below this one, if a change has that. The change with
+    /// the ticket `own` has the turn here.
+    async fn turn_elsewhere(
+        &self,
+        _file: &FileName,
+        _own: Ticket,
+    ) -> io::Result<Option<TurnElsewhere>> {
         Ok(None)
     }
     /// Makes the names that lead to `path` durable, as far as they exist, and those that lead to the
@@ -229,6 +254,9 @@ pub fn may_be_bad_medium(error: &io::Error) -> bool {
 /// What a caller is told when Sheaf could not `verb` the file that is shown as `path`.
 pub fn file_error(verb: &str, path: &str, error: &io::Error) -> SheafError {
     use io::ErrorKind::*;
+    if let Some(known) = error.get_ref().and_then(|inner| inner.downcast_ref::<SheafError>()) {
+        return known.status.because(format!("cannot {verb} {path}: {}", known.message));
+    }
     let (status, advice) = match error.kind() {
         StorageFull | QuotaExceeded => (Status::NoSpace, ""),
         FileTooLarge => (Status::NoSpace, "; this file system cannot hold so large a file"),

@@ -23,7 +23,7 @@ fn replaced() -> Vec<Selector> {
 
 /// The records that it leaves, unless they are damaged.
 fn left() -> Vec<Selector> {
-    vec![Key::all_jobs(), Key::maintenance_owner().into()]
+    vec![Key::all_jobs(), Key::maintenance_owner().into(), Key::claim().into()]
 }
 
 /// A recovery in progress. If another begins, every further step of this one fails.
@@ -43,6 +43,8 @@ impl Ledger {
         positions: &[LogPosition],
     ) -> Result<bool, CatalogError> {
         let found = self.read_head_unless_damaged().await?;
+        // A recovery is made of swaps that expect the head, so it would mend only some members.
+        self.require_one_head(found.incarnation).await?;
         let head = found.head()?;
         head.require_cluster(cluster).map_err(CatalogError::Foreign)?;
         // Nothing shows that records without checksums are undamaged.

@@ -8,6 +8,13 @@ use crate::Cluster;
 /// The longest that one call to the catalog takes. It leaves etcd time for an election.
 pub const CATALOG_CALL: Duration = Duration::from_secs(5);
 
+/// A change to the catalog that has lost to others for this long claims the next turn. The others
+/// wait this long at most, which is several round trips to a distant catalog.
+pub const CLAIM_WAIT: Duration = Duration::from_secs(1);
+
+/// While a call's outcome keeps losing to other changes, its lease is renewed this often.
+pub const LOSING_RENEWAL: Duration = Duration::from_secs(2);
+
 /// How long a connection to the catalog may take to open, or be silent. This is longer than a
 /// call, so that a connection which is slow to open, because thousands open at once, is ready for
 /// the next call instead of starting over.
@@ -37,6 +44,10 @@ pub const ETCD_THIRD_MEMBER: Duration = Duration::from_secs(10);
 /// How often a member looks at its etcd, and at the other members. If both of those have restarted,
 /// it must join them well within [`ETCD_THIRD_MEMBER`].
 pub const ETCD_CHECK: Duration = Duration::from_millis(500);
+
+/// How often a member compares its etcd with the other two. Calls wait while they differ, so a job
+/// that is started together with a damaged member must still find a catalog in time.
+pub const ETCD_COMPARISON: Duration = Duration::from_secs(1);
 
 /// An etcd that has no leader for this long is started again, since the others may have gone on
 /// without it. That is time for many elections.

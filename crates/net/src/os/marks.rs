@@ -1,13 +1,16 @@
 //! A file's stamp, and its mark, which is an extended attribute.
 
+use std::fs::File;
 use std::io;
 use std::path::Path;
 
+use nix::unistd::geteuid;
 use rustix::fs::{self, AtFlags, Mode, OFlags, Statx, StatxFlags, StatxTimestamp, XattrFlags};
 use rustix::io::Errno;
 use sheaf_core::folder::Stamp;
 
 use super::beneath::Dir;
+use super::unmapped::is_unmapped;
 
 const ATTRIBUTE: &str = "user.sheaf";
 /// A longer value is not one of Sheaf's.
@@ -42,19 +45,24 @@ pub fn stamp_of(path: &Path) -> io::Result<Stamp> {
 
 fn stamp_from(found: Statx) -> Stamp {
     let has_birth = found.stx_mask & StatxFlags::BTIME.bits() != 0;
+    let is_unknown = is_unmapped(found.stx_uid) && found.stx_uid != geteuid().as_raw();
     Stamp {
         inode: found.stx_ino,
         born: if has_birth { nanoseconds(found.stx_btime) } else { 0 },
         length: found.stx_size,
         modified: nanoseconds(found.stx_mtime),
+        changed: nanoseconds(found.stx_ctime),
         accessed: nanoseconds(found.stx_atime),
-        owner: found.stx_uid,
+        owner: if is_unknown { Stamp::UNKNOWN_OWNER } else { found.stx_uid },
         is_sticky: Mode::from_raw_mode(found.stx_mode.into()).contains(Mode::SVTX),
     }
 }
 
 pub fn set(root: &Dir, path: &str, mark: &[u8]) -> io::Result<()> {
-    let (file, _) = root.open_file(path, OFlags::RDONLY)?;
+    set_on(&root.open_file(path, OFlags::RDONLY)?.0, mark)
+}
+
+pub fn set_on(file: &File, mark: &[u8]) -> io::Result<()> {
     match fs::fsetxattr(file, ATTRIBUTE, mark, XattrFlags::empty()) {
         Err(errno) if REFUSALS.contains(&errno) => Ok(()),
         set => Ok(set?),
@@ -62,7 +70,10 @@ pub fn set(root: &Dir, path: &str, mark: &[u8]) -> io::Result<()> {
 }
 
 pub fn get(root: &Dir, path: &str) -> io::Result<Vec<u8>> {
-    let (file, _) = root.open_file(path, OFlags::RDONLY)?;
+    get_from(&root.open_file(path, OFlags::RDONLY)?.0)
+}
+
+pub fn get_from(file: &File) -> io::Result<Vec<u8>> {
     let mut mark = [0; LONGEST];
     match fs::fgetxattr(file, ATTRIBUTE, &mut mark[..]) {
         Err(errno) if errno == Errno::NODATA || REFUSALS.contains(&errno) => Ok(Vec::new()),

@@ -106,15 +106,23 @@ impl Folder {
     }
 
     /// Whether `top` is a directory that may hold files which [`Self::file_names`] cannot find.
+    /// That does not look in `SHEAF_FROM`.
     pub async fn may_hide_files(&self, top: &str) -> bool {
-        let mut unvisited = vec![top.to_owned()];
+        let mut unvisited = vec![format!("{FROM_DIR}/{top}"), top.to_owned()];
         while let Some(dir) = unvisited.pop() {
             match self.subdirectories(&dir).await {
                 Err(error) if error.status == Status::Denied => return true,
-                Ok(names) if !dir.ends_with(CHECKPOINTS_SUFFIX) => {
+                // A directory above `top` may have kept the listing from coming this far.
+                Ok(names) if dir.ends_with(CHECKPOINTS_SUFFIX) => {
+                    let has_checkpoint = names.iter().any(|it| parse_checkpoint(it).is_some());
+                    if has_checkpoint {
+                        return true;
+                    }
+                }
+                Ok(names) => {
                     unvisited.extend(names.iter().map(|name| format!("{dir}/{name}")));
                 }
-                _ => {}
+                Err(_) => {}
             }
         }
         false

@@ -17,6 +17,10 @@ use super::flat::Commit;
 use super::inherited::read_through;
 use super::objects::for_all;
 
+fn turn_lost() -> SheafError {
+    Status::Unavailable.because("another job has changed the file meanwhile")
+}
+
 impl Folder {
     /// Removes all of `file`, or only the checkpoints `after` one that is whole. This may be repeated,
     /// since it removes nothing that was saved after the command had `seen` the file.
@@ -149,7 +153,13 @@ impl Change {
             true => holder.check_no_save_has_turn().await,
             false => Ok(()),
         };
-        self.take_turn(&may_overtake).await?;
+        match self.take_turn(&may_overtake).await {
+            // There is nothing to remove, and another store may be about to commit.
+            Err(error) if error.status == Status::NotCommitted => {
+                return self.folder.sync_unless_removed(&self.checkpoints.dir).await;
+            }
+            taken => taken?,
+        }
         if !self.is_removal_due(None, seen).await? {
             return Ok(());
         }
@@ -162,6 +172,12 @@ impl Change {
         }
         // The oldest first, or a crash would make an older checkpoint the newest.
         self.remove_in_order(self.checkpoints.numbers().await?).await?;
+        // If another has ended the turn, what has gone may have expired under a save that inherits it.
+        self.check_turn().await?;
+        // The sign is in the directory, and goes only with the turn.
+        if self.is_signed() {
+            self.overtake().await?;
+        }
         self.folder.files.remove_dir(&self.checkpoints.dir).await.ok();
         Ok(())
     }
@@ -172,11 +188,14 @@ impl Change {
         let description = self.description_of(number, kept.attempt).await?;
         self.check_removable(Some(number)).await?;
         let format = description.policy.format;
+        let is_flat = seen.policy.map_or(format, |policy| policy.format) == Format::Flat;
         if format == Format::Flat {
             if !self.owns_target().await? {
                 return Err(self.foreign_target());
             }
             self.stage_checkpoint(&kept).await?;
+        } else if is_flat && matches!(self.own_target().await?, Some(Some(_))) {
+            return Err(self.has_no_image(number));
         } else {
             self.check_segments(&kept).await?;
         }
@@ -193,16 +212,28 @@ impl Change {
         let mut newer = self.checkpoints.numbers().await?;
         newer.retain(|it| *it > number);
         // This comes first, since another try would find nothing left to remove, and mark nothing.
-        if format == Format::Flat {
+        if is_flat {
             let list = async |number| self.folder.images_in(&self.checkpoints.dir_of(number)).await;
             let images = for_all(newer.clone(), list).await?.concat();
             // Losing the turn stops a removal, but not a mark, and later saves' images must get none.
-            self.check_turn().await?;
+            let turn_taken = self.folder.stamp(&self.dir()).await?.ok_or_else(turn_lost)?.modified;
+            self.note_going_back(kept.attempt, turn_taken).await?;
             for_all(images, async |image: String| self.disown_image(&image).await).await?;
         }
         self.remove_in_order(newer.into_iter().rev().collect()).await?;
         // If another has ended the turn, what was staged has been deleted and not renamed.
         self.check_turn().await
+    }
+
+    /// Why a flat file cannot go back to checkpoint `number`, which has been copied in.
+    fn has_no_image(&self, number: Checkpoint) -> SheafError {
+        let file = self.target();
+        let shown = self.folder.files.show(file);
+        Status::Invalid.because(format!(
+            "checkpoint {number} of {file} is stored in segments, so {shown} cannot go back to it. \
+             Nothing was removed. To go back all the same, and perhaps in segments from then on, \
+             move {shown} away first"
+        ))
     }
 
     /// Fails if this user may not remove all the checkpoints, or all `after` one. Otherwise a removal
@@ -300,7 +331,7 @@ impl Change {
         if self.folder.exists(&self.dir()).await? {
             return Ok(());
         }
-        Err(Status::Unavailable.because("another job has changed the file meanwhile"))
+        Err(turn_lost())
     }
 
     async fn remove_in_order(&self, numbers: Vec<Checkpoint>) -> Result<(), SheafError> {
