@@ -11,15 +11,19 @@ A failed close did the same, and a program that had such a file open read anothe
 So nothing uncommitted gets there. If the job opens another of the file's names meanwhile, it joins the draft. A descriptor by another name is now noticed too. It used to tear the previous file.
 
 **Test.** In `testing/regressions/paths`: `crash_changes_owner_and_parts_links`, `failed_close_shows_under_a_second_link`, `reader_of_a_linked_file_sees_a_draft` and
-`descriptor_of_a_second_link_tears_the_file`. `job_with_both_links_open_loses_a_write`, five unit tests and `UpdatesThatKeepTheInode` guard what worked before.
+`descriptor_of_a_second_link_tears_the_file`. `job_with_both_links_open_loses_a_write`, six unit tests and `UpdatesThatKeepTheInode` guard what worked before.
 
 **Cost.** Not measured. One rank compares the whole file at the close, and writes what differs. A file with two names pays that at each handle's close.
 It needs room for its new version twice, and the close fails before the commit if there is none. A fault that outlasts a second in that copy fails the close although the file has its new version, and says so.
 If a rival has put a copy in the file's place meanwhile, the save succeeds and parts the links, with a notice.
 
+**Attacked.** A tester found five cases that had worked before. Four are fixed: a file that the kernel will not link (`foreign_set_group_file_fails_each_close`), a name that the job deletes
+(`write_by_a_second_link_is_lost_with_the_first`), and a reader's handle that kept the name away (`reading_handle_lets_the_next_save_part_links`, `last_handle_undoes_what_followed_a_close`). The fifth is the first below.
+
 ## Still open
 
-- **A crash between the commit and the return of the name** (`crash_in_the_copy_back_parts_links`). That time lasts until the job's last handle ends. No call changes an inode's bytes at one stroke, so another inode must have the name for a while.
+- **A file that grows until it does not fit twice** (`growing_file_loses_its_owner`). The fix caused this, and stays: it gives an error or a notice and loses no bytes, and the old bug gave wrong bytes in silence.
+- **A crash between the commit and the return of the name** (`crash_in_the_copy_back_parts_links`). That time lasts until the job's last writer ends. No call changes an inode's bytes at one stroke, so another inode must have the name for a while.
 - **A reader of such a file can see both versions** if it reads during or across a close (`reader_of_a_linked_file_sees_a_mix`). The inode that it has open is the one that the other names need changed.
 - **A file of which the job may have a descriptor** is still its own draft: that descriptor writes to the inode, whatever Sheaf does. An open by only some ranks cannot rule one out on the others
   (`restart_by_some_ranks_leaves_links_parted`, `reader_sees_a_draft_of_some_ranks`, `idle_job_with_two_handles_parts_links`).

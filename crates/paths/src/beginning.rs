@@ -183,7 +183,9 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         base: old.map(|old| old.version),
         original: None,
         has_lost_original: false,
+        is_resting: false,
         handles: 0,
+        writers: 0,
         has_stand_in: false,
         has_orphaned_changes: false,
         is_spoiled: false,
@@ -205,7 +207,9 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         let has_room = room / 2 >= needed;
         let keeps_original = !(place.is_only_name_of(old) && can_take_owner(old));
         // What is written to a file that the close deletes must still reach its other names.
-        let can_copy_back = || !request.deletes && can_replace(old, &place.dir);
+        // The kernel may refuse a link to another user's file, which the commit would need.
+        let can_link = || place.file().link_to(&entry).and_then(|()| entry.remove()).is_ok();
+        let can_copy_back = || !request.deletes && can_replace(old, &place.dir) && can_link();
         let may_be_new = !survey.has_descriptor && has_room && (!keeps_original || can_copy_back());
         let make_hollow = || {
             let model = place.file().open_inode(old.version.inode, OFlags::RDONLY).ok()??;

@@ -59,8 +59,15 @@ pub enum Changes {
     Flawed(ErrorKind, &'static str),
 }
 
-/// Takes a handle out of the `job`'s draft `id`.
-pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes) -> Result<Ended> {
+/// Takes a handle, which `writes` or only reads, out of the `job`'s draft `id`.
+pub fn leave(
+    place: &Place,
+    job: u64,
+    id: u64,
+    writes: bool,
+    ending: Ending,
+    changes: Changes,
+) -> Result<Ended> {
     let mut ended = Ended::default();
     let mut leave = || {
         let mut locked = Locked::take(place, job)?;
@@ -75,6 +82,7 @@ pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes)
             return if changes == Changes::None { Ok(false) } else { Err(conflict()) };
         };
         draft.handles -= 1;
+        draft.writers -= u32::from(writes);
         if draft.has_stand_in {
             discard_if_unlinked(place, draft).ok();
             place.note(id, Note::Copy).remove().ok();
@@ -146,6 +154,10 @@ fn settle(
 ) -> Result<bool> {
     let has_changes = changes == Changes::Synced || draft.has_orphaned_changes;
     match (draft.stage, changes) {
+        (Stage::Removed, _) if draft.has_lost_original && changes != Changes::None => {
+            Err(ErrorKind::Conflict
+                .because("it has been replaced, and its other names lack the changes"))
+        }
         (Stage::Removed, _) => Ok(false),
         _ if ending == Ending::Delete && place.link.is_none() => {
             unname(place, draft)?;
@@ -340,6 +352,7 @@ fn unname(place: &Place, draft: &mut Draft) -> Result<()> {
 /// Takes its name away from a `draft`, whose file is about to be removed. The caller has the lock.
 pub fn discard(place: &Place, draft: &mut Draft) -> Result<()> {
     fill_for_handles(place, draft)?;
+    draft.has_lost_original = draft.handles > 0 && original::is_linked(place, draft)?;
     draft.stage = Stage::Removed;
     place.note(draft.id, Note::StandIn).remove().ok();
     place.remove_draft(draft.id);

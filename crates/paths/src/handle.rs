@@ -489,7 +489,8 @@ impl Handle {
         } else {
             Changes::None
         };
-        let leave = || closing::leave(&self.place, self.job, self.draft, ending, changes);
+        let leave =
+            || closing::leave(&self.place, self.job, self.draft, self.writes, ending, changes);
         let mut ended = Ended::default();
         comm.lead(|| leave().map(|found| ended = found))?;
         ENDS.fetch_add(1, Ordering::Relaxed);

@@ -169,7 +169,7 @@ fn open_once(
         let is_open = is_in_reach && !comm.any(!mpi.open(Some(&place.draft_for_mpi(id)), true));
         let entered = comm.lead(|| {
             let plan = plan.take().expect("the leader has a plan");
-            plan.conclude(place, is_open)
+            plan.conclude(place, is_open, request.writes)
         });
         match entered {
             Ok(()) if is_open => {
@@ -336,7 +336,7 @@ fn decide(
 
 impl Plan {
     /// Counts the open among the draft's handles if MPI has opened it, and releases the lock.
-    fn conclude(self, place: &Place, is_open: bool) -> Result<()> {
+    fn conclude(self, place: &Place, is_open: bool, writes: bool) -> Result<()> {
         let Self { mut locked, mut draft, is_new } = self;
         let id = draft.id;
         let enter = || {
@@ -346,7 +346,14 @@ impl Plan {
                 }
                 draft.inode = place.draft(id).version()?.ok_or_else(conflict)?.inode;
             }
+            if draft.is_resting && writes {
+                if !place.change_note(id, Note::Spent, Note::Unsynced)? {
+                    return Err(conflict());
+                }
+                draft.is_resting = false;
+            }
             draft.handles += 1;
+            draft.writers += u32::from(writes);
             locked.record.drafts.retain(|other| other.id != id);
             locked.record.drafts.push(draft);
             Ok(locked.save()?)

@@ -1,7 +1,7 @@
 //! Keeping the inode of a file that has a second hard link, or another owner.
 //!
 //! Such a file's draft is a new inode like any other, and is committed like any other. Only then are
-//! its bytes copied into the *original*, which gets the name back when the last handle ends.
+//! its bytes copied into the *original*, which gets the name back when the last writer ends.
 //!
 //! Invariants:
 //! - The original gets no byte before a commit, or the job's own removal of the name. So a crash before
@@ -99,7 +99,7 @@ pub fn update(place: &Place, draft: &mut Draft, has_changed: bool) -> Result<Opt
     let Some(expected) = draft.original else { return Ok(None) };
     let waiting = place.note(draft.id, Note::Copy);
     let has_other_names = is_linked(place, draft).unwrap_or(true);
-    let is_last = draft.handles == 0;
+    let is_last = draft.writers == 0;
     if !(is_last || (has_changed && (has_other_names || place.is_by_hard_link))) {
         return Ok(None);
     }
@@ -107,7 +107,12 @@ pub fn update(place: &Place, draft: &mut Draft, has_changed: bool) -> Result<Opt
     let updated = copy_back(place, draft, expected, &mut is_torn).and_then(|committed| {
         if is_last { give_name_back(place, draft.id, committed, expected.inode) } else { Ok(()) }
     });
-    let Err(error) = updated else { return Ok(None) };
+    let Err(error) = updated else {
+        if is_last && draft.handles > 0 && !place.is_missing() {
+            rest(place, draft);
+        }
+        return Ok(None);
+    };
     draft.original = None;
     waiting.remove().ok();
     if (is_torn && has_other_names) || (has_changed && place.is_by_hard_link) {
@@ -116,6 +121,17 @@ pub fn update(place: &Place, draft: &mut Draft, has_changed: bool) -> Result<Opt
     }
     let why = error.message.unwrap_or_default();
     Ok(Some(format!("{place} is saved, but may have lost its owner or its hard links: {why}")))
+}
+
+/// Makes a draft whose original has the name again into one that can be committed once more. The job's
+/// readers still have it open, and must see what the job's next writer writes.
+fn rest(place: &Place, draft: &mut Draft) {
+    place.note(draft.id, Note::Copy).remove().ok();
+    draft.stage = Stage::Apart;
+    draft.base = draft.original;
+    draft.is_resting = true;
+    draft.has_orphaned_changes = false;
+    draft.is_unprotected = false;
 }
 
 /// Gives the version that it has copied.

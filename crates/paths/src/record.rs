@@ -77,10 +77,14 @@ pub struct Draft {
     pub base: Option<Version>,
     /// The file's own inode, if that must get the committed bytes, as the job has last seen it.
     pub original: Option<Version>,
-    /// Whether something else had the original's name at the commit.
+    /// Whether the original must not get its bytes, as when something else had its name at the commit.
     pub has_lost_original: bool,
+    /// Whether it has been copied into its original, which has the name again, and has only readers.
+    pub is_resting: bool,
     /// How many opens have it.
     pub handles: u32,
+    /// How many of those can write.
+    pub writers: u32,
     /// Whether it is the file's own inode, whose name a copy has taken.
     pub has_stand_in: bool,
     /// Whether a handle has ended, and has left its changes for another to commit.
@@ -134,6 +138,12 @@ impl Record {
     pub fn current(&mut self, place: &Place) -> io::Result<Option<&mut Draft>> {
         let Some(draft) = self.drafts.last_mut() else { return Ok(None) };
         let is_current = match draft.stage {
+            // Since the job's last close, other programs have been free to change the file.
+            Stage::Apart if draft.is_resting => {
+                !draft.is_spoiled
+                    && place.version()? == draft.base
+                    && place.draft(draft.id).leads_to(draft.inode)?
+            }
             Stage::Hollow | Stage::Apart => !draft.is_spoiled,
             Stage::Linked | Stage::InPlace => place.holds(draft.inode)?,
             Stage::Removed => false,

@@ -454,3 +454,26 @@ fn a_second_name_gets_what_is_written_although_the_job_deletes_the_first() {
         assert_eq!(fs::metadata(&twin).unwrap().nlink(), 1);
     }
 }
+
+#[test]
+fn a_reader_that_outlasts_the_save_of_a_linked_file_sees_the_jobs_next_one() {
+    let (_dir, path, twin) = linked_file_with("before");
+    let mut first = Open::new(&path, 1, true).unwrap();
+    let mut mpi = Descriptor { path: path.clone(), file: None };
+    let reading = Request { writes: false, ..request(1, true) };
+    let reader = crate::open(Comm::ALONE, first.handle.place(), reading, &mut mpi).unwrap();
+    first.write(0, b"a").unwrap();
+    first.end(Ending::Commit).unwrap();
+    assert!(are_one_file(&path, &twin));
+
+    let mut second = Open::new(&path, 1, true).unwrap();
+    second.write(1, b"b").unwrap();
+    second.handle.after_sync(Comm::ALONE).unwrap();
+    assert_eq!(std::io::read_to_string(mpi.file.unwrap()).unwrap(), "abfore");
+    assert_eq!(text(&twin), "aefore");
+    second.end(Ending::Commit).unwrap();
+    assert_eq!(text(&twin), "abfore");
+    reader.handle.unwrap().end(Comm::ALONE, Ending::Commit).unwrap();
+    assert!(are_one_file(&path, &twin));
+    assert_eq!(fs::metadata(&path).unwrap().nlink(), 2);
+}
