@@ -17,12 +17,13 @@ So nothing uncommitted gets there. If the job opens another of the file's names 
 It needs room for its new version twice, and the close fails before the commit if there is none. A fault that outlasts a second in that copy fails the close although the file has its new version, and says so.
 If a rival has put a copy in the file's place meanwhile, the save succeeds and parts the links, with a notice.
 
-**Attacked.** A tester found five cases that had worked before. Four are fixed: a file that the kernel will not link (`foreign_set_group_file_fails_each_close`), a name that the job deletes
-(`write_by_a_second_link_is_lost_with_the_first`), and a reader's handle that kept the name away (`reading_handle_lets_the_next_save_part_links`, `last_handle_undoes_what_followed_a_close`). The fifth is the first below.
+**Attacked.** A tester found seven cases that had worked before. Five are fixed: a file that the kernel will not link (`foreign_set_group_file_fails_each_close`), a name that the job deletes
+(`write_by_a_second_link_is_lost_with_the_first`), and a reader's handle that kept the name away (`reading_handle_lets_the_next_save_part_links`, `last_handle_undoes_what_followed_a_close`, `crash_after_a_close_parts_links`). The others are the first two below.
 
 ## Still open
 
 - **A file that grows until it does not fit twice** (`growing_file_loses_its_owner`). The fix caused this, and stays: it gives an error or a notice and loses no bytes, and the old bug gave wrong bytes in silence.
+- **A fault that outlasts a second in the copy back** (`fault_in_the_copy_back_tears_the_other_name`). The fix caused this too, and stays: the name has a whole version, and the user is told. Before, any failed close left the other name torn.
 - **A crash between the commit and the return of the name** (`crash_in_the_copy_back_parts_links`). That time lasts until the job's last writer ends. No call changes an inode's bytes at one stroke, so another inode must have the name for a while.
 - **A reader of such a file can see both versions** if it reads during or across a close (`reader_of_a_linked_file_sees_a_mix`). The inode that it has open is the one that the other names need changed.
 - **A file of which the job may have a descriptor** is still its own draft: that descriptor writes to the inode, whatever Sheaf does. An open by only some ranks cannot rule one out on the others
