@@ -1,11 +1,11 @@
 //! Keeping the inode of a file that has a second hard link, or another owner.
 //!
 //! Such a file's draft is a new inode like any other, and is committed like any other. Only then are
-//! its bytes copied into the *original*, which gets the name back when the last handle ends.
+//! its bytes copied into the *original*, which gets the name back when the last writer ends.
 //!
 //! Invariants:
-//! - The original gets no byte that has not been at the file's name. So a crash before the commit, or a
-//!   commit that fails, changes nothing under any name.
+//! - The original gets no byte before a commit, or the job's own removal of the name. So a crash before
+//!   those, or a commit that fails, changes nothing under any name.
 //! - It is changed only while it does not have the file's name, and only if nobody else has changed it.
 //! - It waits under the name `.copy`, which a rival's commit removes. So it never undoes that commit.
 
@@ -23,7 +23,7 @@ use crate::copy::make_equal;
 use crate::entry::{Status, Version};
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::place::{Note, Place};
-use crate::record::{Draft, Record};
+use crate::record::{Draft, Record, Stage};
 use crate::rivals::{self, conflict};
 
 /// By an original's device and inode, the path under which this job last began a draft of it.
@@ -63,6 +63,17 @@ pub fn follow_hard_link(place: &Place, job: impl FnOnce() -> u64) -> Option<Plac
     (original.inode == file.version.inode).then(|| first.reached_by(place))
 }
 
+/// Whether the `draft` has an original with names other than the file's.
+pub fn is_linked(place: &Place, draft: &Draft) -> Result<bool> {
+    let Some(original) = draft.original else { return Ok(false) };
+    if draft.stage == Stage::InPlace {
+        let waiting = place.note(draft.id, Note::Copy).status()?;
+        return Ok(waiting.is_some_and(|waiting| waiting.links > 1));
+    }
+    let file = place.file().status()?;
+    Ok(file.is_some_and(|file| file.version == original && !place.is_only_name_of(&file)))
+}
+
 /// Comes before the commit, which can still fail without harm. Gives the original its waiting name.
 pub fn hold(place: &Place, draft: &Draft, committed: &Status) -> Result<()> {
     let Some(original) = draft.original else { return Ok(()) };
@@ -87,8 +98,8 @@ pub fn hold(place: &Place, draft: &Draft, committed: &Status) -> Result<()> {
 pub fn update(place: &Place, draft: &mut Draft, has_changed: bool) -> Result<Option<String>> {
     let Some(expected) = draft.original else { return Ok(None) };
     let waiting = place.note(draft.id, Note::Copy);
-    let has_other_names = !waiting.status().is_ok_and(|it| it.is_none_or(|it| it.links == 1));
-    let is_last = draft.handles == 0;
+    let has_other_names = is_linked(place, draft).unwrap_or(true);
+    let is_last = draft.writers == 0;
     if !(is_last || (has_changed && (has_other_names || place.is_by_hard_link))) {
         return Ok(None);
     }
@@ -96,7 +107,12 @@ pub fn update(place: &Place, draft: &mut Draft, has_changed: bool) -> Result<Opt
     let updated = copy_back(place, draft, expected, &mut is_torn).and_then(|committed| {
         if is_last { give_name_back(place, draft.id, committed, expected.inode) } else { Ok(()) }
     });
-    let Err(error) = updated else { return Ok(None) };
+    let Err(error) = updated else {
+        if is_last && draft.handles > 0 && !place.is_missing() {
+            rest(place, draft);
+        }
+        return Ok(None);
+    };
     draft.original = None;
     waiting.remove().ok();
     if (is_torn && has_other_names) || (has_changed && place.is_by_hard_link) {
@@ -105,6 +121,17 @@ pub fn update(place: &Place, draft: &mut Draft, has_changed: bool) -> Result<Opt
     }
     let why = error.message.unwrap_or_default();
     Ok(Some(format!("{place} is saved, but may have lost its owner or its hard links: {why}")))
+}
+
+/// Makes a draft whose original has the name again into one that can be committed once more. The job's
+/// readers still have it open, and must see what the job's next writer writes.
+fn rest(place: &Place, draft: &mut Draft) {
+    place.note(draft.id, Note::Copy).remove().ok();
+    draft.stage = Stage::Apart;
+    draft.base = draft.original;
+    draft.is_resting = true;
+    draft.has_orphaned_changes = false;
+    draft.is_unprotected = false;
 }
 
 /// Gives the version that it has copied.
@@ -137,7 +164,8 @@ fn copy_back(
 fn give_name_back(place: &Place, id: u64, committed: Version, original: u64) -> Result<()> {
     let waiting = place.note(id, Note::Copy);
     outlast_faults(|| {
-        if !place.holds(original)? {
+        // A name that the program has removed stays away.
+        if place.version()?.is_some_and(|found| found.inode != original) {
             rivals::replace(place, id, &waiting, original, |found| found == Some(committed))?;
             place.incomplete_dir().find_lost_names();
         }

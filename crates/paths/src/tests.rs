@@ -436,3 +436,44 @@ fn a_file_that_was_copied_at_the_open_stays_gone_only_if_it_is_unlinked_before_a
         assert_eq!(fs::read_to_string(&path).ok().as_deref(), is_saved.then_some("aefore"));
     }
 }
+
+#[test]
+fn a_second_name_gets_what_is_written_although_the_job_deletes_the_first() {
+    for is_by_close in [false, true] {
+        let (_dir, path, twin) = linked_file_with("before");
+        let mut open = Open::new(&path, 1, true).unwrap();
+        if is_by_close {
+            Open::new(&path, 1, true).unwrap().end(Ending::Delete).unwrap();
+        } else {
+            assert!(crate::delete(open.handle.place(), 1).unwrap());
+        }
+        open.write(0, b"a").unwrap();
+        open.end(Ending::Commit).unwrap();
+        assert!(!path.exists());
+        assert_eq!(text(&twin), "aefore");
+        assert_eq!(fs::metadata(&twin).unwrap().nlink(), 1);
+    }
+}
+
+#[test]
+fn a_reader_that_outlasts_the_save_of_a_linked_file_sees_the_jobs_next_one() {
+    let (_dir, path, twin) = linked_file_with("before");
+    let mut first = Open::new(&path, 1, true).unwrap();
+    let mut mpi = Descriptor { path: path.clone(), file: None };
+    let reading = Request { writes: false, ..request(1, true) };
+    let reader = crate::open(Comm::ALONE, first.handle.place(), reading, &mut mpi).unwrap();
+    first.write(0, b"a").unwrap();
+    first.end(Ending::Commit).unwrap();
+    assert!(are_one_file(&path, &twin));
+
+    let mut second = Open::new(&path, 1, true).unwrap();
+    second.write(1, b"b").unwrap();
+    second.handle.after_sync(Comm::ALONE).unwrap();
+    assert_eq!(std::io::read_to_string(mpi.file.unwrap()).unwrap(), "abfore");
+    assert_eq!(text(&twin), "aefore");
+    second.end(Ending::Commit).unwrap();
+    assert_eq!(text(&twin), "abfore");
+    reader.handle.unwrap().end(Comm::ALONE, Ending::Commit).unwrap();
+    assert!(are_one_file(&path, &twin));
+    assert_eq!(fs::metadata(&path).unwrap().nlink(), 2);
+}
