@@ -5,6 +5,7 @@
 //! etcd/           etcd's own data
 //! etcd/founder    the member was formatted, and may start a new cluster if it has no log
 //! etcd/last-start the incarnation in which etcd last ran, and how far its log went before
+//! etcd/peer       the peer address that etcd's data has for this member
 //! etcd/failed     etcd ended with an error when it last ran
 //! probe           written before each start, to see whether the disk takes writes
 //! discarded/      the etcd/ that was last given up, kept for a person to rescue
@@ -24,6 +25,7 @@ use crate::member_folder::{MemberFolder, replace_file, sync};
 
 const LAST_START: &str = "last-start";
 const FAILED: &str = "failed";
+const PEER: &str = "peer";
 const PROBE: &str = "probe";
 
 /// How far a log that went to `before` goes with one more `segment`.
@@ -81,19 +83,32 @@ impl<'a> EtcdData<'a> {
         Ok(MemberDisk { member, position, incarnations: last_start.incarnations, is_faulty })
     }
 
+    /// The address at which this data was begun. etcd keeps to that, whatever it is told later.
+    pub fn peer_address(&self) -> Option<String> {
+        fs::read_to_string(self.path.join(PEER)).ok()
+    }
+
     /// Records that etcd has ended with an error. That counts until it is next started.
     pub fn record_failure(&self) -> io::Result<()> {
         File::create(self.path.join(FAILED)).map(drop)
     }
 
     /// Records that etcd is about to run in `incarnation`, before it can change the log of `disk`.
-    pub fn record_start(&self, disk: MemberDisk, incarnation: u64) -> io::Result<()> {
+    pub fn record_start(
+        &self,
+        disk: MemberDisk,
+        incarnation: u64,
+        peer_address: &str,
+    ) -> io::Result<()> {
         let MemberDisk { position, mut incarnations, .. } = disk;
         if position == RaftPosition::Blank {
             incarnations.clear();
         }
         incarnations.push(incarnation);
         self.create()?;
+        if position <= RaftPosition::Founder {
+            replace_file(&self.path, PEER, peer_address.as_bytes())?;
+        }
         // A mark that stays only makes the others prefer each other.
         fs::remove_file(self.path.join(FAILED)).ok();
         replace_file(&self.path, LAST_START, &encode(&LastStart { position, incarnations }))

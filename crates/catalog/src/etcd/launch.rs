@@ -22,7 +22,7 @@ use sheaf_net::{Address, Backoff, Host};
 
 use super::channel::{Channel, EtcdError, incarnation_name};
 use super::data::EtcdData;
-use super::messages::{AddMember, ListMembers, RemoveMember};
+use super::messages::{AddMember, EtcdMember, ListMembers, RemoveMember};
 use super::startup_check::{Others, StartMode, peer_address};
 use super::supervise::{Ending, supervise};
 use crate::error::cannot_listen;
@@ -154,6 +154,16 @@ impl Launch<'_> {
             once_released(host, || host.listen(&Address::Network(address.to_owned()))).await;
         let listener = listener.map_err(|error| cannot_listen(address, &error))?;
         let mut disk = data.describe(member.id).map_err(disk_error)?;
+        if let Some(former) = data.peer_address().filter(|former| former != address) {
+            tracing::error!(
+                "this member's data is for the peer address {former}, and the cluster file says \
+                 {address}. It can move only while both others run. If they have moved too, go \
+                 back to the old addresses, or start all three with empty folders and --format, \
+                 and run `sheaf recover`"
+            );
+            // Nobody could join an etcd that starts from this disk, so it is the last choice.
+            disk.is_faulty = true;
+        }
         let start = others.decide(disk.clone(), listener).await;
         tracing::info!(?start, ?disk.position, "starting etcd");
         if !matches!(start, StartMode::FromDisk { .. }) {
@@ -166,7 +176,7 @@ impl Launch<'_> {
             }
             StartMode::Anew => self.rejoin().await,
         };
-        data.record_start(disk, incarnation).map_err(disk_error)?;
+        data.record_start(disk, incarnation, address).map_err(disk_error)?;
         Ok((incarnation, start))
     }
 
@@ -240,7 +250,13 @@ impl Launch<'_> {
         let peer_url = url(peer_address(self.member));
         channel.barrier().await?;
         let members = channel.call(&ListMembers {}).await?.members;
-        if let Some(former) = members.iter().find(|member| member.peer_urls.contains(&peer_url)) {
+        if let Some(former) = former_identity(&members, &self.others.members)? {
+            // At its former address it may still run, and be needed for the quorum.
+            if !former.peer_urls.contains(&peer_url) {
+                for other in &self.others.members {
+                    Channel::new(self.host, self.site, &other.address).barrier().await?;
+                }
+            }
             channel.call(&RemoveMember { id: former.id }).await?;
         }
         let ((), incarnation) = channel.call_with_incarnation(&AddMember { peer_url }).await?;
@@ -283,6 +299,32 @@ impl Launch<'_> {
             command.arg(format!("{port}trusted-ca-file")).arg(secret.join(Keys::AUTHORITY_FILE));
         }
         Ok(())
+    }
+}
+
+/// The one of etcd's `listed` members that is neither of the two `others`, whatever its address.
+///
+/// If that stayed beside a new identity, a quorum would need three, and could never be had again.
+/// Nor could it if one of the others were removed. So this fails unless both are recognised.
+fn former_identity<'a>(
+    listed: &'a [EtcdMember],
+    others: &[&CatalogMember],
+) -> Result<Option<&'a EtcdMember>, EtcdError> {
+    let is_other = |found: &&EtcdMember| others.iter().any(|other| stands_for(found, other));
+    let (recognised, rest): (Vec<_>, Vec<_>) = listed.iter().partition(is_other);
+    if recognised.len() != others.len() || rest.len() > 1 {
+        let urls = Vec::from_iter(listed.iter().map(|found| found.peer_urls.concat())).join(", ");
+        let why = format!("etcd has its members at {urls}, which the cluster file does not match");
+        return Err(EtcdError::Rejected(why));
+    }
+    Ok(rest.first().copied())
+}
+
+fn stands_for(found: &EtcdMember, member: &CatalogMember) -> bool {
+    // An identity that has been added has no name until its etcd has run.
+    match found.name.split("-pid-").next().filter(|name| !name.is_empty()) {
+        Some(name) => name == format!("member-{}", member.id),
+        None => found.peer_urls.contains(&url(peer_address(member))),
     }
 }
 
