@@ -11,7 +11,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::descriptors::{self, Descriptor};
 use crate::entry::{Entry, Status};
 use crate::error::insist;
-use crate::permissions::{Heritage, can_replace, can_take_owner, make_file_like, mode_of_new_file};
+use crate::permissions::{
+    Heritage, can_pass_for, can_replace, can_take_owner, make_file_like, mode_of_new_file,
+};
 use crate::place::{Note, Place, random};
 use crate::record::{Draft, Stage};
 use crate::rivals;
@@ -203,7 +205,7 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         // they have open. But it must not be possible for the job to tell.
         // If others take the room for the copy, only a draft that is the file itself can carry on.
         let has_room = room / 2 >= needed;
-        let keeps_original = !(place.is_only_name_of(old) && can_take_owner(old));
+        let keeps_original = !(place.is_only_name_of(old) && can_pass_for(old));
         // What is written to a file that the close deletes must still reach its other names.
         let can_copy_back = || !request.deletes && can_replace(old, &place.dir);
         let may_be_new = !survey.has_descriptor && has_room && (!keeps_original || can_copy_back());

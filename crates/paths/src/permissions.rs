@@ -8,6 +8,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use rustix::fs::{XattrFlags, fgetxattr, flistxattr, fremovexattr, fsetxattr};
 use rustix::io::Errno;
 use rustix::process::{getegid, geteuid, getgroups};
+use sheaf_net::os::is_unmapped;
 
 use crate::entry::{Entry, Status};
 
@@ -36,8 +37,9 @@ pub fn make_dir_like(dir: &Entry, model: &Entry) -> io::Result<()> {
             _ => return Err(error),
         };
         // If nobody else may replace the file, nobody else may own this one.
-        let is_trusted = rights_of_others(&wanted) != 0
-            || [0, geteuid().as_raw(), wanted.owner].contains(&found.owner);
+        let rules_model = [0, wanted.owner].contains(&found.owner) && !is_unmapped(found.owner);
+        let is_trusted =
+            rights_of_others(&wanted) != 0 || rules_model || found.owner == geteuid().as_raw();
         if !(found.is_dir() && is_trusted) {
             let why = format!("{} is another user's, or is no directory", dir.path().display());
             return Err(io::Error::new(ErrorKind::PermissionDenied, why));
@@ -133,7 +135,12 @@ pub fn mode_of_new_file() -> u32 {
 
 fn is_member(group: u32) -> bool {
     let groups = getgroups().unwrap_or_default().into_iter().chain([getegid()]);
-    geteuid().is_root() || groups.map(|own| own.as_raw()).any(|own| own == group)
+    is_root_over(group) || groups.map(|own| own.as_raw()).any(|own| own == group)
+}
+
+/// Root of a user namespace has no power over a user or a group that is not mapped there.
+fn is_root_over(id: u32) -> bool {
+    geteuid().is_root() && !is_unmapped(id)
 }
 
 /// Gives `to` the group, access control list and mode of `from`, and the owner if this user may.
@@ -144,9 +151,13 @@ fn copy_rights(from: &File, to: &File) -> io::Result<()> {
     let wanted = from.metadata()?;
     let found = to.metadata()?;
     if found.gid() != wanted.gid() {
+        if is_unmapped(wanted.gid()) {
+            let why = "its group is not mapped in this user namespace";
+            return Err(io::Error::new(ErrorKind::PermissionDenied, why));
+        }
         fchown(to, None, Some(wanted.gid()))?;
     }
-    if found.uid() != wanted.uid() && geteuid().is_root() {
+    if found.uid() != wanted.uid() && is_root_over(wanted.uid()) {
         fchown(to, Some(wanted.uid()), None)?;
     }
     let mut list = vec![0; LARGEST_ATTRIBUTE];
@@ -190,7 +201,12 @@ fn copy_attributes(from: &File, to: &File) -> io::Result<()> {
 
 /// Whether a file that this process makes can have the owner of `model`.
 pub fn can_take_owner(model: &Status) -> bool {
-    geteuid().is_root() || geteuid().as_raw() == model.owner
+    is_root_over(model.owner) || geteuid().as_raw() == model.owner
+}
+
+/// Whether such a file is sure to have the owner and the group of `model`, if it seems to have them.
+pub fn can_pass_for(model: &Status) -> bool {
+    can_take_owner(model) && !is_unmapped(model.owner) && !is_unmapped(model.group)
 }
 
 /// Whether this process is sure to be allowed to rename another file over `file`, which is in `dir`.
