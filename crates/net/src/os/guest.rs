@@ -21,6 +21,7 @@ use super::unmapped::is_unmapped;
 const DIR_MODE: Mode = Mode::from_raw_mode(0o777);
 /// As deep as `.sheaf/files/FILE`. A deeper directory is one change's, and may become a checkpoint.
 const SHARED_DEPTH: usize = 3;
+const DEFAULT_LIST: &str = "system.posix_acl_default";
 
 /// Makes the directory `path` in the folder `root`.
 pub fn make_dir(root: &Dir, path: &str) -> io::Result<()> {
@@ -33,6 +34,7 @@ pub fn make_dir(root: &Dir, path: &str) -> io::Result<()> {
     if is_own && (is_shared || geteuid().is_root()) {
         let folder = root.stat("", StatxFlags::UID | StatxFlags::GID | StatxFlags::MODE)?;
         if folder.stx_uid != geteuid().as_raw() {
+            check_group_is_kept(root, &folder)?;
             fs::mkdirat(&parent, name, DIR_MODE | Mode::SVTX)?;
             // The guest's own job can use the directory even if this fails.
             hand_over(&parent, name, &folder, is_shared).ok();
@@ -40,6 +42,24 @@ pub fn make_dir(root: &Dir, path: &str) -> io::Result<()> {
         }
     }
     Ok(fs::mkdirat(&parent, name, DIR_MODE)?)
+}
+
+/// Fails if the `folder` is shared through a group that this guest's directories cannot have. They would
+/// lock out the folder's owner, and all the group.
+fn check_group_is_kept(root: &Dir, folder: &Statx) -> io::Result<()> {
+    let mode = Mode::from_raw_mode(folder.stx_mode.into());
+    let needs_group =
+        mode.contains(Mode::WGRP) && !mode.intersects(Mode::WOTH | Mode::SGID | Mode::SVTX);
+    if !(needs_group && is_unmapped(folder.stx_gid)) {
+        return Ok(());
+    }
+    // Such a list says by itself who may use a new directory.
+    if fs::fgetxattr(root.open_dir("")?, DEFAULT_LIST, &mut [0u8; 0][..]).is_ok() {
+        return Ok(());
+    }
+    let why = "the folder's group is not mapped in this user namespace, so its owner could not use \
+               what this job makes. Have the folder pass on its group, with `chmod g+s`";
+    Err(io::Error::new(ErrorKind::PermissionDenied, why))
 }
 
 /// Fails if the folder is sticky, and `path` or a directory above it belongs to a third user.
