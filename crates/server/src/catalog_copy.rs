@@ -336,10 +336,27 @@ impl Server {
         .await
     }
 
+    /// Why the catalog is outdated. If it is slow to say, the answer is kept for the next who asks.
+    /// An old answer misleads nobody, since no two recoveries have the same mark.
+    async fn why_outdated(self: &Arc<Self>) -> Option<String> {
+        let ledger = &self.copy.ledger;
+        let limit = timeouts::copy_description(&self.cluster);
+        let ask = ledger.retry_for(limit, || ledger.why_outdated());
+        if let Some(Ok(why)) = self.host.timeout(limit, ask).await {
+            return why;
+        }
+        let server = self.clone();
+        let ask_patiently = async move {
+            if let Ok(why) = server.copy.ledger.why_outdated().await {
+                *server.copy.late_outdated.lock() = why;
+            }
+        };
+        self.host.task(ask_patiently).detach();
+        self.copy.late_outdated.lock().clone()
+    }
+
     pub(crate) async fn describe_copy(self: Arc<Self>) -> Result<CopyDescription, ServerError> {
-        let (ledger, limit) = (&self.copy.ledger, timeouts::copy_description(&self.cluster));
-        let outdated = self.host.timeout(limit, ledger.retry_for(limit, || ledger.why_outdated()));
-        let outdated = outdated.await.and_then(Result::ok).flatten();
+        let outdated = self.why_outdated().await;
         let listed = Roster::of(&*self.latest_cluster().await);
         let has_caught_up = self.copy.has_caught_up();
         let Changes { history, policy, .. } = self.read_copy().await?;

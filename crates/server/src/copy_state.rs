@@ -37,6 +37,8 @@ pub struct CatalogCopy {
     pub next_explanation: Mutex<Option<Duration>>,
     /// Held by the one verification that waits for slow servers.
     pub patient_verification: Arc<tokio::sync::Mutex<()>>,
+    /// Why the catalog was outdated, by the last answer that came too late for a description.
+    pub late_outdated: Mutex<Option<String>>,
     /// The names of the earlier copies that are [set aside](crate::aside).
     pub set_aside: Mutex<BTreeSet<String>>,
 }
@@ -68,6 +70,7 @@ impl CatalogCopy {
             has_guarded_objects: AtomicBool::new(false),
             next_explanation: Mutex::default(),
             patient_verification: Arc::default(),
+            late_outdated: Mutex::default(),
             set_aside: Mutex::new(aside::find_copies(disk)?),
         })
     }

@@ -119,6 +119,29 @@ def layer(mpi):
     return RELEASE / f"libsheaf_mpiio_{mpi}.so"
 
 
+def slow_relay(address, delay):
+    """Gives an address that leads to `address`, after `delay()` seconds each way."""
+    host, port = address.rsplit(":", 1)
+    listener = socket.create_server(("127.0.0.1", 0))
+
+    def copy(source, sink):
+        with suppress(OSError):
+            while data := source.recv(1 << 20):
+                time.sleep(delay())
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_RDWR)
+
+    def accept():
+        while True:
+            near, far = listener.accept()[0], socket.create_connection((host, int(port)))
+            for source, sink in (near, far), (far, near):
+                sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                threading.Thread(target=copy, args=(source, sink), daemon=True).start()
+
+    threading.Thread(target=accept, daemon=True).start()
+    return f"127.0.0.1:{listener.getsockname()[1]}"
+
+
 def send(pid, number):
     with suppress(ProcessLookupError):
         os.kill(pid, number)

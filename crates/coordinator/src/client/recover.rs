@@ -37,6 +37,8 @@ struct CopySurvey {
     without_copy: BTreeSet<ServerId>,
     /// The servers in service that do not answer, and have not been given up.
     absent: BTreeSet<ServerId>,
+    /// What each server that answers has heard from its catalog about being outdated.
+    marks: Vec<Option<String>>,
     /// The latest generation that any server is in.
     generation: u64,
 }
@@ -90,7 +92,7 @@ impl StoreClient {
     ) -> Result<RecoveryReport, SheafError> {
         let Context { cluster, ledger, .. } = &self.context;
         let incarnation = self.context.retry_catalog(|| ledger.incarnation()).await?;
-        let survey = self.survey(given_up, None).await?;
+        let survey = self.survey(given_up).await?;
         let positions = Vec::from_iter(survey.histories.values().map(History::position));
         let is_current = || ledger.is_current(&cluster.id, incarnation, &positions);
         let is_current = self.context.retry_catalog(is_current).await?;
@@ -106,7 +108,7 @@ impl StoreClient {
         }
         let recovery = self.context.retry_catalog(|| ledger.begin_recovery()).await?;
         // No server follows a catalog that is being recovered, so these copies are final.
-        let survey = self.survey(given_up, Some(recovery.mark())).await?;
+        let survey = self.survey_once_marked(given_up, recovery.mark()).await?;
         survey.require_a_copy()?;
         let source = survey.best_copy()?;
         let history = &survey.histories[&source];
@@ -157,21 +159,41 @@ impl StoreClient {
         }
     }
 
-    /// Asks every server for its copy's history, and fails unless enough answer. If there is a
-    /// `mark`, most of those servers must find it in the catalog that they use, which shows that it
+    /// Surveys until most servers find the `mark` in the catalog that they use, which shows that it
     /// is ours.
-    async fn survey(
+    async fn survey_once_marked(
         &self,
         given_up: &BTreeSet<ServerId>,
-        mark: Option<&str>,
+        mark: &str,
     ) -> Result<CopySurvey, SheafError> {
+        let Context { host, cluster, .. } = &self.context;
+        let deadline = host.now() + timeouts::recovery_mark(cluster);
+        loop {
+            let survey = self.survey(given_up).await?;
+            let marked = survey.marks.iter().filter(|found| found.as_deref() == Some(mark)).count();
+            if marked > survey.histories.len() / 2 {
+                return Ok(survey);
+            }
+            if host.now() >= deadline {
+                return Err(Status::Unavailable.because(format!(
+                    "only {marked} of {} servers reach the catalog that this cluster file names, \
+                     so the file may be out of date",
+                    survey.histories.len()
+                )));
+            }
+            host.sleep(timeouts::copy_description(cluster)).await;
+        }
+    }
+
+    /// Asks every server for its copy's history, and fails unless enough answer.
+    async fn survey(&self, given_up: &BTreeSet<ServerId>) -> Result<CopySurvey, SheafError> {
         let Context { cluster, servers, .. } = &self.context;
         let describe = async |id| Some((id, servers.ask(id, DescribeCopy).await?.ok()?));
         let answers = join_all(cluster.servers.iter().map(|server| describe(server.id))).await;
         let mut answers: BTreeMap<_, _> = answers.into_iter().flatten().collect();
         let generation = answers.values().fold(0, |last, one| one.history.generation.max(last));
         answers.retain(|id, _| !given_up.contains(id));
-        let marked = answers.values().filter(|answer| answer.outdated.as_deref() == mark).count();
+        let marks = answers.values().map(|answer| answer.outdated.clone()).collect();
         let quorums = quorums_in(&answers, cluster);
         let is_absent = |id: &ServerId| !answers.contains_key(id) && !given_up.contains(id);
         let absent: BTreeSet<_> = quorums.servers().into_iter().filter(is_absent).collect();
@@ -181,16 +203,10 @@ impl StoreClient {
         let without_copy = answers.iter().filter(|(_, one)| one.has_lost_copy).map(|(id, _)| *id);
         let without_copy = without_copy.collect();
         let histories = answers.into_iter().map(|(id, answer)| (id, answer.history)).collect();
-        let survey = CopySurvey { quorums, histories, caught_up, without_copy, absent, generation };
+        let survey =
+            CopySurvey { quorums, histories, caught_up, without_copy, absent, marks, generation };
         if !survey.is_complete(given_up) {
             return Err(servers.explain(too_few(&survey, unlisted)));
-        }
-        if mark.is_some() && marked <= survey.histories.len() / 2 {
-            return Err(Status::Unavailable.because(format!(
-                "only {marked} of {} servers reach the catalog that this cluster file names, so the \
-                 file may be out of date",
-                survey.histories.len()
-            )));
         }
         Ok(survey)
     }

@@ -120,6 +120,12 @@ pub fn copy_description(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 5
 }
 
+/// How long a recovery waits for the servers to find its mark. That is time for them to connect to a
+/// slow catalog, and to ask it.
+pub fn recovery_mark(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) * 3
+}
+
 /// The longest pause before a change to a draft is tried again, when another change came first.
 pub fn draft_retry_pause(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 16
