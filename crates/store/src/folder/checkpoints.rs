@@ -97,6 +97,8 @@ impl Folder {
                 let path = if dir.is_empty() { name } else { format!("{dir}/{name}") };
                 match path.strip_suffix(CHECKPOINTS_SUFFIX) {
                     Some(file) => found.names.extend(FileName::new(file)),
+                    // No file's name is so long, and further down the system refuses the path.
+                    None if path.len() > FileName::MAX_LENGTH => {}
                     None => unvisited.push(path),
                 }
             }
