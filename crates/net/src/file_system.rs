@@ -122,6 +122,10 @@ pub trait FileSystem: Send + Sync {
     async fn list(&self, dir: &str) -> io::Result<Vec<String>>;
     /// The names of the directories in a directory. A link to one is not among them.
     async fn list_dirs(&self, dir: &str) -> io::Result<Vec<String>>;
+    /// Gives another name to all in `dir` that no path can lead to, since its name is not UTF-8.
+    async fn rename_unreachable(&self, _dir: &str) -> io::Result<()> {
+        Ok(())
+    }
     /// Makes this client ask its server again about `dir`, the path to it and the names in it. A
     /// listing or lookup there that begins afterwards is at least as new as this call.
     ///
@@ -314,9 +318,10 @@ impl dyn FileSystem {
     /// Removes `dir` and all that is in it, and follows no link. It is no error if it is gone already.
     pub async fn remove_tree(&self, dir: &str) -> io::Result<()> {
         match self.remove_listed(dir).await {
-            // The listing was stale, or somebody has added a name since.
+            // The listing was stale, or somebody has added a name since, or one that is not UTF-8.
             Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => {
                 self.refresh(dir).await?;
+                if_present(self.rename_unreachable(dir).await)?;
                 self.remove_listed(dir).await
             }
             result => result,

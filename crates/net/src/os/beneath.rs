@@ -119,6 +119,19 @@ impl Dir {
         Ok(entries)
     }
 
+    /// Gives a name that is UTF-8 to all in the directory `path` that has none.
+    pub fn rename_unreachable(&self, path: &str) -> io::Result<()> {
+        let dir = self.open_dir(path)?;
+        for (place, entry) in fs::Dir::read_from(&dir)?.enumerate() {
+            let entry = entry?;
+            if entry.file_name().to_str().is_err() {
+                let name = format!("renamed-{}-{place}", entry.ino());
+                if_present(fs::renameat(&dir, entry.file_name(), &dir, name).map_err(Into::into))?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn list_dirs(&self, path: &str) -> io::Result<Vec<String>> {
         let dir = self.subdir(path)?;
         let mut names = Vec::new();

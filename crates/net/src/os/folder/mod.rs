@@ -262,6 +262,10 @@ impl FileSystem for OsFolder {
         self.look(dir, Dir::list_dirs).await
     }
 
+    async fn rename_unreachable(&self, dir: &str) -> io::Result<()> {
+        self.change(dir, Dir::rename_unreachable).await
+    }
+
     async fn refresh(&self, dir: &str) -> io::Result<()> {
         let cache = self.cache.clone();
         let refresh = move |root: &Dir, dir: &str| cache.refresh(root, dir);
