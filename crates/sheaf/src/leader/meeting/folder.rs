@@ -55,8 +55,7 @@ impl Meeting for InFolder {
         leader.state.wait_until(|state| !state.ranks.is_empty()).await;
         let from = self.files.look_at_from().await;
         self.state.lock().from = from;
-        let patience = 2 * timeouts::job_file_retry(leader.settings.silence);
-        outlast_denial(leader, patience, || self.files.check_folder()).await
+        outlast_refusal(leader, || self.files.check_folder()).await
     }
 
     /// Also makes the run's secret. It tries only once to tell the other nodes.
@@ -231,7 +230,7 @@ async fn keep_trying<F: Future<Output = Result<(), SheafError>>>(
     let mut failures = 0;
     loop {
         host.sleep(with_jitter(host, pause)).await;
-        let written = outlast_denial(leader, timeouts::job_file_retry(silence), &write).await;
+        let written = outlast_refusal(leader, &write).await;
         (pause, failures) = match written {
             Ok(()) => (silence, 0),
             Err(error) if failures >= retries_for(error.status) => return error,
@@ -240,23 +239,27 @@ async fn keep_trying<F: Future<Output = Result<(), SheafError>>>(
     }
 }
 
-/// Repeats a `step` that is denied, for as long as `patience`. A leader that gives up cannot tell the
-/// others, who wait for it as for a late one. So it must not give up on a denial that only it has met.
-async fn outlast_denial<F: Future<Output = Result<(), SheafError>>>(
+/// Repeats a `step` that is refused, for a while. A leader that gives up cannot tell the others, who
+/// wait for it as for a late one. So it must not give up on a refusal that only it has met.
+async fn outlast_refusal<F: Future<Output = Result<(), SheafError>>>(
     leader: &Leader,
-    patience: Duration,
     step: impl Fn() -> F,
 ) -> Result<(), SheafError> {
     let host = &leader.context.host;
-    let deadline = host.now() + patience;
+    let deadline = host.now() + 2 * timeouts::job_file_retry(leader.settings.silence);
     loop {
         let is_last = leader.settings.size == 1 || host.now() >= deadline;
         match step().await {
-            Err(error) if error.status == Status::Denied && !is_last => {}
+            Err(error) if is_refusal(error.status) && !is_last => {}
             result => return result,
         }
         host.sleep(with_jitter(host, timeouts::FOLDER_RETRY_PAUSE)).await;
     }
+}
+
+/// Whether the folder is closed, full or missing. An automounter may need a moment to bring it.
+fn is_refusal(status: Status) -> bool {
+    matches!(status, Status::Denied | Status::NoSpace | Status::Invalid)
 }
 
 /// Between three quarters of `pause` and all of it, so that leaders do not move in step.
@@ -269,7 +272,7 @@ fn retries_for(status: Status) -> u32 {
     match status {
         Status::Unavailable => 6,
         // It has been outlasted already.
-        Status::Denied => 0,
+        _ if is_refusal(status) => 0,
         _ => 1,
     }
 }
