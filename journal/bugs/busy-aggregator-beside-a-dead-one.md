@@ -10,6 +10,6 @@
 
 **Its twin.** `Preempted` had the same hole: a job whose nodes kept stalling lost its grants at the one live aggregator, and the dead one's failures ended the call. It now counts as `Busy` does.
 
-**Test.** `nor_do_they_beside_a_dead_aggregator`, `outages/lost_turn_beside_a_dead_aggregator_fails_the_save`. `servers/busy_aggregator_beside_a_dead_one_fails_reads` is in `open.txt` until it is shown to be steady on a loaded machine.
+**Test.** `nor_do_they_beside_a_dead_aggregator`, `outages/lost_turn_beside_a_dead_aggregator_fails_the_save`. `servers/busy_aggregator_beside_a_dead_one_fails_reads` held in five runs of five on an overloaded machine.
 
 **Cost.** A call waits for a busy aggregator where it was refused. Not measured.

@@ -12,6 +12,6 @@ The next logged change removes it (`catalog/ledger/claim.rs`). No outcome rests 
 A first version was undone, since with 280 jobs on an overloaded machine 3 runs of 11 had failed reads. In such a crowd every change was preceded by a claim.
 Now only the losers of every 13th change may claim, and [a change that keeps losing keeps its lease](lease-lapsed-while-an-outcome-lost-races.md).
 
-**Test.** `servers/busy_jobs_starve_a_distant_one`; the tests in `claim.rs`.
+**Test.** `servers/busy_jobs_starve_a_distant_one`, whose save took 2 to 10 s in nine runs; the tests in `claim.rs`.
 
 **Cost.** A new key in the catalog, which each change reads. If a claimant dies, the next change waits a second.

@@ -9,8 +9,8 @@
 **Fix.** Waiting tasks have 8 MiB between them, half of it for each job's first (`aggregator/waiting.rs`). A task that finds no room gets the new error `Busy`.
 Its coordinator revokes only that grant, and tries again after 0.1 to 2 s.
 
-**Open.** The script stays in `open.txt` until it is shown to be steady. On an overloaded machine some of its reads failed, in a build that also had
-[claims on the catalog](busy-jobs-starved-a-distant-one.md). It has been run once since those were taken out, and held.
+On an overloaded machine some of its reads then failed, probably for [a lease that lapsed](lease-lapsed-while-an-outcome-lost-races.md).
+With that fixed, it held in five runs of five, with five to eight runnable threads for each core.
 
 **Test.** `servers/many_readers_break_aggregator_memory`, which now peaks at about 135 MB; `tasks_that_have_no_room_to_wait_in_are_refused`, `a_busy_aggregator_keeps_its_other_grants`.
 
