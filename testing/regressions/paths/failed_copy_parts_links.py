@@ -1,19 +1,20 @@
 #!/usr/bin/python3
 """Promise 13. A file has a second hard link. A copy takes its name before the first write, since the job has it open for reading too. The folder's
-sync then fails for a while, so that the write and the close fail. Nothing has crashed. The two names must be one file, and the next save must reach both."""
+sync then fails for a while, so that the write and the close fail. Nothing has crashed. The two names must be one file, and the next save must reach both.
+So they must if the job has no reader, and the fault meets only its close."""
 from rig import *
 
 wrong = []
-for span in [3, 1000]:
+for reader, span in itertools.product(["open,1,world,r,rst", ""], [3, 1000]):
     top, counter = folder(), folder(count=bytes(8))
     where = folder(rst=b"o" * 4096).rename(top / "run")
     os.link(where / "rst", where / "latest")
-    job = Mpi("mpich", 1, where, "open,1,world,r,rst open,0,world,w,rst put,0,x,0,8 close,0", preload=[shim(KIT / "fs_shim.c")], SHIM_PREFIX=top,
+    job = Mpi("mpich", 1, where, f"{reader} open,0,world,w,rst put,0,x,0,8 close,0", preload=[shim(KIT / "fs_shim.c")], SHIM_PREFIX=top,
               SHIM_COUNT=counter / "count", SHIM_MATCH="fsync /run", SHIM_AT=0, SHIM_SPAN=span).wait()
-    require(job.outcomes("put") == ["ERR_IO"], f"the write did not fail: {job}")
+    require(job.outcomes("put" if reader else "close") == ["ERR_IO"], f"the save did not fail: {job}")
     is_one = (where / "rst").samefile(where / "latest")
     job = Mpi("mpich", 1, where, "open,0,world,w,rst put,0,a,0,8 close,0").wait()
     found = (is_one, job.is_clean, runs(where / "rst"), runs(where / "latest"))
     if found != (True, True, "a8o4088", "a8o4088"):
-        wrong.append(found)
+        wrong.append((reader, span, found))
 verdict(not wrong, f"(one file, saved again, the file, its other name): {wrong or 'as they should be'}")
