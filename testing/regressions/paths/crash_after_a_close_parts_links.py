@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Promises 13 and 54. A member of a group saves another's file, which has two names, and the close succeeds. The job still has a handle that
 only reads, and is killed later. The restart saves the file, which must keep its owner and reach both names. In the control that handle
-is closed before the crash. It needs root, to play two users."""
+is closed before the crash. It needs root, to play two users.
+It guards against a regression: the first fix of journal/bugs/paths-crash-parts-links.md caused this."""
 from rig import *
 
 

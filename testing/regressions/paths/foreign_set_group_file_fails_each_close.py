@@ -1,10 +1,13 @@
 #!/usr/bin/python3
 """Promises 50 and 51. A group shares a folder after `chmod -R 2775`, and a member saves another's file in it. The kernel lets nobody link
 another's file that has those bits, which must not fail the save. In the controls the file has mode 664, or the layer is not loaded.
-It needs root, to play two users."""
+It needs root, to play two users.
+It guards against a regression: the first fix of journal/bugs/paths-crash-parts-links.md caused this."""
 from rig import *
 
-require(Path("/proc/sys/fs/protected_hardlinks").read_text().strip() == "1", "this kernel lets anybody link any file")
+if read_or_empty(Path("/proc/sys/fs/protected_hardlinks")).strip() != "1":
+    print("skipped: this kernel may let anybody link any file", flush=True)
+    sys.exit(77)
 
 
 def save(mode, sheaf=True):

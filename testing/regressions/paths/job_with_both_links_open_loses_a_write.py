@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Promise 13. A job has a file open by both of its hard links at once, in several ways. Each handle must read what the other has
-written, and both names must end with all of it, as under MPI alone. The second name is in SHEAF_PATHS, or is not."""
+written, and both names must end with all of it, as under MPI alone. The second name is in SHEAF_PATHS, or is not.
+Earlier builds pass too: it guards what the fix of journal/bugs/paths-crash-parts-links.md could break."""
 from rig import *
 
 FIRST, SECOND = "open,0,world,w,rst", "open,1,world,w,other/latest"

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Promises 50 and 54. A job saves a file with two names, and its close succeeds. It still has a handle that only reads. It makes the file
-private, and opens a descriptor. Then it closes the reader, and writes through the descriptor. Both changes must stay, as without the layer."""
+private, and opens a descriptor. Then it closes the reader, and writes through the descriptor. Both changes must stay, as without the layer.
+It guards against a regression: the first fix of journal/bugs/paths-crash-parts-links.md caused this."""
 from rig import *
 
 STEPS = ("open,0,world,w,rst open,1,world,r,rst write,0,a,0,8 close,0 0/sh,chmod${IFS}600${IFS}rst 0/fopen,0,rst barrier "

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Promise 54: a close keeps the file's links. A job saves a file with two names, and its close succeeds. It still has a handle that only reads.
-A second job then saves the file: both names must have the new bytes. In the control the first job has closed that handle too."""
+A second job then saves the file: both names must have the new bytes. In the control the first job has closed that handle too.
+It guards against a regression: the first fix of journal/bugs/paths-crash-parts-links.md caused this."""
 from rig import *
 
 

@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Promise 50, and: when a close succeeds, what was written has the file's name. A job opens a file by both of its hard links, and closes
 the first. It deletes that name, writes by the other, and closes. In a second case, a handle that deletes on close takes the first name away.
-The name that is left must have the bytes, as it has without the layer."""
+The name that is left must have the bytes, as it has without the layer.
+It guards against a regression: the first fix of journal/bugs/paths-crash-parts-links.md caused this."""
 from rig import *
 
 CASES = ["open,0,world,w,rst open,1,world,w,latest close,0 0/delete,rst barrier write,1,a,0,8 sync,1 close,1",
