@@ -161,3 +161,27 @@ These change only the set-up, for [these reasons](bugs/tests-that-failed-by-chan
 | The end-to-end tests on a tmpfs | They have their own network namespace |
 | `an_emptied_server_does_not_vouch_for_a_backup_that_has_no_files` | It copies the catalog only once that has paused |
 | `a_process_keeps_its_turn_until_its_last_writer_is_done` | The name must be free within 10 s, since another test's child may have it for a moment |
+
+## The review of the changes since 6562453
+
+Someone who wrote none of them read every change to a test, kit or check, and ran the adapted scripts on the builds that had their bugs.
+
+| change | verdict | why |
+| --- | --- | --- |
+| `open_beside_another_threads_close_fails` waits 220 s, and not 100 | **weaker** | The test was not wrong. A fix had slowed each of its 120 rounds by 0.5 s, since a new voucher sleeps that long before its first look. It should look early, and the 100 s come back |
+| The other changes [against failures by chance](#against-failures-by-chance) | as strict | They change the set-up, and no assertion |
+| `rival_undoes_a_close_in_place`, `failed_copy_parts_links` | were weaker, now stricter | Only a descriptor or a reader still causes an early copy, so each was given one. But they dropped the cases without. The reviewer put those back. Both show their bugs on f2a3dec |
+| `first_save_misses_a_read_through_an_older_handle`, `deleted_file_inherits_without_a_name_service`, `flat_image_that_could_not_be_marked_is_destroyed`, `test_path_crashes.py` | stricter | They only add cases or assertions. The three scripts show their bugs on 6562453 |
+| `damage.rs` expects `catalog.m` | as strict | The list is still exact, and the file is in [the formats](../docs/formats.md) |
+| `a_removal_that_has_found_no_file_does_not_abort_its_first_save` | as strict | It takes its turn as a save does, and asserts the same |
+| Seed 21672 must pass | stricter | The checker is unchanged. The refusal's 62 s are within 60 only without the 7.6 s in which the job's slow node had no answer from the catalog, which promise 2 allows. The guide now says so |
+| The check wants `NO_SPACE` from a stored file on a full disk | stricter | Any error passed before |
+| The check takes an export's "replaced while it was read" for `EXPIRED` | as strict | That answer must now fit the file's history, as "removed while it was read" must |
+| Two lines left "Where promise 7 is not yet kept" | right | 56 s is within 60, and in a folder "progress needs the file system to answer" |
+| The line on hung disks joined that on six crawling jobs | right | It is one cause. The README named only the crawling, and now names both. Only the crawling has a test |
+
+Of the 47 new scripts that must hold, 40 show their bugs on 6562453. Five show regressions that the [first fix for linked files](bugs/paths-crash-parts-links.md) caused.
+`dead_jobs_sign_stops_saves` and `job_with_both_links_open_loses_a_write` failed on no build that was tried. All seven say that they are guards.
+
+Two could fail by chance. `short_fault_of_the_folder_splits_the_join` now measures its fault of 9 s, and sets a case up again if the script woke so late that it
+lasted 10, whatever the outcome was. `foreign_set_group_file_fails_each_close` is skipped on a kernel that does not protect hard links, where it said `missed`.

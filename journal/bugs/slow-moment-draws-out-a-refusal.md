@@ -9,6 +9,7 @@ The save was refused after 70 s, where 60 and those 7.6 are allowed. Without the
 (`RetryLimit::is_reached`), and the last try must begin after that. With tries of 8 s, that made three more.
 
 **Fix.** A try of 4 to 16 s that began after the outage is judged at its end, as its length already was. That spares one try.
+The seed's refusal now takes 62 s. That passes only because the simulator, as before, does not count time in which the job's own node is slow.
 
 **Test.** That seed, which is the same run up to the refusal, and now passes; `slow_tries_after_a_slow_moment_of_the_catalog_end_in_time`.
 
