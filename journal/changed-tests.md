@@ -156,7 +156,6 @@ These change only the set-up, for [these reasons](bugs/tests-that-failed-by-chan
 | `descendants`, `has_hub`, `flat_save_opens_what_was_closed`, `stranger_takes_the_turn_to_write`, `failed_close_is_committed_by_a_process_outside_it` | Their listings skip what vanishes |
 | The scripts' `compiled` | Threads take turns |
 | The scripts in `paths/` | The ranks append their lines to their file themselves. Killing a job waits for its ranks |
-| `open_beside_another_threads_close_fails` | **A limit has changed.** It waits 220 s for its job, and not 100 s, before it says `missed`. The verdict is the same |
 | `copied_in_checkpoint_is_inherited_unsynced`, and the two on ext4 without a journal | What the power cut has left is mounted from a new file |
 | The end-to-end tests on a tmpfs | They have their own network namespace |
 | `an_emptied_server_does_not_vouch_for_a_backup_that_has_no_files` | It copies the catalog only once that has paused |
@@ -168,7 +167,7 @@ Someone who wrote none of them read every change to a test, kit or check, and ra
 
 | change | verdict | why |
 | --- | --- | --- |
-| `open_beside_another_threads_close_fails` waits 220 s, and not 100 | **weaker** | The test was not wrong. A fix had slowed each of its 120 rounds by 0.5 s, since a new voucher sleeps that long before its first look. It should look early, and the 100 s come back |
+| `open_beside_another_threads_close_fails` waited 220 s, and not 100 | weaker, and undone | The test was not wrong. A fix had slowed each of its 120 rounds by 0.5 s, since a new voucher slept that long before its first look. It now [looks early](bugs/new-voucher-slept-half-a-second.md) |
 | The other changes [against failures by chance](#against-failures-by-chance) | as strict | They change the set-up, and no assertion |
 | `rival_undoes_a_close_in_place`, `failed_copy_parts_links` | were weaker, now stricter | Only a descriptor or a reader still causes an early copy, so each was given one. But they dropped the cases without. The reviewer put those back. Both show their bugs on f2a3dec |
 | `first_save_misses_a_read_through_an_older_handle`, `deleted_file_inherits_without_a_name_service`, `flat_image_that_could_not_be_marked_is_destroyed`, `test_path_crashes.py` | stricter | They only add cases or assertions. The three scripts show their bugs on 6562453 |

@@ -24,15 +24,13 @@ impl Vouching {
             let voucher = voucher.clone();
             let alive = Arc::downgrade(&alive);
             async move {
-                let mut backoff = None::<Backoff>;
+                // A short open is asked soon after it begins.
+                let mut backoff = Backoff::up_to(timeouts::FOLDER_VOUCHER_PAUSE);
                 loop {
-                    match &mut backoff {
-                        Some(backoff) => backoff.wait(&host).await,
-                        None => host.sleep(timeouts::FOLDER_VOUCHER_PAUSE).await,
-                    }
+                    backoff.wait(&host).await;
                     if voucher.answer(|| alive.strong_count() > 0).await == Ok(true) {
                         // One close seldom comes alone.
-                        backoff = Some(Backoff::up_to(timeouts::FOLDER_VOUCHER_PAUSE));
+                        backoff = Backoff::up_to(timeouts::FOLDER_VOUCHER_PAUSE);
                     }
                 }
             }
