@@ -11,8 +11,8 @@ load = small_load()
 
 
 def shut_out(prefix):
-    folder = Folder(directory(uuid.uuid4().hex[:6], OWNER, 0o755))
-    project, out = directory(f"{folder.dir.name}/run", COLLEAGUE, 0o770), directory(uuid.uuid4().hex[:6], 0, 0o777)
+    folder = Folder(directory(new_name(), OWNER, 0o755))
+    project, out = directory(f"{folder.dir.name}/run", COLLEAGUE, 0o770), directory(new_name(), 0, 0o777)
     os.chown(project, COLLEAGUE, TEAM), project.chmod(0o2770)
     saved = save(folder, load, "run/sea", 1, wrap=lambda rank: prefix)
     require(saved.status == OK, f"the save: {saved.error}")

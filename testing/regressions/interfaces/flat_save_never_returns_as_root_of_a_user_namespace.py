@@ -24,7 +24,7 @@ def member(uid):
 
 
 def second_save(prefix):
-    folder = Folder(directory(uuid.uuid4().hex[:6], OWNER, 0o755), SHEAF_FORMAT="flat")
+    folder = Folder(directory(new_name(), OWNER, 0o755), SHEAF_FORMAT="flat")
     os.chown(folder.dir, OWNER, TEAM), folder.dir.chmod(0o3775)
     require(save(folder, load, "sea", 1, wrap=lambda rank: member(OWNER)).status == OK, "the first save failed")
     try:

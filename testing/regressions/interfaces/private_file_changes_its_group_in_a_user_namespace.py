@@ -30,7 +30,7 @@ def may_read(path):
 
 
 def opened_by(prefix):
-    folder = Folder(directory(uuid.uuid4().hex[:6], OWNER, 0o755), SHEAF_FORMAT="flat")
+    folder = Folder(directory(new_name(), OWNER, 0o755), SHEAF_FORMAT="flat")
     os.chown(folder.dir, OWNER, PROJECT), folder.dir.chmod(0o2775)
     require(save(folder, load, "sea", 1, wrap=lambda rank: USER).status == OK, "the first save failed")
     sea, out = folder.dir / "sea", folder.dir / "exported"

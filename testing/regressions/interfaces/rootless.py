@@ -32,6 +32,6 @@ def container():
 
 
 def team_directory():
-    path = directory(uuid.uuid4().hex[:6], COLLEAGUE, 0o770)
+    path = directory(new_name(), COLLEAGUE, 0o770)
     os.chown(path, COLLEAGUE, TEAM)
     return path

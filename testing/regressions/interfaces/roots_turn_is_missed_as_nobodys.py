@@ -14,7 +14,7 @@ NOBODY, CONTAINER, load = 65534, ["unshare", "--user", "--map-current-user"], wh
 
 
 def trouble(outer_owner, prefix=()):
-    top = uuid.uuid4().hex[:6]
+    top = new_name()
     outer = Folder(directory(top, outer_owner, 0o755), SHEAF_FORMAT="flat")
     inner = Folder(directory(f"{top}/run", OWNER, 0o755), SHEAF_FORMAT="flat")
     with Job(inner, 2, wrap=lambda rank: [*as_user(OWNER), *prefix]) as owners:

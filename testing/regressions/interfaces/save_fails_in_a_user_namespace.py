@@ -22,7 +22,7 @@ if attempt(*USER, *CONTAINER, "true").returncode:
 
 
 def save(prefix, format):
-    top = directory(uuid.uuid4().hex[:6], COLLEAGUE, 0o755)
+    top = directory(new_name(), COLLEAGUE, 0o755)
     shared = directory(f"{top.name}/run", OWNER, 0o775)
     os.chown(shared, OWNER, TEAM)
     shared.chmod(0o2775)

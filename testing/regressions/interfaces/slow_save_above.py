@@ -11,7 +11,7 @@ COLLEAGUE, load = 47003, whole(MiB)
 
 
 def trouble(uid, umask, mode, is_shared):
-    top = uuid.uuid4().hex[:6]
+    top = new_name()
     outer = Folder(directory(top, COLLEAGUE, mode), SHEAF_FORMAT="flat")
     inner = Folder(directory(f"{top}/run", OWNER, 0o755), SHEAF_FORMAT="flat")
     entries = [(0x01, 7, -1), (0x02, 7, OWNER), (0x02, 7, COLLEAGUE), (0x04, 5, -1), (0x10, 7, -1), (0x20, 5, -1)]

@@ -24,7 +24,7 @@ run(*stranger, RELEASE / "sheaf", "import", his.dir / "bytes", "own/sea", **his.
 
 
 def is_kept(prefix):
-    folder = Folder(directory(uuid.uuid4().hex[:6], 0, 0o1777), SHEAF_FORMAT="flat")
+    folder = Folder(directory(new_name(), 0, 0o1777), SHEAF_FORMAT="flat")
     run("sh", "-c", f"umask 0; mkdir -p {folder.dir}/.sheaf/files")
     run(*owner, "mkdir", "--mode=755", folder.dir / "own")
     require(save(folder, load, "own/sea", 1, wrap=lambda rank: owner).status == OK, "the first save failed")

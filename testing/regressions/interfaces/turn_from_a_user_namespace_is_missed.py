@@ -18,7 +18,7 @@ def member(uid):
 
 
 def trouble(prefix):
-    top = uuid.uuid4().hex[:6]
+    top = new_name()
     outer = Folder(directory(top, 0, 0o1777), SHEAF_FORMAT="flat")
     inner = Folder(directory(f"{top}/run", OWNER, 0o755), SHEAF_FORMAT="flat")
     os.chown(inner.dir, OWNER, TEAM)

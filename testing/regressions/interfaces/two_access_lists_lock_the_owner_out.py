@@ -33,7 +33,7 @@ def job_of(uid, folder):
 
 def trouble(case, is_below):
     mode, own, default = CASES[case]
-    top = directory(uuid.uuid4().hex[:6], OWNER, 0o755)
+    top = directory(new_name(), OWNER, 0o755)
     shared = directory(f"{top.name}/run", OWNER, mode)
     os.chown(shared, OWNER, TEAM)
     shared.chmod(mode)

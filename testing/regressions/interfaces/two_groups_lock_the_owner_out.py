@@ -29,7 +29,7 @@ def job_of(uid, folder):
 
 
 def trouble(group, by_list=False):
-    top = shared(uuid.uuid4().hex[:6], 0, PROJECT, 0o2775)
+    top = shared(new_name(), 0, PROJECT, 0o2775)
     project = shared(f"{top.name}/project", 0, 0 if by_list else group, 0o2770)
     shared(f"{top.name}/project/run", OWNER, TEAM, 0o2770)
     if by_list:

@@ -28,6 +28,7 @@ NAMES = "OK INVALID NOT_COMMITTED EXPIRED PEER_LOST UNAVAILABLE NO_SPACE CORRUPT
 OK, INVALID, NOT_COMMITTED, EXPIRED, PEER_LOST, UNAVAILABLE, NO_SPACE, CORRUPT, CONFLICT, DENIED, NO_MEMORY = range(11)
 MiB = 1 << 20
 COMPILING = threading.Lock()
+NAMING, NAMES_GIVEN = threading.Lock(), set()
 # Open MPI's launchers fail if one makes a folder that they share just as another makes or removes it.
 OWN_TMPDIR = ["sh", "-c", f'TMPDIR=$(mktemp -d -p {SCRATCH}) exec "$@"', "sh"]
 MPIEXEC = {
@@ -73,6 +74,15 @@ def require_root(why):
     if os.geteuid() != 0:
         print(f"skipped: only root can {why}", flush=True)
         sys.exit(77)
+
+
+def new_name(digits=6):
+    """A short name that this script has not had before."""
+    with NAMING:
+        while (drawn := uuid.uuid4().hex[:digits]) in NAMES_GIVEN:
+            pass
+        NAMES_GIVEN.add(drawn)
+    return drawn
 
 
 def eventually(holds, seconds):
@@ -192,7 +202,7 @@ def name_server():
 
 def layout(lists, size):
     """A workload folder, from each rank's list of (offset, length)."""
-    out = SCRATCH / uuid.uuid4().hex[:8]
+    out = SCRATCH / new_name(8)
     out.mkdir()
     (out / "workload.json").write_text(json.dumps({"name": "repro", "ranks": len(lists), "file_size": int(size)}))
     for rank, pieces in enumerate(lists):
@@ -236,7 +246,7 @@ class Model:
         return Model(at[keep], new[keep], size)
 
     def path(self):
-        out = SCRATCH / f"model-{uuid.uuid4().hex[:8]}"
+        out = SCRATCH / f"model-{new_name(8)}"
         np.column_stack((self.at, self.seed)).astype("<u8").tofile(out)
         return out
 
@@ -245,7 +255,7 @@ class Folder:
     """A folder that jobs save to."""
 
     def __init__(self, path=None, **env):
-        self.dir = Path(path or SCRATCH / uuid.uuid4().hex[:6])
+        self.dir = Path(path or SCRATCH / new_name())
         self.dir.mkdir(exist_ok=True)
         self.env = {"SHEAF_STORE": str(self.dir), "SHEAF_INTERFACE": "lo"} | env
 
@@ -257,7 +267,7 @@ class Cluster:
     """`sheaf up`, in a `with`. With sick=True its servers run under disk_shim.c."""
 
     def __init__(self, servers=6, aggregators=2, catalog="embedded", flags=(), sick=False, **env):
-        self.dir, self.processes = SCRATCH / uuid.uuid4().hex[:6], []
+        self.dir, self.processes = SCRATCH / new_name(), []
         self.env = {"SHEAF_CLUSTER": str(self.dir / "cluster.toml")} | env
         self.flags = ["--servers", servers, "--aggregators", aggregators, "--catalog", catalog, *flags]
         self.faults = self.dir.with_suffix(".faults")
