@@ -302,11 +302,11 @@ EXPORT(File_delete, (const char *path, MPI_Info info)) {
     uint64_t job = 0;
     find_twin(tally_of(path), NULL, &job);
     /* Another thread's open must not name the job in the middle of a deletion that has no name. */
-    count_nameless_open(+1);
+    count_nameless_deletion(+1);
     if (!job) job = job_name(MPI_COMM_SELF);
-    if (job) count_nameless_open(-1);
+    if (job) count_nameless_deletion(-1);
     int class = mpi_class(core_delete(route.name, job));
-    if (!job) count_nameless_open(-1);
+    if (!job) count_nameless_deletion(-1);
     return class == MPI_SUCCESS ? class : fail_without_file(class);
 }
 

@@ -40,10 +40,12 @@ static bool is_board_usable = true;
 
 /* How many of this process's opens have no name, or have yet to learn whether they get one. */
 static int nameless_opens;
-/* How many of its threads have reported that count to a meeting, and wait for the result. */
+/* How many of its threads are in a meeting, to which they report that count. */
 static int undecided_meetings;
+/* How many are deleting a stored file without a name. */
+static int nameless_deletions;
 static pthread_mutex_t counts_lock = PTHREAD_MUTEX_INITIALIZER;
-static pthread_cond_t meeting_has_decided = PTHREAD_COND_INITIALIZER;
+static pthread_cond_t count_has_fallen = PTHREAD_COND_INITIALIZER;
 
 uint64_t process_name(void) {
     static _Atomic uint64_t name;
@@ -178,12 +180,21 @@ static uint64_t known_to_any(MPI_Comm comm) {
     return name;
 }
 
-void count_nameless_open(int change) {
+static void count_nameless(int *calls, int change) {
     pthread_mutex_lock(&counts_lock);
-    /* A meeting that has missed this open may be about to give the job a name. */
-    while (change > 0 && undecided_meetings > 0) pthread_cond_wait(&meeting_has_decided, &counts_lock);
-    nameless_opens += change;
+    /* A meeting that has missed this call may be about to give the job a name. */
+    while (change > 0 && undecided_meetings > 0) pthread_cond_wait(&count_has_fallen, &counts_lock);
+    *calls += change;
+    if (change < 0) pthread_cond_broadcast(&count_has_fallen);
     pthread_mutex_unlock(&counts_lock);
+}
+
+void count_nameless_open(int change) {
+    count_nameless(&nameless_opens, change);
+}
+
+void count_nameless_deletion(int change) {
+    count_nameless(&nameless_deletions, change);
 }
 
 /* Gives the job a name, unless any rank has an open without one. Other threads' opens wait for this,
@@ -191,8 +202,10 @@ void count_nameless_open(int change) {
 static void name_whole_job(MPI_Comm comm) {
     enum { KNOWN, PROPOSED, NAMELESS, COUNT };
     pthread_mutex_lock(&counts_lock);
-    uint64_t most[] = {[KNOWN] = known_name, [PROPOSED] = process_name(), [NAMELESS] = nameless_opens};
     undecided_meetings++;
+    /* What they delete is to be noted under the name. They make no collective call, so they end. */
+    while (nameless_deletions > 0) pthread_cond_wait(&count_has_fallen, &counts_lock);
+    uint64_t most[] = {[KNOWN] = known_name, [PROPOSED] = process_name(), [NAMELESS] = nameless_opens};
     pthread_mutex_unlock(&counts_lock);
 
     PMPI_Allreduce(MPI_IN_PLACE, most, COUNT, MPI_INT64_T, MPI_MAX, comm);
@@ -208,7 +221,7 @@ static void name_whole_job(MPI_Comm comm) {
     pthread_mutex_lock(&counts_lock);
     if (name) known_name = name;
     undecided_meetings--;
-    pthread_cond_broadcast(&meeting_has_decided);
+    pthread_cond_broadcast(&count_has_fallen);
     pthread_mutex_unlock(&counts_lock);
 }
 

@@ -181,6 +181,8 @@ uint64_t job_name(MPI_Comm comm);
 uint64_t process_name(void);
 /* An open adds one before it asks for that name, and takes it off when it has one, fails or is closed. */
 void count_nameless_open(int change);
+/* The same for the deletion of a stored file. A meeting of the whole job waits for that to end. */
+void count_nameless_deletion(int change);
 /* Whether `comm` has every rank of MPI_COMM_WORLD. */
 bool is_whole_job(MPI_Comm comm);
 /* Whether all the ranks of `comm` were started together, and none by MPI_Comm_spawn. */
