@@ -7,7 +7,7 @@
 
 **Cause.** The end of the program counted as a close of that handle.
 
-**Fix.** There the flag has no effect, as with MPI alone. The handle is treated like any other that is still open.
+**Fix.** There the flag has no effect, as with ROMIO alone. The handle is treated like any other that is still open.
 
 **Test.** `stored/unclosed_reader_deletes_later_saves`.
 

@@ -3,6 +3,7 @@
 
 #include <limits.h>
 #include <pthread.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
@@ -249,6 +250,15 @@ bool pass_failure_on(uint64_t draft) {
     return is_passed;
 }
 
+/* Nothing can be deleted any more, and success would say that it has been. */
+static int close_after_finalize(const struct file *file) {
+    if (!(file->mode & MPI_MODE_DELETE_ON_CLOSE)) return file->final_class;
+    if (file->ranks.rank == 0)
+        fprintf(stderr, "sheaf: MPI_MODE_DELETE_ON_CLOSE has deleted nothing, since the file was closed "
+                        "after MPI_Finalize. Close it before\n");
+    return file->final_class ?: MPI_ERR_UNSUPPORTED_OPERATION;
+}
+
 EXPORT(File_close, (MPI_File *handle)) {
     struct file *file = handle ? find_open_or_finalized(*handle) : NULL;
     if (!file) return NATIVE(File_close)(handle);
@@ -261,7 +271,7 @@ EXPORT(File_close, (MPI_File *handle)) {
     int class = file->core             ? close_stored(file, is_one_of_several)
                 : file->path           ? close_path(file, is_one_of_several)
                 : file->is_left_to_mpi ? close_left_to_mpi(file)
-                                       : file->final_class;
+                                       : close_after_finalize(file);
     if (file->is_nameless) count_nameless_open(-1);
     core_release(file, sizeof *file);
     *handle = MPI_FILE_NULL;

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Promises 12 and 13. A job opens a file for writing with MPI_MODE_DELETE_ON_CLOSE, and never closes that handle. It saves the file
-through another, whose close succeeds. After MPI_Finalize the save must be there, as it is with MPI alone."""
+through another, whose close succeeds. After MPI_Finalize the save must be there, as it is with ROMIO alone."""
 from rig import *
 
 for sheaf in [False, True]:
