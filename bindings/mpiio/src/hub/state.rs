@@ -92,7 +92,11 @@ impl HubState {
                 return self.lock(link.rank, start..end, is_exclusive);
             }
             (_, Some((_, result))) => result,
-            (HubRequest::Advance { epoch, by }, None) => self.advance(epoch, by),
+            (HubRequest::Advance { epoch, by }, None) => {
+                // Nobody moves the pointer under a lock, so any that is left has missed its unlock.
+                self.unlock(link.rank);
+                self.advance(epoch, by)
+            }
             (_, None) => self.unlock(link.rank).into(),
         };
         let answered = Some((serial, result));
@@ -268,6 +272,17 @@ mod tests {
         assert!(ask(&mut group, first, 0, WRITE).is_some());
         group.give_up_lock(first);
         assert_eq!(ask(&mut group, second, 1, HubRequest::Unlock), Some(0));
+    }
+
+    #[test]
+    fn a_lock_whose_unlock_was_lost_ends_when_its_rank_moves_the_pointer() {
+        let mut group = HubState::new(2);
+        let [first, second] = [1, 2].map(|number| Link { rank: 1, number });
+        assert!(ask(&mut group, first, 0, WRITE).is_some());
+        let mut rival = group.answer(Link { rank: 0, number: 3 }, 0, WRITE);
+        assert_eq!(ask(&mut group, second, 2, HubRequest::Advance { epoch: 0, by: 5 }), Some(0));
+        group.give_up_lock(first);
+        assert!(rival.try_recv().is_ok());
     }
 
     #[test]
