@@ -10,5 +10,5 @@
 
 **Test.** `stored/first_save_misses_a_read_through_an_older_handle`.
 
-**Cost.** One listing of `.sheaf/reads` for each such read, by one rank if the read is collective. An 8-byte read that had been read ahead took 1 µs, and takes 150 to 220 µs on a busy machine.
-Reads of the job's own store are as before.
+**Cost.** One listing of a directory in `.sheaf/reads` for each such read, by one rank if the read is collective. An 8-byte read that had been read ahead took 1 µs, and takes 150 to 220 µs on a busy machine.
+That time [grows with the notes of other jobs](reads-listed-all-notes.md). Reads of the job's own store are as before.

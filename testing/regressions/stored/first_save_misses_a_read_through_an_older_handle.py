@@ -20,7 +20,7 @@ with Steps(own, ["0: open e self read sheaf:f", "0: read e 0 2000", "pause first
     job.reach("first")
     save("b")
     job.go("first"), job.reach("second")
-    notes = len(list((own.dir / ".sheaf/reads").iterdir()))
+    notes = len(found_in(own.dir, ".sheaf/reads/**/*@*"))
     job.go("second"), job.finish()
 require(not job.failures(), f"calls failed: {job.failures()}")
 found = exported(own, "f")
