@@ -29,8 +29,8 @@ use super::inherited::Inherited;
 use super::objects::{dirs_of, for_all};
 use super::runs::{Proposal, Verdict};
 
-/// Of the checkpoints that a commit keeps, so many are looked at. The rest are taken to be whole, or
-/// a file that keeps thousands would read them all in every save.
+/// While a file has fewer checkpoints than it keeps, so many are looked at. The rest are taken to be
+/// whole, since none can expire for their sake.
 const MOST_INSPECTED: usize = 8;
 
 /// A checkpoint that this process is building.
@@ -355,7 +355,7 @@ impl Save {
             return Ok(Vec::new());
         }
         let inspect = async |(age, &number): (usize, &Checkpoint)| match age {
-            age if (MOST_INSPECTED..keep - 1).contains(&age) => {
+            age if older.len() < keep && age >= MOST_INSPECTED => {
                 Ok((number, Condition::Whole(number)))
             }
             _ => match checkpoints.condition(number).await {
