@@ -1,7 +1,7 @@
 //! `sheaf ls`, `sheaf rm` and `sheaf verify`.
 
 use std::fmt;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::{Serialize, Serializer};
@@ -104,7 +104,7 @@ fn as_map<S: Serializer>(attributes: &Attributes, serializer: S) -> Result<S::Ok
 impl From<(FileName, File)> for ListedFile {
     fn from((name, file): (FileName, File)) -> Self {
         let list = |KeptCheckpoint { number, size, declared, time, report, arrays, .. }| {
-            let time = SystemTime::UNIX_EPOCH + Duration::from_secs(time);
+            let time = show::date(time);
             let committed = humantime::format_rfc3339_seconds(time).to_string();
             let attributes = arrays.metadata().attributes.clone();
             let arrays = arrays.iter().map(|(array, offset)| {

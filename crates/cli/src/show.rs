@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use comfy_table::Table;
@@ -29,6 +29,12 @@ pub fn table<const N: usize>(
 /// A cell that may have nothing to say.
 pub fn cell(value: Option<impl Display>) -> String {
     value.map_or_else(|| "-".to_owned(), |value| value.to_string())
+}
+
+/// A stored date, which a wrong clock may have put beyond any that can be printed.
+pub fn date(seconds_since_1970: u64) -> SystemTime {
+    const END_OF_9999: u64 = 253_402_300_799;
+    SystemTime::UNIX_EPOCH + Duration::from_secs(seconds_since_1970.min(END_OF_9999))
 }
 
 /// Progress towards `total` bytes. It shows only at a terminal, and vanishes when it is dropped.

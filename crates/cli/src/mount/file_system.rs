@@ -25,6 +25,7 @@ use super::inodes::{InodeTarget, Inodes};
 use super::names::{PathTarget, join};
 use super::open_files::OpenFiles;
 use super::store::{NAMES_LIFETIME, Store};
+use crate::show;
 
 /// An inode's attributes never change, so the kernel may keep them for any time.
 const ATTRIBUTES_LIFETIME: Duration = Duration::from_secs(86_400);
@@ -124,7 +125,7 @@ impl FileSystem {
         let (kind, perm, size, data, time) = match node {
             InodeTarget::Directory(_) => (FileType::Directory, 0o755, 0, 0, self.started),
             InodeTarget::File(saved) => {
-                let time = SystemTime::UNIX_EPOCH + Duration::from_secs(saved.time);
+                let time = show::date(saved.time);
                 // `tar` takes a file of no blocks for one hole. A save that declared nothing may
                 // have inherited data, so at least one byte is reported.
                 let data = saved.declared.max(1).min(saved.size);

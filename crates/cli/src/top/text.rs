@@ -1,10 +1,9 @@
 //! A view as a person reads it, with what matters most at the top.
 
 use std::fmt::{self, Display, Formatter};
-use std::time::{Duration, SystemTime};
 
 use super::view::{CallRow, CheckpointRow, DomainRow, ServerRow, Throughput, TopView};
-use crate::show::{Size, cell, table};
+use crate::show::{self, Size, cell, table};
 
 /// The slowest domains of each call that are shown, and the processes that are named as silent.
 const FEW: usize = 5;
@@ -130,7 +129,7 @@ impl DomainRow {
 
 impl CheckpointRow {
     fn row(&self) -> [String; 5] {
-        let committed = SystemTime::UNIX_EPOCH + Duration::from_secs(self.committed);
+        let committed = show::date(self.committed);
         [
             self.file.to_string(),
             self.checkpoint.to_string(),
