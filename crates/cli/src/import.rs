@@ -63,6 +63,7 @@ impl Args {
         let name = FileName::new(self.file.to_str().context("a file's name must be UTF-8")?)?;
         // This comes before the file is opened, so that any change from then on shows.
         let stamps = [stamp_of(input), input.canonicalize().and_then(|real| stamp_of(&real))];
+        sys::fail_on_lost_pages();
         let image =
             Image::open(input).with_context(|| format!("cannot read {}", input.display()))?;
         let arrays = array_list::arrays_of(input, image.size)?;

@@ -31,6 +31,21 @@ pub fn page_size() -> u64 {
     unsafe { libc::sysconf(libc::_SC_PAGESIZE) as u64 }
 }
 
+/// From now on a mapped file that shrinks, or whose disk fails, ends the command with an error.
+pub fn fail_on_lost_pages() {
+    extern "C" fn fail(_: libc::c_int) {
+        let line =
+            "sheaf: cannot read the input: it has shrunk meanwhile, or its disk has failed\n";
+        // SAFETY: Both calls are allowed in a signal's handler, and `line` has that length.
+        unsafe {
+            libc::write(libc::STDERR_FILENO, line.as_ptr().cast(), line.len());
+            libc::_exit(1);
+        }
+    }
+    // SAFETY: The handler touches no state, and never returns.
+    unsafe { libc::signal(libc::SIGBUS, fail as *const () as libc::sighandler_t) };
+}
+
 /// Pieces of a file, side by side in memory. The file must not change while this lives.
 pub struct Mapping(Mmap);
 
