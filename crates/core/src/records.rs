@@ -581,6 +581,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "known issue"]
+    fn an_old_number_that_was_never_used_is_not_called_expired() {
+        let mut file = File::default();
+        (1..3 * MAX_SERIES as u64).for_each(|root| file.expire(root * root));
+        let status = file.find(&FileName::new("f").unwrap(), Checkpoint(2)).unwrap_err().status;
+        assert!(status == Status::NotCommitted, "known issue: it is {status:?}");
+    }
+
+    #[test]
     fn a_record_that_outgrows_the_catalog_is_refused_until_fewer_are_kept() {
         let (name, next) = (FileName::new("f").unwrap(), MAX_KEPT as u64);
         let full = File { checkpoints: (1..next).map(checkpoint).collect(), ..File::default() };

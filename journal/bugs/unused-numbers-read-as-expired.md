@@ -1,0 +1,13 @@
+# Old numbers that were never used can read as expired (open)
+
+**Showed.** After 49,151 checkpoints whose numbers were the squares, number 2 gave `SHEAF_EXPIRED`. No bytes are wrong or lost.
+
+**Found by.** The review.
+
+**Cause.** A file's record holds 16,384 series of expired numbers, and joins the oldest beyond that.
+
+**Fix.** None. No record of a bounded size can hold every set of numbers. To refuse saves at the limit would be worse, so the history would need a store of its own. That was not tried.
+
+**Test.** `an_old_number_that_was_never_used_is_not_called_expired`, in `crates/core/src/records.rs`, which is expected to fail.
+
+**Cost.** None.
