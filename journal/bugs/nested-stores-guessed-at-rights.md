@@ -1,23 +1,24 @@
-# Nested stores missed real turns, and obeyed planted ones
+# Nested stores miss real turns, and obey planted ones (open)
 
-**Showed.** Two saves over one base both succeeded if the inner store was in a container, the outer `.sheaf` was closed, or the outer job was in a user namespace.
-And a stranger's turn above a store stopped the saves of a job in a user namespace.
+**Shows.** Two saves over one base both succeed if the inner store is in a container, the other `.sheaf` is closed, or the outer job is in a user namespace.
+And a stranger's turn above a store stops the saves of a job in a user namespace.
 
 **Found by.** Testers of [the earlier fixes](nested-stores-share-no-turn.md), which caused the last of these.
 
-**Cause.** A change looked for turns in the directories above its store. It could not always get there, and had to guess whether a turn's user might write the file.
+**Cause.** A change looks for turns in the other stores on the way to its file. It cannot always get there, and has to guess whether a turn's user may write the file.
 
-**Fix.** A turn counts only by what lies in the file's own directory, which all its savers see, and only they can write. That is the `.sheaf` there, or else a *sign*: a hard link to the turn's marker, in `FILE.sheaf`.
-A sign whose turn can be reached is ended as before. One that cannot fails the save, unless its count of links shows that the turn has gone. The proofs of membership and the guessing are deleted.
+**Tried, and undone.** A turn counted only by a *sign*: a hard link to its marker in `FILE.sheaf`, which all savers of the file see, and only they can write. That mended all but one of the scripts below. But:
 
-Moving the turn itself into `FILE.sheaf` would not do: whoever ends a turn must record its outcome in the holder's store.
+- The contract has all that Sheaf keeps in `DIR/.sheaf` (promise 9), and a sign lay outside it.
+- A sign outlives a crash, and cannot say whether a turn that is out of reach is alive. With one store and one user, it stopped all saves after a `mv` of the directory or a `cp -al` of the folder.
+- Two first saves still both succeeded, since there was no `FILE.sheaf` yet.
 
-**Test.** `folder/container_hides_the_outer_store` and `folder/dead_jobs_sign_stops_saves`. In `interfaces/`: `closed_turn_above_a_store_is_missed`, `closed_turn_below_a_store_is_missed`, `turn_from_a_user_namespace_is_missed`,
-and the two `strangers_turn_stops_*_in_a_user_namespace`.
+The old bug takes two stores for one file, and the new one did not. Two stores that cannot see each other's `.sheaf` share only the user's own directories, so any fix has to keep something there.
+Moving the turn itself there would not do either: whoever ends a turn must record its outcome in the holder's store.
 
-**Cost.** Promise 9 has all that Sheaf keeps in `.sheaf`, and a sign is a second name for such a file outside it, during a commit or after a crash in one. Older builds ignore it.
-A save that leaves a sign makes three more changes to directories, and ends its turn before it returns. Not measured. A job that dies in its turn stops the saves of one that cannot reach its store, until
-the sign is deleted or the file is saved through that store. A read-only mount of it is no better (`folder/dead_turn_behind_a_read_only_mount_stops_all_saves`, open). Even a turn that has committed
-cannot be passed over, since its ranks may be only paused, and learn their outcome from its checkpoint being the newest.
+For that reason, too, a dead job's turn stops the saves of one that sees its store read-only. Even a turn that has committed cannot be passed over,
+since its ranks may be only paused, and learn their outcome from its checkpoint being the newest.
 
-**Left,** by reading. A turn loses its marker one call before it ends. If whoever ends it hangs just there, a removal by its holder that hangs too can still land beside a save that cannot reach that store.
+**Test.** `folder/dead_jobs_sign_stops_saves` and `folder/dead_jobs_sign_stops_saves_after_a_move` guard against the attempt.
+Expected to fail: `folder/container_hides_the_outer_store` and `folder/dead_turn_behind_a_read_only_mount_stops_all_saves`, and in `interfaces/`: `closed_turn_above_a_store_is_missed`,
+`closed_turn_below_a_store_is_missed`, `first_turn_below_a_store_is_missed`, `turn_from_a_user_namespace_is_missed`, and the two `strangers_turn_stops_*_in_a_user_namespace`.

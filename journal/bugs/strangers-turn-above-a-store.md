@@ -15,5 +15,3 @@ the outer store. Otherwise he leaves `.sheaf/member-UID-GID` in his store before
 `colleagues_turn_above_a_store_is_missed`.
 
 **Cost.** That file, and a few lookups in each commit to a subdirectory. Not measured. Where a site forbids the set-group-ID bit, a turn that needs the proof is not seen.
-
-[Signs](nested-stores-guessed-at-rights.md) have since replaced the proofs.

@@ -1,4 +1,4 @@
-# The turns of colleagues and of root in nested stores were misjudged
+# The turns of colleagues and of root in nested stores were misjudged (open in part)
 
 **Found by.** A tester, of the fixes for [nested stores](nested-stores-share-no-turn.md) and [a stranger's turn](strangers-turn-above-a-store.md).
 
@@ -8,8 +8,10 @@
 
 **Fix.** A group that is not listed leaves the turn in doubt. A turn of the outer store's owner always counts. A turn with a proof is ended like any colleague's.
 
-A closed `.sheaf` still hid a turn. [Signs](nested-stores-guessed-at-rights.md) have since replaced all of this.
+**Open.** If the outer saver's umask closes `.sheaf` to the inner one, his turn is not seen, and both saves succeed. Refusing would stop all saves below any private store.
+The turn would have to lie where both can look, which was [tried and undone](nested-stores-guessed-at-rights.md).
 
 **Test.** In `interfaces/`: `turn_of_a_colleague_with_an_unlisted_group_is_missed`, `roots_turn_above_a_store_is_missed` and `dead_turn_in_a_shared_nested_store_stops_all_saves`.
+`closed_turn_above_a_store_is_missed` is expected to fail.
 
 **Cost.** Root's dead turn in such a store stops the inner saves until it is deleted, as their error says. A save that may not end a slow colleague's turn gets `SHEAF_DENIED`.

@@ -27,10 +27,16 @@ use crate::Buffer;
 
 /// A turn that a change has in a store above or below this one.
 pub struct TurnElsewhere {
+    /// That store.
+    pub store: Arc<dyn FileSystem>,
+    /// The name by which it knows the same file.
+    pub file: FileName,
     /// The change that has the turn.
     pub holder: Ticket,
-    /// That store and the name by which it knows the same file, unless this process cannot get there.
-    pub place: Option<(Arc<dyn FileSystem>, FileName)>,
+    /// Whether that store is the outer one.
+    pub is_above: bool,
+    /// Whether the holder's user is known to be one who may write here. Only then may it be finished.
+    pub is_trusted: bool,
 }
 
 /// The programs on this machine that read the files of one directory.
@@ -155,22 +161,8 @@ pub trait FileSystem: Send + Sync {
     async fn look_at_from(&self) -> FromSight {
         FromSight::Unknown
     }
-    /// Whether stores above or below this one need a [sign](sheaf_core::folder::sign_path) to see the
-    /// turn of `file`, which the caller has.
-    async fn needs_sign(&self, _file: &FileName) -> io::Result<bool> {
-        Ok(false)
-    }
-    /// Removes the sign of `holder`, and fails if there is none.
-    async fn remove_sign(&self, _file: &FileName, _holder: Ticket) -> io::Result<()> {
-        Err(io::ErrorKind::NotFound.into())
-    }
-    /// The turn of `file` in a store above or below this one, if a change has that. The change with
-    /// the ticket `own` has the turn here.
-    async fn turn_elsewhere(
-        &self,
-        _file: &FileName,
-        _own: Ticket,
-    ) -> io::Result<Option<TurnElsewhere>> {
+    /// The turn of `file` in a store above or below this one, if a change has that.
+    async fn turn_elsewhere(&self, _file: &str) -> io::Result<Option<TurnElsewhere>> {
         Ok(None)
     }
     /// Makes the names that lead to `path` durable, as far as they exist, and those that lead to the

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Promises 9, 23 and 38. A job dies in its commit of `run/f`, and so leaves a sign of its turn in run/f.sheaf. Whatever then becomes of the folder,
+"""Promises 9, 23 and 38. A job dies in its commit of `run/f`, and must leave no sign of its turn in run/f.sheaf. Whatever then becomes of the folder,
 the next save must succeed, and leave only checkpoints there. So must a first save, and `sheaf rm` must leave nothing."""
 from trap import *
 

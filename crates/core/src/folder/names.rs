@@ -21,8 +21,6 @@
 //! | `drafts/DRAFT/TICKET/` | a file that is open through MPI-IO: its objects and its records |
 //! | `reads/` | which checkpoints in `SHEAF_FROM` a job has read through MPI-IO |
 //! | `reserve/` | room for recording outcomes when the file system is full |
-//!
-//! A turn may also have a [sign](sign_path) in `FILE.sheaf/`, for as long as it lasts.
 
 use std::fmt;
 
@@ -54,11 +52,6 @@ pub const CHECKPOINTS_SUFFIX: &str = ".sheaf";
 pub const ARRAYS_SUFFIX: &str = ".sheaf.json";
 /// The name of a checkpoint's [description](super::Description) in its directory.
 pub const DESCRIPTION: &str = "description";
-/// A file that keeps a holder's directory in the turn from being empty. Someone who tidies empty
-/// directories away would otherwise end the turn without aborting its holder.
-pub const TURN_MARKER: &str = "holder";
-/// What the name of a [sign](sign_path) starts with.
-const SIGN: &str = ".turn-";
 
 /// The objects of so many epochs share a directory. A kernel makes the names of one directory one
 /// at a time, so thousands of files can only be linked quickly if they are in many.
@@ -93,16 +86,6 @@ pub fn work_dir(file: &FileName) -> String {
 /// The directory that holds the change which has the turn of `file`.
 pub fn turn_dir(file: &FileName) -> String {
     format!("{}/turn", work_dir(file))
-}
-
-/// The sign by which other stores know that `holder` has the turn of `file`.
-pub fn sign_path(file: &FileName, holder: Ticket) -> String {
-    format!("{}{CHECKPOINTS_SUFFIX}/{SIGN}{holder}", file.as_str())
-}
-
-/// The change whose [sign](sign_path) has this name.
-pub fn parse_sign(name: &str) -> Option<Ticket> {
-    Ticket::parse(name.strip_prefix(SIGN)?)
 }
 
 /// The directory of a run's outcomes.

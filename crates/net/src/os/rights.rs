@@ -19,7 +19,7 @@ use super::file_io::create_shared_in;
 use super::unmapped::{follows_umask, is_unmapped};
 use crate::parent_dir;
 
-const ACCESS_LIST: &CStr = c"system.posix_acl_access";
+pub const ACCESS_LIST: &CStr = c"system.posix_acl_access";
 /// The most that Linux allows for the value of an extended attribute.
 pub const LARGEST_LIST: usize = 64 << 10;
 const OWNER: u32 = 0o700;

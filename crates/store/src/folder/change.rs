@@ -17,12 +17,11 @@
 //! land, and what the next holder sees of the file stays true for as long as it can itself act.
 
 use std::io::ErrorKind;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use futures::future::try_join;
 use parking_lot::Mutex;
-use sheaf_core::folder::{Format, Stamp, TURN_MARKER, Ticket, work_dir};
+use sheaf_core::folder::{Format, Stamp, Ticket, work_dir};
 use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
 use sheaf_net::{Backoff, InjectedBug, Step};
 
@@ -38,6 +37,9 @@ const TRASH: &str = "trash-";
 const TURN: &str = "turn";
 /// What the names of the checkpoints that a holder has removed start with.
 const REMOVED: &str = "removed-";
+/// A file that keeps a holder's directory from being empty. Someone who tidies empty directories
+/// away would otherwise end the turn without aborting its holder.
+const MARKER: &str = "holder";
 /// In a holder's directory, the record of its success. It is put there once its base has been checked.
 const SUCCESS: &str = "success";
 
@@ -52,8 +54,6 @@ pub struct Change {
     pub(super) staged: Arc<OnceLock<Staged>>,
     /// The flat file as it was when this change last found that it may replace it.
     pub(super) vetted: Arc<Mutex<Option<Stamp>>>,
-    /// Whether this process has left a sign of its turn [for other stores](super::nested).
-    pub(super) has_sign: Arc<AtomicBool>,
 }
 
 /// The changes that are being prepared, given the `names` in a file's directory of work.
@@ -71,7 +71,6 @@ impl Folder {
             work: work_dir(file),
             staged: Arc::default(),
             vetted: Arc::default(),
-            has_sign: Arc::default(),
         })
     }
 
@@ -107,7 +106,7 @@ impl Folder {
         holder: Ticket,
         why: SheafError,
     ) -> Result<(), SheafError> {
-        let marker = match self.read(&format!("{work}/{TURN}/{holder}/{TURN_MARKER}")).await {
+        let marker = match self.read(&format!("{work}/{TURN}/{holder}/{MARKER}")).await {
             Err(error) if error.status == Status::Corrupt => None,
             marker => marker?,
         };
@@ -302,7 +301,7 @@ impl Change {
             for dir in [&self.dir(), &inner] {
                 folder.files.close_like(dir, &self.checkpoints.dir).await?;
             }
-            folder.files.write_unsynced(&format!("{inner}/{TURN_MARKER}"), name).await
+            folder.files.write_unsynced(&format!("{inner}/{MARKER}"), name).await
         };
         make.await.map_err(|error| match error.kind() {
             // The request was sent twice. Another try is simpler than finding out what it has left.
@@ -318,7 +317,6 @@ impl Change {
     }
 
     /// Waits for the turn. `is_wanted` is asked about a holder before that is ended.
-    /// It may fail as [`Self::wait_for_other_stores`] does.
     pub(super) async fn take_turn<F: Future<Output = Result<(), SheafError>>>(
         &self,
         is_wanted: impl Fn(Change) -> F,
@@ -513,10 +511,7 @@ impl Change {
 
     /// Frees the turn, if this change has it. The change must have been [settled](Self::settle).
     pub(super) async fn end_turn(&self) -> Result<(), SheafError> {
-        self.folder.end_turn_in(&self.work, self.ticket, Some(&self.checkpoints)).await?;
-        // If this fails, the next change finds that the sign has outlived its turn.
-        self.folder.files.remove_sign(&self.checkpoints.file, self.ticket).await.ok();
-        Ok(())
+        self.folder.end_turn_in(&self.work, self.ticket, Some(&self.checkpoints)).await
     }
 
     /// Ends the turn and frees the space, for a change that has been settled.

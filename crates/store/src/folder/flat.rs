@@ -13,7 +13,7 @@
 use std::io::ErrorKind;
 
 use sheaf_core::arrays::Contents;
-use sheaf_core::folder::{ARRAYS_SUFFIX, TURN_MARKER};
+use sheaf_core::folder::ARRAYS_SUFFIX;
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{AttemptId, Checkpoint, SheafError, Status};
 use sheaf_net::{FileKind, InjectedBug, Step, parent_dir};
@@ -44,8 +44,6 @@ pub fn sort_for_deletion(names: &mut [String]) {
     names.sort_by_key(|name| match name.as_str() {
         ARRAYS_AFTER => 0,
         ARRAYS_BETWEEN => 2,
-        // Other stores may take its loss for the end of the turn.
-        TURN_MARKER => 3,
         _ => 1,
     });
 }

@@ -153,13 +153,7 @@ impl Change {
             true => holder.check_no_save_has_turn().await,
             false => Ok(()),
         };
-        match self.take_turn(&may_overtake).await {
-            // There is nothing to remove, and another store may be about to commit.
-            Err(error) if error.status == Status::NotCommitted => {
-                return self.folder.sync_unless_removed(&self.checkpoints.dir).await;
-            }
-            taken => taken?,
-        }
+        self.take_turn(&may_overtake).await?;
         if !self.is_removal_due(None, seen).await? {
             return Ok(());
         }
@@ -174,10 +168,6 @@ impl Change {
         self.remove_in_order(self.checkpoints.numbers().await?).await?;
         // If another has ended the turn, what has gone may have expired under a save that inherits it.
         self.check_turn().await?;
-        // The sign is in the directory, and goes only with the turn.
-        if self.is_signed() {
-            self.overtake().await?;
-        }
         self.folder.files.remove_dir(&self.checkpoints.dir).await.ok();
         Ok(())
     }

@@ -234,7 +234,7 @@ impl Save {
     async fn try_rename(&self, description: &Description) -> Result<(), SheafError> {
         let Change { folder, checkpoints, .. } = &self.change;
         self.announce().await?;
-        self.take_turn().await?;
+        self.change.take_turn(|_| self.check_base()).await?;
         let ((), names) = try_join(self.check_base(), folder.list(self.change.work())).await?;
         let rivals = prepared_tickets(&names).filter(|ticket| *ticket != self.change.ticket);
         self.progress.lock().rivals = rivals.collect();
@@ -242,7 +242,8 @@ impl Save {
             try_join(self.check_target(), self.change.check_staged_lists()).await?;
         }
         if self.base.is_none() {
-            self.make_home().await?;
+            let made = folder.files.make_dirs(&checkpoints.dir).await;
+            made.map_err(folder.cannot("make", &checkpoints.dir))?;
             self.mark_image(description).await?;
         }
         let success = self.progress.lock().success.clone();
@@ -252,28 +253,6 @@ impl Save {
         let target = checkpoints.dir_of(description.checkpoint.number);
         folder.note_may_commit(self.change.ticket.attempt);
         folder.files.rename(&self.dir(), &target).await.map_err(folder.cannot("make", &target))
-    }
-
-    pub(super) async fn take_turn(&self) -> Result<(), SheafError> {
-        match self.change.take_turn(|_| self.check_base()).await {
-            Err(error) if error.status == Status::NotCommitted => self.check_base().await?,
-            taken => return taken,
-        }
-        // A first save needs the directory now, for its sign.
-        self.make_home().await?;
-        let waited = self.change.wait_for_other_stores(|_| self.check_base()).await;
-        waited.map_err(|error| match error.status {
-            // The empty directory has been tidied away, and the next try makes it again.
-            Status::NotCommitted => Status::Unavailable.because(error.message),
-            _ => error,
-        })
-    }
-
-    /// Makes `FILE.sheaf`.
-    async fn make_home(&self) -> Result<(), SheafError> {
-        let Change { folder, checkpoints, .. } = &self.change;
-        let made = folder.files.make_dirs(&checkpoints.dir).await;
-        made.map_err(folder.cannot("make", &checkpoints.dir))
     }
 
     /// Fails if the save can no longer commit, because its base is not the newest checkpoint.
@@ -327,10 +306,6 @@ impl Save {
             Some(verdict) => verdict,
             None => folder.persist(|| folder.record_result(*ticket, success.clone())).await,
         };
-        // A job may end straight after its save, and must not leave its sign in the user's directory.
-        if self.change.is_signed() {
-            self.change.end_turn().await.ok();
-        }
         let rivals = std::mem::take(&mut self.progress.lock().rivals);
         let change = self.change.clone();
         folder.in_background(async move {

@@ -11,9 +11,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::fs::{self, AtFlags, FileType, OFlags, RenameFlags, StatxFlags};
 use rustix::io::Errno;
-use sheaf_core::FileName;
 use sheaf_core::extents::Extents;
-use sheaf_core::folder::{FromSight, Stamp, Ticket, sign_path};
+use sheaf_core::folder::{FromSight, Stamp};
 
 use super::beneath::{Dir, FILE_MODE, check_regular, file_type, identity};
 use super::client_cache::ClientCache;
@@ -313,36 +312,14 @@ impl FileSystem for OsFolder {
         wait_for(&self.host, &path, move || from.sight()).await
     }
 
-    async fn needs_sign(&self, file: &FileName) -> io::Result<bool> {
-        let name = file.clone();
-        let ask = move |root: &Dir, _: &str| nested_stores::needs_sign(root, &name);
-        self.look(file.as_str(), ask).await
-    }
-
-    async fn remove_sign(&self, file: &FileName, holder: Ticket) -> io::Result<()> {
-        let sign = sign_path(file, holder);
-        // Most changes leave none, and a look is cheaper than a removal that fails.
-        self.kind(&sign).await?;
-        self.remove(&sign).await
-    }
-
-    async fn turn_elsewhere(
-        &self,
-        file: &FileName,
-        own: Ticket,
-    ) -> io::Result<Option<TurnElsewhere>> {
+    async fn turn_elsewhere(&self, file: &str) -> io::Result<Option<TurnElsewhere>> {
         let cache = self.cache.clone();
-        let path = self.root.clone();
-        let name = file.clone();
-        let find =
-            move |root: &Dir, _: &str| nested_stores::taken_turn(&cache, root, &path, &name, own);
-        let Some(TakenTurn { holder, place }) = self.change(file.as_str(), find).await? else {
-            return Ok(None);
-        };
-        let store_at = |root| -> Arc<dyn FileSystem> {
-            Arc::new(Self { root, from: None, mount_check: Arc::default(), ..self.clone() })
-        };
-        Ok(Some(TurnElsewhere { holder, place: place.map(|(root, file)| (store_at(root), file)) }))
+        let root = self.root.clone();
+        let find = move |_: &Dir, file: &str| nested_stores::taken_turn(&cache, &root, file);
+        let Some(turn) = self.look(file, find).await? else { return Ok(None) };
+        let TakenTurn { store, file, holder, is_above, is_trusted } = turn;
+        let store = Self { root: store, from: None, mount_check: Arc::default(), ..self.clone() };
+        Ok(Some(TurnElsewhere { store: Arc::new(store), file, holder, is_above, is_trusted }))
     }
 
     async fn sync_way_to(&self, path: &str) -> io::Result<()> {

@@ -210,7 +210,7 @@ fn a_removal_that_has_found_no_file_does_not_abort_its_first_save() {
     let temp = TempFolder::new();
     temp.run(async {
         let slow = temp.prepare(1, Segments).await;
-        slow.save.take_turn().await.unwrap();
+        slow.save.change.take_turn(|_| ready(Ok(()))).await.unwrap();
         temp.folder.remove(&file(), None, &temp.record().await).await.unwrap_err();
         slow.commit().await.unwrap();
     });
