@@ -12,7 +12,7 @@ A checkpoint was given to a subordinate user. And a restart left a `.sheaf` that
 **Test.** In `interfaces/`: `stranger_replaces_a_flat_file_in_a_sticky_folder_in_a_user_namespace`, `private_file_changes_its_group_in_a_user_namespace`, `flat_save_never_returns_as_root_of_a_user_namespace`,
 `container_gives_a_checkpoint_to_a_subordinate_user` and `restart_in_a_user_namespace_locks_the_owner_out`.
 
-**Cost.** Such a job refuses a sticky folder whose `.sheaf` is root's. A file that has been closed further than by the umask becomes its saver's alone.
+**Cost.** Such a job refuses a sticky folder whose `.sheaf` is root's. A file that has been closed further than by the umask becomes its saver's alone, [unless its group may write it](container-locked-a-team-out.md).
 
 **Left.** No call tells two unmapped groups apart. A file whose mode is just what the umask gives is taken to have the group of new files, or a team with umask 007 would lose every file that it shares.
 So if only its group has been changed, a save from such a container changes it back.

@@ -11,6 +11,7 @@ from trap import *
 from common import *
 
 PROJECT, TEAM = 47100, 47101
+MODE = globals().get("MODE", 0o640)
 CONTAINER = ["unshare", "--user", "--map-current-user"]
 if attempt(*as_user(OWNER), *CONTAINER, "true").returncode:
     print("skipped: users may not make user namespaces", flush=True)
@@ -35,7 +36,7 @@ def opened_by(prefix):
     require(save(folder, load, "sea", 1, wrap=lambda rank: USER).status == OK, "the first save failed")
     sea, out = folder.dir / "sea", folder.dir / "exported"
     run(*USER, "touch", out)
-    close(sea, 0o640), close(out, 0o640)
+    close(sea, MODE), close(out, MODE)
     require(not may_read(sea) and not may_read(out), "the files are not closed")
     saved = save(folder, load, "sea", 2, wrap=lambda rank: prefix)
     require(saved.status == OK, f"the second save: {saved.error}")
@@ -45,4 +46,4 @@ def opened_by(prefix):
 
 require(not opened_by(USER), "the control failed")
 opened = opened_by(USER + CONTAINER)
-verdict(not opened, f"a user outside the team can read a file of mode 640 after: {opened}")
+verdict(not opened, f"a user outside the team can read a file of mode {MODE:o} after: {opened}")

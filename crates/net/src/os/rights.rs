@@ -16,7 +16,7 @@ use sheaf_core::folder::DESCRIPTION;
 use super::access_list::{Access, ENTER, naming, withholds};
 use super::beneath::{Dir, FILE_MODE};
 use super::file_io::create_shared_in;
-use super::unmapped::{follows_umask, is_unmapped};
+use super::unmapped::{has_usual_group, is_unmapped};
 use crate::parent_dir;
 
 pub const ACCESS_LIST: &CStr = c"system.posix_acl_access";
@@ -40,7 +40,7 @@ pub fn pass_on_rights(from: &File, to: &File) -> io::Result<()> {
 }
 
 fn has_group_of(file: &Metadata, model: &Metadata) -> bool {
-    file.gid() == model.gid() && (!is_unmapped(model.gid()) || follows_umask(model.mode()))
+    file.gid() == model.gid() && (!is_unmapped(model.gid()) || has_usual_group(model.mode()))
 }
 
 /// Passes on the group and the list, and gives the mode that `to` may then have.
@@ -291,7 +291,7 @@ pub fn close_like(root: &Dir, dir: &str, goal: &str) -> io::Result<()> {
         // by one list may each have a group of their own.
         let has_same_list = outer.list == innermost.list;
         let has_same_group = outer.group == innermost.group
-            && (!is_unmapped(outer.group) || follows_umask(outer.mode));
+            && (!is_unmapped(outer.group) || has_usual_group(outer.mode));
         let is_alike = has_same_group || (has_same_list && outer.list.is_some());
         // Nor can it have two lists.
         let needs_own_list = !has_same_list && !is_closed_by_mode(outer.mode);

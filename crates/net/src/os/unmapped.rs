@@ -13,11 +13,17 @@ pub fn is_unmapped(id: u32) -> bool {
     id == OVERFLOW_ID && read_to_string("/proc/self/uid_map").is_ok_and(|map| !map.contains(&all))
 }
 
-/// Whether a file of this `mode` gives its group and others just what this process's new files do.
+/// Whether a file of this `mode` is taken to have the same unmapped group as new files get.
 ///
-/// No call tells two unmapped groups apart. If a file's rights are no more than the umask's doing, its
-/// group is taken to be the one that new files get. Otherwise a team would lose each file that it shares.
-pub fn follows_umask(mode: u32) -> bool {
+/// No call tells two unmapped groups apart, and a wrong "no" locks a team out of a file that it shares.
+/// So it is "yes" if the group may write the file, or if its rights are just the umask's doing.
+pub fn has_usual_group(mode: u32) -> bool {
+    const GROUP_MAY_WRITE: u32 = 0o020;
+    mode & GROUP_MAY_WRITE != 0 || follows_umask(mode)
+}
+
+/// Whether a file of this `mode` gives its group and others just what this process's new files do.
+fn follows_umask(mode: u32) -> bool {
     const READ_AND_WRITE: u32 = 0o066;
     let status = read_to_string("/proc/self/status").unwrap_or_default();
     let umask = status.lines().find_map(|line| line.strip_prefix("Umask:"));
