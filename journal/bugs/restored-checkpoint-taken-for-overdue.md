@@ -11,6 +11,9 @@
 **Cost.** A few more looks in a full folder. In a copy of a folder, a surplus checkpoint may stay until its file's next save.
 
 **Then.** The checkpoints that expired last, if they were moved back and not copied, still looked like ones whose expiry was missed, and a developer saw three go. A move changes a directory's time of change,
-so one that was changed after the newest was written now counts as put back too (`folder/full_folder_takes_checkpoints_that_were_moved_back`). After `chmod -R`, a surplus checkpoint stays until its file's next save.
+so one that was changed after the newest was written now counts as put back too (`folder/full_folder_takes_checkpoints_that_were_moved_back`).
+
+A tester found that `chmod -R` then passed for a move, so that after a missed expiry a tight folder refused saves for good (`folder/missed_expiry_and_chmod_fill_the_quota_for_good`).
+It now counts as a move only if the description has not been changed as well. **Left:** a move and a `chmod -R` leave the same times as the latter alone (`folder/full_folder_takes_moved_checkpoints_after_a_chmod`, open).
 
 **Found by.** A review of the fix.

@@ -13,6 +13,8 @@ for number in 1, 2, 3:
 require(eventually(lambda: archive.touch() or archive.stat().st_mtime_ns > (home / "5").stat().st_ctime_ns, 30), "the clock stands still")
 for number in "123":
     (archive / number).rename(home / number)
+if globals().get("HAS_CHMOD"):
+    run("chmod", "-R", "g+rX", home)
 full = Trap(folder).on("write */save-*/+([0-9a-f])-+([0-9])-+([0-9])-+([0-9])", "fail", errno.ENOSPC, span=ALWAYS)
 require(save(folder, load, "other", 1, **full.env).status == NO_SPACE, "the job did not find the folder full")
 verdict(kept(folder, "sea") == [1, 2, 3, 4, 5], f"of five checkpoints there are {kept(folder, 'sea')}")

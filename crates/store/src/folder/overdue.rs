@@ -4,7 +4,7 @@
 //! next commit would make up for that, unless the folder has no room for it.
 
 use sheaf_core::folder::{
-    Condition, Description, FILES_DIR, FolderOptions, Format, flat_image, object_path,
+    Condition, DESCRIPTION, Description, FILES_DIR, FolderOptions, Format, flat_image, object_path,
 };
 use sheaf_core::{Checkpoint, FileName, SheafError, Status};
 
@@ -119,9 +119,12 @@ impl Change {
             if is_below_gap {
                 return Ok(Some(number));
             }
-            // Nothing touches a checkpoint's directory after its commit, but a move does.
+            // A move changes a checkpoint's directory alone, and `chmod -R` its files too.
             let own = stamp(number).await?;
-            if own.born > of_newest.born || own.changed > of_newest.modified {
+            let description = format!("{}/{DESCRIPTION}", self.checkpoints.dir_of(number));
+            let inside = self.folder.stamp(&description).await?.unwrap_or_default();
+            let is_moved = own.changed > of_newest.modified && inside.changed <= of_newest.modified;
+            if own.born > of_newest.born || is_moved {
                 return Ok(Some(number));
             }
         }
