@@ -80,15 +80,25 @@ pub enum FromSight {
     /// There is no such directory.
     Missing,
     /// An empty directory, as a bare mount point is.
-    Empty,
+    Empty(DirId),
     /// A directory that holds something.
-    Filled,
+    Filled(DirId),
 }
+
+/// A directory's inode, and the nanoseconds of its time of birth.
+pub type DirId = (u64, u32);
 
 impl FromSight {
     /// Whether two nodes that find these cannot be looking at one folder.
     pub fn contradicts(self, other: Self) -> bool {
-        self != other && self != Self::Unknown && other != Self::Unknown
+        match (self, other) {
+            (Self::Unknown, _) | (_, Self::Unknown) => false,
+            // It may have got its first file between the two looks.
+            (Self::Empty(one), Self::Filled(other)) | (Self::Filled(one), Self::Empty(other)) => {
+                one != other
+            }
+            _ => std::mem::discriminant(&self) != std::mem::discriminant(&other),
+        }
     }
 }
 
@@ -98,8 +108,8 @@ impl fmt::Display for FromSight {
             Self::Unknown => "cannot be listed",
             Self::NotSet => "is not set",
             Self::Missing => "is not a directory",
-            Self::Empty => "is empty",
-            Self::Filled => "holds files",
+            Self::Empty(_) => "is empty",
+            Self::Filled(_) => "holds files",
         })
     }
 }

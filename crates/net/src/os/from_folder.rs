@@ -55,9 +55,13 @@ impl FromFolder {
 
     /// What this process finds there.
     pub fn sight(&self) -> FromSight {
-        match self.open().and_then(|dir| is_empty(&dir)) {
-            Ok(true) => FromSight::Empty,
-            Ok(false) => FromSight::Filled,
+        let look = |dir: Dir| {
+            let found = dir.stat("", StatxFlags::INO | StatxFlags::BTIME)?;
+            let id = (found.stx_ino, found.stx_btime.tv_nsec);
+            Ok(if is_empty(&dir)? { FromSight::Empty(id) } else { FromSight::Filled(id) })
+        };
+        match self.open().and_then(look) {
+            Ok(sight) => sight,
             Err(error) if is_missing(&error) => FromSight::Missing,
             Err(_) => FromSight::Unknown,
         }
