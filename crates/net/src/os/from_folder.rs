@@ -16,8 +16,8 @@ use super::beneath::{Dir, identity};
 
 pub struct FromFolder {
     pub path: PathBuf,
-    /// Its device and inode, when this process first found it.
-    first_found: OnceLock<(u64, u64)>,
+    /// Its device, inode and real path, when this process first found it.
+    first_found: OnceLock<(u64, u64, Option<PathBuf>)>,
 }
 
 fn is_missing(error: &io::Error) -> bool {
@@ -43,9 +43,13 @@ impl FromFolder {
     pub fn open(&self) -> io::Result<Dir> {
         let dir = Dir::open(&self.path).map_err(|error| self.explain(error))?;
         let (device, inode) = identity(&dir.stat("", StatxFlags::INO)?);
-        let (first_device, first_inode) = *self.first_found.get_or_init(|| (device, inode));
-        // A file system that is mounted again may get another device.
-        let is_elsewhere = device != first_device && inode != first_inode;
+        let real_path = || self.path.canonicalize().ok();
+        let &(first_device, first_inode, ref first_path) =
+            self.first_found.get_or_init(|| (device, inode, real_path()));
+        // A file system that is mounted again may get another device. And a folder that was moved to
+        // another may have left a link in its place.
+        let is_elsewhere =
+            device != first_device && inode != first_inode && real_path() == *first_path;
         let is_another = device != first_device || inode != first_inode;
         if is_elsewhere || is_another && is_empty(&dir)? {
             return Err(self.unmounted());
@@ -72,7 +76,7 @@ impl FromFolder {
             return error;
         }
         let shown = self.path.display();
-        let Some(&(device, _)) = self.first_found.get() else {
+        let Some(&(device, ..)) = self.first_found.get() else {
             let why = format!("SHEAF_FROM names {shown}, which is not a directory");
             return io::Error::new(ErrorKind::NotADirectory, why);
         };
