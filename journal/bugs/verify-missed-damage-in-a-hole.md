@@ -11,3 +11,6 @@
 **Test.** `folder/verify_passes_a_flat_file_that_is_damaged_in_a_hole`.
 
 **Cost.** Verifying a flat checkpoint reads its image three times, where it read it once. Not measured.
+
+**Then.** A tester found that it read a whole stripe for each piece of a sparse file, and took up to 1,000 times as long. After a hole it now reads 64 KiB, and doubles that while the data goes on
+(`folder/verify_of_a_sparse_flat_file_crawls`).

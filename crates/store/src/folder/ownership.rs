@@ -110,6 +110,7 @@ impl Folder {
     /// Whether the file at `path` has every byte of `kept`. Comparing it with the image would show
     /// nothing, since an edit in place changes both.
     async fn has_bytes_of(&self, path: &str, kept: &KeptCheckpoint) -> Result<bool, SheafError> {
+        const FIRST_STEP: u64 = 64 << 10;
         let failed = || self.files.error("read", path);
         if self.files.kind(path).await.map_err(failed())? != FileKind::File(kept.size) {
             return Ok(false);
@@ -118,7 +119,7 @@ impl Folder {
         let reader = self.reader(&kept.root.dir);
         let image = Image::new(reader.clone(), reader.manifest(&kept.root).await?);
         let file = self.files.open(path, OpenMode::Read).await.map_err(failed())?;
-        let mut compared = 0;
+        let (mut compared, mut step) = (0, FIRST_STEP);
         while compared < kept.size {
             // A sparse file may have far more bytes than could ever be read.
             let (until, held) = image.list_all(ByteRange::new(compared, kept.size), 1).await?;
@@ -127,7 +128,13 @@ impl Folder {
             if start >= kept.size {
                 break;
             }
-            compared = kept.size.min(start + self.stripe);
+            // What follows a hole may be a few bytes, or all the rest.
+            step = self.stripe.min(if start.saturating_sub(compared) < step {
+                2 * step
+            } else {
+                FIRST_STEP
+            });
+            compared = kept.size.min(start + step);
             let range = ByteRange::new(start, compared);
             let mut due = Buffer::new(range.len() as usize)?;
             let memory = Budget::new(self.stripe as usize);
