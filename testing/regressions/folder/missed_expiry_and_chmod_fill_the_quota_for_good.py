@@ -21,6 +21,7 @@ def later_saves(has_chmod):
         return [name(save(folder, load, "f", number).status) for number in (4, 5)], kept(folder, "f")
 
 
-require(later_saves(False)[0] == ["OK"] * 2, "the control failed")
+control = later_saves(False)
+require(control[0] == ["OK"] * 2, f"the control gave {control}")
 statuses, left = later_saves(True)
 verdict(statuses == ["OK"] * 2, f"two later jobs got {statuses}, with {left} kept for keep 2")
