@@ -1,14 +1,13 @@
-# One save from a rootless container locked a team out
+# One job in a rootless container locked a team out of its folder
 
-**Showed.** In a folder that a team shares by a default access list, or with different umasks, a colleague saved from a user namespace. The flat file, or after a crash the checkpoint, became his alone.
+**Showed.** After a guest's job in a container, the folder's owner got `SHEAF_DENIED`. The folder was a group's, and did not pass that group on.
 
-**Found by.** A tester, of [an earlier fix](unmapped-users-passed-for-one.md).
+**Found by.** A tester.
 
-**Cause.** Any mode but that of the saver's umask passed for a sign that the file had been closed to a smaller group.
+**Cause.** The guest's directories in `.sheaf` take the folder's group. A group that is not mapped cannot be given, so they stayed the guest's alone.
 
-**Fix.** A file or directory that its group may write is taken to have the group of new files.
+**Fix.** Such a guest makes none, and its error names `chmod g+s`. We did not open them to all instead: a folder that is later opened for reading would then be writable.
 
-**Test.** `interfaces/save_in_a_user_namespace_locks_a_team_out`.
+**Test.** `interfaces/container_gives_the_work_directory_to_a_subordinate_user`.
 
-**Cost.** A file of mode 660 that had been given to a smaller team goes back to the directory's group, as before the earlier fix (`interfaces/shared_file_changes_its_group_in_a_user_namespace`, open).
-The two look the same in every call, so one of them has to lose. The lock-out came from plain use, and this takes a `chgrp`.
+**Cost.** Until then the folder is read-only to such a job.

@@ -16,6 +16,7 @@ use crate::place::{Note, Place, random};
 use crate::reading::Witness;
 use crate::record::{Draft, Locked, Record, Stage};
 use crate::rivals::{self, conflict};
+use crate::writers;
 
 const OUT_OF_REACH: &str = "some ranks do not find its draft. They should all give the same path";
 
@@ -118,7 +119,9 @@ fn open_once(
     let mut readers_lock = None;
     let [id, stage, is_new, has_created, is_made, copies_at_once, has_stand_in, is_fault] = comm
         .lead(|| {
-            let decision = decide(place, request, survey, setbacks)?;
+            // An open by all of several ranks is a save of its own, whatever handle the job has leaked.
+            let may_be_a_part = request.writes && !(request.is_whole_job && comm.size > 1);
+            let decision = decide(place, request, may_be_a_part, survey, setbacks)?;
             opened.leftovers = rivals::leftovers(place, request.job);
             let Plan { draft, is_new, .. } = match decision {
                 Decision::Use(decided) => plan.insert(*decided),
@@ -166,7 +169,7 @@ fn open_once(
         let is_open = is_in_reach && !comm.any(!mpi.open(Some(&place.draft_for_mpi(id)), true));
         let entered = comm.lead(|| {
             let plan = plan.take().expect("the leader has a plan");
-            plan.conclude(place, is_open)
+            plan.conclude(place, is_open, request.writes)
         });
         match entered {
             Ok(()) if is_open => {
@@ -248,9 +251,18 @@ fn carry_out(clobber: Clobber, place: &Place) -> Result<()> {
 fn decide(
     place: &Place,
     request: Request,
+    may_be_a_part: bool,
     survey: Survey,
     setbacks: &Setbacks,
 ) -> Result<Decision> {
+    let check_for_loss = || {
+        if may_be_a_part && writers::has_lost(place, request.job)? {
+            let advice = "Close the job's other handle on it first";
+            return Err(conflict().explained(|why| format!("{why}. {advice}")));
+        }
+        Ok(())
+    };
+    check_for_loss()?;
     let is_passing = |error: &io::Error| setbacks.allows_a_fault() && may_pass(error);
     let obstacle = match request.writes.then(|| find_obstacle(place, request, survey)) {
         None => None,
@@ -299,6 +311,8 @@ fn decide(
     if !request.writes {
         return Ok(Decision::ReadUnder(Box::new(locked)));
     }
+    // A rival may have committed while this open waited for the lock.
+    check_for_loss()?;
     if !may_begin {
         return Ok(Decision::LeaveToMpi(obstacle));
     }
@@ -322,7 +336,7 @@ fn decide(
 
 impl Plan {
     /// Counts the open among the draft's handles if MPI has opened it, and releases the lock.
-    fn conclude(self, place: &Place, is_open: bool) -> Result<()> {
+    fn conclude(self, place: &Place, is_open: bool, writes: bool) -> Result<()> {
         let Self { mut locked, mut draft, is_new } = self;
         let id = draft.id;
         let enter = || {
@@ -332,7 +346,14 @@ impl Plan {
                 }
                 draft.inode = place.draft(id).version()?.ok_or_else(conflict)?.inode;
             }
+            if draft.is_resting && writes {
+                if !place.change_note(id, Note::Spent, Note::Unsynced)? {
+                    return Err(conflict());
+                }
+                draft.is_resting = false;
+            }
             draft.handles += 1;
+            draft.writers += u32::from(writes);
             locked.record.drafts.retain(|other| other.id != id);
             locked.record.drafts.push(draft);
             Ok(locked.save()?)
