@@ -186,6 +186,9 @@ impl Attempt<'_> {
             let is_inherited = |part: &Part| self.inherits_from.contains(&part.object.attempt);
             let mut unread = Vec::from_iter(parts.iter().map(|part| **part).filter(is_inherited));
             unread.retain(|part| !found_intact.contains(part));
+            if host.has_bug(InjectedBug::InheritsUnread) {
+                unread.clear();
+            }
             // Reading may take minutes, for which a save that lacks servers must not wait.
             if unconfirmed.is_empty() && !unread.is_empty() {
                 let read = async {

@@ -139,6 +139,8 @@ pub enum InjectedBug {
     ReusedJobName,
     /// Each close of a draft counts for `keep`.
     EveryCloseCounts,
+    /// A save on servers does not read what it inherits.
+    InheritsUnread,
 }
 
 impl InjectedBug {
@@ -159,7 +161,7 @@ impl InjectedBug {
     pub const IN_DRAFTS: [Self; 2] = [Self::ReusedJobName, Self::EveryCloseCounts];
 
     /// Every bug that a cluster of servers shows.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::NoFence,
         Self::NoDataSync,
         Self::NoFolderSync,
@@ -169,6 +171,7 @@ impl InjectedBug {
         Self::RankGuesses,
         Self::NoReplication,
         Self::EarlySlotReuse,
+        Self::InheritsUnread,
     ];
 
     /// Every bug, whichever backend shows it.

@@ -47,6 +47,7 @@ use sheaf_net::{Address, Host, Service};
 pub use sheaf_format::server as format;
 
 pub use disk::{Disk, DiskFailure, DiskSnapshot, MemoryDisk, OsDisk, Sharing, Space, Stat};
+pub use folder::STAMP;
 pub use server::Server;
 
 /// Runs server `id` at its address in the cluster file.

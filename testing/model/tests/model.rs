@@ -71,6 +71,8 @@ fn every_flaw_of_the_real_code_is_caught() {
             InjectedBug::EarlySlotReuse => continue,
             // Its disks have no cache that could answer for them. The simulator catches this too.
             InjectedBug::TrustsStat => continue,
+            // Nothing rots in the model. The simulator catches this too.
+            InjectedBug::InheritsUnread => continue,
             _ => unreachable!("only a folder shows {bug:?}"),
         };
         breaks(Bug::InjectedBug(bug), scenario, promise);

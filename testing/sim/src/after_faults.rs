@@ -14,6 +14,7 @@ use sheaf_store::{Reader, SegmentReader, Servers};
 
 use crate::Promise;
 use crate::check::{Image, check_durability};
+use crate::fault_log::Assured;
 use crate::job::{Job, Script};
 use crate::operator::{recover, while_outdated};
 use crate::pattern::{File, Plan, Verb};
@@ -34,7 +35,8 @@ pub async fn check_after_faults(world: &Arc<World>, host: &Host, files: &[File])
         wait_until_healthy(world, host).await;
         world.fault_log.forget();
         if let Some(oldest) = images.first() {
-            check_durability(world, host, &oldest.file, oldest.attempt, world.now());
+            let assured = Assured { read: world.now(), sealed: world.now() };
+            check_durability(world, host, &oldest.file, oldest.attempt, assured);
         }
     }
     let read = |image: &Arc<Image>| {

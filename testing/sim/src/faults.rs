@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use sheaf_core::ServerId;
 use sheaf_net::{DiskAccess, Step};
-use sheaf_server::DiskFailure;
+use sheaf_server::{DiskFailure, STAMP};
 
 use crate::fault_log::Effect;
 use crate::phase::{CurrentPhase, FAULT_COUNTS, Phase};
@@ -337,7 +337,12 @@ impl FaultInjector {
                 return self.cut_power(site, length).await;
             }
             DiskFault::Rot if self.log_loss(site, Effect::Rotted) => {
-                return (0..=rng.skewed(16)).for_each(|_| _ = disk.rot(rng.any()));
+                for _ in 0..=rng.skewed(16) {
+                    if disk.rot(rng.any()).is_some_and(|file| file == STAMP) {
+                        self.world.fault_log.note_rotted_stamp(site);
+                    }
+                }
+                return;
             }
             DiskFault::Wiped | DiskFault::Old | DiskFault::Rot => return,
             DiskFault::Failed => return self.fail_disk(id, length).await,
@@ -374,7 +379,7 @@ impl FaultInjector {
     /// Records a loss of data and returns true, unless the severity allows no further loss.
     fn log_loss(&self, site: Site, effect: Effect) -> bool {
         let World { fault_log, cluster, .. } = &*self.world;
-        let mut losses = fault_log.losses(Duration::ZERO);
+        let mut losses = fault_log.losses();
         losses.extend(fault_log.domain(site));
         let is_allowed =
             losses.len() <= cluster.parity.into() || self.severity == Severity::Unlimited;

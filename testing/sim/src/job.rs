@@ -15,7 +15,7 @@ use sheaf_net::{Host, Watched};
 
 use crate::Promise;
 use crate::check::{Call, Loan, check_durability, check_promptness, note_repairs};
-use crate::fault_log::{Effect, Ended, Span};
+use crate::fault_log::{Assured, Effect, Ended, Span};
 use crate::pattern::{Defect, File, Plan, Verb, add_overlaps, draw_layout};
 use crate::times::{OUTCOME_AFTER_DEATH, SILENCE};
 use crate::world::{Process, Site, Trigger, World};
@@ -268,7 +268,11 @@ impl Job {
         world.history.returned(world, &call, rank, &outcome, &loan.end());
         self.check_time(&call, entered, &outcome);
         if is_first_success && matches!(plan.verb, Verb::Save { .. }) {
-            check_durability(world, host, &plan.file, call.attempt, self.sealed_at());
+            // A draft's revision is no checkpoint. The close reads what the draft inherits.
+            let is_revision = plan.file.key().draft_owner().is_some();
+            let read = if is_revision { Duration::ZERO } else { call.span.call_began };
+            let assured = Assured { read, sealed: self.sealed_at() };
+            check_durability(world, host, &plan.file, call.attempt, assured);
             self.check_expiry(&call);
             let process = self.processes.lock()[rank].clone();
             world.triggers.fire(Trigger::Success, &process);

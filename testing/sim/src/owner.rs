@@ -10,7 +10,7 @@ use sheaf_net::Host;
 
 use crate::Promise;
 use crate::check::{check_durability, check_promptness};
-use crate::fault_log::{Ended, Span};
+use crate::fault_log::{Assured, Ended, Span};
 use crate::pattern::File;
 use crate::world::{Site, Trigger, World};
 
@@ -106,7 +106,7 @@ impl Program {
             (Ok(()), Some(attempt)) => {
                 let process = world.executor.running().expect("this is running");
                 let sealed = span.call_began.max(*process.sealed_at.lock());
-                check_durability(world, host, file, attempt, sealed);
+                check_durability(world, host, file, attempt, Assured { read: self.began, sealed });
                 world.triggers.fire(Trigger::Success, &process);
             }
             (Ok(()), None) => world.count("untouched drafts"),

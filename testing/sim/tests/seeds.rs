@@ -31,7 +31,7 @@ const WORTH_REACHING: &str = "\
     compacted, rebuilt, regrouped, repaired, revoked, replaced epochs, \
     memory mapped, memory not mapped, memory not shared, \
     aggregated in the job, replaced in the job, rebuilt without aggregators, \
-    losses repaired before a call, \
+    losses repaired before a call, a loss besides earlier rot, \
     deaths timed, second rounds, removed files, files gone back, repeated layouts, \
     trees of two levels";
 
@@ -208,6 +208,7 @@ fn every_injected_bug_is_caught_by_the_promise_that_it_breaks() {
             InjectedBug::NoDataSync
             | InjectedBug::NoFolderSync
             | InjectedBug::TrustsStat
+            | InjectedBug::InheritsUnread
             | InjectedBug::CommitBeforeSync
             | InjectedBug::NoRewrite => Promise::Durable,
             _ => unreachable!("only a folder shows {bug:?}"),

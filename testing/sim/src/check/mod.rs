@@ -9,7 +9,7 @@ mod loan;
 mod repaired;
 mod users_files;
 
-pub use durable::check_durability;
+pub use durable::{check_durability, read_after_losses};
 pub use fences::{Fences, WatchedDisk};
 pub use flat::FlatFiles;
 pub use folder::{check_copy, examine, read_back};

@@ -81,6 +81,18 @@ pub struct FaultLog {
     starts: Mutex<restarts::Starts>,
     /// The disks that give nothing back just now, and since when.
     failed_disks: Mutex<BTreeMap<ServerId, Duration>>,
+    /// A server for each bit that has flipped in its stamp.
+    rotted_stamps: Mutex<Vec<Site>>,
+}
+
+/// Up to when a save must have noticed the losses of its servers. A later loss is one of those that its
+/// checkpoint must survive.
+#[derive(Clone, Copy)]
+pub struct Assured {
+    /// For rot. A save reads all that it inherits, and only a sample of what it has written itself.
+    pub read: Duration,
+    /// For all else.
+    pub sealed: Duration,
 }
 
 /// When one call and its job began, and in which lane.
@@ -102,6 +114,7 @@ impl FaultLog {
             commits_asked: Mutex::default(),
             starts: Mutex::default(),
             failed_disks: Mutex::default(),
+            rotted_stamps: Mutex::default(),
         }
     }
 
@@ -203,17 +216,31 @@ impl FaultLog {
         self.any(|fault| fault.site == site && fault.effect == Effect::Rotted)
     }
 
-    /// The failure domains that may have lost something which their servers confirmed after
-    /// `since`.
-    pub fn losses(&self, since: Duration) -> BTreeSet<Domain> {
-        self.domains(|h| {
-            h.effect == Effect::Rotted || (h.effect == Effect::Lost && h.from >= since)
+    /// Notes that a bit has flipped in the stamp of a server.
+    pub fn note_rotted_stamp(&self, site: Site) {
+        self.rotted_stamps.lock().push(site);
+    }
+
+    /// The failure domains that have lost anything.
+    pub fn losses(&self) -> BTreeSet<Domain> {
+        self.domains(LoggedFault::is_loss)
+    }
+
+    /// The failure domains that may have lost something of a checkpoint, although it was `assured`.
+    pub fn losses_after(&self, assured: Assured) -> BTreeSet<Domain> {
+        // A server that has lost both copies of its stamp is lost whenever it next starts.
+        let stamps = self.rotted_stamps.lock().clone();
+        let may_lack_stamp = |site| stamps.iter().filter(|other| **other == site).count() > 1;
+        self.domains(|fault| match fault.effect {
+            Effect::Rotted => fault.from >= assured.read || may_lack_stamp(fault.site),
+            Effect::Lost => fault.from >= assured.sealed,
+            _ => false,
         })
     }
 
     /// Whether more has been lost than parity covers.
     pub fn exceeds_parity(&self) -> bool {
-        self.losses(Duration::ZERO).len() > self.cluster.parity.into()
+        self.losses().len() > self.cluster.parity.into()
     }
 }
 

@@ -202,7 +202,7 @@ async fn rollback_with_old_disks(
     let disks: Vec<_> = old_disks.iter().map(back_up).collect();
     isolate(world, lagging, some_time()).await;
     for (id, old) in disks {
-        let (site, mut losses) = (Site::Server(id), world.fault_log.losses(Duration::ZERO));
+        let (site, mut losses) = (Site::Server(id), world.fault_log.losses());
         losses.extend(world.fault_log.domain(site));
         if losses.len() <= parity {
             tracing::info!("FAULT: the disk of {site} goes back");
