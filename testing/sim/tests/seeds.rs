@@ -166,7 +166,8 @@ fn every_call_ends_in_time_when_too_few_servers_are_left() {
     let listed = "\
         fault Dead, fault Dark, fault Hung(None), fault Rotted, fault RottedAtEnd, \
         work Load, work SmallSave, work FullSave, work Draft, work DirectRead, work Listing, \
-        work Verify, work Remove, fallbacks, rests, status Unavailable, status Corrupt";
+        work Verify, work Remove, fallbacks, rests, status Unavailable, status Corrupt, \
+        direct reads compared";
     holds(TooFew, 2000, listed);
 }
 

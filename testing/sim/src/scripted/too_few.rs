@@ -7,14 +7,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use sheaf_coordinator::{OpenFlags, StoreClient};
 use sheaf_core::image::{Part, Root};
-use sheaf_core::{ByteRange, Checkpoint, Cluster, ServerId, Status};
-use sheaf_net::{Budget, DiskAccess, Host, Step};
+use sheaf_core::{ByteRange, Checkpoint, Cluster, ServerId, SheafError, Status};
+use sheaf_net::{DiskAccess, Host, Step};
 use sheaf_server::format::Kind;
 use sheaf_store::{Reader, SegmentReader, Servers};
 
 use super::{in_blocks, run};
 use crate::Promise;
-use crate::check::check_promptness;
+use crate::check::{check_promptness, read_back};
 use crate::fault_log::{Effect, Ended, Span};
 use crate::job::{Job, Script};
 use crate::owner::{Ending, Owner};
@@ -242,31 +242,42 @@ async fn work(world: &Arc<World>, file: &File, number: u64) {
     }
 }
 
-/// Only the time that a command takes is judged.
+/// Judges the time that a command takes, and the bytes of a direct read.
 async fn run_command(world: &Arc<World>, file: &File, work: Work) {
     let (alive, ended) = futures::channel::oneshot::channel::<()>();
     let inside = world.clone();
-    let name = file.key();
+    let (name, file) = (file.key(), file.clone());
     let began = world.now();
     world.launch("command".into(), Site::Node { lane: 0, node: 0 }, |host| async move {
         let _alive = alive;
         let client = StoreClient::new(&host, inside.cluster.clone(), inside.ledger(&host));
-        let read = async {
-            let open = client.open(&name, None).await?;
-            let mut bytes = vec![0; open.size() as usize];
-            open.read(0, &mut bytes, &Budget::new(1 << 30)).await
-        };
         let result = match work {
             Work::Listing => client.extents(&name, None, |_| std::future::ready(Ok(()))).await,
             Work::Verify => client.verify(&name, |_, _| {}).await.map(drop),
             Work::Remove => client.remove(&name).await,
-            _ => read.await,
+            _ => read_directly(&inside, &client, &file).await,
         };
         tracing::info!("the command returns {result:?}");
     });
     ended.await.ok();
     let span = Span { lane: 0, job_began: began, call_began: began, is_join: false };
     check_promptness(world, span, began, Ended::Refused);
+}
+
+async fn read_directly(world: &World, client: &StoreClient, file: &File) -> Result<(), SheafError> {
+    let newest = || world.history.kept(&file.name).pop();
+    let before = newest();
+    let open = client.open(&file.key(), None).await?;
+    let attempt = open.record().attempt;
+    let Some(image) = before.into_iter().chain(newest()).find(|it| it.attempt == attempt) else {
+        world.violate(Promise::NoMixing, format!("a direct read gets {attempt}, not the newest"));
+        return Ok(());
+    };
+    match read_back(&open, &image, Promise::NoMixing).await? {
+        Ok(()) => world.count("direct reads compared"),
+        Err((promise, why)) => world.violate(promise, format!("in a direct read, {why}")),
+    }
+    Ok(())
 }
 
 /// Once maintenance has mended all that it can, it must commit nothing more.
