@@ -9,13 +9,13 @@ static unsigned char image[LARGEST], *buffer;
 static long size;
 static MPI_File file;
 static int is_stored, was_resized;
-/* A stored file has zeros where nothing was written. MPI promises nothing there, and both MPIs put
- * stray bytes in the gaps of a write that extends a file. */
-static unsigned char is_written[LARGEST];
+/* A file has zeros where nothing was written. But on an ordinary path both MPIs by themselves put
+ * stray bytes in those gaps of a write that lie past the end of the file. */
+static unsigned char may_be_stray[LARGEST];
 
 static int matches(const unsigned char *found, long offset, long length) {
     for (long at = 0; at < length; at++)
-        if (found[at] != image[offset + at] && (is_stored || is_written[offset + at])) return 0;
+        if (found[at] != image[offset + at] && (is_stored || !may_be_stray[offset + at])) return 0;
     return 1;
 }
 
@@ -61,11 +61,14 @@ static void set_view(struct pattern it) {
 static void write_pattern(int step) {
     struct pattern it = draw_pattern();
     int idle = draw(2 * RANKS), is_collective = draw(2);
+    long end = offset_of(it, RANKS - 1, it.count - 1) + it.length;
+    long beyond = it.start > size ? it.start : size;
+    if (beyond < end) memset(may_be_stray + beyond, 1, end - beyond);
     for (int owner = 0; owner < RANKS; owner++)
         for (long piece = 0; piece < it.count && owner != idle; piece++) {
             long offset = offset_of(it, owner, piece);
             for (long at = offset; at < offset + it.length; at++) image[at] = step % 5 ? at * 7 + at / 251 + step : 0;
-            memset(is_written + offset, 1, it.length);
+            memset(may_be_stray + offset, 0, it.length);
             if (owner == rank) memcpy(buffer + piece * it.length, image + offset, it.length);
             if (offset + it.length > size) size = offset + it.length;
         }
@@ -87,13 +90,13 @@ static void read_pattern(void) {
     }
     MPI_Get_count(&status, MPI_BYTE, &found);
     /* On an ordinary path the count is MPI's own, and neither MPI shortens it at the end of the file. */
-    if (is_stored || expected == it.count * it.length) CHECK(found == expected);
+    CHECK(found == expected || (!is_stored && found > expected && found <= it.count * it.length));
 }
 
 static void resize(void) {
     size = draw(4) ? draw(LARGEST) : draw(3) * MIB;
     memset(image + size, 0, LARGEST - size);
-    memset(is_written + size, 0, LARGEST - size);
+    memset(may_be_stray + size, 0, LARGEST - size);
     was_resized = 1;
     OK(MPI_File_set_size(file, size));
 }
