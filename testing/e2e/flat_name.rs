@@ -309,3 +309,14 @@ fn an_image_is_spared_if_it_was_edited_after_its_directory_had_gone() {
     flip_bit(&rig.store().join("f"), 5);
     is_spared(&rig, &first);
 }
+
+#[test]
+fn a_copy_of_an_image_is_spared_once_its_directory_has_gone() {
+    let run = rig(Format::Flat);
+    let first = run.save_whole("f", 1, SIZE);
+    run.save_whole("f", 2, SIZE);
+    for copy in ["cp -r $run/* store", "cp -a $run/. store", "cp -a $run/. store; touch store/f"] {
+        let line = format!("{copy}; rm -r store/f.sheaf/2");
+        is_spared(&made_from(&run, Format::Flat, &line), &first);
+    }
+}
