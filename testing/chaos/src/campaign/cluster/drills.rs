@@ -27,7 +27,9 @@ impl ClusterCampaign {
             drill(self)?;
             self.read_back(&self.slots[0])?;
         }
-        self.auditor.try_fences(|| self.restart_servers())
+        self.auditor.try_fences(|| self.restart_servers())?;
+        self.outwait_the_refusal()?;
+        self.read_back(&self.slots[0])
     }
 
     fn start_saving(&self) -> Result<Run> {
@@ -106,6 +108,29 @@ impl ClusterCampaign {
         network.heal(&machine)?;
         run.finish()?;
         self.note_drill("coordinator without a catalog", since, Some(number), Effect::NoCatalog)
+    }
+
+    /// Promise 7. All servers but one die under a save, and stay away until it has been refused. The outages
+    /// at random are too short to show a refusal that comes late.
+    fn outwait_the_refusal(&self) -> Result<()> {
+        let mut run = self.start_saving()?;
+        let pids: Vec<_> = run.living().iter().map(|(_, pid)| *pid).collect();
+        let trap = Trap::set(&self.traps(), &pids, Step::Written, false)?;
+        eventually(Promise::Progress, "the save was written", || {
+            trap.has_sprung() || run.has_ended()
+        })?;
+        let coordinator = trap.lift()?;
+        if coordinator.is_empty() {
+            return run.finish();
+        }
+        let (since, victims) = (now(), self.all(Role::Server).split_off(1));
+        self.kill(&victims)?;
+        coordinator.iter().for_each(|pid| signal(*pid, Signal::SIGCONT));
+        // The record shows how long the call has waited.
+        run.finish()?;
+        self.revive(&victims)?;
+        self.auditor.await_redundancy()?;
+        self.note_drill("too few servers until a refusal", since, None, Effect::Outage)
     }
 
     /// Promises 5 and 7. A leader stops with a full window for long enough that its cells are
