@@ -5,15 +5,18 @@
 //! | that the faults cannot fail | 30 s, however long a server or an aggregator is away |
 //! | that they can | 60 s from its start, or from the fault that left too few servers |
 //!
-//! It may wait longer only for a late rank, for its own nodes and the catalog, and for a quorum of
+//! A further fault starts the 60 s again only if the call may have been on its way to success.
+//!
+//! A call may wait longer only for a late rank, for its own nodes and the catalog, and for a quorum of
 //! servers if it may have committed. It then has 30 s from when that quorum is back. A call that is
 //! not refused may also take as much longer as a server was slow.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sheaf_core::{SheafError, Status};
 
-use super::{Effect, FaultLog, LoggedFault, Span};
+use super::{Effect, FaultLog, LoggedFault, SETTLING_TIME, Span};
 use crate::site::Site;
 use crate::times::REFUSAL;
 
@@ -90,10 +93,24 @@ impl FaultLog {
             _ if may_lose_ranks => self.last_unverifiable(now),
             _ => None,
         };
-        let short_since = self.last_shortage(span, now).unwrap_or_default().max(entered);
-        let refused_by = short_since + working.max(REFUSAL);
         let told_by = quorum_back.map(|back| back + working).unwrap_or_default();
-        Some(refused_by.max(told_by) + waiting)
+        let after =
+            |short_since: Duration| told_by.max(short_since + working.max(REFUSAL)) + waiting;
+        let mut short_since = None;
+        for onset in self.shortages(span, now) {
+            // A fault does not excuse a call that was overdue already.
+            let is_overdue = onset > after(short_since.unwrap_or(entered));
+            // Nor does it excuse a late refusal, unless the call could have succeeded until then.
+            let is_hopeless = |since: Duration| {
+                let hope = self.last_return(onset).max(since);
+                onset > hope + LONGEST_CALL + self.time_slowed(entered, now) + waiting
+            };
+            let is_refused = matches!(ending, Ended::Refused);
+            if !is_overdue && !(is_refused && short_since.is_some_and(is_hopeless)) {
+                short_since = Some(onset.max(entered));
+            }
+        }
+        Some(after(short_since.unwrap_or(entered)))
     }
 
     /// For how long servers were slow between two moments. Two that were both count twice.
@@ -115,12 +132,19 @@ impl FaultLog {
             + self.total(since, |it| is_stranded && it.lane == Some(span.lane))
     }
 
-    /// When a server or an aggregator last failed and left too few. An earlier shortage does not
-    /// count, because some calls can do with fewer servers than parity covers.
-    fn last_shortage(&self, span: Span, now: Duration) -> Option<Duration> {
+    /// When the effect of a fault has last ended, up to `moment`.
+    fn last_return(&self, moment: Duration) -> Duration {
+        let all = self.all.lock();
+        let ends = all.iter().map(|fault| fault.repaired_at.unwrap_or(fault.until));
+        ends.filter(|end| *end <= moment).map(|end| end + SETTLING_TIME).max().unwrap_or_default()
+    }
+
+    /// When a server or an aggregator has failed and left too few. More than the first may count, because
+    /// some calls can do with fewer servers than parity covers.
+    fn shortages(&self, span: Span, now: Duration) -> BTreeSet<Duration> {
         let mut faults = self.all.lock().clone();
         faults.retain(|fault| matches!(fault.site, Site::Server(_) | Site::Aggregator(_)));
         let onsets = faults.iter().map(|fault| fault.from).filter(|onset| *onset <= now);
-        onsets.filter(|onset| self.is_short_at(*onset, Some(span.lane))).max()
+        onsets.filter(|onset| self.is_short_at(*onset, Some(span.lane))).collect()
     }
 }
