@@ -57,3 +57,9 @@ pub const FOLDER_SWAP_PAUSE: Duration = Duration::from_millis(100);
 /// The longest pause between two looks of a voucher for a question. A close of a shared draft may wait
 /// that long, and every open for writing lists a directory that often.
 pub const FOLDER_VOUCHER_PAUSE: Duration = Duration::from_millis(500);
+
+/// How long a close waits for a voucher's answer. A rank may be paused for its `silence`, and if it is dead
+/// the close must have failed within 30 s (promise 7).
+pub fn voucher_silence(silence: Duration) -> Duration {
+    silence * 5 / 4
+}

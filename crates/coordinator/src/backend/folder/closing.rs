@@ -152,7 +152,7 @@ impl InFolder {
             let members = || now.record.members().filter(|member| asked.contains(member));
             let silent = owner.retrying(|| own.silent(question, members())).await?;
             let Some(first) = silent.first() else { return Ok(()) };
-            if waited > timeouts::lease(owner.silence) {
+            if waited > timeouts::voucher_silence(owner.silence) {
                 return Err(Status::PeerLost.because(format!(
                     "open {first} of the file, in this job, does not answer. Its close may have \
                      failed, so the writes that it shares with this open cannot be committed"
