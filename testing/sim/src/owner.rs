@@ -139,15 +139,20 @@ impl Program {
                 format!("the {call} of a draft of {}: {description}", self.file.name),
             );
         }
-        let ending = match result {
-            Ok(_) if span.is_join => Ended::Otherwise,
-            Ok(_) => Ended::CommitInDoubtUntil(world.now()),
-            Err(error) => {
-                let process = world.executor.running().expect("this is running");
-                let sealed = *process.sealed_at.lock();
-                world.fault_log.ending_with(error, span, sealed, world.now())
-            }
-        };
+        let ending = ending_of_draft_call(world, span, result.as_ref().err());
         check_promptness(world, span, span.call_began, ending);
+    }
+}
+
+/// How the running process's open or close of a draft has ended, if it returns now, perhaps with an `error`.
+pub fn ending_of_draft_call(world: &World, span: Span, error: Option<&SheafError>) -> Ended {
+    match error {
+        None if span.is_join => Ended::Otherwise,
+        None => Ended::CommitInDoubtUntil(world.now()),
+        Some(error) => {
+            let process = world.executor.running().expect("this is running");
+            let sealed = *process.sealed_at.lock();
+            world.fault_log.ending_with(error, span, sealed, world.now())
+        }
     }
 }

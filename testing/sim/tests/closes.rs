@@ -4,7 +4,7 @@ mod common;
 
 use sheaf_net::InjectedBug;
 use sheaf_sim::Promise;
-use sheaf_sim::Scenario::{Closes, FlatCloses, SegmentsCloses};
+use sheaf_sim::Scenario::{Closes, FlatCloses, RemovedCloses, SegmentsCloses};
 
 const SEEDS: u64 = 1000;
 
@@ -16,7 +16,7 @@ const IN_FOLDER: &str = "\
 
 #[test]
 fn a_close_has_committed_on_servers() {
-    common::holds(Closes, SEEDS, WORTH_REACHING);
+    common::holds(Closes, SEEDS, &format!("{WORTH_REACHING}, closes read after losses"));
 }
 
 #[test]
@@ -24,6 +24,17 @@ fn a_close_has_committed_in_a_folder() {
     for scenario in [SegmentsCloses, FlatCloses] {
         common::holds(scenario, SEEDS, &format!("{WORTH_REACHING}, {IN_FOLDER}"));
     }
+}
+
+#[test]
+fn what_is_removed_under_an_open_file_stays_away_and_takes_no_later_close_along() {
+    let listed = "closes removed, closes undone by going back, close Err(Conflict), close Ok(())";
+    common::holds(RemovedCloses, 300, listed);
+}
+
+#[test]
+fn a_close_that_is_not_durable_on_servers_is_caught() {
+    common::catches(Closes, SEEDS, InjectedBug::NoDataSync, Promise::Durable);
 }
 
 #[test]

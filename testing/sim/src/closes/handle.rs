@@ -14,11 +14,13 @@ use sheaf_net::{Budget, Host};
 use sheaf_store::Image;
 
 use super::Round;
-use super::record::{Slot, check_newest, file_name};
+use super::record::{Slot, check_durability, check_newest, file_name};
 use crate::Promise;
-use crate::fault_log::Span;
+use crate::check::check_promptness;
+use crate::fault_log::{Assured, Span};
+use crate::owner::ending_of_draft_call;
 use crate::times::SECOND;
-use crate::world::Site;
+use crate::world::{Site, World};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Role {
@@ -42,9 +44,9 @@ impl Handle {
         let (tell_ending, succeeded) = oneshot::channel();
         let site = Site::Node { lane: 0, node };
         round.world.launch(format!("open@{site}"), site, |host| {
-            let may_conflict = round.record.has_doubt(round.world.now());
+            let has_doubt = round.record.has_doubt(round.world.now());
             let began = round.world.now();
-            let program = Program { round: round.clone(), host, role, began, may_conflict };
+            let program = Program { round: round.clone(), host, role, began, has_doubt };
             async move {
                 program.host.sleep(delay).await;
                 let due = program.due();
@@ -76,7 +78,7 @@ struct Program {
     role: Role,
     began: Duration,
     /// Whether a dead job's close may land while the file is open.
-    may_conflict: bool,
+    has_doubt: bool,
 }
 
 /// The writes that an open or a sync must see, because they came before it.
@@ -107,7 +109,9 @@ impl Program {
         let client = StoreClient::new(&self.host, world.cluster.clone(), world.ledger(&self.host));
         let job = JobDraft { id: self.round.job, writes: self.role != Role::Reader };
         let flags = OpenFlags { create: job.writes, ..OpenFlags::default() };
+        let span = Span { is_join: true, ..self.span() };
         let opened = client.draft_in(Some(job), &file_name(), flags).await;
+        self.check_time(span, opened.as_ref().err());
         tracing::info!("{:?} of job {} opens: {:?}", self.role, job.id, opened.as_ref().map(drop));
         let (draft, ticket) = match opened {
             Err(error) if error.status == Status::NotCommitted && !job.writes => {
@@ -150,10 +154,15 @@ impl Program {
         Due { closed: record.closed(), synced: record.synced(*number) }
     }
 
+    /// Whether the checkpoint that the draft is based on may have been replaced or removed.
+    fn may_conflict(&self) -> bool {
+        self.has_doubt || self.round.may_meet_removal()
+    }
+
     /// Whether the round's draft may have failed, and so have lost what was only synced.
     fn may_have_failed(&self) -> bool {
         let has_lost_a_write = self.round.has_lost_a_write.load(Relaxed);
-        !self.round.is_calm || self.may_conflict || has_lost_a_write || self.lacks_servers()
+        !self.round.is_calm || self.may_conflict() || has_lost_a_write || self.lacks_servers()
     }
 
     /// Whether promise 7 allows a refusal. Even one server is too many to lose for a small cluster
@@ -245,19 +254,46 @@ impl Program {
 
     async fn close(&self, mut draft: Draft, slots: &[Slot]) -> Result<(), SheafError> {
         let Round { world, record, job, .. } = &*self.round;
-        record.begin_close(*job);
+        record.begin_close(*job, slots);
+        let span = self.span();
         let in_close = InClose(&self.round);
         let result = draft.commit_and_leave(0).await;
         std::mem::forget(in_close);
         tracing::info!("the close of {slots:?} returns {result:?}");
         world.count(format!("close {:?}", result.as_ref().map_err(|error| error.status)));
-        record.end_close(*job, if result.is_ok() { slots } else { &[] });
+        record.end_close(*job, result.is_ok().then_some(slots));
+        self.check_time(span, result.as_ref().err());
+        if result.is_ok() && world.cluster.folder.is_none() {
+            // Any open of the round may have committed the newest, but only since this one has written.
+            let assured = Assured { read: self.round.began, sealed: self.round.began };
+            check_durability(world, &self.host, record, assured);
+        }
         let checked = match result {
             Ok(()) => check_newest(world, &self.host, record).await,
             Err(_) => Ok(()),
         };
         draft.clear_up().await;
         result.and(checked)
+    }
+
+    /// The span of a call that begins now.
+    fn span(&self) -> Span {
+        let call_began = self.round.world.now();
+        Span { lane: 0, job_began: self.round.began, call_began, is_join: false }
+    }
+
+    /// Judges how long an open or a close has taken that returns now, perhaps with an `error`.
+    fn check_time(&self, span: Span, error: Option<&SheafError>) {
+        let world = &self.round.world;
+        check_promptness(world, span, span.call_began, ending_of_draft_call(world, span, error));
+    }
+
+    /// Whether the faults since the open allow `status`.
+    fn has_excuse(&self, status: Status) -> bool {
+        let span = Span { call_began: self.began, is_join: true, ..self.span() };
+        let World { fault_log, cluster, .. } = &*self.round.world;
+        fault_log.excuse(status, span)
+            || cluster.folder.is_some() && fault_log.excuse_command(status, span)
     }
 
     /// Judges the `error` of an open that began when so many writes had been `closed`.
@@ -267,14 +303,16 @@ impl Program {
         let is_excused = match error.status {
             Status::Conflict => {
                 let has_rival = record.closed().len() > closed || record.is_closing(*job);
-                self.may_conflict || has_rival && self.round.has_close_of_ended_draft.load(Relaxed)
+                self.may_conflict()
+                    || has_rival && self.round.has_close_of_ended_draft.load(Relaxed)
             }
             // An open that fails ends the draft for the others.
             Status::PeerLost => self.may_have_failed() || self.round.follows_a_kill,
             Status::Unavailable if self.lacks_servers() => true,
+            status if !is_calm && self.has_excuse(status) => true,
             _ => is_stale_sync(error) && self.round.has_lost_a_write.load(Relaxed),
         };
-        if *is_calm && !is_excused {
+        if !is_excused {
             world.violate(
                 Promise::Progress,
                 format!("nothing excuses {error:?} of {:?}", self.role),

@@ -6,6 +6,7 @@
 
 mod handle;
 mod record;
+mod removals;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -38,6 +39,9 @@ struct Round {
     job: RunId,
     /// Tells it from all other rounds.
     number: u64,
+    began: Duration,
+    /// The earliest that its draft can have begun. An earlier round may have left it.
+    draft_began: Duration,
     /// Whether every call must succeed, unless a dead job's close may yet land.
     is_calm: bool,
     /// Whether its draft may have a killed member. That excuses `PeerLost`, and nothing else.
@@ -51,14 +55,15 @@ struct Round {
     has_close_of_ended_draft: AtomicBool,
 }
 
-pub async fn play(world: &Arc<World>, host: &Host) {
+/// If it `has_removals`, the simulation is calm, and a person runs `sheaf rm` under the jobs.
+pub async fn play(world: &Arc<World>, host: &Host, has_removals: bool) {
     // The model of the other scenarios knows only drafts that have one member.
     world.history.ignore_catalog(true);
     let rng = &world.rng;
     let record = Arc::new(Record::default());
-    let is_calm = !rng.one_in(3);
+    let is_calm = has_removals || !rng.one_in(3);
     let last_job = RunId(rng.any());
-    let run_jobs = async |phase: &CurrentPhase| {
+    let run_each_job = async |phase: &CurrentPhase| {
         for _ in 0..rng.within(1..=3) {
             let job = RunId(rng.any());
             tokio::select! {
@@ -74,6 +79,14 @@ pub async fn play(world: &Arc<World>, host: &Host) {
         run_job(world, host, &record, last_job, is_calm).await;
         kill_job(world);
         phase.enter(Phase::Healing);
+    };
+    let run_jobs = async |phase: &CurrentPhase| {
+        let removals = async {
+            if has_removals {
+                removals::run(world, host, &record, phase).await;
+            }
+        };
+        tokio::join!(biased; run_each_job(phase), removals);
     };
     match (world.cluster.folder, is_calm) {
         (None, _) => {
@@ -110,11 +123,15 @@ pub async fn play(world: &Arc<World>, host: &Host) {
     }
 }
 
+/// What the jobs do most often.
+fn smallest_step(world: &World) -> Trigger {
+    if world.cluster.folder.is_some() { Trigger::FileCall } else { Trigger::Frame }
+}
+
 async fn time_to_kill(world: &World) {
     let rng = &world.rng;
-    let trigger = if world.cluster.folder.is_some() { Trigger::FileCall } else { Trigger::Frame };
     let skip = if rng.one_in(4) { u64::MAX - 1 } else { rng.within(0..=1500) };
-    world.triggers.wait_for(trigger, skip).await;
+    world.triggers.wait_for(smallest_step(world), skip).await;
 }
 
 fn kill_job(world: &World) {
@@ -162,11 +179,14 @@ async fn run_round(
     let rng = &world.rng;
     // Otherwise a whole draft may begin and end between two opens.
     let all_overlap = !rng.one_in(3);
+    let was_certain = record.is_certain_of(job, world.now());
     let round = Arc::new(Round {
         world: world.clone(),
         record: record.clone(),
         job,
         number: rng.any(),
+        began: world.now(),
+        draft_began: if was_certain { world.now() } else { Duration::ZERO },
         is_calm,
         follows_a_kill: weather == Weather::CalmAfterAKill,
         may_write: Watched::default(),
@@ -174,7 +194,6 @@ async fn run_round(
         has_close_of_ended_draft: AtomicBool::new(false),
     });
     round.may_write.update(|may_write| *may_write = !all_overlap);
-    let was_certain = record.is_certain_of(job, world.now());
     let before = kept(world, host);
     let start = |(node, role): (usize, &Role)| {
         let delay = if all_overlap { SECOND / 100 } else { SECOND * rng.pick(&[1, 4]) / 4 };
@@ -187,7 +206,7 @@ async fn run_round(
     if endings.contains(&false) || roles.contains(&Role::NeverCloses) {
         record.note_unfinished(job);
     }
-    if all_overlap && was_certain && !endings.contains(&false) {
+    if all_overlap && was_certain && !endings.contains(&false) && !round.may_meet_removal() {
         let may_be_untidy = world.cluster.folder.is_some() && !(is_calm && record.is_tidy());
         check_keep(world, &before, &kept(world, host), may_be_untidy);
     }
@@ -218,6 +237,10 @@ fn check_keep(
 }
 
 impl Round {
+    fn may_meet_removal(&self) -> bool {
+        self.record.has_removal_since(self.draft_began)
+    }
+
     /// For how long a close that was cut short may yet commit.
     fn doubt(&self) -> Duration {
         if self.is_calm { LONGEST_DELAY + 10 * SECOND } else { FOR_EVER }
