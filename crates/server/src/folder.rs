@@ -15,6 +15,7 @@ use crate::disk::{Disk, if_present, server_error};
 use crate::format::{Kind, Stamp, Unreadable};
 use crate::objects::Objects;
 
+/// The name of the file that says whose folder this is.
 pub const STAMP: &str = "stamp";
 /// No stamp is longer.
 const MAX_STAMP: u64 = 1 << 16;

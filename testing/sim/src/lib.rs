@@ -62,6 +62,8 @@ pub enum Scenario {
     DiskLosses,
     /// What a save has just rebuilt is lost again.
     LostRebuild,
+    /// A few bits rot, and a save or a close then inherits them.
+    InheritedRot,
     /// A great many aggregators die at once.
     DeadAggregators,
     /// A job shares the aggregators with others that each have a rank stopped.
@@ -115,6 +117,8 @@ pub enum Scenario {
     SegmentsCloses,
     /// As `Closes`, with a flat file.
     FlatCloses,
+    /// As `Closes`, in any kind of store, while a person removes the file or goes back in it.
+    RemovedCloses,
     /// A restart is paused as it puts a flat file back, and another job saves meanwhile.
     LateRestart,
     /// A person edits, moves, links and replaces a flat file, at any step of the jobs.
@@ -245,6 +249,9 @@ pub fn simulate(
         | Scenario::RottenRestart
         | Scenario::LateGoingBack
         | Scenario::RetriedClose => cluster = folder::draw_cluster(&rng, Format::Flat),
+        Scenario::RemovedCloses if !rng.one_in(3) => {
+            cluster = folder::draw_cluster(&rng, rng.pick(&[Format::Segments, Format::Flat]))
+        }
         Scenario::Wide => world::widen(&mut cluster, &rng),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&rng),
         Scenario::OldDisk => cluster = scripted::recovery::small_cluster(&rng, &cluster),

@@ -15,8 +15,9 @@ use crate::lanes::{LANES, run_drafts, run_lane};
 use crate::pattern::File;
 use crate::phase::Phase;
 use crate::scripted::{
-    crawling, dead_aggregators, disk_losses, lost_changes, lost_rebuild, lost_server, no_catalog,
-    no_quorum, outages, paused_rank, recovery, silent_node, stalled_jobs, too_few, unverified,
+    crawling, dead_aggregators, disk_losses, inherited_rot, lost_changes, lost_rebuild,
+    lost_server, no_catalog, no_quorum, outages, paused_rank, recovery, silent_node, stalled_jobs,
+    too_few, unverified,
 };
 use crate::times::{FOR_EVER, START_UP};
 use crate::world::{Site, Trigger, World};
@@ -26,9 +27,13 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
     if scenario == Scenario::Rivals {
         return crate::folder::rivals::play(&world, &host).await;
     }
-    if matches!(scenario, Scenario::SegmentsCloses | Scenario::FlatCloses) {
+    let has_removals = scenario == Scenario::RemovedCloses;
+    if matches!(scenario, Scenario::SegmentsCloses | Scenario::FlatCloses)
+        || has_removals && world.cluster.folder.is_some()
+    {
         crate::folder::start_folder(&world);
-        if host.timeout(FOR_EVER, crate::closes::play(&world, &host)).await.is_none() {
+        if host.timeout(FOR_EVER, crate::closes::play(&world, &host, has_removals)).await.is_none()
+        {
             world.report_hang();
         }
         return;
@@ -94,6 +99,7 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::Recovery | Scenario::Partition | Scenario::OldDisk | Scenario::OldRacks => {
             return recovery::play(world, host, scenario).await;
         }
+        Scenario::InheritedRot => return inherited_rot::play(world).await,
         Scenario::LostServer => return lost_server::play(world, host).await,
         Scenario::SilentNode => return silent_node::play(world, host).await,
         Scenario::Outages => return outages::play(world).await,
@@ -104,7 +110,8 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::SlowFirstTry => return too_few::stall_first_try(world).await,
         Scenario::DeadAndCrawling => return too_few::crawl(world).await,
         Scenario::Crawling => return crawling::play(world).await,
-        Scenario::Closes => return crate::closes::play(world, host).await,
+        Scenario::Closes => return crate::closes::play(world, host, false).await,
+        Scenario::RemovedCloses => return crate::closes::play(world, host, true).await,
         Scenario::NoCatalog => return no_catalog::play(world).await,
         _ => run_round(world, host, &files, scenario).await,
     }

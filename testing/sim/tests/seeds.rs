@@ -102,6 +102,11 @@ fn losing_a_rebuilt_segment_does_not_lose_the_original() {
 }
 
 #[test]
+fn rot_is_not_inherited() {
+    holds(Scenario::InheritedRot, 100, "a loss besides earlier rot, rebuilt, close Ok(())");
+}
+
+#[test]
 fn aggregators_that_die_together_are_fenced_together() {
     holds(DeadAggregators, 100, "revoked");
 }
@@ -199,6 +204,7 @@ fn every_injected_bug_is_caught_by_the_promise_that_it_breaks() {
         let scenario = match bug {
             InjectedBug::NoReplication => Recovery,
             InjectedBug::EarlySlotReuse => PausedRank,
+            InjectedBug::InheritsUnread => Scenario::InheritedRot,
             _ => Jobs,
         };
         let promise = match bug {

@@ -88,7 +88,9 @@ pub fn read_after_losses(
         host.sleep(Duration::from_millis(20)).await;
         match read_back(&inside, &host, &root, &extents, &lost).await {
             Ok(bytes) => _ = sender.send(bytes),
-            Err(why) => inside.violate(Promise::Durable, format!("without servers {lost:?}: {why}")),
+            Err(why) => {
+                inside.violate(Promise::Durable, format!("without servers {lost:?}: {why}"))
+            }
         }
     });
     record.reached.into_iter().for_each(|what| world.count(what));

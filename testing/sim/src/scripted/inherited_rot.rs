@@ -1,0 +1,42 @@
+//! A few bits rot on one disk, where a sample is unlikely to find them. A save or a close then inherits
+//! them, and its checkpoint must survive the loss of another server.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sheaf_coordinator::OpenFlags;
+use sheaf_core::Checkpoint;
+use sheaf_server::STAMP;
+
+use super::{run, save};
+use crate::fault_log::Effect;
+use crate::owner::{Ending, Owner};
+use crate::pattern::{File, Plan, Verb};
+use crate::times::SECOND;
+use crate::world::{Site, World};
+
+pub async fn play(world: &Arc<World>) {
+    let rng = &world.rng;
+    let file = File::dense("climate", 48 * world.cluster.stripe);
+    save(world, &file, 1).await;
+    let id = rng.pick(&world.cluster.servers).id;
+    world.fault_log.add(Site::Server(id), Effect::Rotted, world.now(), Duration::ZERO);
+    for _ in 0..rng.within(1..=4) {
+        if world.disk(id).rot(rng.any()).is_some_and(|name| name == STAMP) {
+            world.fault_log.note_rotted_stamp(Site::Server(id));
+        }
+    }
+    world.sleep(SECOND).await;
+    if rng.one_in(2) {
+        return update(world, &file).await;
+    }
+    let owner = Owner::begin(world, 0, file, OpenFlags::default()).await.expect("all are up");
+    update(world, &owner.draft).await;
+    owner.end(Ending::Commit).await;
+}
+
+/// Saves a few bytes of a `file` or a draft, and inherits the rest.
+async fn update(world: &Arc<World>, file: &File) {
+    let verb = Verb::Save { number: Checkpoint(100), inherit: true };
+    run(world, Plan { size: file.limit, ..Plan::whole(&world.rng, file, verb, 8) }).await;
+}
