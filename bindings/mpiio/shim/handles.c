@@ -239,6 +239,16 @@ static uint64_t draft_of(const struct file *file) {
     return file->core ? core_draft(file->core) : path_draft(file->path);
 }
 
+bool pass_failure_on(uint64_t draft) {
+    bool is_passed = false;
+    pthread_rwlock_rdlock(&files_lock);
+    for (struct file *it = files; it; it = it->next)
+        if (it->path && it->is_main_handle && path_draft(it->path) == draft)
+            is_passed = it->watch.has_failed = true;
+    pthread_rwlock_unlock(&files_lock);
+    return is_passed;
+}
+
 EXPORT(File_close, (MPI_File *handle)) {
     struct file *file = handle ? find_open_or_finalized(*handle) : NULL;
     if (!file) return NATIVE(File_close)(handle);
@@ -291,8 +301,12 @@ EXPORT(File_delete, (const char *path, MPI_Info info)) {
     if (route.kind == ORDINARY) return delete_path(path, info);
     uint64_t job = 0;
     find_twin(tally_of(path), NULL, &job);
+    /* Another thread's open must not name the job in the middle of a deletion that has no name. */
+    count_nameless_open(+1);
     if (!job) job = job_name(MPI_COMM_SELF);
-    int class = mpi_class(core_delete(route.name, job ?: process_name()));
+    if (job) count_nameless_open(-1);
+    int class = mpi_class(core_delete(route.name, job));
+    if (!job) count_nameless_open(-1);
     return class == MPI_SUCCESS ? class : fail_without_file(class);
 }
 

@@ -27,9 +27,11 @@ class Trial:
         self.file.write_bytes(OLD)
         settings = [f"LD_PRELOAD={library(mpi)}:{rig.dir}/trap.so", f"TRAP={trap}"]
         settings += [f"TRAP_LOG={self.log}", f"TRAP_FOLDER={self.dir}"]
+        self.twin = self.dir.with_suffix(".twin")
         if rig.keeps_inode:
-            os.link(self.file, self.dir.with_suffix(".twin"))
-        self.job = rig.launch(mpi, 2, "env", *settings, "./client", self.file, *arguments)
+            os.link(self.file, self.twin)
+        holder = ["sh", "-c", 'exec "$@" 9<"$0"', self.file] * rig.has_descriptor
+        self.job = rig.launch(mpi, 2, *holder, "env", *settings, "./client", self.file, *arguments)
 
     def calls(self):
         return [line.split() for line in self.log.read_text().splitlines()]
@@ -40,8 +42,10 @@ class Trial:
 
 
 class Trials(PathRig):
-    # A file with a second name keeps its inode, and that is replaced by a copy for a while.
+    # A file with a second name keeps its inode, and another has its name for a while.
     keeps_inode = False
+    # If the job has a descriptor of it, that inode is the draft too.
+    has_descriptor = False
 
     def setUp(self):
         super().setUp()
@@ -144,9 +148,7 @@ class Updates(Trials):
                 self.assertTrue(self.other_job(trial))
             finally:
                 os.kill(int(trial.calls()[-1][2]), signal.SIGCONT)
-            # MPICH's mpiexec fails if its input ends just as the job does, so that is kept open.
-            with open(os.dup(trial.job.stdin.fileno()), "w"):
-                (outcome,), said = self.said(trial.job)
+            (outcome,), said = self.said(trial.job)
             self.assertIn(outcome, ["success", "in-use"], (trial.dir, said))
             expected = {"success": UPDATED, "in-use": OLD}[outcome]
             self.assert_holds(trial, b"bb" + expected[2:])
@@ -187,3 +189,12 @@ class Updates(Trials):
 
 class UpdatesThatKeepTheInode(Updates):
     keeps_inode = True
+
+    def outcome(self, trial):
+        outcome = super().outcome(trial)
+        self.assertTrue(trial.file.samefile(trial.twin), trial.dir)
+        return outcome
+
+
+class UpdatesOfAFileThatIsOpen(Updates):
+    keeps_inode = has_descriptor = True

@@ -1,7 +1,7 @@
 //! Which checkpoint of a file the job has last read in `SHEAF_FROM`.
 //!
 //! The file's first save inherits from that one, although the other run may have saved more since.
-//! The store has a note of it too, unless the ranks that read did not know their job's name.
+//! The store has a note of it too, as soon as the job has a name.
 
 use std::collections::BTreeMap;
 
@@ -20,15 +20,15 @@ pub fn note(name: &FileName, source: Source) {
     LAST_READ.lock().insert(name.clone(), source);
 }
 
-/// What this process has last read.
-pub fn own(name: &FileName) -> Option<Source> {
-    LAST_READ.lock().get(name).copied()
+/// What this process has last read of each file.
+pub fn own() -> BTreeMap<FileName, Source> {
+    LAST_READ.lock().clone()
 }
 
 /// Collective. What any of the ranks has last read. A reader opens the newest checkpoint, so of
 /// several that is the highest.
 pub fn of_any(comm: Comm, name: &FileName) -> Option<Source> {
-    let own = own(name);
+    let own = LAST_READ.lock().get(name).copied();
     if !comm.any(own.is_some()) {
         return None;
     }

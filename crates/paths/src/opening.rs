@@ -8,9 +8,10 @@ use sheaf_core::comm::Comm;
 use sheaf_core::timeouts;
 
 use crate::beginning::{Clobber, Request, Survey, begin, find_obstacle};
-use crate::closing::{Ending, discard};
+use crate::closing::{Ending, discard, discard_if_unlinked};
 use crate::error::{Error, ErrorKind, Result, insist, may_pass};
 use crate::handle::Handle;
+use crate::original;
 use crate::place::{Note, Place, random};
 use crate::reading::Witness;
 use crate::record::{Draft, Locked, Record, Stage};
@@ -87,6 +88,10 @@ struct Plan {
 /// If the job may have a draft of the file, and this open can neither join it nor rule that out.
 /// Or if other jobs replace the file during every try to open it.
 pub fn open(comm: Comm, place: &Place, request: Request, mpi: &mut dyn MpiFile) -> Result<Opened> {
+    // A library that removes the file before it opens it means only the name that it has given.
+    let is_followed = request.clobber != Clobber::Remove;
+    let first = is_followed.then(|| original::follow_hard_link(place, || request.job)).flatten();
+    let place = first.as_ref().unwrap_or(place);
     let explain = |error: Error| error.explained(|why| format!("cannot open {place}: {why}"));
     let mut setbacks = Setbacks::default();
     for _ in 0..timeouts::PATH_READ_TRIES {
@@ -111,35 +116,37 @@ fn open_once(
     let mut opened = Opened::default();
     let mut plan = None;
     let mut readers_lock = None;
-    let [id, stage, is_new, has_created, is_made, copies_at_once, is_fault] = comm.lead(|| {
-        let decision = decide(place, request, survey, setbacks)?;
-        opened.leftovers = rivals::leftovers(place, request.job);
-        let Plan { draft, is_new, .. } = match decision {
-            Decision::Use(decided) => plan.insert(*decided),
-            Decision::TryAgain => return Ok([0, 0, 0, 0, 0, 0, 1]),
-            Decision::ReadUnder(locked) => {
-                readers_lock = Some(*locked);
-                return Ok([0; 7]);
-            }
-            Decision::LeaveToMpi(obstacle) => {
-                opened.obstacle = obstacle;
-                return carry_out(request.clobber, place).map(|()| [0; 7]);
-            }
-        };
-        opened.leftovers.retain(|path| *path != place.draft(draft.id).path());
-        let is_made = draft.is_unborn() && place.draft(draft.id).is_file();
-        let copies_at_once =
-            request.writes && draft.stage == Stage::Linked && survey.may_be_written(place);
-        Ok([
-            draft.id,
-            draft.stage as u64,
-            (*is_new).into(),
-            draft.is_unborn().into(),
-            is_made.into(),
-            copies_at_once.into(),
-            0,
-        ])
-    })?;
+    let [id, stage, is_new, has_created, is_made, copies_at_once, has_stand_in, is_fault] = comm
+        .lead(|| {
+            let decision = decide(place, request, survey, setbacks)?;
+            opened.leftovers = rivals::leftovers(place, request.job);
+            let Plan { draft, is_new, .. } = match decision {
+                Decision::Use(decided) => plan.insert(*decided),
+                Decision::TryAgain => return Ok([0, 0, 0, 0, 0, 0, 0, 1]),
+                Decision::ReadUnder(locked) => {
+                    readers_lock = Some(*locked);
+                    return Ok([0; 8]);
+                }
+                Decision::LeaveToMpi(obstacle) => {
+                    opened.obstacle = obstacle;
+                    return carry_out(request.clobber, place).map(|()| [0; 8]);
+                }
+            };
+            opened.leftovers.retain(|path| *path != place.draft(draft.id).path());
+            let is_made = draft.is_unborn() && place.draft(draft.id).is_file();
+            let copies_at_once =
+                request.writes && draft.stage == Stage::Linked && survey.may_be_written(place);
+            Ok([
+                draft.id,
+                draft.stage as u64,
+                (*is_new).into(),
+                draft.is_unborn().into(),
+                is_made.into(),
+                copies_at_once.into(),
+                draft.has_stand_in.into(),
+                0,
+            ])
+        })?;
     if is_fault > 0 {
         setbacks.pause_after_fault();
         return Ok(None);
@@ -149,6 +156,9 @@ fn open_once(
         let stage = Stage::ALL[stage as usize];
         if is_made > 0 {
             mpi.expect_draft();
+        }
+        if is_new > 0 && stage == Stage::Hollow {
+            original::remember(place);
         }
         // A rank may have given another hard link of the file. OMPIO hangs if only some ranks' opens fail.
         let is_missing = has_created == 0 && matches!(place.draft(id).status(), Ok(None));
@@ -161,6 +171,7 @@ fn open_once(
         match entered {
             Ok(()) if is_open => {
                 let mut handle = Handle::new(place, request.job, id, request.writes, stage);
+                handle.may_be_unlinked = has_stand_in > 0 || stage == Stage::Linked;
                 if has_created > 0 {
                     handle.note_change();
                 }
@@ -267,6 +278,13 @@ fn decide(
             return Ok(Decision::LeaveToMpi(request.writes.then(|| error.to_string())));
         }
     };
+    // Otherwise an open that creates the file anew would join a draft that is about to be discarded.
+    if let Some(draft) = locked.record.drafts.last_mut().filter(|draft| draft.has_stand_in) {
+        discard_if_unlinked(place, draft)?;
+        if draft.stage == Stage::Removed {
+            locked.save()?;
+        }
+    }
     match locked.record.current(place)? {
         Some(draft) if request.clobber == Clobber::Remove => {
             discard(place, draft)?;
@@ -335,6 +353,8 @@ impl Plan {
 
 /// Where the file's bytes are for the `job`, if they are not at its path.
 pub fn draft_path(place: &Place, job: u64) -> Option<PathBuf> {
+    let first = original::follow_hard_link(place, || job);
+    let place = first.as_ref().unwrap_or(place);
     let mut record = Record::read(place, job).ok()?;
     // Another rank may be copying the file, under the lock. The copy may lack the caller's last writes.
     if record.drafts.last().is_some_and(|draft| draft.stage == Stage::Linked) {
@@ -345,7 +365,10 @@ pub fn draft_path(place: &Place, job: u64) -> Option<PathBuf> {
 }
 
 /// Whether a job has a draft of the file. `job` gives its name, and is asked only if some job has one.
-pub fn is_open_in(place: &Place, job: impl FnOnce() -> u64) -> bool {
+pub fn is_open_in(place: &Place, job: impl Fn() -> u64) -> bool {
+    if original::follow_hard_link(place, &job).is_some() {
+        return true;
+    }
     let notes = insist(|| place.notes()).unwrap_or_default();
     notes.iter().any(|(_, note)| *note == Note::Record) && Record::may_exist(place, job())
 }

@@ -28,9 +28,11 @@ pub struct CatalogCopy {
     pub deleted: AtomicU64,
     /// Whether an update has succeeded since the server started. Read it before the position.
     pub has_caught_up: AtomicBool,
-    /// Whether the server started with sealed objects and without a file of its copy, and has no
+    /// Whether the server started with sealed objects and without all of its copy, and has no
     /// evidence since that the catalog knows of them.
     pub has_lost_copy: AtomicBool,
+    /// Whether it has set those objects aside since.
+    pub has_guarded_objects: AtomicBool,
     /// While too few servers answer to verify the catalog, when the log is next to say so.
     pub next_explanation: Mutex<Option<Duration>>,
     /// Held by the one verification that waits for slow servers.
@@ -51,7 +53,7 @@ impl CatalogCopy {
     /// Reads the copy that an earlier process left. Blocks.
     pub fn open(disk: &dyn Disk, ledger: Ledger) -> io::Result<Self> {
         let (files, catalog) = CopyFiles::open(disk)?;
-        let is_incomplete = catalog.history.index == 0 || files.lacks_a_file();
+        let is_incomplete = catalog.history.index == 0 || files.has_lost_changes();
         let has_lost_copy = is_incomplete && folder::has_sealed_objects(disk)?;
         let files = Files { files, is_damaged: false, reads: 0 };
         Ok(Self {
@@ -63,6 +65,7 @@ impl CatalogCopy {
             deleted: AtomicU64::new(0),
             has_caught_up: AtomicBool::new(false),
             has_lost_copy: AtomicBool::new(has_lost_copy),
+            has_guarded_objects: AtomicBool::new(false),
             next_explanation: Mutex::default(),
             patient_verification: Arc::default(),
             set_aside: Mutex::new(aside::find_copies(disk)?),

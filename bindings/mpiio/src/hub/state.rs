@@ -1,10 +1,12 @@
 //! What the hub keeps for the ranks of one open file. It does no I/O and reads no clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use tokio::sync::oneshot::{Receiver, Sender, channel};
+
+use super::connection::HubRequest;
 
 /// The bytes of a reply. A *round* is a collective operation through the hub: every rank
 /// contributes a value, and all share one reply, which combines the values.
@@ -17,6 +19,21 @@ pub enum Combination {
     Sum,
     /// All the values, in the order of the ranks.
     Joined,
+}
+
+/// One connection of one rank. A rank's later connections have higher numbers.
+#[derive(Clone, Copy)]
+pub struct Link {
+    pub rank: u32,
+    pub number: u64,
+}
+
+/// A rank's last request for a lock or the shared pointer, which it repeats if its connection breaks.
+#[derive(Default)]
+struct LastRequest {
+    link: u64,
+    /// The request's serial number and its result, unless it was for a lock.
+    answered: Option<(u64, u64)>,
 }
 
 struct Lock {
@@ -36,13 +53,16 @@ pub struct HubState {
     epoch: u64,
     /// The locks that are held or awaited, the oldest first.
     locks: Vec<Lock>,
+    last_requests: BTreeMap<u32, LastRequest>,
     round: BTreeMap<u32, (Vec<u8>, Sender<HubReply>)>,
     /// How many rounds have ended.
     ended: u64,
     /// The result of the last of those, for a rank whose connection broke before it arrived.
     last: HubReply,
-    /// Whether a connection has been reset during a call. Its rank may never manage to come back.
-    pub has_had_reset: bool,
+    /// The number of each rank's newest connection for rounds.
+    callers: BTreeMap<u32, u64>,
+    /// The ranks for which that has been reset during a call. They may never manage to come back.
+    away: BTreeSet<u32>,
     /// Whether a rank has left that took part in rounds. No further round can end.
     is_broken: bool,
 }
@@ -50,6 +70,42 @@ pub struct HubState {
 impl HubState {
     pub fn new(size: u32) -> Self {
         Self { size: size as usize, ..Self::default() }
+    }
+
+    /// Answers a `request` for a lock or the shared pointer. One whose `serial` has come before takes
+    /// effect only once. [`HubRequest::Unlock`] is told 1 if the rank still had its lock.
+    pub fn answer(&mut self, link: Link, serial: u64, request: HubRequest) -> Receiver<HubReply> {
+        let (waiter, reply) = channel();
+        let last = self.last_requests.entry(link.rank).or_default();
+        // The rank has repeated this on a later connection, and may have gone on since.
+        if link.number < last.link {
+            return reply;
+        }
+        let earlier = last.answered.filter(|(answered, _)| *answered == serial);
+        let result = match (request, earlier) {
+            (HubRequest::LockToRead { start, end } | HubRequest::LockToWrite { start, end }, _) => {
+                // The rank has not been told of any lock that it has, or has given that up.
+                self.unlock(link.rank);
+                self.last_requests
+                    .insert(link.rank, LastRequest { link: link.number, answered: None });
+                let is_exclusive = matches!(request, HubRequest::LockToWrite { .. });
+                return self.lock(link.rank, start..end, is_exclusive);
+            }
+            (_, Some((_, result))) => result,
+            (HubRequest::Advance { epoch, by }, None) => self.advance(epoch, by),
+            (_, None) => self.unlock(link.rank).into(),
+        };
+        let answered = Some((serial, result));
+        self.last_requests.insert(link.rank, LastRequest { link: link.number, answered });
+        waiter.send(result.to_le_bytes().into()).ok();
+        reply
+    }
+
+    /// Ends the lock that was asked for over `link`, unless its rank has come back since.
+    pub fn give_up_lock(&mut self, link: Link) {
+        if self.last_requests.get(&link.rank).is_some_and(|last| last.link == link.number) {
+            self.unlock(link.rank);
+        }
     }
 
     /// Moves the shared pointer, and says how far it had moved in this `epoch` before.
@@ -61,16 +117,19 @@ impl HubState {
     }
 
     /// Answers once no older request conflicts, so a writer is never starved by readers.
-    pub fn lock(&mut self, rank: u32, bytes: Range<u64>, is_exclusive: bool) -> Receiver<HubReply> {
+    fn lock(&mut self, rank: u32, bytes: Range<u64>, is_exclusive: bool) -> Receiver<HubReply> {
         let (waiter, granted) = channel();
         self.locks.push(Lock { rank, bytes, is_exclusive, waiter: Some(waiter) });
         self.grant(self.locks.len() - 1);
         granted
     }
 
-    pub fn unlock(&mut self, rank: u32) {
+    /// Says whether the rank had a lock, or was waiting for one.
+    fn unlock(&mut self, rank: u32) -> bool {
+        let before = self.locks.len();
         self.locks.retain(|lock| lock.rank != rank);
         (0..self.locks.len()).for_each(|index| self.grant(index));
+        self.locks.len() < before
     }
 
     fn grant(&mut self, index: usize) {
@@ -108,6 +167,25 @@ impl HubState {
             }
         }
         result
+    }
+
+    /// Notes that a rank has given a value over `link`.
+    pub fn note_caller(&mut self, link: Link) {
+        if self.callers.get(&link.rank).is_none_or(|newest| *newest < link.number) {
+            self.callers.insert(link.rank, link.number);
+            self.away.remove(&link.rank);
+        }
+    }
+
+    /// Notes that `link` was reset during a call. The hub may learn that after its rank is back.
+    pub fn note_reset(&mut self, link: Link) {
+        if self.callers.get(&link.rank) == Some(&link.number) {
+            self.away.insert(link.rank);
+        }
+    }
+
+    pub fn is_a_rank_away(&self) -> bool {
+        !self.away.is_empty()
     }
 
     /// Fails the current round and all later ones, because a rank that has started nonblocking
@@ -154,6 +232,56 @@ mod tests {
         assert_eq!((writer.try_recv(), later_reader.try_recv()), (Ok([].into()), Err(Empty)));
         group.unlock(2);
         assert!(later_reader.try_recv().is_ok());
+    }
+
+    const WRITE: HubRequest = HubRequest::LockToWrite { start: 0, end: 1 };
+
+    fn ask(group: &mut HubState, link: Link, serial: u64, request: HubRequest) -> Option<u64> {
+        group.answer(link, serial, request).try_recv().ok().map(|reply| number(&reply))
+    }
+
+    #[test]
+    fn a_request_that_is_repeated_on_a_new_connection_takes_effect_once() {
+        let mut group = HubState::new(2);
+        let [first, second, third] = [1, 2, 3].map(|number| Link { rank: 1, number });
+        let advance = HubRequest::Advance { epoch: 0, by: 5 };
+        assert_eq!(ask(&mut group, first, 0, advance), Some(0));
+        assert_eq!(ask(&mut group, second, 0, advance), Some(0));
+        assert_eq!(ask(&mut group, second, 1, advance), Some(5));
+        assert_eq!(ask(&mut group, first, 0, advance), None);
+        assert_eq!(group.advance(0, 0), 10);
+
+        assert!(ask(&mut group, second, 2, WRITE).is_some());
+        assert!(ask(&mut group, third, 2, WRITE).is_some());
+        let mut rival = group.answer(Link { rank: 0, number: 4 }, 0, WRITE);
+        group.give_up_lock(second);
+        assert_eq!(rival.try_recv(), Err(Empty));
+        assert_eq!(ask(&mut group, third, 3, HubRequest::Unlock), Some(1));
+        assert_eq!(ask(&mut group, Link { rank: 1, number: 5 }, 3, HubRequest::Unlock), Some(1));
+        assert!(rival.try_recv().is_ok());
+    }
+
+    #[test]
+    fn a_rank_that_comes_back_too_late_learns_that_its_lock_has_gone() {
+        let mut group = HubState::new(2);
+        let [first, second] = [1, 2].map(|number| Link { rank: 1, number });
+        assert!(ask(&mut group, first, 0, WRITE).is_some());
+        group.give_up_lock(first);
+        assert_eq!(ask(&mut group, second, 1, HubRequest::Unlock), Some(0));
+    }
+
+    #[test]
+    fn a_rank_is_away_only_until_it_has_connected_again() {
+        let mut group = HubState::new(2);
+        let [first, second, third] = [1, 2, 3].map(|number| Link { rank: 1, number });
+        group.note_caller(first);
+        group.note_reset(first);
+        assert!(group.is_a_rank_away());
+        group.note_caller(second);
+        assert!(!group.is_a_rank_away());
+        group.note_caller(third);
+        group.note_reset(second);
+        assert!(!group.is_a_rank_away());
     }
 
     #[test]

@@ -6,12 +6,14 @@ use parking_lot::Mutex;
 use sheaf_core::catalog_log::{Head, LogEntry};
 use sheaf_core::quorum::Copies;
 use sheaf_core::{SheafError, timeouts};
+use sheaf_format::{Stored, checked};
 use sheaf_net::Backoff;
 
+use super::claim::Contender;
 use super::transaction::Transaction;
 use super::{Ledger, damage};
 use crate::keys::{FILES, Key};
-use crate::{CatalogError, Selector};
+use crate::{CatalogError, Selector, Swap, Version};
 
 /// A state of the catalog that the servers must confirm before a rule's result is used.
 pub(super) struct Unconfirmed {
@@ -87,15 +89,25 @@ impl Ledger {
         mut rule: impl FnMut(&mut Transaction) -> Result<T, CatalogError>,
     ) -> Result<(T, Option<Unconfirmed>), CatalogError> {
         let mut backoff = Backoff::up_to(Duration::from_millis(100));
+        let mut contender = Contender::default();
+        let mut renewed_at = self.host.now();
         loop {
             let durable = Some(*self.seen_durable.lock()).filter(|seen| seen.index > 0);
-            let selectors = [keys, &Key::log_at(durable.as_slice())].concat();
+            let selectors =
+                [keys, &Key::log_at(durable.as_slice()), &[Key::claim().into()]].concat();
             let mut transaction = self.read_if_current(&selectors).await?;
             let result = rule(&mut transaction)?;
             let needs = transaction.needs.max(transaction.misses_run.then_some(Copies::Quorum));
             let mut head = transaction.head()?;
             let (mut guarded, mut written) = (keys.to_vec(), Vec::new());
+            let claim = transaction.get(&Key::claim())?.map(|claim| claim.nonce);
+            let is_logged = transaction.entry.is_some();
             if let Some(entry) = transaction.entry.take() {
+                if contender.must_yield(claim, self.host.now()) {
+                    backoff.wait(&self.host).await;
+                    continue;
+                }
+                transaction.remove(&Key::claim());
                 written.clone_from(&entry.keys);
                 // The head is written anyway, so it costs nothing to tell those without a quorum.
                 if let Some(durable) = durable
@@ -108,8 +120,12 @@ impl Ledger {
                 self.append(&mut transaction, &mut head, entry);
                 guarded.push(Key::head().into());
             }
-            let is_verified = head.verified == Some(transaction.incarnation);
+            let incarnation = transaction.incarnation;
+            let is_verified = head.verified == Some(incarnation);
             let swap = transaction.into_swap(&guarded);
+            if !is_verified && !swap.write.is_empty() {
+                self.require_one_head(incarnation).await?;
+            }
             // Each member judges a swap by its own records. One that has lost the record of a file
             // would judge otherwise than the others, and differ from them for ever.
             if !is_verified
@@ -122,8 +138,41 @@ impl Ledger {
             if swap.write.is_empty() || self.catalog.swap(&swap).await? {
                 return Ok((result, needs.map(|needs| Unconfirmed { head, written, needs })));
             }
+            // Between two tries, since a renewal beside one would make it lose.
+            if self.host.now() >= renewed_at + timeouts::LOSING_RENEWAL {
+                self.renew_while_deciding().await?;
+                renewed_at = self.host.now();
+            }
+            let index = head.position.index;
+            if is_logged && contender.note_loss(index, self.host.now()) && claim.is_none() {
+                let nonce = self.host.random();
+                contender.own_claim = Some(nonce);
+                if self.post_claim(nonce).await? {
+                    continue;
+                }
+            }
             backoff.wait(&self.host).await;
         }
+    }
+
+    /// Renews the lease of the attempt whose outcome is being recorded, if there is one. That is no
+    /// logged change, so it is in no race with other jobs.
+    async fn renew_while_deciding(&self) -> Result<(), CatalogError> {
+        let Some(id) = self.deciding else { return Ok(()) };
+        let keys = [Key::open(id.run).into()];
+        let mut transaction = self.read_if_current(&keys).await?;
+        if transaction.renew_lease(id)?.is_some() {
+            self.catalog.swap(&transaction.into_swap(&keys)).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if there is a claim already. Otherwise a crowd of losers would each cost a synced write.
+    async fn post_claim(&self, nonce: u64) -> Result<bool, CatalogError> {
+        let key = Key::claim().0;
+        let stored = checked::wrap(&key, &LogEntry { nonce, ..LogEntry::default() }.encode());
+        let expect = vec![(key.clone(), Version::ABSENT)];
+        self.catalog.swap(&Swap { expect, write: vec![(key, Some(stored))] }).await
     }
 
     /// Adds `entry` to the log, and moves `head` on to it.
@@ -172,5 +221,50 @@ impl Ledger {
             }
         };
         self.retry_forever(try_once).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use async_trait::async_trait;
+    use sheaf_core::records::Purpose;
+    use sheaf_core::{AttemptId, Call, Checkpoint, FileName, Report, RunId};
+    use sheaf_net::Host;
+    use sheaf_net::testing::TestMachine;
+
+    use super::*;
+    use crate::{Catalog, Item, MemoryCatalog};
+
+    /// A catalog in which every swap of the head loses.
+    struct Crowded(Arc<MemoryCatalog>);
+
+    #[async_trait]
+    impl Catalog for Crowded {
+        async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
+            self.0.read(selectors).await
+        }
+
+        async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
+            let is_logged = swap.expect.iter().any(|(key, _)| *key == Key::head().0);
+            Ok(!is_logged && self.0.swap(swap).await?)
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_outcome_that_keeps_losing_races_keeps_its_lease() {
+        let lease = timeouts::lease(timeouts::DEFAULT_SILENCE);
+        let host = Host::new(TestMachine::new(1));
+        let catalog = Arc::new(MemoryCatalog::default());
+        let ledger = Ledger::new(&host, catalog.clone());
+        let id = AttemptId { run: RunId(1), call: Call(1) };
+        let file = FileName::new("f").unwrap();
+        ledger.start_run("job", id.run, None).await.unwrap();
+        ledger.open(id, &file, Purpose::Save(Checkpoint(1)), lease).await.unwrap();
+
+        let crowded = Ledger::new(&host, Arc::new(Crowded(catalog)));
+        assert!(host.timeout(lease, crowded.close(id, Ok(Report::default()))).await.is_none());
+        assert!(ledger.open_attempts().await.unwrap()[0].renewals >= 6);
     }
 }

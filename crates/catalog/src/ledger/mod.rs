@@ -7,6 +7,7 @@
 //! | `open/<run>` | [`OpenAttempt`], while it has one | |
 //! | `files/<name>` | [`File`] | yes |
 //! | `head`, `log/<index>` | the [log of changes](sheaf_core::catalog_log) | its nonces |
+//! | `claim` | a log entry, of a caller whose change keeps losing to others | |
 //! | `duty` | [`MaintenanceOwner`] | |
 //!
 //! A method that returns [`CatalogError`] tries once. The others wait, logging why, until the
@@ -15,6 +16,7 @@
 
 mod attempts;
 mod change;
+mod claim;
 mod damage;
 mod draft;
 mod feed;
@@ -34,6 +36,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use sheaf_core::AttemptId;
 use sheaf_core::catalog_log::LogPosition;
 #[cfg(doc)]
 use sheaf_core::records::{File, MaintenanceOwner, OpenAttempt, Rendezvous, Run};
@@ -60,8 +63,14 @@ pub struct Ledger {
     replicas: Option<(Arc<dyn Replicas>, Duration)>,
     /// The last position that this process has seen become durable.
     seen_durable: Arc<Mutex<LogPosition>>,
+    /// The last incarnation whose members this process has seen to have the same head.
+    agreed_in: Arc<Mutex<Option<u64>>>,
+    /// Held while a large catalog is read whole, which takes twice its size.
+    reading_whole: Arc<futures::lock::Mutex<()>>,
     /// Present if this process coordinates a job.
     proposer: Option<Arc<Proposer>>,
+    /// The attempt whose outcome is being recorded, if one is. Nothing else renews its lease then.
+    deciding: Option<AttemptId>,
 }
 
 impl Ledger {
@@ -72,7 +81,10 @@ impl Ledger {
             catalog,
             replicas: None,
             seen_durable: Arc::default(),
+            agreed_in: Arc::default(),
+            reading_whole: Arc::default(),
             proposer: None,
+            deciding: None,
         }
     }
 

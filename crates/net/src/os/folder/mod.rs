@@ -11,13 +11,15 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::fs::{self, AtFlags, FileType, OFlags, RenameFlags, StatxFlags};
 use rustix::io::Errno;
+use sheaf_core::FileName;
 use sheaf_core::extents::Extents;
-use sheaf_core::folder::Stamp;
+use sheaf_core::folder::{FromSight, Stamp, Ticket, sign_path};
 
 use super::beneath::{Dir, FILE_MODE, check_regular, file_type, identity};
 use super::client_cache::ClientCache;
 use super::file_io::{FileIo, LUSTRE, is_lustre, lost_write};
 use super::flush::flushing;
+use super::from_folder::FromFolder;
 use super::mount_check::MountCheck;
 use super::nested_stores::TakenTurn;
 use super::no_journal::sync_removal;
@@ -44,7 +46,7 @@ pub struct OsFolder {
     pub host: Host,
     pub root: PathBuf,
     /// The folder that `SHEAF_FROM` names.
-    pub from: Option<PathBuf>,
+    pub from: Option<Arc<FromFolder>>,
     pub mount_check: Arc<MountCheck>,
     pub cache: Arc<ClientCache>,
 }
@@ -56,7 +58,7 @@ impl<T, F: FnOnce(&Dir, &str) -> io::Result<T> + Send + 'static> Work<T> for F {
 impl OsFolder {
     fn full_path(&self, path: &str) -> PathBuf {
         match (within_from(path), &self.from) {
-            (Some(rest), Some(from)) => from.join(rest),
+            (Some(rest), Some(from)) => from.path.join(rest),
             _ => self.root.join(path),
         }
     }
@@ -91,7 +93,7 @@ impl OsFolder {
             return self.in_own(path, work).await;
         };
         let from = self.from.clone().ok_or(ErrorKind::NotFound)?;
-        let work = move || work(&open_from(&from)?, &rest);
+        let work = move || work(&from.open()?, &rest);
         wait_for(&self.host, &self.full_path(path), work).await
     }
 
@@ -112,17 +114,6 @@ impl OsFolder {
         };
         wait_for(&self.host, &self.full_path(path), work).await
     }
-}
-
-/// If this folder were merely not found, a job would take it for empty, and start from nothing.
-pub fn open_from(from: &Path) -> io::Result<Dir> {
-    Dir::open(from).map_err(|error| match error.kind() {
-        ErrorKind::NotFound | ErrorKind::NotADirectory => {
-            let why = format!("SHEAF_FROM names {}, which is not a directory", from.display());
-            io::Error::new(ErrorKind::NotADirectory, why)
-        }
-        _ => error,
-    })
 }
 
 fn check_changeable(path: &str) -> io::Result<()> {
@@ -187,6 +178,10 @@ impl FileSystem for OsFolder {
     async fn close_like(&self, dir: &str, goal: &str) -> io::Result<()> {
         let goal = goal.to_owned();
         self.change(dir, move |root: &Dir, dir: &str| rights::close_like(root, dir, &goal)).await
+    }
+
+    async fn open_in_place(&self, dir: &str) -> io::Result<()> {
+        self.change(dir, rights::open_in_place).await
     }
 
     async fn restrict_like(&self, path: &str, model: &str) -> io::Result<()> {
@@ -299,18 +294,55 @@ impl FileSystem for OsFolder {
         self.look(path, marks::get).await
     }
 
+    async fn set_dir_mark(&self, dir: &str, mark: Vec<u8>) -> io::Result<()> {
+        let set = move |root: &Dir, dir: &str| marks::set_on(&root.open_dir(dir)?, &mark);
+        self.change(dir, set).await
+    }
+
+    async fn dir_mark(&self, dir: &str) -> io::Result<Vec<u8>> {
+        self.look(dir, |root: &Dir, dir: &str| marks::get_from(&root.open_dir(dir)?)).await
+    }
+
     async fn check_replace(&self, path: &str) -> io::Result<()> {
         self.change(path, replace::check).await
     }
 
-    async fn turn_elsewhere(&self, file: &str) -> io::Result<Option<TurnElsewhere>> {
+    async fn look_at_from(&self) -> FromSight {
+        let Some(from) = self.from.clone() else { return FromSight::NotSet };
+        let path = from.path.clone();
+        wait_for(&self.host, &path, move || from.sight()).await
+    }
+
+    async fn needs_sign(&self, file: &FileName) -> io::Result<bool> {
+        let name = file.clone();
+        let ask = move |root: &Dir, _: &str| nested_stores::needs_sign(root, &name);
+        self.look(file.as_str(), ask).await
+    }
+
+    async fn remove_sign(&self, file: &FileName, holder: Ticket) -> io::Result<()> {
+        let sign = sign_path(file, holder);
+        // Most changes leave none, and a look is cheaper than a removal that fails.
+        self.kind(&sign).await?;
+        self.remove(&sign).await
+    }
+
+    async fn turn_elsewhere(
+        &self,
+        file: &FileName,
+        own: Ticket,
+    ) -> io::Result<Option<TurnElsewhere>> {
         let cache = self.cache.clone();
-        let root = self.root.clone();
-        let find = move |_: &Dir, file: &str| nested_stores::taken_turn(&cache, &root, file);
-        let Some(turn) = self.look(file, find).await? else { return Ok(None) };
-        let TakenTurn { store, file, holder, is_above, is_trusted } = turn;
-        let store = Self { root: store, from: None, mount_check: Arc::default(), ..self.clone() };
-        Ok(Some(TurnElsewhere { store: Arc::new(store), file, holder, is_above, is_trusted }))
+        let path = self.root.clone();
+        let name = file.clone();
+        let find =
+            move |root: &Dir, _: &str| nested_stores::taken_turn(&cache, root, &path, &name, own);
+        let Some(TakenTurn { holder, place }) = self.change(file.as_str(), find).await? else {
+            return Ok(None);
+        };
+        let store_at = |root| -> Arc<dyn FileSystem> {
+            Arc::new(Self { root, from: None, mount_check: Arc::default(), ..self.clone() })
+        };
+        Ok(Some(TurnElsewhere { holder, place: place.map(|(root, file)| (store_at(root), file)) }))
     }
 
     async fn sync_way_to(&self, path: &str) -> io::Result<()> {
