@@ -12,6 +12,8 @@ static int is_stored, was_resized;
 /* A file has zeros where nothing was written. But on an ordinary path both MPIs by themselves put
  * stray bytes in those gaps of a write that lie past the end of the file. */
 static unsigned char may_be_stray[LARGEST];
+/* On ceph-fuse a node may be wrong about where that end is. */
+static int is_on_ceph;
 
 static int matches(const unsigned char *found, long offset, long length) {
     for (long at = 0; at < length; at++)
@@ -90,13 +92,14 @@ static void read_pattern(void) {
     }
     MPI_Get_count(&status, MPI_BYTE, &found);
     /* On an ordinary path the count is MPI's own, and neither MPI shortens it at the end of the file. */
-    CHECK(found == expected || (!is_stored && found > expected && found <= it.count * it.length));
+    if (is_stored || expected == it.count * it.length) CHECK(found == expected);
+    else if (!is_on_ceph) CHECK(found >= expected && found <= it.count * it.length);
 }
 
 static void resize(void) {
     size = draw(4) ? draw(LARGEST) : draw(3) * MIB;
     memset(image + size, 0, LARGEST - size);
-    memset(may_be_stray + size, 0, LARGEST - size);
+    memset(may_be_stray + size, is_on_ceph, LARGEST - size);
     was_resized = 1;
     OK(MPI_File_set_size(file, size));
 }
@@ -112,6 +115,8 @@ static void close_and_compare(const char *path) {
 int main(int count, char **arguments) {
     begin();
     is_stored = strncmp(arguments[3], "sheaf:", 6) == 0;
+    is_on_ceph = !is_stored && getenv("SHEAF_FS_DIR");
+    memset(may_be_stray, is_on_ceph, LARGEST);
     srandom(atoi(arguments[1]));
     buffer = aligned_alloc(4096, LARGEST);
     OK(MPI_File_open(WORLD, arguments[3], MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file));
@@ -130,7 +135,7 @@ int main(int count, char **arguments) {
         if (!is_stored) MPI_Barrier(WORLD);
         OK(MPI_File_get_size(file, &found));
         /* On ceph-fuse, MPI by itself gives the old size on the nodes that have not cut the file. */
-        if (rank == 0 || is_stored || !was_resized || !getenv("SHEAF_FS_DIR")) CHECK(found == size);
+        if (rank == 0 || !was_resized || !is_on_ceph) CHECK(found == size);
         MPI_Barrier(WORLD);
     }
     close_and_compare(arguments[3]);
