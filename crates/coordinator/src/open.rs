@@ -32,7 +32,7 @@ impl Attempt<'_> {
     ) -> Result<Vec<KeptCheckpoint>, SheafError> {
         let Opened { holds, policy } = self.open_with_quorum(file, purpose).await?;
         self.is_open = true;
-        // A save to a draft commits no checkpoint. The draft's close reads what that inherits.
+        // A save to a draft commits no checkpoint. The draft's close reads all of it.
         if matches!(purpose, Purpose::Save(_)) && file.draft_owner().is_none() {
             self.inherits_from =
                 holds.iter().flat_map(|held| &held.root.attempts).copied().collect();

@@ -268,7 +268,7 @@ impl Job {
         world.history.returned(world, &call, rank, &outcome, &loan.end());
         self.check_time(&call, entered, &outcome);
         if is_first_success && matches!(plan.verb, Verb::Save { .. }) {
-            // A draft's revision is no checkpoint. The close reads what the draft inherits.
+            // A draft's revision is no checkpoint. The close reads all of the draft.
             let is_revision = plan.file.key().draft_owner().is_some();
             let read = if is_revision { Duration::ZERO } else { call.span.call_began };
             let assured = Assured { read, sealed: self.sealed_at() };

@@ -106,7 +106,8 @@ impl Program {
             (Ok(()), Some(attempt)) => {
                 let process = world.executor.running().expect("this is running");
                 let sealed = span.call_began.max(*process.sealed_at.lock());
-                check_durability(world, host, file, attempt, Assured { read: self.began, sealed });
+                let assured = Assured { read: span.call_began, sealed };
+                check_durability(world, host, file, attempt, assured);
                 world.triggers.fire(Trigger::Success, &process);
             }
             (Ok(()), None) => world.count("untouched drafts"),

@@ -8,8 +8,6 @@
 //! ends like any save: it makes the draft's manifest durable, and commits it if the draft's base
 //! is still the newest. If the lease lapses instead, the real file has never been touched.
 
-use std::collections::BTreeSet;
-
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::draft::{DraftStart, JobDraft, OpenFlags};
 use sheaf_core::records::Purpose;
@@ -30,8 +28,6 @@ pub struct Draft {
     file: FileName,
     last_epoch: Epoch,
     unconfirmed: Option<Departure>,
-    /// The attempts that wrote what the draft had when it was opened.
-    inherits_from: BTreeSet<AttemptId>,
     vouching: Option<Vouching>,
     _lease: JoinHandle<Result<(), SheafError>>,
 }
@@ -144,7 +140,6 @@ impl StoreClient {
             file: file.clone(),
             last_epoch: attempt.last_epoch,
             unconfirmed: None,
-            inherits_from: revision.checkpoint.root.attempts.clone(),
             vouching: voucher.map(|voucher| Vouching::start(&self.context.host, voucher)),
             _lease: lease,
         };
@@ -178,7 +173,6 @@ impl Draft {
         let mut attempt = self.client.resume_attempt(self.id);
         attempt.policy = self.policy.clone();
         attempt.last_epoch = self.last_epoch;
-        attempt.inherits_from = self.inherits_from.clone();
         attempt.report.bytes = declared;
         let backend = &self.client.context.backend;
         let outcome = backend.commit_draft(attempt, &self.file, self.draft).await;

@@ -16,9 +16,21 @@ use crate::times::SECOND;
 use crate::world::{Site, World};
 
 pub async fn play(world: &Arc<World>) {
-    let rng = &world.rng;
     let file = File::dense("climate", 48 * world.cluster.stripe);
     save(world, &file, 1).await;
+    if world.rng.one_in(2) {
+        rot(world).await;
+        return update(world, &file, 8).await;
+    }
+    let owner = Owner::begin(world, 0, file, OpenFlags::default()).await.expect("all are up");
+    // The rot is in the draft's base, or else mostly in its own writes.
+    update(world, &owner.draft, world.rng.pick(&[8, owner.draft.limit])).await;
+    rot(world).await;
+    owner.end(Ending::Commit).await;
+}
+
+async fn rot(world: &World) {
+    let rng = &world.rng;
     let id = rng.pick(&world.cluster.servers).id;
     world.fault_log.add(Site::Server(id), Effect::Rotted, world.now(), Duration::ZERO);
     for _ in 0..rng.within(1..=4) {
@@ -27,16 +39,10 @@ pub async fn play(world: &Arc<World>) {
         }
     }
     world.sleep(SECOND).await;
-    if rng.one_in(2) {
-        return update(world, &file).await;
-    }
-    let owner = Owner::begin(world, 0, file, OpenFlags::default()).await.expect("all are up");
-    update(world, &owner.draft).await;
-    owner.end(Ending::Commit).await;
 }
 
-/// Saves a few bytes of a `file` or a draft, and inherits the rest.
-async fn update(world: &Arc<World>, file: &File) {
+/// Saves the first `bytes` of a `file` or a draft, and inherits the rest.
+async fn update(world: &Arc<World>, file: &File, bytes: u64) {
     let verb = Verb::Save { number: Checkpoint(100), inherit: true };
-    run(world, Plan { size: file.limit, ..Plan::whole(&world.rng, file, verb, 8) }).await;
+    run(world, Plan { size: file.limit, ..Plan::whole(&world.rng, file, verb, bytes) }).await;
 }

@@ -22,6 +22,8 @@ async fn make_durable_copy(
     checkpoint: &KeptCheckpoint,
 ) -> Result<Root, SheafError> {
     let manifest = attempt.manifest(&checkpoint.root).await?;
+    // The draft's own writes are read too. A file may be open for hours, and they can rot meanwhile.
+    attempt.inherits_from = checkpoint.root.attempts.clone();
     // No rank has a draft's bytes any more, so a segment that cannot be rebuilt cannot be redone.
     attempt.make_durable(manifest, &[]).await
 }
