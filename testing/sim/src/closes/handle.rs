@@ -303,12 +303,17 @@ impl Program {
         let is_excused = match error.status {
             Status::Conflict => {
                 let has_rival = record.closed().len() > closed || record.is_closing(*job);
-                self.may_conflict()
-                    || has_rival && self.round.has_close_of_ended_draft.load(Relaxed)
+                // Under faults any open may have ended the draft that the rival has committed.
+                let has_ended = !is_calm || self.round.has_close_of_ended_draft.load(Relaxed);
+                self.may_conflict() || has_rival && has_ended
             }
             // An open that fails ends the draft for the others.
             Status::PeerLost => self.may_have_failed() || self.round.follows_a_kill,
             Status::Unavailable if self.lacks_servers() => true,
+            // Here a job can outlive a loss of power everywhere. Its draft need not.
+            Status::Corrupt if !is_calm && world.folder.has_lost_power() => {
+                error.message.contains("/drafts/")
+            }
             status if !is_calm && self.has_excuse(status) => true,
             _ => is_stale_sync(error) && self.round.has_lost_a_write.load(Relaxed),
         };
