@@ -106,6 +106,7 @@ Older entries use words that the code has since dropped:
 | [chaos](chaos.md) | Real processes under faults, judged only by what their clients recorded |
 | reviews [1](review-1.md), [2](review-2.md), [3](review-3.md), [4](review-4.md), [5](review-5.md), [6](review-6.md), [7](review-7.md), [8](review-8.md), [9](review-9.md) | What people who wrote none of the code found |
 | [changed-tests](changed-tests.md) | Which of the tests that were replaced for 0.3 became weaker |
+| [strict-checks](strict-checks.md) | Which excuses of the checks were removed, and why the others remain |
 | [new-user](new-user.md) | The README, followed on a machine with nothing installed |
 | [plain-tree](plain-tree.md) | The field's words, the checks apart from the product, and where a newcomer stumbled |
 | [test-time](test-time.md) | `make test` runs real processes in rounds, and the simulator beside them at idle priority |

@@ -6,7 +6,7 @@
 
 **Cause.** A confirmation reads one block of one or two parts. Only the scrub, once a day, read the rest.
 
-**Fix.** Once all parts are confirmed, each server reads the inherited ones against their checksums, and then all are confirmed again. A damaged part is rebuilt like any that is lacking, or the save is refused. The close of a draft does the same for what the draft had when it was opened. Its syncs do not, and a full save inherits nothing.
+**Fix.** Once all parts are confirmed, each server reads the inherited ones against their checksums, and then all are confirmed again. A damaged part is rebuilt like any that is lacking, or the save is refused. The close of a draft does the same for [all of the draft](close-committed-its-own-rotted-writes.md). Its syncs do not, and a full save inherits nothing.
 
 **Test.** `servers/partly_rotted_disk_still_confirms` and, for a close, `stored/close_inherits_rot_that_nobody_has_seen`.
 

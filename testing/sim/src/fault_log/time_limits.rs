@@ -148,3 +148,32 @@ impl FaultLog {
         onsets.filter(|onset| self.is_short_at(*onset, Some(span.lane))).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use sheaf_core::ServerId;
+
+    use super::*;
+    use crate::times::{FOR_EVER, SECOND};
+    use crate::world::plain_cluster;
+
+    /// The deadline of a call that begins as two servers fail, if a third fails after so many `seconds`.
+    fn deadline(ending: Ended, seconds: u32) -> Option<Duration> {
+        let log = FaultLog::new(Arc::new(plain_cluster(8, 2, 1, 64)));
+        for (id, from) in [(0, 0), (1, 0), (2, seconds)] {
+            log.add(Site::Server(ServerId(id)), Effect::Impaired, from * SECOND, FOR_EVER);
+        }
+        let began = Duration::ZERO;
+        let span = Span { lane: 0, job_began: began, call_began: began, is_join: false };
+        log.deadline(span, began, ending, 200 * SECOND)
+    }
+
+    #[test]
+    fn a_further_fault_excuses_only_a_call_that_could_have_succeeded() {
+        assert_eq!(deadline(Ended::Refused, 20), Some(80 * SECOND));
+        assert_eq!(deadline(Ended::Refused, 45), Some(REFUSAL));
+        assert_eq!(deadline(Ended::Otherwise, 70), Some(REFUSAL));
+    }
+}
