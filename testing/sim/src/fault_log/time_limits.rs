@@ -106,9 +106,10 @@ impl FaultLog {
                 onset > hope + LONGEST_CALL + self.time_slowed(entered, now) + waiting
             };
             let is_refused = matches!(ending, Ended::Refused);
-            if !is_overdue && !(is_refused && short_since.is_some_and(is_hopeless)) {
-                short_since = Some(onset.max(entered));
+            if is_overdue || is_refused && short_since.is_some_and(is_hopeless) {
+                continue;
             }
+            short_since = Some(onset.max(entered));
         }
         Some(after(short_since.unwrap_or(entered)))
     }
