@@ -59,8 +59,15 @@ pub enum Changes {
     Flawed(ErrorKind, &'static str),
 }
 
-/// Takes a handle out of the `job`'s draft `id`.
-pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes) -> Result<Ended> {
+/// Takes a handle, which `writes` or only reads, out of the `job`'s draft `id`.
+pub fn leave(
+    place: &Place,
+    job: u64,
+    id: u64,
+    writes: bool,
+    ending: Ending,
+    changes: Changes,
+) -> Result<Ended> {
     let mut ended = Ended::default();
     let mut leave = || {
         let mut locked = Locked::take(place, job)?;
@@ -75,6 +82,7 @@ pub fn leave(place: &Place, job: u64, id: u64, ending: Ending, changes: Changes)
             return if changes == Changes::None { Ok(false) } else { Err(conflict()) };
         };
         draft.handles -= 1;
+        draft.writers -= u32::from(writes);
         if draft.has_stand_in {
             discard_if_unlinked(place, draft).ok();
             place.note(id, Note::Copy).remove().ok();
@@ -146,9 +154,13 @@ fn settle(
 ) -> Result<bool> {
     let has_changes = changes == Changes::Synced || draft.has_orphaned_changes;
     match (draft.stage, changes) {
+        (Stage::Removed, _) if draft.has_lost_original && changes != Changes::None => {
+            Err(ErrorKind::Conflict
+                .because("it has been replaced, and its other names lack the changes"))
+        }
         (Stage::Removed, _) => Ok(false),
         _ if ending == Ending::Delete && place.link.is_none() => {
-            discard(place, draft)?;
+            unname(place, draft)?;
             place.file().remove()?;
             Ok(false)
         }
@@ -311,14 +323,36 @@ fn take_back(place: &Place, draft: &Draft, has_previous: bool) -> Result<()> {
     Ok(())
 }
 
-/// Takes its name away from a `draft`, whose file is about to be removed. The caller has the lock.
-pub fn discard(place: &Place, draft: &mut Draft) -> Result<()> {
-    // Its handles can still read, and soon there is no file to copy.
+/// The handles of a hollow `draft` can still read, and soon there is no file to copy.
+fn fill_for_handles(place: &Place, draft: &mut Draft) -> Result<()> {
     if draft.stage == Stage::Hollow && draft.handles > 0 {
         let copy = Copy::begin(place, draft, Access::Read)?;
         copy_share(Comm::ALONE, place, draft.id, Stage::Hollow, copy.work)?;
         copy.finish(place, draft)?;
+        draft.stage = Stage::Apart;
     }
+    Ok(())
+}
+
+/// As [`discard`], unless the file has other names. Those must still get what its handles write.
+fn unname(place: &Place, draft: &mut Draft) -> Result<()> {
+    fill_for_handles(place, draft)?;
+    if draft.stage == Stage::Hollow || draft.is_spoiled || !original::is_linked(place, draft)? {
+        return discard(place, draft);
+    }
+    if draft.stage == Stage::Apart {
+        let status = place.draft(draft.id).status()?.ok_or_else(conflict)?;
+        original::hold(place, draft, &status)?;
+        draft.stage = Stage::InPlace;
+        place.note_in_place(draft.id);
+    }
+    Ok(())
+}
+
+/// Takes its name away from a `draft`, whose file is about to be removed. The caller has the lock.
+pub fn discard(place: &Place, draft: &mut Draft) -> Result<()> {
+    fill_for_handles(place, draft)?;
+    draft.has_lost_original = draft.handles > 0 && original::is_linked(place, draft)?;
     draft.stage = Stage::Removed;
     place.note(draft.id, Note::StandIn).remove().ok();
     place.remove_draft(draft.id);
@@ -351,7 +385,7 @@ pub fn delete(place: &Place, job: u64) -> Result<bool> {
         }
         let mut locked = Locked::take(place, job)?;
         let Some(draft) = locked.record.current(place)? else { return Ok(false) };
-        discard(place, draft)?;
+        unname(place, draft)?;
         locked.save()?;
         place.file().remove()?;
         Ok(true)
