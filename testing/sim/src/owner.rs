@@ -10,7 +10,7 @@ use sheaf_net::Host;
 
 use crate::Promise;
 use crate::check::{check_durability, check_promptness};
-use crate::fault_log::{Ended, Span};
+use crate::fault_log::{Assured, Ended, Span};
 use crate::pattern::File;
 use crate::world::{Site, Trigger, World};
 
@@ -106,7 +106,8 @@ impl Program {
             (Ok(()), Some(attempt)) => {
                 let process = world.executor.running().expect("this is running");
                 let sealed = span.call_began.max(*process.sealed_at.lock());
-                check_durability(world, host, file, attempt, sealed);
+                let assured = Assured { read: span.call_began, sealed };
+                check_durability(world, host, file, attempt, assured);
                 world.triggers.fire(Trigger::Success, &process);
             }
             (Ok(()), None) => world.count("untouched drafts"),
@@ -139,15 +140,20 @@ impl Program {
                 format!("the {call} of a draft of {}: {description}", self.file.name),
             );
         }
-        let ending = match result {
-            Ok(_) if span.is_join => Ended::Otherwise,
-            Ok(_) => Ended::CommitInDoubtUntil(world.now()),
-            Err(error) => {
-                let process = world.executor.running().expect("this is running");
-                let sealed = *process.sealed_at.lock();
-                world.fault_log.ending_with(error, span, sealed, world.now())
-            }
-        };
+        let ending = ending_of_draft_call(world, span, result.as_ref().err());
         check_promptness(world, span, span.call_began, ending);
+    }
+}
+
+/// How the running process's open or close of a draft has ended, if it returns now, perhaps with an `error`.
+pub fn ending_of_draft_call(world: &World, span: Span, error: Option<&SheafError>) -> Ended {
+    match error {
+        None if span.is_join => Ended::Otherwise,
+        None => Ended::CommitInDoubtUntil(world.now()),
+        Some(error) => {
+            let process = world.executor.running().expect("this is running");
+            let sealed = *process.sealed_at.lock();
+            world.fault_log.ending_with(error, span, sealed, world.now())
+        }
     }
 }

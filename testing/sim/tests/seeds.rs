@@ -31,7 +31,7 @@ const WORTH_REACHING: &str = "\
     compacted, rebuilt, regrouped, repaired, revoked, replaced epochs, \
     memory mapped, memory not mapped, memory not shared, \
     aggregated in the job, replaced in the job, rebuilt without aggregators, \
-    losses repaired before a call, \
+    losses repaired before a call, a loss besides earlier rot, \
     deaths timed, second rounds, removed files, files gone back, repeated layouts, \
     trees of two levels";
 
@@ -102,6 +102,11 @@ fn losing_a_rebuilt_segment_does_not_lose_the_original() {
 }
 
 #[test]
+fn rot_is_not_inherited() {
+    holds(Scenario::InheritedRot, 100, "a loss besides earlier rot, rebuilt, close Ok(())");
+}
+
+#[test]
 fn aggregators_that_die_together_are_fenced_together() {
     holds(DeadAggregators, 100, "revoked");
 }
@@ -166,7 +171,8 @@ fn every_call_ends_in_time_when_too_few_servers_are_left() {
     let listed = "\
         fault Dead, fault Dark, fault Hung(None), fault Rotted, fault RottedAtEnd, \
         work Load, work SmallSave, work FullSave, work Draft, work DirectRead, work Listing, \
-        work Verify, work Remove, fallbacks, rests, status Unavailable, status Corrupt";
+        work Verify, work Remove, fallbacks, rests, status Unavailable, status Corrupt, \
+        direct reads compared";
     holds(TooFew, 2000, listed);
 }
 
@@ -198,6 +204,7 @@ fn every_injected_bug_is_caught_by_the_promise_that_it_breaks() {
         let scenario = match bug {
             InjectedBug::NoReplication => Recovery,
             InjectedBug::EarlySlotReuse => PausedRank,
+            InjectedBug::InheritsUnread => Scenario::InheritedRot,
             _ => Jobs,
         };
         let promise = match bug {
@@ -208,6 +215,7 @@ fn every_injected_bug_is_caught_by_the_promise_that_it_breaks() {
             InjectedBug::NoDataSync
             | InjectedBug::NoFolderSync
             | InjectedBug::TrustsStat
+            | InjectedBug::InheritsUnread
             | InjectedBug::CommitBeforeSync
             | InjectedBug::NoRewrite => Promise::Durable,
             _ => unreachable!("only a folder shows {bug:?}"),
