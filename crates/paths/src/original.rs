@@ -52,15 +52,19 @@ pub fn follow_hard_link(place: &Place, job: impl FnOnce() -> u64) -> Option<Plac
     }
     let file = place.file().status().ok()??;
     let path = drafted().get(&(file.device, file.version.inode))?.clone();
-    let first = Place::of(path.as_os_str().as_bytes())?;
+    let first = Place::of(path.as_os_str().as_bytes())?.reached_by(place);
     let job = job();
     if Record::may_exist(place, job) {
         return None;
     }
     let mut record = Record::read(&first, job).ok()?;
     let original = record.current(&first).ok()??.original?;
+    // Without the first name, no commit is left that would notice a change by somebody else.
+    if first.is_missing() && original != file.version {
+        return None;
+    }
     // The inode may have gone since it was remembered, and another file may have its number.
-    (original.inode == file.version.inode).then(|| first.reached_by(place))
+    (original.inode == file.version.inode).then_some(first)
 }
 
 /// Whether the `draft` has an original with names other than the file's.
@@ -94,7 +98,7 @@ pub fn hold(place: &Place, draft: &Draft, committed: &Status) -> Result<()> {
 ///
 /// # Errors
 /// If one of the file's other names is left with neither the previous version nor this one. Or if the
-/// handle was opened by such a name, and its changes have not reached that.
+/// handle's changes have not reached such a name, and it was opened by that, or they have no other.
 pub fn update(place: &Place, draft: &mut Draft, has_changed: bool) -> Result<Option<String>> {
     let Some(expected) = draft.original else { return Ok(None) };
     let waiting = place.note(draft.id, Note::Copy);
@@ -103,6 +107,7 @@ pub fn update(place: &Place, draft: &mut Draft, has_changed: bool) -> Result<Opt
     if !(is_last || (has_changed && (has_other_names || place.is_by_hard_link))) {
         return Ok(None);
     }
+    let has_name = place.holds(draft.inode).unwrap_or(false);
     let mut is_torn = false;
     let updated = copy_back(place, draft, expected, &mut is_torn).and_then(|committed| {
         if is_last { give_name_back(place, draft.id, committed, expected.inode) } else { Ok(()) }
@@ -115,6 +120,10 @@ pub fn update(place: &Place, draft: &mut Draft, has_changed: bool) -> Result<Opt
     };
     draft.original = None;
     waiting.remove().ok();
+    if has_changed && !has_name {
+        let state = "It has been removed, and its other hard links may lack the changes";
+        return Err(error.explained(|why| format!("{why}. {state}")));
+    }
     if (is_torn && has_other_names) || (has_changed && place.is_by_hard_link) {
         let state = "It has the new version, but its other hard links may have only a part of that";
         return Err(error.explained(|why| format!("{why}. {state}")));

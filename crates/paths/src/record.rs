@@ -145,6 +145,10 @@ impl Record {
                     && place.draft(draft.id).leads_to(draft.inode)?
             }
             Stage::Hollow | Stage::Apart => !draft.is_spoiled,
+            // The file's other names outlast the removal of this one.
+            Stage::InPlace if place.is_by_hard_link && place.is_missing() => {
+                draft.original.is_some()
+            }
             Stage::Linked | Stage::InPlace => place.holds(draft.inode)?,
             Stage::Removed => false,
         };

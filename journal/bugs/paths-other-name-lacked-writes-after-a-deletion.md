@@ -1,0 +1,15 @@
+# On ordinary paths, a file's other name lacked what was written before the first was deleted (partly open)
+
+**Showed.** A job wrote and synced a file with two names, deleted the one that it had open, and opened the other. It read the old bytes. If it wrote too, both closes succeeded, and the first handle's bytes were lost.
+
+**Found by.** A tester, who attacked [the fix for parted links](paths-crash-parts-links.md).
+
+**Cause.** A draft without a name could not be joined, so the second open began its own. The first close took that for a rival's save, and gave only a notice.
+
+**Fix.** An open by another name joins such a draft. A close fails if its changes have no name and could not be copied to the others.
+
+**Test.** `paths/other_name_lacks_writes_after_a_deletion`.
+
+**Cost.** None.
+
+**Still open.** If the job saves a new file under the deleted name first, the old handle's close fails (`name_made_anew_fails_the_old_handles_close`). That commit removes the name under which the original waits.
