@@ -204,9 +204,9 @@ pub fn can_take_owner(model: &Status) -> bool {
     is_root_over(model.owner) || geteuid().as_raw() == model.owner
 }
 
-/// Whether such a file is sure to have the owner and the group of `model`, if it seems to have them.
+/// Whether such a file is sure to have the owner of `model`, if it seems to have that.
 pub fn can_pass_for(model: &Status) -> bool {
-    can_take_owner(model) && !is_unmapped(model.owner) && !is_unmapped(model.group)
+    can_take_owner(model) && !is_unmapped(model.owner)
 }
 
 /// Whether this process is sure to be allowed to rename another file over `file`, which is in `dir`.
