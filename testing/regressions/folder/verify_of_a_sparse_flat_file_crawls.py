@@ -2,6 +2,10 @@
 """Promises 28 and 73: a flat file holds 100 pieces of 100 bytes, far apart. What `sheaf verify` reads must be in keeping with what is stored."""
 from trap import *
 
+if "rchar:" not in read_or_empty(Path("/proc/self/io")):
+    print("skipped: this kernel does not count what a process reads", flush=True)
+    sys.exit(77)
+
 COUNT, GAP = 100, 64 * MiB
 folder = Folder(SHEAF_FORMAT="flat")
 saves(folder, layout([[(i * GAP, 100) for i in range(rank, COUNT, 2)] for rank in range(2)], COUNT * GAP), "f", 1)

@@ -16,6 +16,8 @@ int main(int count, char **words) {
     MPI_Init(&count, &words);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_File_open(MPI_COMM_WORLD, "rst", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+    /* The rival must not save while a slow rank is still in the open. */
+    MPI_Barrier(MPI_COMM_WORLD);
     if (rank == 0) {
         if (!is_relay) MPI_File_write_at(file, 0, "header", 6, MPI_BYTE, MPI_STATUS_IGNORE);
         sprintf(ready, "%s.ready", words[2]);

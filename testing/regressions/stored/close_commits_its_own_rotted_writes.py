@@ -7,6 +7,13 @@ SIZE = 192 * MiB
 WRITE = ["open a world new sheaf:f", f"write_all a 0+ {SIZE // 2} o", "sync a", "pause synced", "close a => close"]
 
 
+def size_of(path):
+    """A server may delete the manifest of an earlier revision at any moment."""
+    with suppress(FileNotFoundError):
+        return path.stat().st_size
+    return 0
+
+
 def is_right(rots):
     cluster = Cluster(6, 2)
     cluster.env |= {"LD_PRELOAD": str(shim(HERE.parent / "servers/rot_shim.c")), "SHIM_DIR": str(cluster.faults)}
@@ -14,8 +21,8 @@ def is_right(rots):
         with Steps(cluster, WRITE) as job:
             job.reach("synced")
             if rots:
-                objects = (cluster.dir / cluster.role("server")[1]["dir"]).rglob("*.sealed")
-                (cluster.faults / "rotten").symlink_to(max(objects, key=lambda path: path.stat().st_size))
+                objects = found_in(cluster.dir / cluster.role("server")[1]["dir"], "**/*.sealed")
+                (cluster.faults / "rotten").symlink_to(max(objects, key=size_of))
             job.go("synced"), job.finish()
         require(len(job.of("close")) == 2, "the job did not reach its close")
         if job.of("close") != [0, 0]:
