@@ -184,3 +184,34 @@ Of the 47 new scripts that must hold, 40 show their bugs on 6562453. Five show r
 
 Two could fail by chance. `short_fault_of_the_folder_splits_the_join` now measures its fault of 9 s, and sets a case up again if the script woke so late that it
 lasted 10, whatever the outcome was. `foreign_set_group_file_fails_each_close` is skipped on a kernel that does not protect hard links, where it said `missed`.
+
+## The review of the changes since fae4cb87
+
+Someone else again read every later change to a test, kit or check up to 2990194d, the edits of the review above included. The Rust tests were only read. None is weaker.
+
+| change | verdict | why |
+| --- | --- | --- |
+| [The stricter checks](strict-checks.md) of `testing/sim` | stricter | Fewer faults count as the one loss, and no deadline is later than it was. What a removal excuses applies only in the new `removed-closes` |
+| Under faults a close may get `SHEAF_CONFLICT` beside a rival, or `SHEAF_CORRUPT` for a draft after a loss of power everywhere | stricter | Every error passed under faults before. Calm rounds gain no excuse |
+| `closes` reads a file that gives `SHEAF_EXPIRED` as empty | as strict | Every close has a write, which the empty file then lacks |
+| `path_model.c` | stricter, and as strict on CephFS | There it excuses just the bytes and counts that it did before |
+| The drill that keeps servers away | stricter | It only adds, and waits for events. The refusal is due after 24 s of the 60 |
+| The model skips `InheritsUnread` | as strict | That injected bug is new, and the simulator must catch it |
+| `short_fault_of_the_folder_splits_the_join` sets a case up again | as strict | Only the fault's measured length decides that, and never the outcome |
+| `foreign_set_group_file_fails_each_close` may be skipped | as strict | It is skipped only where its bug cannot show |
+| `rival_undoes_a_close_in_place`, `failed_copy_parts_links`, `open_beside_another_threads_close_fails` | stricter | They have their cases and their limit back. The last took 46 s of its 100 on a busy machine, and 84 s on 6562453 |
+| `first_save_misses_a_read_through_an_older_handle` counts notes in subdirectories | as strict | The limit is the same, and `reads_list_the_notes_of_all_jobs` requires the pattern to find notes |
+| `new_name`, the two scripts that take a setting, `flat_name.rs`, and a removal's turn in `changes.rs` | as strict | They change the set-up, or only add |
+
+These scripts differ in substance from the testers' first forms.
+
+| script | difference |
+| --- | --- |
+| `other_name_lacks_writes_after_a_deletion` | Its third case is open, as `name_made_anew_fails_the_old_handles_close` |
+| `container_gives_the_work_directory_to_a_subordinate_user` | The guest's save was only its set-up. It may now be refused, with advice, if the folder does not pass on its group. The owner must still be able to save |
+| `verify_of_a_sparse_flat_file_crawls` | It counts the bytes that are read, and not seconds. With the bug they are four times its limit |
+| `etcd_member_replaced_at_another_address_stops_the_catalog` | It has no control, and also requires the new member to count |
+| Four scripts of MPI-IO that wait for a hang | They wait 60 s, and not 10 to 20. No promise sets those times |
+
+The reviewer changed the set-up of three new scripts against failures by chance. `overlap.c` has a barrier after its open, and `close_commits_its_own_rotted_writes` skips an object that vanishes.
+Both still show their bugs. `verify_of_a_sparse_flat_file_crawls` is skipped on a kernel that does not count reads. Repeating a fourth found [a bug](bugs/missed-expiry-is-tried-once.md).

@@ -30,6 +30,7 @@ A failing folder [no longer excuses a wait](bugs/call-never-returns-over-quota.m
 | A fault within 30 s of the last starts the 60 s again | Some calls can do with fewer servers than parity covers, and the log does not know which. For the same reason one moment with too few excuses `SHEAF_UNAVAILABLE` |
 | `closes` has no `MPI_Finalize` | That rule is in the MPI-IO layer, which the simulator does not run. `test_endings.py` checks it |
 | Under faults, `closes` allows any `SHEAF_PEER_LOST`, and times no write or sync | One open's failure ends the draft for all. The limits of a write are not written down |
+| In `removed-closes`, `sheaf rm` may fail with any error, and all later closes may then conflict | Another job may yet finish what a failed command has begun |
 | Joins are not timed, and their errors may differ | Ranks that have not met cannot agree |
 | A job that may have lost a rank may wait for a catalog that cannot be verified | That is [a known wait](../docs/guarantees.md#where-promise-7-is-not-yet-kept) |
 | A slow server adds its slow time, or counts as out; outages under 1 s apart are one | No promise says how slow a live server may be |
