@@ -6,11 +6,12 @@
 
 **Cause.** In such a call each rank makes the draft ready by itself. One that could not returned without making MPI's call.
 
-**Fix.** In a write it takes part with a count of zero, and gives the program that request. A first fix waited for it within the start, and a tester found that this hung ranks that pass a message before they wait.
+**Fix.** It takes part with a count of zero, waits for that, and then gives its error.
 
-**Test.** `paths/nonblocking_collective_write_hangs_after_a_rivals_save` and `refused_nonblocking_collective_waits_for_the_others`.
+**Test.** `paths/nonblocking_collective_write_hangs_after_a_rivals_save` and `nonblocking_collective_read_hangs_after_a_rivals_save`.
 
-**Cost.** The start and the wait succeed, with a count of zero. Sheaf prints the error and calls the file's error handler at the start, and the close fails.
+**Cost.** On that rank the failing call waits for the others.
 
-**Still open.** A read still returns its error without taking part (`nonblocking_collective_read_hangs_after_a_rivals_save`). An empty request would pass for a success, and no close would fail.
-It needs a request of Sheaf's own that drives MPI's, and then gives the error.
+**Still open.** A tester found that this wait hangs ranks that pass a message between their starts (`refused_nonblocking_collective_waits_for_the_others`).
+Giving the program the empty request was tried, and undone: another tester found that the write then passed for done, and a read gave the old bytes
+(`refused_nonblocking_collective_write_passes_for_done`). What is left to try is a request of Sheaf's own that drives MPI's, and then gives the error.

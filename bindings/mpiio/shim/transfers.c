@@ -80,11 +80,17 @@ static int end_split(struct file *file, MPI_Status *status) {
 #define AFTER_blocking(code) code
 #define AFTER_nonblocking(code) after_start(file, code, count, type, result)
 
-/* The result of a call whose draft could not be made ready. In a nonblocking collective write the
- * other ranks may not know that, and would wait for ever unless this one took part, with nothing.
- * The program must wait for that as usual, and the close fails. A read has no such later error. */
-#define REFUSED_blocking(call, takes_part) refusal
-#define REFUSED_nonblocking(call, takes_part) (takes_part ? (count = 0, call) : refusal)
+/* Waits for the empty call that has given `code`, and leaves the program no request. */
+static int end_empty_call(int code, MPI_Request *request, int refusal) {
+    if (code == MPI_SUCCESS) NATIVE(Wait)(request, MPI_STATUS_IGNORE);
+    return refusal;
+}
+
+/* The result of a call whose draft could not be made ready. In a nonblocking collective call the
+ * other ranks may not know that. They would wait for ever unless this one took part, with nothing. */
+#define REFUSED_blocking(call, together) refusal
+#define REFUSED_nonblocking(call, together)                                                        \
+    (together ? (count = 0, end_empty_call(call, result, refusal)) : refusal)
 
 #define TAKE_OVER_TRANSFER(name, parameters, arguments, action, writes, together, is_shared, form, \
                            has_offset, offset)                                                     \
@@ -93,7 +99,7 @@ static int end_split(struct file *file, MPI_Status *status) {
         bool is_own = writes && (MAY_WAIT_##form || !together) && !is_shared;                      \
         struct transfer transfer = {writes, together && MAY_WAIT_##form};                          \
         int refusal = is_own ? before_write(file, &call) : before_access(file, transfer, NULL);    \
-        int code = refusal ? REFUSED_##form(NATIVE(File_##name) arguments, writes && together)     \
+        int code = refusal ? REFUSED_##form(NATIVE(File_##name) arguments, together)               \
                    : is_own ? after_write(file, &call, NATIVE(File_##name) arguments)              \
                    : writes ? after_change(file, NATIVE(File_##name) arguments)                    \
                             : after_read(NATIVE(File_##name) arguments);                           \
