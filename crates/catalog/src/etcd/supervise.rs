@@ -105,18 +105,19 @@ async fn until_stranded(etcd: Pid, address: &str, others: &Others<'_>, patience:
 }
 
 /// Waits until the two other members agree with each other, and not with the one at `address`.
+///
+/// Values do not count: a member that joins copies the leader's, so the two may share a rotten one.
 async fn until_astray(address: &str, others: &Others<'_>) {
     let client = EtcdClient::new(others.host, others.site);
     let head = agreement::compared();
+    let read = async || client.read_from_all(address, &head).await.map(agreement::versions_in);
     let is_outvoted =
         |answers: &Vec<Vec<Item>>| !agreement::agree(answers) && agreement::agree(&answers[1..]);
     loop {
         others.host.sleep(timeouts::ETCD_COMPARISON).await;
-        let Some(first) = client.read_from_all(address, &head).await.filter(is_outvoted) else {
-            continue;
-        };
+        let Some(first) = read().await.filter(is_outvoted) else { continue };
         // The same answers again show that no swap has come in between.
-        if client.read_from_all(address, &head).await == Some(first) {
+        if read().await == Some(first) {
             return;
         }
     }
