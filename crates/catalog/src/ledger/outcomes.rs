@@ -7,7 +7,7 @@ use sheaf_core::catalog_log::Head;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, Run, RunOutcomes};
 use sheaf_core::tally::check_room_for_run;
-use sheaf_core::{AttemptId, Call, FileName, Outcome, RunId};
+use sheaf_core::{AttemptId, Call, FileName, Outcome, RunId, Status};
 
 use super::Ledger;
 use super::proposing::Proposal;
@@ -177,8 +177,14 @@ impl Ledger {
         let rule = |transaction: &mut Transaction| {
             let mut record = transaction.run(id.run)?;
             let call_of = |decided: &Option<(Call, Outcome)>| decided.as_ref().map(|it| it.0);
+            // Maintenance puts this error in the place of an outcome that takes too much room.
+            let is_shrunk = matches!(
+                (&record.outcomes.decided, &recall.decided),
+                (Some((call, Err(error))), Some((recalled, Ok(_))))
+                    if call == recalled && error.status == Status::PeerLost
+            );
             // A rank that is still in the call before may be waiting for this.
-            if call_of(&record.outcomes.decided) < call_of(&recall.decided) {
+            if is_shrunk || call_of(&record.outcomes.decided) < call_of(&recall.decided) {
                 record.outcomes.decided.clone_from(&recall.decided);
                 record.decided_at = 0;
             }
