@@ -359,12 +359,14 @@ impl Server {
         let outdated = self.why_outdated().await;
         let listed = Roster::of(&*self.latest_cluster().await);
         let has_caught_up = self.copy.has_caught_up();
+        let confirmed = self.copy.position();
         let Changes { history, policy, .. } = self.read_copy().await?;
         // Damage can leave the disk with less than the server has confirmed.
         let has_caught_up = has_caught_up && history.position() == self.copy.position();
-        // The files may also have been removed under the running server.
-        let has_lost_copy =
-            self.copy.has_lost_copy() || history.index == 0 && self.copy.position().index > 0;
+        // The files may also have been removed or damaged under the running server.
+        let has_lost_copy = self.copy.has_lost_copy()
+            || history.index < confirmed.index
+            || history.index > 0 && self.copy.had_lost_changes && !has_caught_up;
         Ok(CopyDescription { history, has_caught_up, has_lost_copy, outdated, policy, listed })
     }
 

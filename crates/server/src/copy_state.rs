@@ -31,6 +31,8 @@ pub struct CatalogCopy {
     /// Whether the server started with sealed objects and without all of its copy, and has no
     /// evidence since that the catalog knows of them.
     pub has_lost_copy: AtomicBool,
+    /// Whether it started with less than its copy once had, with or without objects.
+    pub had_lost_changes: bool,
     /// Whether it has set those objects aside since.
     pub has_guarded_objects: AtomicBool,
     /// While too few servers answer to verify the catalog, when the log is next to say so.
@@ -55,7 +57,8 @@ impl CatalogCopy {
     /// Reads the copy that an earlier process left. Blocks.
     pub fn open(disk: &dyn Disk, ledger: Ledger) -> io::Result<Self> {
         let (files, catalog) = CopyFiles::open(disk)?;
-        let is_incomplete = catalog.history.index == 0 || files.has_lost_changes();
+        let had_lost_changes = files.has_lost_changes();
+        let is_incomplete = catalog.history.index == 0 || had_lost_changes;
         let has_lost_copy = is_incomplete && folder::has_sealed_objects(disk)?;
         let files = Files { files, is_damaged: false, reads: 0 };
         Ok(Self {
@@ -67,6 +70,7 @@ impl CatalogCopy {
             deleted: AtomicU64::new(0),
             has_caught_up: AtomicBool::new(false),
             has_lost_copy: AtomicBool::new(has_lost_copy),
+            had_lost_changes,
             has_guarded_objects: AtomicBool::new(false),
             next_explanation: Mutex::default(),
             patient_verification: Arc::default(),

@@ -33,7 +33,7 @@ struct CopySurvey {
     histories: BTreeMap<ServerId, History>,
     /// The servers whose copies cannot come from an old disk.
     caught_up: BTreeSet<ServerId>,
-    /// The servers that have objects, but no copy that says what those are.
+    /// The servers whose copies are damaged, or that have objects and no copy.
     without_copy: BTreeSet<ServerId>,
     /// The servers in service that do not answer, and have not been given up.
     absent: BTreeSet<ServerId>,
@@ -52,16 +52,19 @@ impl CopySurvey {
             && self.quorums.all(|quorums| quorums.have_heard_enough(&answered, &reliable))
     }
 
-    /// Refuses to take servers that have lost their copies for a new cluster.
+    /// Refuses to take servers that have lost their copies for a new cluster, or what is left of a
+    /// copy for the newest state.
     fn require_a_copy(&self) -> Result<(), SheafError> {
-        let has_copy = self.histories.values().any(|history| history.index > 0);
+        let is_whole = |id| !self.without_copy.contains(id) || self.caught_up.contains(id);
+        let has_copy = self.histories.iter().any(|(id, history)| history.index > 0 && is_whole(id));
         if has_copy || self.without_copy.is_empty() {
             return Ok(());
         }
         let servers = Vec::from_iter(self.without_copy.iter().map(ServerId::to_string)).join(", ");
         Err(Status::Corrupt.because(format!(
             "server {servers} has objects, but no server has a copy of the catalog to rebuild it \
-             from. Put back the catalog's folder, or the servers' files catalog.0 and catalog.1. \
+             from: each is gone or damaged. Put back the catalog's folder, or the servers' files \
+             catalog.0 and catalog.1. docs/deploy.md says how to go back to what a damaged copy has. \
              To give up all checkpoints instead, start those servers with empty folders"
         )))
     }
@@ -111,6 +114,12 @@ impl StoreClient {
         let survey = self.survey_once_marked(given_up, recovery.mark()).await?;
         survey.require_a_copy()?;
         let source = survey.best_copy()?;
+        if !survey.quorums.all(|quorums| quorums.can_lose(&survey.without_copy)) {
+            tracing::warn!(
+                "more servers than parity covers have lost their copies of the catalog, so the \
+                 newest checkpoints may be missing"
+            );
+        }
         let history = &survey.histories[&source];
         self.context.retry_catalog(|| recovery.clear()).await?;
         let policy = self.restore(&recovery, source, history).await?;
