@@ -11,10 +11,11 @@ differ for good, while each of its records has a right checksum and its tally ad
 **Fix.** When the catalog starts from its disks, the members' versions of all files and runs are compared, before any swap on a file. If they differ, `sheaf recover` rewrites every record.
 
 **The head's own version or key** cannot be mended so, since a recovery is made of swaps that expect the head. Writing the head again was tried, and failed one run in four:
-a member may split as it replays its log. Now each member compares its head with the others' every second. If they agree and it differs, twice with the same answers, it discards its disk and rejoins.
+a member may split as it replays its log. Now each member compares its head's version with the others' every second. If they agree and it differs, twice with the same answers, it discards its disk and rejoins.
 Until a new incarnation is verified, no process swaps while the members' heads differ, so no server copies the damaged one's history (`catalog/agreement.rs`).
 In about half of the script's runs the first save still asks for `sheaf recover`, which now mends the catalog.
 A member whose head rots while it runs is found out only when no change comes between the two looks.
+The servers may have copied its history by then, so calls can still need `sheaf recover`. The contract promises progress only when a member dies, pauses or is cut off, and [the guide](../../docs/deploy.md) says what to do.
 
 **Test.** `servers/flipped_version_in_etcd_splits_the_members`, `servers/flipped_version_of_the_head_splits_the_members`.
 
