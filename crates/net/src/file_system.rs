@@ -150,7 +150,7 @@ pub trait FileSystem: Send + Sync {
     async fn set_mark(&self, path: &str, mark: Vec<u8>) -> io::Result<()>;
     /// What [`Self::set_mark`] has attached to a file, or else no bytes.
     async fn mark(&self, path: &str) -> io::Result<Vec<u8>>;
-    /// As [`Self::set_mark`], for a directory.
+    /// As [`Self::set_mark`], for a directory. It fails if there is no room.
     async fn set_dir_mark(&self, _dir: &str, _mark: Vec<u8>) -> io::Result<()> {
         Ok(())
     }

@@ -59,11 +59,20 @@ fn stamp_from(found: Statx) -> Stamp {
 }
 
 pub fn set(root: &Dir, path: &str, mark: &[u8]) -> io::Result<()> {
-    set_on(&root.open_file(path, OFlags::RDONLY)?.0, mark)
+    let (file, _) = root.open_file(path, OFlags::RDONLY)?;
+    unless_refused(fs::fsetxattr(file, ATTRIBUTE, mark, XattrFlags::empty()))
 }
 
-pub fn set_on(file: &File, mark: &[u8]) -> io::Result<()> {
-    match fs::fsetxattr(file, ATTRIBUTE, mark, XattrFlags::empty()) {
+/// Unlike [`set`], this reports a lack of room.
+pub fn set_on_dir(root: &Dir, dir: &str, mark: &[u8]) -> io::Result<()> {
+    match fs::fsetxattr(root.open_dir(dir)?, ATTRIBUTE, mark, XattrFlags::empty()) {
+        Err(errno @ (Errno::NOSPC | Errno::DQUOT)) => Err(errno.into()),
+        set => unless_refused(set),
+    }
+}
+
+fn unless_refused(set: Result<(), Errno>) -> io::Result<()> {
+    match set {
         Err(errno) if REFUSALS.contains(&errno) => Ok(()),
         set => Ok(set?),
     }

@@ -414,8 +414,22 @@ impl Change {
     ) -> Result<(), SheafError> {
         let Self { folder, checkpoints, .. } = self;
         let record = self.gone_back().await?.and_to(attempt, time);
-        let noted = folder.files.set_dir_mark(&checkpoints.dir, record.0).await;
-        noted.map_err(folder.cannot("mark", &checkpoints.dir))
+        let note = async || {
+            let noted = folder.files.set_dir_mark(&checkpoints.dir, record.0.clone()).await;
+            noted.map_err(folder.cannot("mark", &checkpoints.dir))
+        };
+        match folder.with_room_to_remove(&note).await {
+            // A removal must work in a full folder, and some lack of room for attributes never ends.
+            Err(error) if error.status == Status::NoSpace => {
+                tracing::warn!(
+                    "a save may replace a removed image of {} if you move it back: {}",
+                    checkpoints.file,
+                    error.message
+                );
+                Ok(())
+            }
+            noted => noted,
+        }
     }
 
     async fn gone_back(&self) -> Result<GoneBack, SheafError> {

@@ -298,8 +298,7 @@ impl FileSystem for OsFolder {
     }
 
     async fn set_dir_mark(&self, dir: &str, mark: Vec<u8>) -> io::Result<()> {
-        let set = move |root: &Dir, dir: &str| marks::set_on(&root.open_dir(dir)?, &mark);
-        self.change(dir, set).await
+        self.change(dir, move |root: &Dir, dir: &str| marks::set_on_dir(root, dir, &mark)).await
     }
 
     async fn dir_mark(&self, dir: &str) -> io::Result<Vec<u8>> {

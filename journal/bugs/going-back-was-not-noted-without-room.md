@@ -1,0 +1,15 @@
+# Going back was not noted if there was no room
+
+**Showed.** `sheaf rm --after` met `ENOSPC` in [its note](going-back-left-an-image-unmarked.md), and succeeded in silence. An image that it could not reach was moved back, and the next save destroyed it.
+
+**Found by.** A developer.
+
+**Cause.** A lack of room counted as a file system that keeps no attributes.
+
+**Fix.** The note draws on the reserve, like the command's other steps. If that does not help, the command warns and goes on, since it must work in a full folder.
+
+**Test.** `folder/going_back_without_room_is_not_noted`.
+
+**Cost.** Where there is never room for the attribute, the command empties the reserve and refills it.
+
+**Left.** After that warning such an image can still be replaced, as on a file system without attributes.
