@@ -5,7 +5,8 @@
 **Cause.** The name changes only in the file's turn. A job that only reads never ends the turn of a save, since it cannot tell a dead job from a paused one.
 
 **Why it is open.** Ending that turn would let a reader fail a live save, against promise 23. Publishing without it would let a late link bring back a file after `sheaf rm`.
-There was no time for a third way. The next save brings the file back, as does a restart after a sweep has found the job dead.
+A third way was weighed and not built: to link the image, and remove the link if the checkpoint has gone meanwhile. A reader that dies between the two leaves a removed checkpoint as `DIR/FILE`, and its removal can hit
+a rival's newer file. That is a wrong file in the place of a missing one. The next save brings the file back, as does a restart after a sweep has found the job dead.
 
 **Test.** `folder/deleted_flat_file_stays_away_beside_a_dead_save`, which is expected to fail.
 

@@ -13,4 +13,8 @@
 **Still open,** for lack of time. A read by several ranks records its outcome, and an open through MPI-IO makes a draft. No reserve outlasts a program that takes whatever is freed,
 so both must learn to do without writing: `folder/reads_fail_once_the_reserve_is_spent`. A program that takes the room between two steps of `rm`, every time, would defeat that too.
 
+**Weighed, not built.** A lone rank already reads without a record. Several cannot just do the same: one that loses its coordinator takes its outcome from the folder, and would fail a read that the others were told
+had succeeded. A spare success, written at the join, cannot name the checkpoint that was read. What is left is to warn all ranks of a success, as `refusal.rs` does of a failure. That changes the protocol, and does
+nothing for a job that has yet to join, or for the draft of an MPI-IO open.
+
 **Found by.** The recorded check.

@@ -19,4 +19,8 @@ closed if the directory above it is opened later. A job's records in `.sheaf/run
 names and attributes, and no cells. That is open, for lack of time: `interfaces/name_in_a_closed_directory_is_readable`. Closing a run's whole directory would keep
 colleagues from settling its saves of other files, so each record needs rights of its own.
 
+**Weighed, not built.** With a dead save's records set to 0600 by hand, a colleague's next save still worked. But he reads the slot if the turn's marker has been purged (`overtake_in`), and before he brings back
+a flat file (`publish_again`), and a denial fails both. So a record needs the rights of the way to its file, which one group and one list cannot always express: `interfaces/two_groups_and_a_crash_lock_the_owner_out`.
+A digest in the name's place would change what older builds read when they settle a save, and an outcome's message can have the name too. Either risks a team's saves to hide a name.
+
 **Attacked.** An image that is copied before its commit is as private as the first. But [access control lists were not kept](access-lists-not-kept.md).
