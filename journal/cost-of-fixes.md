@@ -45,3 +45,34 @@ f2a3dec and 47821ca, in the same way. The host was busy during f2a3dec's last tw
 
 The MPI-IO rows come from another program than those above, and cannot be compared with them. Here each rank writes one contiguous region. The likely cause of the
 slower small writes is that [a collective write is no longer deferred](bugs/deferred-collective-writes.md), but that was not tested.
+
+## After the last fixes
+
+6562453 and 2990194, in the same way, on ext4. So these costs come on top of those above. The host was busy, most of all during the first pair of runs.
+Each MPI-IO run made three tries, and semicolons part the runs.
+
+| | 6562453 | 2990194 | ratio of the medians |
+| --- | --- | --- | --- |
+| full save, on 10 servers | 1.02, 1.29, 1.34 | 1.34, 1.38, 1.38 | 1.07, and slower in each pair, by 3 to 32% |
+| full save, `segments` | 0.75, 1.02, 0.95 | 0.88, 1.14, 0.98 | 1.03, and slower in each pair, by 3 to 18% |
+| full save, `flat` | 1.09, 1.14, 1.21 | 1.13, 0.94, 1.16 | within the noise |
+| save of 8 MB, on servers | 0.038, 0.037, 0.038 | 0.046, 0.041, 0.036 | 1.09, and the ranges overlap |
+| save of 8 MB, `segments`, at the limit of `SHEAF_KEEP=200` | 0.029, 0.030, 0.031 | 0.062, 0.053, 0.054 | **1.8** |
+| new stored file, on servers | 0.40, 0.43, 0.44; 0.35, 0.35, 0.35; 0.33, 0.37, 0.33 | 0.49, 0.46, 0.47; 0.45, 0.43, 0.41; 0.44, 0.43, 0.41 | 1.2 |
+| new stored file, `segments` | 0.28, 0.24, 0.27; 0.24, 0.23, 0.24; 0.26, 0.23, 0.24 | 0.26, 0.26, 0.24; 0.25, 0.24, 0.26; 0.20, 0.20, 0.23 | the same |
+| ordinary file that exists | 0.51, 0.50, 0.38; 0.45, 0.52, 0.47; 0.51, 0.50, 0.51 | 0.53, 0.52, 0.57; 0.52, 0.48, 0.51; 0.49, 0.57, 0.52 | 1.04, within the noise |
+| the same, with a second hard link | 0.45, 0.64, 0.51; 0.44, 0.60, 0.58; 0.41, 0.64, 0.60 | 0.74, 0.88, 0.77; 0.75, 0.75, 0.83; 0.75, 0.79, 0.74 | 1.3, and **1.7** for the first tries |
+| 10,000 reads of 8 bytes a rank, from `SHEAF_FROM` | 0.49, 0.47, 0.56; 0.43, 0.40, 0.39; 0.41, 0.42, 0.43 | 3.11, 3.35, 3.60; 3.02, 3.02, 2.95; 2.85, 3.01, 2.97 | **7** |
+
+A save of 8 MB is the median of the last 20 of `sheaf bench --bytes 8MB -n 16 --nodes 4`, with `--saves 21` on servers and `--saves 225` in the folder.
+MPI-IO is four ranks of Open MPI, from the open to the end of the close. Each rank writes 64 MiB of a file of 256 MiB in one collective call. On an ordinary path
+that changes every byte of the file, and the three tries save the same file. The reads are independent and consecutive, in a file that was just written.
+
+No fix was timed alone, so these causes are the likely ones:
+
+- A read from `SHEAF_FROM` takes about 260 µs more, since it [lists a directory of notes](bugs/first-save-missed-a-read.md).
+- A save at the limit of `SHEAF_KEEP` [looks at every kept checkpoint](bugs/old-damage-counted-towards-keep.md), for about 0.12 ms each.
+- A file with a second link [is copied back](bugs/paths-crash-parts-links.md) at the close.
+- A close on servers [reads the whole file](bugs/close-committed-its-own-rotted-writes.md). Here that was still in the page cache, so a file that has left it will cost more.
+- Every save on servers pays for [one malloc arena](bugs/recovery-of-a-large-catalog-breaks-server-memory.md) and [a mark](bugs/damaged-copy-passed-for-a-torn-one.md).
+  Three runs cannot tell that from the noise: `segments`, which has no servers, was also slower in each pair.

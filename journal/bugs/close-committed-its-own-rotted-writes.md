@@ -10,4 +10,5 @@
 
 **Test.** `stored/close_commits_its_own_rotted_writes`, and `--scenario inherited-rot`.
 
-**Cost.** Every close that commits on servers reads the whole file with its parity, on the servers' own disks, and waits for the slowest. It was not measured. A partial save pays the same for what it inherits.
+**Cost.** Every close that commits on servers reads the whole file with its parity, on the servers' own disks, and waits for the slowest. With 256 MiB in the page cache, open to close takes 0.44 s in place of 0.35 ([measured](../cost-of-fixes.md#after-the-last-fixes)).
+A partial save pays the same for what it inherits.

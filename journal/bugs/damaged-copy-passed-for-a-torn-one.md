@@ -11,4 +11,5 @@ A running server whose file has less than it has confirmed sets its objects asid
 
 **Test.** `servers/damaged_copy_passes_for_a_torn_one`, `servers/copy_that_rots_under_its_server_deletes_objects`; `no_damaged_record_passes_for_a_torn_one`, `no_crash_passes_for_damage`.
 
-**Cost.** One more file in a server's folder, and one write of a block, without a sync, for each update of its copy. Not measured.
+**Cost.** One more file in a server's folder, and one write of a block, without a sync, for each update of its copy.
+With the other fixes of servers, a save of 2 GB or of 8 MB takes 7 to 9% longer, which may be noise ([measured](../cost-of-fixes.md#after-the-last-fixes)).

@@ -10,4 +10,5 @@
 
 **Test.** `folder/old_damaged_checkpoint_counts_towards_keep`.
 
-**Cost.** From then on, each save reads the description of every kept checkpoint, and looks at the lengths of its files. With a `SHEAF_KEEP` of thousands that is slow. Up to 9, nothing changes. Not measured.
+**Cost.** From then on, each save reads the description of every kept checkpoint, and looks at the lengths of its files. With a `SHEAF_KEEP` of thousands that is slow. Up to 9, nothing changes.
+With 200, a save of 8 MB takes 54 ms in place of 30 ([measured](../cost-of-fixes.md#after-the-last-fixes)).

@@ -13,7 +13,8 @@ So nothing uncommitted gets there. If the job opens another of the file's names 
 **Test.** In `testing/regressions/paths`: `crash_changes_owner_and_parts_links`, `failed_close_shows_under_a_second_link`, `reader_of_a_linked_file_sees_a_draft` and
 `descriptor_of_a_second_link_tears_the_file`. `job_with_both_links_open_loses_a_write`, six unit tests and `UpdatesThatKeepTheInode` guard what worked before.
 
-**Cost.** Not measured. One rank compares the whole file at the close, and writes what differs. A file with two names pays that at each handle's close.
+**Cost.** Rewriting such a file of 256 MiB takes 0.74 to 0.88 s in place of 0.41 to 0.64 ([measured](../cost-of-fixes.md#after-the-last-fixes)).
+One rank compares the whole file at the close, and writes what differs. A file with two names pays that at each handle's close.
 It needs room for its new version twice, and the close fails before the commit if there is none. A fault that outlasts a second in that copy fails the close although the file has its new version, and says so.
 If a rival has put a copy in the file's place meanwhile, the save succeeds and parts the links, with a notice.
 

@@ -11,4 +11,4 @@ A directory for each job and file would stop it. But each would take a block, it
 
 **Test.** `stored/reads_list_the_notes_of_all_jobs`.
 
-**Cost.** Up to 256 directories stay in `.sheaf/reads`. A first save clears old notes only from its own, so they stay longer. The read was not timed again.
+**Cost.** Up to 256 directories stay in `.sheaf/reads`. A first save clears old notes only from its own, so they stay longer. A small read still takes about 260 µs more than before both fixes ([measured](../cost-of-fixes.md#after-the-last-fixes)).

@@ -11,4 +11,5 @@ After a recovery its copy, repair and reclaiming also each read the whole catalo
 
 **Test.** `servers/grown_catalog_breaks_server_memory`.
 
-**Cost.** A server's threads share the allocator's lock. Not measured.
+**Cost.** A server's threads share the allocator's lock.
+With the other fixes of servers, a save of 2 GB or of 8 MB takes 7 to 9% longer, which may be noise ([measured](../cost-of-fixes.md#after-the-last-fixes)).
