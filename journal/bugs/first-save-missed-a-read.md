@@ -10,6 +10,6 @@
 
 **Test.** `stored/first_save_misses_a_read_through_an_older_handle`.
 
-**Cost.** One listing of a directory in `.sheaf/reads` for each such read, by one rank if the read is collective. An 8-byte read that had been read ahead took 1 µs, and takes 150 to 220 µs on a busy machine.
+**Cost.** One listing of `.sheaf/reads` for each such read, by one rank if the read is collective. An 8-byte read that had been read ahead took 1 µs, and takes 150 to 220 µs on a busy machine.
 That time [grows with the notes of other jobs](reads-listed-all-notes.md). Reads of the job's own store are as before.
 Four ranks that each make 10,000 such reads take 3.0 s in place of 0.43, with the open and the close ([measured](../cost-of-fixes.md#after-the-last-fixes)).

@@ -1,6 +1,6 @@
 //! Which checkpoints of a file a job has read in `SHEAF_FROM`, for its processes that did not take part.
 //!
-//! Each is an empty file `.sheaf/reads/XX/DRAFT@NUMBER@RUN@CALL@DATE@ORDER`. `DRAFT` stands for the job and the
+//! Each is an empty file `.sheaf/reads/DRAFT@NUMBER@RUN@CALL@DATE@ORDER`. `DRAFT` stands for the job and the
 //! file, and no other job ever has that name. So a note that is left behind misleads nobody.
 
 use sheaf_core::folder::{READS_DIR, parse_run};
@@ -17,22 +17,15 @@ struct Note {
     order: u64,
 }
 
-/// Every read lists this, and jobs that only read leave their notes behind. So the notes are spread over
-/// 256 directories. None is ever removed, which could race with a new note.
-fn dir_of(draft: RunId) -> String {
-    format!("{READS_DIR}/{:02x}", draft.0 % 256)
-}
-
 fn parse(name: &str) -> Option<Note> {
     let [draft, number, run, call, date, order] = name.split('@').collect::<Vec<_>>()[..] else {
         return None;
     };
     let saver = AttemptId { run: parse_run(run)?, call: Call(call.parse().ok()?) };
     let read = (Checkpoint(number.parse().ok()?), saver);
-    let draft = parse_run(draft)?;
     Some(Note {
-        path: format!("{}/{name}", dir_of(draft)),
-        draft,
+        path: format!("{READS_DIR}/{name}"),
+        draft: parse_run(draft)?,
         read,
         date: date.parse().ok()?,
         order: order.parse().ok()?,
@@ -86,10 +79,11 @@ impl Folder {
     ) -> Result<(), SheafError> {
         let (Checkpoint(number), AttemptId { run, call }) = read;
         let date = self.host.date();
-        let dir = dir_of(draft);
-        let path =
-            format!("{dir}/{:016x}@{number}@{:016x}@{}@{date}@{order}", draft.0, run.0, call.0);
-        self.with_room(|| self.make_own_dir(&dir)).await?;
+        let path = format!(
+            "{READS_DIR}/{:016x}@{number}@{:016x}@{}@{date}@{order}",
+            draft.0, run.0, call.0
+        );
+        self.with_room(|| self.make_own_dir(READS_DIR)).await?;
         self.leave_note(&path).await
     }
 
@@ -108,21 +102,21 @@ impl Folder {
 
     /// The oldest comes first.
     async fn notes_of(&self, draft: RunId) -> Result<Vec<Note>, SheafError> {
-        let names = self.list(&dir_of(draft)).await?;
+        let names = self.list(READS_DIR).await?;
         let mut notes: Vec<_> =
             names.iter().filter_map(|name| parse(name)).filter(|it| it.draft == draft).collect();
         notes.sort_by_key(|note| (note.order, note.read));
         Ok(notes)
     }
 
-    /// Removes the notes for `draft`, whose file now has a checkpoint, and those of forgotten jobs beside them.
+    /// Removes the notes for `draft`, whose file now has a checkpoint, and those of forgotten jobs.
     pub async fn forget_reads(&self, draft: RunId) {
         let longest = 2 * timeouts::FOLDER_IDLE_RUN.as_secs();
         let is_spent =
-            |note: &Note| note.draft == draft || note.date.abs_diff(self.host.date()) > longest;
-        for name in self.list(&dir_of(draft)).await.unwrap_or_default() {
-            if let Some(note) = parse(&name).filter(is_spent) {
-                self.files.remove(&note.path).await.ok();
+            |note: Note| note.draft == draft || note.date.abs_diff(self.host.date()) > longest;
+        for name in self.list(READS_DIR).await.unwrap_or_default() {
+            if parse(&name).is_some_and(is_spent) {
+                self.files.remove(&format!("{READS_DIR}/{name}")).await.ok();
             }
         }
     }
