@@ -12,4 +12,7 @@ Until 31 s the leader sees the same in both cases, so no rule of counting keeps 
 Only a witness could tell the two apart: each leader with a quiet neighbour would have to write signs of life to the catalog or the folder. That was not tried.
 It would add a synced write each second for each such node, just when the network is in trouble.
 
-**Test.** `a_death_is_noticed_within_30_s_beside_a_long_cut` and `a_short_pause_hides_no_break_between_two_outages`, which are expected to fail.
+**No cut is needed.** If its only neighbour is the silent one, a leader takes an outage of the catalog for a cut of its own. The recorded check met that with seed 270211.
+Staged, the outcome takes 39 s beside an outage of 7 s. That case has a fix left to try: the leader could probe a server too.
+
+**Test.** `outages/catalog_outage_restarts_the_count_of_a_silent_rank`, `a_death_is_noticed_within_30_s_beside_a_long_cut` and `a_short_pause_hides_no_break_between_two_outages`, which are expected to fail.
