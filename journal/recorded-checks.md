@@ -11,6 +11,8 @@ These runs used [the check](../testing/check/README.md) as it was before it was 
 | 796d6ca | 270112 | the two folders | 23,764 | 774 | none |
 | 47821ca | 270121 | all six | 49,760 | 1,642 | [a reader that saw a draft](bugs/paths-reader-saw-a-draft.md), and one death noticed after 33 s, beside a cut from the catalog |
 | cef49b6 | 270122 | all six | 48,676 | 1,592 | one false alarm: the check does not know the message of an export whose checkpoint was removed and saved anew |
+| 6562453 | 270201 | all six | 29,128 | 1,460 | none |
+| 2990194 | 270211 | all six | 35,314 | 1,455 | one [late death](bugs/own-outage-hides-a-death-or-a-break.md), beside an outage of the catalog |
 
 The check then gained errors of the file system in mid-call, full disks, rot before a partial save, a named array, and a reopen after a failed close.
 On 0855659, eight more runs made about 84,000 calls under 2,900 faults. No store lost a confirmed checkpoint, or gave a wrong byte. They found:
@@ -22,6 +24,8 @@ On 0855659, eight more runs made about 84,000 calls under 2,900 faults. No store
 
 Each has its entry in [bugs/](bugs/). On a full disk an ordinary path is left to MPI, with the notice, and a write in place then tore the file. Promise 13 allows that,
 so the check opens no such path while the disk is full.
+
+On 6562453 the widened check made 45,854 calls under 1,963 faults, with seeds 270202 and 270203, and found nothing.
 
 ## What the testers found in the fixes
 
@@ -41,4 +45,4 @@ Each was judged by someone who had not changed it. See also [changed-tests](chan
 | The reserve's unit tests count 32 of 80 files; `no_memory.c` waits for its leader, and does not sleep | as strict |
 | The simulator excuses an unpublished flat checkpoint that has rotted, and gives a second spell of errors its time, up to 60 s | looser than before, and as strict as the promises |
 | The search for `NoRollCall` has 4,000 seeds, since one in 300 shows it | as strict, once the promises were checked on those 4,000 too |
-| The check excused any refusal while a folder gave errors | was looser. It now excuses only `SHEAF_UNAVAILABLE`, `SHEAF_NO_SPACE` and waiting. Any error of an MPI-IO save on a full disk still passes |
+| The check excused any refusal while a folder gave errors | was looser. It now excuses only `SHEAF_UNAVAILABLE`, `SHEAF_NO_SPACE` and waiting. On a full disk, any error of a save to an ordinary path still passes |
