@@ -215,3 +215,7 @@ These scripts differ in substance from the testers' first forms.
 
 The reviewer changed the set-up of three new scripts against failures by chance. `overlap.c` has a barrier after its open, and `close_commits_its_own_rotted_writes` skips an object that vanishes.
 Both still show their bugs. `verify_of_a_sparse_flat_file_crawls` is skipped on a kernel that does not count reads. Repeating a fourth found [a bug](bugs/missed-expiry-is-tried-once.md).
+
+A third reader checked the last ones. `damaged_copy_passes_for_a_torn_one` now follows the guide after `sheaf recover` has refused, which gives up one server's newer objects.
+It is as strict for the other three, and still shows its bug on 6562453. The changes to the set-up of `overlap.c`, `close_commits_its_own_rotted_writes` and
+`verify_of_a_sparse_flat_file_crawls` touch no assertion.
