@@ -711,7 +711,7 @@ contains
     if (.not. associated(data)) then
       call add_unallocated(layout, name)
     else
-      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) <= 1
+      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
       if (.not. is_dense) is_dense = c_is_contiguous(data) /= 0
       call add(layout, name, INT32, data, is_dense, shape, start, halo, halo_after, dimensions)
     end if
@@ -727,7 +727,7 @@ contains
     if (.not. associated(data)) then
       call add_unallocated(layout, name)
     else
-      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) <= 1
+      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
       if (.not. is_dense) is_dense = c_is_contiguous(data) /= 0
       call add(layout, name, INT64, data, is_dense, shape, start, halo, halo_after, dimensions)
     end if
@@ -743,7 +743,7 @@ contains
     if (.not. associated(data)) then
       call add_unallocated(layout, name)
     else
-      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) <= 1
+      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
       if (.not. is_dense) is_dense = c_is_contiguous(data) /= 0
       call add(layout, name, FLOAT32, data, is_dense, shape, start, halo, halo_after, dimensions)
     end if
@@ -759,7 +759,7 @@ contains
     if (.not. associated(data)) then
       call add_unallocated(layout, name)
     else
-      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) <= 1
+      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
       if (.not. is_dense) is_dense = c_is_contiguous(data) /= 0
       call add(layout, name, FLOAT64, data, is_dense, shape, start, halo, halo_after, dimensions)
     end if
@@ -775,7 +775,7 @@ contains
     if (.not. associated(data)) then
       call add_unallocated(layout, name)
     else
-      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) <= 1
+      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
       if (.not. is_dense) is_dense = c_is_contiguous(data) /= 0
       call add(layout, name, COMPLEX64, data, is_dense, shape, start, halo, halo_after, dimensions)
     end if
@@ -791,7 +791,7 @@ contains
     if (.not. associated(data)) then
       call add_unallocated(layout, name)
     else
-      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) <= 1
+      is_dense = rank(data) == 0 .or. size(data, kind=c_size_t) == 0
       if (.not. is_dense) is_dense = c_is_contiguous(data) /= 0
       call add(layout, name, COMPLEX128, data, is_dense, shape, start, halo, halo_after, dimensions)
     end if
