@@ -107,7 +107,8 @@ pub fn update(place: &Place, draft: &mut Draft, has_changed: bool) -> Result<Opt
     if !(is_last || (has_changed && (has_other_names || place.is_by_hard_link))) {
         return Ok(None);
     }
-    let has_name = place.holds(draft.inode).unwrap_or(false);
+    // A rival's later commit is no removal. It may have this one's changes, so this one has not failed.
+    let is_removed = place.is_missing();
     let mut is_torn = false;
     let updated = copy_back(place, draft, expected, &mut is_torn).and_then(|committed| {
         if is_last { give_name_back(place, draft.id, committed, expected.inode) } else { Ok(()) }
@@ -120,7 +121,7 @@ pub fn update(place: &Place, draft: &mut Draft, has_changed: bool) -> Result<Opt
     };
     draft.original = None;
     waiting.remove().ok();
-    if has_changed && !has_name {
+    if has_changed && is_removed {
         let state = "It has been removed, and its other hard links may lack the changes";
         return Err(error.explained(|why| format!("{why}. {state}")));
     }
