@@ -12,4 +12,4 @@
 
 **Cost.** Where there is never room for the attribute, the command empties the reserve and refills it.
 
-**Left.** After that warning such an image can still be replaced, as on a file system without attributes.
+**Left.** After that warning such an image can still be replaced, as on a file system without attributes (`folder/image_is_replaced_after_going_back_without_a_note`).

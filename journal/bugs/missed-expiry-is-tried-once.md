@@ -13,3 +13,6 @@ The case with no fault left no log. Probably the save's own writes took the room
 **Test.** `folder/missed_expiry_is_made_up_for_only_once`.
 
 **Cost.** A save that finds the folder full lists all its files once for each round, and not once in all.
+
+**Left.** A search of over 40 s counts as only a few seconds of failing, so it is repeated. With 1,200 files and 3.5 ms for each open, a refusal took 120 s, and 52 s before the fix
+(`folder/slow_full_folder_is_searched_again_before_a_refusal`).

@@ -13,4 +13,5 @@ another mount. A folder that is emptied, made anew, mounted again, or replaced b
 
 **Cost.** Two looks in a process's first call, and a listing if there is no `.sheaf`. Such a job makes one more look after each absent name.
 
-**Left.** A mount point that has files of its own passes for another copy.
+**Left.** A mount point that has files of its own passes for another copy (`folder/mount_point_with_files_passes_for_an_empty_store`).
+An empty one with the store's inode number passes for the store, mounted again (`folder/mount_point_with_the_same_inode_passes_for_an_empty_store`).
