@@ -8,11 +8,8 @@ One passing fault causes that each time. With no fault, it came once in 745 trie
 **Cause.** `make_room` called `expire_overdue` only in an attempt's first round, and [that](missed-expiry-fills-the-folder.md) only logs its failures.
 The case with no fault left no log. Probably the save's own writes took the room that the expiry had freed from the reserve.
 
-**Fix.** Every round does it.
+**Fix.** A later round repeats it if it has met an error that may pass. At first every round did, and a tester found that a slow folder of 1,200 files then refused a save after 120 s, and not 52.
 
-**Test.** `folder/missed_expiry_is_made_up_for_only_once`.
+**Test.** `folder/missed_expiry_is_made_up_for_only_once` and `slow_full_folder_is_searched_again_before_a_refusal`.
 
-**Cost.** A save that finds the folder full lists all its files once for each round, and not once in all.
-
-**Left.** A search of over 40 s counts as only a few seconds of failing, so it is repeated. With 1,200 files and 3.5 ms for each open, a refusal took 120 s, and 52 s before the fix
-(`folder/slow_full_folder_is_searched_again_before_a_refusal`).
+**Cost.** While such errors go on, a save that finds the folder full lists all its files in each round.

@@ -58,6 +58,7 @@ mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use sheaf_core::folder::OLD_CATALOG_DIR;
@@ -91,6 +92,8 @@ pub struct Folder {
     failed_renewals: Arc<Mutex<BTreeMap<RunId, refusal::FailedRenewals>>>,
     /// The paths whose reads have kept failing as on a bad medium.
     bad_files: Arc<Mutex<BTreeSet<String>>>,
+    /// Whether the last search for overdue checkpoints has met an error.
+    is_expiry_unfinished: Arc<AtomicBool>,
 }
 
 impl Folder {
@@ -109,6 +112,7 @@ impl Folder {
             committing: Arc::default(),
             failed_renewals: Arc::default(),
             bad_files: Arc::default(),
+            is_expiry_unfinished: Arc::default(),
         })
     }
 

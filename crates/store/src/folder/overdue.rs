@@ -3,6 +3,8 @@
 //! A commit removes them in its turn. But its job may die first, or another may end that turn. The
 //! next commit would make up for that, unless the folder has no room for it.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use sheaf_core::folder::{
     Condition, DESCRIPTION, Description, FILES_DIR, FolderOptions, Format, flat_image, object_path,
 };
@@ -11,24 +13,39 @@ use sheaf_core::{Checkpoint, FileName, SheafError, Status};
 use super::change::Change;
 use super::{Folder, Save};
 
+/// Another user's file, or a damaged one, would fail every search in the same way.
+fn is_worth_repeating(error: &SheafError) -> bool {
+    !matches!(error.status, Status::Denied | Status::Corrupt)
+}
+
 impl Folder {
     /// Does what the last commit of each file has left undone, for a job with these `options`.
     pub async fn expire_overdue(&self, options: FolderOptions) {
         let folder = self.clone();
         // In the background, since a change that is dropped halfway would keep its turn.
         self.in_background(async move {
+            folder.is_expiry_unfinished.store(true, Relaxed);
             // One file's trouble must not keep the room of the others from being freed.
+            let mut has_failed = false;
             for name in folder.list(FILES_DIR).await? {
-                folder.end_decided_turn(&format!("{FILES_DIR}/{name}")).await.ok();
+                let ended = folder.end_decided_turn(&format!("{FILES_DIR}/{name}")).await;
+                has_failed |= ended.is_err_and(|why| is_worth_repeating(&why));
             }
             for file in folder.file_names().await?.names {
                 if let Err(why) = folder.expire_overdue_of(&file, options).await {
                     tracing::info!("old checkpoints of {file} are left to its next save: {why}");
+                    has_failed |= is_worth_repeating(&why);
                 }
             }
+            folder.is_expiry_unfinished.store(has_failed, Relaxed);
             Ok(())
         });
         self.finish_chores().await;
+    }
+
+    /// Whether the last [`Self::expire_overdue`] has left something that another may do.
+    pub fn is_expiry_unfinished(&self) -> bool {
+        self.is_expiry_unfinished.load(Relaxed)
     }
 
     /// What a holder has removed stays in its turn, and takes room until that ends.

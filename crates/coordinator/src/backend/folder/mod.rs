@@ -371,10 +371,13 @@ impl Backend for InFolder {
             let lease = timeouts::lease(timeouts::silence_without_job(&context.cluster));
             self.folder.evict_silent(attempt.run, lease).await?;
         }
-        // This comes second, since a dead job may have had the turn. Every round does it, since it
-        // needs a little room itself, and the attempt's own writes may have taken that.
-        self.folder.expire_overdue(context.cluster.folder.unwrap_or_default()).await;
-        self.folder.empty_all_trash().await
+        // This comes second, since a dead job may have had the turn. It needs a little room itself,
+        // and the attempt's own writes may have taken that in an earlier round.
+        if may_wait || self.folder.is_expiry_unfinished() {
+            self.folder.expire_overdue(context.cluster.folder.unwrap_or_default()).await;
+            self.folder.empty_all_trash().await?;
+        }
+        Ok(())
     }
 
     async fn finish_reclaiming(&self) {
