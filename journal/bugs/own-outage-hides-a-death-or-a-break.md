@@ -12,7 +12,7 @@ Until 31 s the leader sees the same in both cases, so no rule of counting keeps 
 Only a witness could tell the two apart: each leader with a quiet neighbour would have to write signs of life to the catalog or the folder. That was not tried.
 It would add a synced write each second for each such node, just when the network is in trouble.
 
-**No cut is needed.** If its only neighbour is the silent one, a leader takes an outage of the catalog for a cut of its own. The recorded check met that with seed 270211.
-Staged, the outcome takes 39 s beside an outage of 7 s. That case has a fix left to try: the leader could probe a server too.
+**In a folder no cut is needed.** If its only neighbour is the silent one, a leader takes a stall of the folder for a cut of its own. It has nobody else to ask, so it sees the same in both cases.
+On servers that is [fixed](catalog-outage-was-taken-for-a-cut.md), as long as servers on two machines answer.
 
-**Test.** `outages/catalog_outage_restarts_the_count_of_a_silent_rank`, `a_death_is_noticed_within_30_s_beside_a_long_cut` and `a_short_pause_hides_no_break_between_two_outages`, which are expected to fail.
+**Test.** `a_death_is_noticed_within_30_s_beside_a_long_cut` and `a_short_pause_hides_no_break_between_two_outages`, which are expected to fail.

@@ -3,7 +3,8 @@
 //! A link that carries nothing does not say which end is to blame. If one node is cut off and then
 //! the other is, the link carries nothing for longer than either outage lasts. So while a neighbour
 //! is quiet, a leader *probes*: it checks that the catalog or some other neighbour still answers.
-//! If none does, this node may be the one that is cut off. After a long cut the count starts again.
+//! If none does, it asks some storage servers, its [`witnesses`]. If those do not answer either, this
+//! node may be the one that is cut off. After a long cut the count starts again.
 //! A short one may be no more than a slow catalog, so it only adds its length to the wait.
 //!
 //! # Invariants
@@ -16,11 +17,32 @@
 //!
 //! They hold by construction, and the tests check them for arbitrary series of ticks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use crate::Cluster;
 use crate::message::job::EdgeId;
 use crate::timeouts::{self, NEIGHBOUR_QUIET, NEIGHBOUR_TICK, OWN_OUTAGE};
+
+/// So many [`witnesses`] must answer. One is not enough, since it may be on the leader's own node.
+pub const WITNESSES_NEEDED: usize = 2;
+
+/// No more are asked, however large the cluster is.
+const MOST_WITNESSES: usize = 5;
+
+/// The addresses of the servers whose answers show that a node is not cut off. No two are on one
+/// machine, unless the whole cluster is: they then show no less than the catalog's answer would.
+pub fn witnesses(cluster: &Cluster) -> Vec<&str> {
+    fn machine(address: &str) -> &str {
+        address.rsplit_once(':').map_or(address, |(host, _port)| host)
+    }
+    let servers = || cluster.in_service().map(|server| server.address.as_str());
+    let catalog = cluster.catalog.members.iter().map(|member| member.address.as_str());
+    let machines: BTreeSet<_> = servers().chain(catalog).map(machine).collect();
+    let mut taken = BTreeSet::new();
+    let apart = servers().filter(|address| machines.len() == 1 || taken.insert(machine(address)));
+    apart.take(MOST_WITNESSES).collect()
+}
 
 /// What is known of one neighbour at the end of a tick.
 #[derive(Debug, Clone, Copy)]
@@ -161,7 +183,13 @@ impl SilenceWatch {
         self.needs_probes
     }
 
-    /// Notes that the catalog or some neighbour has answered.
+    /// Whether this node will take itself for cut off at the next tick, unless its [`witnesses`] or
+    /// somebody else answers.
+    pub fn needs_witnesses(&self) -> bool {
+        self.unanswered_for + NEIGHBOUR_TICK >= OWN_OUTAGE
+    }
+
+    /// Notes that the catalog, some neighbour or enough witnesses have answered.
     pub fn probe_answered(&mut self) {
         self.unanswered_for = Duration::ZERO;
         self.has_had_an_answer = self.needs_probes;
@@ -191,6 +219,8 @@ mod tests {
 
     use super::NeighbourVerdict::*;
     use super::*;
+    use crate::ServerId;
+    use crate::cluster::{CatalogMember, ServerConfig};
 
     const TICK: Duration = NEIGHBOUR_TICK;
     const SILENCE: Duration = seconds(20);
@@ -279,6 +309,43 @@ mod tests {
             leader.is_cut_off = false;
             assert_eq!(leader.pass(seconds(21)), Redial);
         }
+    }
+
+    #[test]
+    fn witnesses_are_asked_only_without_other_answers_and_early_enough() {
+        let mut leader = Leader::new();
+        for tick in 1..88 {
+            leader.is_cut_off = tick > 20;
+            assert!(!matches!(leader.tick(TICK), Lose(_)));
+            if leader.watch.needs_witnesses() {
+                assert!(leader.is_cut_off);
+                leader.watch.probe_answered();
+            }
+        }
+        assert_eq!(leader.tick(TICK), Lose(seconds(22)));
+    }
+
+    #[test]
+    fn witnesses_share_a_machine_only_if_the_whole_cluster_does() {
+        let chosen = |catalog: &str, servers: &str| {
+            let server = |(id, address): (_, &str)| ServerConfig {
+                id: ServerId(id),
+                address: address.into(),
+                dir: "dir".into(),
+                failure_domain: None,
+                retired: false,
+            };
+            let servers = (0..).zip(servers.split(' ')).map(server).collect();
+            let mut cluster = Cluster { servers, ..Cluster::default() };
+            let (address, dir) = (catalog.into(), "dir".into());
+            cluster.catalog.members =
+                vec![CatalogMember { id: 0, address, peer_address: None, dir }];
+            witnesses(&cluster).join(" ")
+        };
+        assert_eq!(chosen("a:9", "a:1 a:2 b:1 b:2"), "a:1 b:1");
+        assert_eq!(chosen("b:9", "a:1 a:2"), "a:1");
+        assert_eq!(chosen("a:9", "a:1 a:2"), "a:1 a:2");
+        assert_eq!(chosen("a:9", "a:1 b:1 c:1 d:1 e:1 f:1"), "a:1 b:1 c:1 d:1 e:1");
     }
 
     #[test]

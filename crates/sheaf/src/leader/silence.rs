@@ -6,9 +6,10 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use sheaf_core::RunId;
 use sheaf_core::message::job::PingLeader;
-use sheaf_core::timeouts::NEIGHBOUR_TICK;
-use sheaf_core::tree::{LeaderEvent, NeighbourVerdict, SilenceWatch};
-use sheaf_net::Watched;
+use sheaf_core::message::server::Probe;
+use sheaf_core::timeouts::{self, NEIGHBOUR_TICK};
+use sheaf_core::tree::{LeaderEvent, NeighbourVerdict, SilenceWatch, WITNESSES_NEEDED, witnesses};
+use sheaf_net::{Peer, Watched};
 
 use super::neighbour::Neighbour;
 use super::state::{Leader, LeaderState};
@@ -22,6 +23,7 @@ impl Leader {
             never = self.count_silences(&watch) => never,
             never = self.probe(&watch, || self.probe_catalog(run)) => never,
             never = self.probe(&watch, || self.probe_neighbours()) => never,
+            never = self.probe(&watch, || self.probe_witnesses(&watch)) => never,
         }
     }
 
@@ -77,6 +79,21 @@ impl Leader {
         let pings: FuturesUnordered<_> =
             neighbours.iter().map(|one| one.call(&PingLeader)).collect();
         pings.any(|answer| std::future::ready(answer.is_ok())).await
+    }
+
+    /// Each probe has links of its own. On the shared ones, a cut of this node would leave the
+    /// servers marked as down for the rest of the call.
+    async fn probe_witnesses(&self, watch: &Watched<SilenceWatch>) -> bool {
+        watch.wait_until(SilenceWatch::needs_witnesses).await;
+        let (host, cluster) = (&self.context.host, &self.context.cluster);
+        let silence = timeouts::link_silence(cluster);
+        let probe = |address| {
+            let server = Peer::new(host, address, silence);
+            async move { server.call(&Probe).await.is_ok() }
+        };
+        let probes: FuturesUnordered<_> = witnesses(cluster).into_iter().map(probe).collect();
+        let answers = probes.filter(|has_answered| std::future::ready(*has_answered));
+        answers.take(WITNESSES_NEEDED).count().await == WITNESSES_NEEDED
     }
 }
 
