@@ -91,6 +91,8 @@ impl From<Stat> for Status {
 struct Top {
     path: PathBuf,
     found: OnceLock<Found>,
+    /// Asking may take a request to a server.
+    is_on_fuse: OnceLock<bool>,
 }
 
 /// A directory's device and inode.
@@ -172,7 +174,8 @@ pub struct Entry {
 impl Entry {
     /// The directory at `path`.
     pub fn top(path: &Path) -> Self {
-        let top = Top { path: path.to_owned(), found: OnceLock::new() };
+        let top =
+            Top { path: path.to_owned(), found: OnceLock::new(), is_on_fuse: OnceLock::new() };
         Self { top: Arc::new(top), below: PathBuf::new() }
     }
 
@@ -323,8 +326,11 @@ impl Entry {
 
     /// Whether a program serves the file system, as ceph-fuse does.
     pub fn is_on_fuse(&self) -> bool {
-        let is_fuse = |top| fs::fstatfs(top).is_ok_and(|found| found.f_type == FUSE_SUPER_MAGIC);
-        self.top.descriptor().is_ok_and(is_fuse)
+        let ask = || {
+            let found = fs::fstatfs(self.top.descriptor().ok()?).ok()?;
+            Some(self.top.is_on_fuse.get_or_init(|| found.f_type == FUSE_SUPER_MAGIC))
+        };
+        self.top.is_on_fuse.get().or_else(ask) == Some(&true)
     }
 
     /// Makes ceph-fuse ask for the names in this directory again.

@@ -4,6 +4,8 @@
 //! about the directory, all wait until it is, which can take 5 s. A sync of the directory ends the wait,
 //! through a descriptor from before the change. No promise rests on this.
 
+use std::fs::File;
+use std::io;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread;
 
@@ -20,7 +22,7 @@ pub struct Flusher {
 impl Flusher {
     /// `None` where none is needed.
     pub fn start(dir: &Entry) -> Option<Self> {
-        let dir = dir.is_on_fuse().then(|| dir.open_dir().ok())??;
+        let dir = open_on_fuse(dir)?;
         let (stop, stopped) = mpsc::channel();
         let flush = move || {
             block_signals();
@@ -31,4 +33,32 @@ impl Flusher {
         };
         thread::Builder::new().spawn(flush).ok().map(|_| Self { _stop: stop })
     }
+}
+
+/// Makes a `change` in `dir`, and syncs that at once. A [`Flusher`] would come too late if the
+/// caller's next call stalls, since the kernel then keeps the directory locked.
+pub fn promptly<T>(dir: &Entry, change: impl FnOnce() -> T) -> T {
+    let dir = open_on_fuse(dir);
+    let outcome = change();
+    if let Some(dir) = dir {
+        dir.sync_all().ok();
+    }
+    outcome
+}
+
+/// Closes the new `file`, whose name is `from`, and renames it. The first other node to open it would
+/// stall, unless the file itself is synced after the rename, through a descriptor from before.
+pub fn close_and_rename(file: File, from: &Entry, to: &Entry) -> io::Result<()> {
+    let kept = from.is_on_fuse().then(|| file.try_clone().ok()).flatten();
+    // FUSE hands the bytes over at every close, and not only at the last.
+    drop(file);
+    from.rename_to(to)?;
+    if let Some(kept) = kept {
+        kept.sync_all().ok();
+    }
+    Ok(())
+}
+
+fn open_on_fuse(dir: &Entry) -> Option<File> {
+    dir.is_on_fuse().then(|| dir.open_dir().ok())?
 }

@@ -24,7 +24,7 @@ use std::{fmt, fs, io};
 
 use crate::entry::{Entry, Status, Version};
 use crate::error::{if_present, insist};
-use crate::permissions;
+use crate::{flush, permissions};
 
 pub(crate) const INCOMPLETE: &str = "sheaf-incomplete";
 /// What ROMIO lets a program put before a path, to name the file system. It also takes capitals.
@@ -246,13 +246,15 @@ impl Place {
 
     /// Until something is in them, anybody may remove the directories again.
     pub(crate) fn make_dirs(&self) -> io::Result<()> {
-        permissions::make_dir_like(&self.incomplete_dir(), &self.dir)?;
-        permissions::make_dir_like(&self.hidden_dir(), &self.dir)
+        let incomplete = self.incomplete_dir();
+        flush::promptly(&self.dir, || permissions::make_dir_like(&incomplete, &self.dir))?;
+        flush::promptly(&incomplete, || permissions::make_dir_like(&self.hidden_dir(), &self.dir))
     }
 
     pub(crate) fn remove_empty_dirs(&self) {
-        self.hidden_dir().remove_dir().ok();
-        self.incomplete_dir().remove_dir().ok();
+        let incomplete = self.incomplete_dir();
+        flush::promptly(&incomplete, || self.hidden_dir().remove_dir()).ok();
+        flush::promptly(&self.dir, || incomplete.remove_dir()).ok();
     }
 
     /// Removes a draft's names. Its note goes last, so that what a crash leaves can still be found.

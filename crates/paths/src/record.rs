@@ -20,7 +20,7 @@ use sheaf_net::os::block_signals;
 
 use crate::entry::{Status, Version};
 use crate::error::{if_present, insist};
-use crate::flush::Flusher;
+use crate::flush::{self, Flusher};
 use crate::place::{Note, Place, random};
 
 /// A record says which inodes may be copied and written, so only the job's user may change it.
@@ -190,7 +190,8 @@ pub struct Locked {
     job: u64,
     /// What the lock, which is a symbolic link, says while this process holds it.
     token: PathBuf,
-    _flusher: Option<Flusher>,
+    /// For the directory of drafts, and for the hidden one.
+    _flushers: [Option<Flusher>; 2],
 }
 
 impl Locked {
@@ -213,11 +214,11 @@ impl Locked {
             return Ok(None);
         }
         let token = PathBuf::from(format!("{:016x}", random()));
-        let mut flusher = None;
+        let mut flushers = [None, None];
         let try_once = || {
             // The directories go whenever they are empty, by another close or by the user's hand.
             let made = place.make_dirs().and_then(|()| {
-                flusher = Flusher::start(&place.hidden_dir());
+                flushers = [&place.incomplete_dir(), &place.hidden_dir()].map(Flusher::start);
                 lock.create_symlink(&token)
             });
             match made {
@@ -233,7 +234,7 @@ impl Locked {
             return Ok(None);
         }
         let record = Record::default();
-        let mut locked = Self { record, place: place.clone(), job, token, _flusher: flusher };
+        let mut locked = Self { record, place: place.clone(), job, token, _flushers: flushers };
         locked.record = Record::read(place, job)?;
         Ok(Some(locked))
     }
@@ -243,7 +244,7 @@ impl Locked {
         self.place.note(self.job, Note::Lock).read_link().is_ok_and(|found| found == self.token)
     }
 
-    /// Stores the record. It is not synced, since it means nothing once the job is dead.
+    /// Stores the record. It need not be durable, since it means nothing once the job is dead.
     pub fn save(&mut self) -> io::Result<()> {
         self.record.drafts.retain(|draft| draft.handles > 0);
         let stored = self.place.note(self.job, Note::Record);
@@ -252,8 +253,9 @@ impl Locked {
         }
         let new = self.place.note(self.job, Note::NewRecord);
         let write = || {
-            new.create(RECORD_MODE)?.write_all_at(&encode(&self.record), 0)?;
-            new.rename_to(&stored)
+            let file = new.create(RECORD_MODE)?;
+            file.write_all_at(&encode(&self.record), 0)?;
+            flush::close_and_rename(file, &new, &stored)
         };
         insist(|| write().inspect_err(|_| _ = new.remove()))
     }
