@@ -15,3 +15,4 @@
 **Still open.** If the job saves a new file under the deleted name first, the old handle's close fails (`name_made_anew_fails_the_old_handles_close`). That commit removes the name under which the original waits.
 
 The fix first took a rival's later commit for a removal, and so failed a close that had committed. `UpdatesThatKeepTheInode`, in `test_path_crashes.py`, showed that.
+Excusing every rival was too much: a tester got a close to succeed whose bytes had no name (`paths/rivals_commit_hides_that_a_deleted_files_link_lacks_writes`). Only a close that has itself committed is excused now.

@@ -106,7 +106,7 @@ pub fn leave(
         let outcome = if draft.stage == Stage::InPlace {
             let has_committed = matches!(outcome, Ok(true));
             let has_written = changes != Changes::None && ending != Ending::WithOthers;
-            let updated = original::update(place, draft, has_committed || has_written);
+            let updated = original::update(place, draft, has_committed, has_written);
             outcome.and(updated.map(|notice| ended.notice = notice)).map(|()| has_committed)
         } else {
             outcome

@@ -93,13 +93,19 @@ pub fn hold(place: &Place, draft: &Draft, committed: &Status) -> Result<()> {
     Ok(())
 }
 
-/// Follows a close of a committed `draft`, through a handle that `has_changed` it or not. Gives a
-/// notice for the user if the file has had to become another inode.
+/// Follows a close of a committed `draft`, which `has_committed` it or not, through a handle that
+/// `has_written` or not. Gives a notice for the user if the file has had to become another inode.
 ///
 /// # Errors
 /// If one of the file's other names is left with neither the previous version nor this one. Or if the
 /// handle's changes have not reached such a name, and it was opened by that, or they have no other.
-pub fn update(place: &Place, draft: &mut Draft, has_changed: bool) -> Result<Option<String>> {
+pub fn update(
+    place: &Place,
+    draft: &mut Draft,
+    has_committed: bool,
+    has_written: bool,
+) -> Result<Option<String>> {
+    let has_changed = has_committed || has_written;
     let Some(expected) = draft.original else { return Ok(None) };
     let waiting = place.note(draft.id, Note::Copy);
     let has_other_names = is_linked(place, draft).unwrap_or(true);
@@ -107,8 +113,11 @@ pub fn update(place: &Place, draft: &mut Draft, has_changed: bool) -> Result<Opt
     if !(is_last || (has_changed && (has_other_names || place.is_by_hard_link))) {
         return Ok(None);
     }
-    // A rival's later commit is no removal. It may have this one's changes, so this one has not failed.
-    let is_removed = place.is_missing();
+    // A rival that replaces what this close has committed may have built on that, so it is no loss.
+    let is_removed = match has_committed {
+        true => place.is_missing(),
+        false => !place.holds(draft.inode).unwrap_or(false),
+    };
     let mut is_torn = false;
     let updated = copy_back(place, draft, expected, &mut is_torn).and_then(|committed| {
         if is_last { give_name_back(place, draft.id, committed, expected.inode) } else { Ok(()) }
