@@ -13,6 +13,6 @@ Only a witness could tell the two apart: each leader with a quiet neighbour woul
 It would add a synced write each second for each such node, just when the network is in trouble.
 
 **In a folder no cut is needed.** If its only neighbour is the silent one, a leader takes a stall of the folder for a cut of its own. It has nobody else to ask, so it sees the same in both cases.
-On servers that is [fixed](catalog-outage-was-taken-for-a-cut.md), as long as servers on two machines answer.
+On servers that is [fixed](catalog-outage-was-taken-for-a-cut.md), as long as most of the servers that are asked answer.
 
 **Test.** `a_death_is_noticed_within_30_s_beside_a_long_cut` and `a_short_pause_hides_no_break_between_two_outages`, which are expected to fail.

@@ -27,4 +27,4 @@ pub use leader::{
 };
 pub use rank::{RankAction, RankEvent, RankProtocol};
 pub use roll_call::{Attendance, Proposals};
-pub use silence::{NeighbourStatus, NeighbourVerdict, SilenceWatch, WITNESSES_NEEDED, witnesses};
+pub use silence::{NeighbourStatus, NeighbourVerdict, SilenceWatch, witnesses, witnesses_needed};

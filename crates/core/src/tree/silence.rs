@@ -24,14 +24,18 @@ use crate::Cluster;
 use crate::message::job::EdgeId;
 use crate::timeouts::{self, NEIGHBOUR_QUIET, NEIGHBOUR_TICK, OWN_OUTAGE};
 
-/// So many [`witnesses`] must answer. One is not enough, since it may be on the leader's own node.
-pub const WITNESSES_NEEDED: usize = 2;
+/// How many of the [`witnesses`] that were `asked` must answer. One may be on the leader's own node,
+/// and several may be cut off with it, so it takes most of them.
+pub fn witnesses_needed(asked: usize) -> usize {
+    (asked / 2 + 1).max(2)
+}
 
 /// No more are asked, however large the cluster is.
 const MOST_WITNESSES: usize = 5;
 
-/// The addresses of the servers whose answers show that a node is not cut off. No two are on one
-/// machine, unless the whole cluster is: they then show no less than the catalog's answer would.
+/// The addresses of the servers whose answers show that a node is not cut off. No two are in one
+/// failure domain. Nor are two on one machine, unless the whole cluster is: they then show no less
+/// than the catalog's answer would.
 pub fn witnesses(cluster: &Cluster) -> Vec<&str> {
     fn machine(address: &str) -> &str {
         address.rsplit_once(':').map_or(address, |(host, _port)| host)
@@ -39,9 +43,17 @@ pub fn witnesses(cluster: &Cluster) -> Vec<&str> {
     let servers = || cluster.in_service().map(|server| server.address.as_str());
     let catalog = cluster.catalog.members.iter().map(|member| member.address.as_str());
     let machines: BTreeSet<_> = servers().chain(catalog).map(machine).collect();
-    let mut taken = BTreeSet::new();
-    let apart = servers().filter(|address| machines.len() == 1 || taken.insert(machine(address)));
-    apart.take(MOST_WITNESSES).collect()
+    let mut taken_domains = BTreeSet::new();
+    let mut taken_machines = BTreeSet::new();
+    let apart: Vec<_> = cluster
+        .in_service()
+        .filter(|server| taken_domains.insert(server.domain()))
+        .map(|server| server.address.as_str())
+        .filter(|address| machines.len() == 1 || taken_machines.insert(machine(address)))
+        .collect();
+    // Servers that are listed side by side are likely to share a rack.
+    let count = apart.len().min(MOST_WITNESSES);
+    (0..count).map(|index| apart[index * apart.len() / count]).collect()
 }
 
 /// What is known of one neighbour at the end of a tick.
@@ -346,6 +358,8 @@ mod tests {
         assert_eq!(chosen("b:9", "a:1 a:2"), "a:1");
         assert_eq!(chosen("a:9", "a:1 a:2"), "a:1 a:2");
         assert_eq!(chosen("a:9", "a:1 b:1 c:1 d:1 e:1 f:1"), "a:1 b:1 c:1 d:1 e:1");
+        assert_eq!(chosen("a:9", "a:1 b:1 c:1 d:1 e:1 f:1 g:1 h:1 i:1 j:1"), "a:1 c:1 e:1 g:1 i:1");
+        assert_eq!([0, 1, 2, 3, 4, 5].map(witnesses_needed), [2, 2, 2, 2, 3, 3]);
     }
 
     #[test]

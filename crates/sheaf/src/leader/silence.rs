@@ -8,7 +8,7 @@ use sheaf_core::RunId;
 use sheaf_core::message::job::PingLeader;
 use sheaf_core::message::server::Probe;
 use sheaf_core::timeouts::{self, NEIGHBOUR_TICK};
-use sheaf_core::tree::{LeaderEvent, NeighbourVerdict, SilenceWatch, WITNESSES_NEEDED, witnesses};
+use sheaf_core::tree::{LeaderEvent, NeighbourVerdict, SilenceWatch, witnesses, witnesses_needed};
 use sheaf_net::{Peer, Watched};
 
 use super::neighbour::Neighbour;
@@ -92,8 +92,9 @@ impl Leader {
             async move { server.call(&Probe).await.is_ok() }
         };
         let probes: FuturesUnordered<_> = witnesses(cluster).into_iter().map(probe).collect();
+        let needed = witnesses_needed(probes.len());
         let answers = probes.filter(|has_answered| std::future::ready(*has_answered));
-        answers.take(WITNESSES_NEEDED).count().await == WITNESSES_NEEDED
+        answers.take(needed).count().await == needed
     }
 }
 
