@@ -13,6 +13,7 @@ These runs used [the check](../testing/check/README.md) as it was before it was 
 | cef49b6 | 270122 | all six | 48,676 | 1,592 | one false alarm: the check does not know the message of an export whose checkpoint was removed and saved anew |
 | 6562453 | 270201 | all six | 29,128 | 1,460 | none |
 | 2990194 | 270211 | all six | 35,314 | 1,455 | one [late death](bugs/own-outage-hides-a-death-or-a-break.md), beside an outage of the catalog |
+| 2622328 | 270221 | all six | 44,523 | 1,680 | none |
 
 The check then gained errors of the file system in mid-call, full disks, rot before a partial save, a named array, and a reopen after a failed close.
 On 0855659, eight more runs made about 84,000 calls under 2,900 faults. No store lost a confirmed checkpoint, or gave a wrong byte. They found:
