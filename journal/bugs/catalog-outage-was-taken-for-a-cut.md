@@ -16,3 +16,5 @@ Only the count changes. Outcomes still come from the catalog alone.
 **Cost.** Up to five short connections every 0.75 s from each such leader. A node that is out for over 20 s beside an outage of the catalog now ends its job, as it does without one.
 A node that is parted from the rest together with most of those servers does not count as cut off: the others do.
 [Nothing changes](own-outage-hides-a-death-or-a-break.md) in a folder, or if all servers are on one machine and the catalog is on another.
+
+**Still open.** Most of five servers can be few of the cluster's: a rack with three of ten still hides a cut, so that two outages of 14 s end a job that survived them before this fix (`outages/cut_with_three_witnesses_adds_to_another_nodes_outage`).
