@@ -75,7 +75,7 @@ pub fn leave(
         let own = [locked.record.ids(), vec![job]].concat();
         let Some(draft) = locked.record.draft(id) else {
             // Another job's commit has removed the record, and has spared a draft with no bytes.
-            if place.note(id, Note::Spent).version()?.is_some() {
+            if place.find_note(id, Note::Spent)?.is_some() {
                 place.remove_draft(id);
             }
             place.remove_flaws(id)?;

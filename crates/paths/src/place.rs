@@ -4,8 +4,8 @@
 //! | --- | --- |
 //! | `NAME.DRAFT` | the draft, which MPI has open |
 //! | `.NAME/DRAFT.blank` | a symbolic link to it: the draft's *note*, while the draft has no bytes of its own |
-//! | `.NAME/DRAFT.unsynced`, then `.synced` | the note, once it has |
-//! | `.NAME/DRAFT.spent` | the note, once the draft has become the file, or a blank one has lost to a rival |
+//! | `.NAME/DRAFT.TAG.unsynced`, then `.synced` | the note, once it has |
+//! | `.NAME/DRAFT.TAG.spent` | the note, once the draft has become the file, or a blank one has lost to a rival |
 //! | `.NAME/DRAFT.flawed` | the same, from a rank whose write has failed. One that may yet be repeated has a number of its own |
 //! | `.NAME/DRAFT.next` | what is about to be renamed to `D/NAME` |
 //! | `.NAME/DRAFT.copy` | a copy of the previous version that is being made, or the [original](crate::original) |
@@ -13,7 +13,11 @@
 //! | `.NAME/DRAFT.previous` | the previous version, until the commit that replaces it is durable |
 //! | `.NAME/JOB.record`, `.lock` and `.new` | the job's [record](crate::record) |
 //!
-//! `DRAFT` and `JOB` are random numbers. Both directories go when they are empty.
+//! `DRAFT`, `JOB` and `TAG` are random numbers. Both directories go when they are empty.
+//!
+//! Ranks and jobs race to rename a note. If another client takes the source of a rename away just then,
+//! ceph-fuse never answers a lookup of the destination again. So each try has a `TAG` of its own, and
+//! such a name is used only if a listing has it.
 
 use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
@@ -69,6 +73,14 @@ const SUFFIXES: [(Note, &str); 12] = [
     (Note::Lock, "lock"),
     (Note::NewRecord, "new"),
 ];
+
+/// A name that a listing of the hidden directory has shown.
+pub(crate) struct Listed {
+    /// Of the draft, or of the job.
+    pub number: u64,
+    pub note: Note,
+    pub entry: Entry,
+}
 
 /// An ordinary file, which need not exist.
 #[derive(Debug, Clone)]
@@ -183,20 +195,51 @@ impl Place {
         name + ROOM_FOR_MPI <= LONGEST_FOR_MPI && !becomes_too_long && !gains_colon
     }
 
+    /// A name that has no tag. For the others, see [`Self::find_note`].
     pub(crate) fn note(&self, number: u64, note: Note) -> Entry {
+        debug_assert!(!matches!(note, Note::Unsynced | Note::Synced | Note::Spent));
         let (_, suffix) = SUFFIXES[note as usize];
         self.hidden_dir().join(format!("{number:016x}.{suffix}"))
     }
 
     /// All that is in the hidden directory, of every job.
-    pub(crate) fn notes(&self) -> io::Result<Vec<(u64, Note)>> {
+    pub(crate) fn list_notes(&self) -> io::Result<Vec<Listed>> {
+        let dir = self.hidden_dir();
         let parse = |name: &str| {
-            let (number, suffix) = name.split_once('.')?;
+            let (number, _) = name.split_once('.')?;
+            let (_, suffix) = name.rsplit_once('.')?;
+            let number = u64::from_str_radix(number, 16).ok()?;
             let (note, _) = SUFFIXES.into_iter().find(|(_, known)| *known == suffix)?;
-            Some((u64::from_str_radix(number, 16).ok()?, note))
+            Some(Listed { number, note, entry: dir.join(name) })
         };
-        let names = if_present(self.hidden_dir().list())?.unwrap_or_default();
+        let names = if_present(dir.list())?.unwrap_or_default();
         Ok(names.iter().filter_map(|name| parse(name.to_str()?)).collect())
+    }
+
+    /// As [`Self::list_notes`], without the names.
+    pub(crate) fn notes(&self) -> io::Result<Vec<(u64, Note)>> {
+        Ok(self.list_notes()?.into_iter().map(|listed| (listed.number, listed.note)).collect())
+    }
+
+    /// The name that the draft's note has, if that is of this kind.
+    pub(crate) fn find_note(&self, draft: u64, note: Note) -> io::Result<Option<Entry>> {
+        let mut notes = insist(|| self.list_notes())?.into_iter();
+        Ok(notes.find(|it| (it.number, it.note) == (draft, note)).map(|it| it.entry))
+    }
+
+    /// Makes a `change` to the draft's note if that is of this kind, and says whether it has.
+    fn take_note(
+        &self,
+        draft: u64,
+        note: Note,
+        change: impl Fn(&Entry) -> io::Result<()>,
+    ) -> io::Result<bool> {
+        let entry = match note {
+            Note::Blank => Some(self.note(draft, note)),
+            _ => self.find_note(draft, note)?,
+        };
+        let Some(entry) = entry else { return Ok(false) };
+        Ok(insist(|| if_present(change(&entry)))?.is_some())
     }
 
     /// Whether its user has given `file` no second name. Jobs give it names too, which a crash leaves.
@@ -262,7 +305,7 @@ impl Place {
         self.draft(draft).remove().ok();
         // In the order in which a note is renamed, so that none is missed.
         for note in [Note::Blank, Note::Unsynced, Note::Synced, Note::Spent] {
-            if let Ok(Some(())) = insist(|| if_present(self.note(draft, note).unlink())) {
+            if let Ok(true) = self.take_note(draft, note, Entry::unlink) {
                 break;
             }
         }
@@ -272,7 +315,9 @@ impl Place {
     /// because ROMIO may put off opening it on some ranks.
     pub(crate) fn note_in_place(&self, draft: u64) {
         for from in [Note::Blank, Note::Unsynced, Note::Synced] {
-            self.change_note(draft, from, Note::Spent).ok();
+            if let Ok(true) = self.rename_note(draft, from, Note::Spent) {
+                break;
+            }
         }
     }
 
@@ -289,8 +334,7 @@ impl Place {
     /// The notes which say that the draft lacks a write.
     pub(crate) fn flaws(&self, draft: u64) -> io::Result<Vec<Entry>> {
         let mut flaws = Vec::new();
-        for (number, note) in insist(|| self.notes())? {
-            let entry = self.note(number, note);
+        for Listed { number, note, entry } in insist(|| self.list_notes())? {
             let text = || insist(|| if_present(entry.read_link()));
             if note == Note::Flawed
                 && (number == draft || text()? == Some(self.text_of_note(draft)))
@@ -317,9 +361,14 @@ impl Place {
 
     /// Renames a draft's note, and says whether it is `to` now. If not, a rival has taken it.
     pub(crate) fn change_note(&self, draft: u64, from: Note, to: Note) -> io::Result<bool> {
-        let new = self.note(draft, to);
-        let rename = || if_present(self.note(draft, from).rename_to(&new));
-        Ok(insist(rename)?.is_some() || new.version()?.is_some())
+        Ok(self.rename_note(draft, from, to)? || self.find_note(draft, to)?.is_some())
+    }
+
+    /// Says whether this very call has renamed the note.
+    fn rename_note(&self, draft: u64, from: Note, to: Note) -> io::Result<bool> {
+        let (_, suffix) = SUFFIXES[to as usize];
+        let new = || self.hidden_dir().join(format!("{draft:016x}.{:016x}.{suffix}", random()));
+        self.take_note(draft, from, |old| old.rename_to(&new()))
     }
 }
 

@@ -19,7 +19,7 @@ use sheaf_core::timeouts;
 
 use crate::entry::{Entry, Version};
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
-use crate::place::{Note, Place};
+use crate::place::{Listed, Note, Place};
 use crate::record::{Record, Wait};
 
 pub fn conflict() -> Error {
@@ -76,7 +76,7 @@ pub fn is_base(place: &Place, found: Version, base: Option<Version>) -> bool {
 }
 
 /// The names in the hidden directory, as they were just before a replacement.
-pub struct Overtaken(Vec<(u64, Note)>);
+pub struct Overtaken(Vec<Listed>);
 
 /// Gives the file's name to the `inode` at `source`, if what has that name `is_expected`. The caller
 /// then syncs the directory.
@@ -94,7 +94,7 @@ pub fn replace(
         if next.version()?.is_some_and(|linked| linked.inode != inode) {
             return Err(conflict());
         }
-        let notes = place.notes()?;
+        let notes = place.list_notes()?;
         let check = || if is_expected(place.version()?) { Ok(()) } else { Err(conflict()) };
         // A job that has lost already must not stop others.
         check()?;
@@ -127,7 +127,7 @@ pub fn confirm(place: &Place, draft: u64, inode: u64) -> Result<Overtaken> {
         Some(found) if found.inode != inode => Err(conflict()),
         _ => Ok(()),
     };
-    let notes = insist(|| place.notes())?;
+    let notes = insist(|| place.list_notes())?;
     // A job that has lost already must not stop others.
     check()?;
     stop_rivals(place, draft, &notes, true)?;
@@ -137,8 +137,8 @@ pub fn confirm(place: &Place, draft: u64, inode: u64) -> Result<Overtaken> {
 
 /// Makes the renames that others are about to make fail. If this job `has_changed` the file, their
 /// copies of it are out of date too.
-fn stop_rivals(place: &Place, draft: u64, notes: &[(u64, Note)], has_changed: bool) -> Result<()> {
-    for (rival, note) in notes.iter().copied().filter(|(id, _)| *id != draft) {
+fn stop_rivals(place: &Place, draft: u64, notes: &[Listed], has_changed: bool) -> Result<()> {
+    for &Listed { number: rival, note, .. } in notes.iter().filter(|it| it.number != draft) {
         if note == Note::Next || (note == Note::Copy && has_changed) {
             // In this order, since the rival makes its `.next` as a link to its `.copy`.
             if has_changed {
@@ -154,8 +154,8 @@ impl Overtaken {
     /// Removes what a commit has made useless, except for drafts that were synced. `own` has
     /// the numbers of the committing job and of its open drafts.
     pub fn clear(self, place: &Place, own: &[u64]) {
-        for (number, note) in self.0.into_iter().filter(|(number, _)| !own.contains(number)) {
-            let entry = place.note(number, note);
+        let others = self.0.into_iter().filter(|listed| !own.contains(&listed.number));
+        for Listed { number, note, entry } in others {
             match note {
                 // Its job may be in MPI's open, which can hang if only some ranks find the draft.
                 Note::Blank => _ = place.change_note(number, Note::Blank, Note::Spent),

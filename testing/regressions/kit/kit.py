@@ -124,6 +124,21 @@ def shim(source):
     return compiled(source, "-shared", "-fPIC", "-ldl")
 
 
+class LostRenames:
+    """Drives lost_rename.c, for processes that have `shim` preloaded and `env` set."""
+
+    def __init__(self):
+        self.dir = SCRATCH / f"lost-{new_name()}"
+        self.dir.mkdir()
+        (self.dir / "lost").touch(), (self.dir / "hung").touch()
+        self.shim, self.env = shim(KIT / "lost_rename.c"), {"LOST_DIR": str(self.dir)}
+
+    def looked_up(self):
+        """The names at which ceph-fuse would have hung."""
+        require((self.dir / "lost").read_text(), "no rename has lost its source")
+        return sorted({Path(path).name for path in (self.dir / "hung").read_text().split()})
+
+
 def layer(mpi):
     """The MPI-IO layer, for LD_PRELOAD in the ranks: `mpiexec -n 4 env LD_PRELOAD=... program`."""
     return RELEASE / f"libsheaf_mpiio_{mpi}.so"
