@@ -54,11 +54,16 @@ impl Turn {
                 std::thread::sleep(timeouts::EXPORT_TURN / 100);
                 continue;
             }
-            let trash = private_dir_in(folder)?;
-            match fs::rename(&turn, trash.path()) {
-                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
-                _ => since = Instant::now(),
+            // If another waiter takes the turn away just now, ceph-fuse never answers a lookup of the
+            // new name. So that is used only after a success.
+            let throw_away = |trash: &Path| fs::rename(&turn, trash);
+            match tempfile::Builder::new().prefix(PREFIX).rand_bytes(16).make_in(folder, throw_away)
+            {
+                Ok(trash) => _ = fs::remove_dir_all(trash.path()),
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                Err(error) => return Err(error.into()),
             }
+            since = Instant::now();
         }
     }
 
