@@ -219,3 +219,9 @@ Both still show their bugs. `verify_of_a_sparse_flat_file_crawls` is skipped on 
 A third reader checked the last ones. `damaged_copy_passes_for_a_torn_one` now follows the guide after `sheaf recover` has refused, which gives up one server's newer objects.
 It is as strict for the other three, and still shows its bug on 6562453. The changes to the set-up of `overlap.c`, `close_commits_its_own_rotted_writes` and
 `verify_of_a_sparse_flat_file_crawls` touch no assertion.
+
+## Limits on the waits of the MPI-IO tests
+
+A test on CephFS waited for ever for a rank that [had hung](bugs/paths-race-for-a-note-hung-ceph-fuse.md). Every wait for a job's line or for its end now has the
+limit that the other waits had, 300 s. The test then fails with the state of the job's processes, and replaces the mounts. `make test-paths-ceph` as a whole
+has an hour. No assertion has changed.

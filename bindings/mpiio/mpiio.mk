@@ -39,6 +39,8 @@ run-mpiio-%:
 
 # The tests of SHEAF_PATHS, on a CephFS with a client for each rank. It needs root and FUSE.
 # With ceph-fuse's page cache, ROMIO damages files by itself.
+# The time limit is for a mount that hangs the tests' own process. Only stopping CephFS ends that.
 test-paths-ceph: PRODUCTS = --workspace --exclude sheaf-python --all-targets
 test-paths-ceph: debug-mpiio
-	CEPH_NO_PAGE_CACHE=true scripts/with-file-system cephfs $(MAKE) run-mpiio-paths
+	CEPH_NO_PAGE_CACHE=true scripts/with-file-system cephfs \
+		timeout --verbose --kill-after 10 3600 $(MAKE) run-mpiio-paths

@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import select
 import shutil
 import signal
 import socket
@@ -55,6 +56,65 @@ def has_ended(process):
     return "\nState:\tZ" in status and "\nThreads:\t1\n" in status
 
 
+def family_of(process):
+    """What `ps` says of a process and of its descendants, by their ids."""
+    columns = "pid=,ppid=,stat=,wchan:32=,comm="
+    table = subprocess.check_output(["ps", "-e", "--forest", "-o", columns], text=True, timeout=TIMEOUT)
+    family = {}
+    for row in table.splitlines():
+        own, parent = map(int, row.split()[:2])
+        if own == process or parent in family:
+            family[own] = row
+    return family
+
+
+def replace_mounts():
+    """A process that waits for a FUSE client cannot be killed until that has gone. Gives the clients' last words."""
+    top = os.environ.get("SHEAF_FS_DIR")
+    if not top:
+        return []
+    logs = sorted(Path(top, "log").glob("n?.log"))
+    said = [f"{log.name}: {line}" for log in logs for line in log.read_text(errors="replace").splitlines()[-3:]]
+    for client in "0123":
+        subprocess.run([os.environ["SHEAF_FS_SCRIPT"], "remount", top, client], timeout=TIMEOUT)
+    return said
+
+
+class Process(subprocess.Popen):
+    """Every wait for it has a limit. After that it is ended, and the test fails with what it was doing."""
+
+    def wait(self, timeout=None):
+        try:
+            return super().wait(TIMEOUT if timeout is None else timeout)
+        except subprocess.TimeoutExpired:
+            self.give_up("end")
+
+    def communicate(self, input=None, timeout=TIMEOUT):
+        try:
+            return super().communicate(input, timeout)
+        except subprocess.TimeoutExpired as expired:
+            self.give_up(f"end, and has printed {expired.output} and {expired.stderr}")
+
+    def read_line(self):
+        """The next line of its output. No buffer is used, since that would hide the rest from `poll`."""
+        line, deadline, output = b"", time.monotonic() + TIMEOUT, select.poll()
+        output.register(self.stdout, select.POLLIN)
+        while not line.endswith(b"\n"):
+            if not output.poll(max(0, deadline - time.monotonic()) * 1000):
+                self.give_up("print a line")
+            if not (byte := os.read(self.stdout.fileno(), 1)):
+                break
+            line += byte
+        return line.decode()
+
+    def give_up(self, what):
+        family = family_of(self.pid)
+        for process in family:
+            with suppress(ProcessLookupError):
+                os.kill(process, signal.SIGKILL)
+        raise AssertionError("\n".join([f"{self.args} did not {what}:", *family.values(), *replace_mounts()]))
+
+
 class Rig(unittest.TestCase):
     """Each test has a cluster, and works in its folder."""
 
@@ -90,7 +150,7 @@ class Rig(unittest.TestCase):
             # Launchers fail if one makes a folder that they share just as another makes or removes it.
             own = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
             env = env | {"TMPDIR": self.enterContext(own)}
-        process = subprocess.Popen(
+        process = Process(
             words, cwd=self.dir, env=env, text=True, stdin=pipe, stdout=pipe, stderr=pipe
         )
         if words[0] == "mpiexec.mpich":
@@ -141,7 +201,7 @@ class Rig(unittest.TestCase):
         holder.bind(("", 0))
         port = holder.getsockname()[1]
         self.start("hydra_nameserver", "-port", port)
-        is_up = lambda: subprocess.run(["ss", "-Hltn", f"sport = :{port}"], capture_output=True).stdout
+        is_up = lambda: subprocess.run(["ss", "-Hltn", f"sport = :{port}"], capture_output=True, timeout=TIMEOUT).stdout
         self.eventually("the name server listened", is_up)
         return ["mpiexec.mpich", "-nameserver", f"localhost:{port}"]
 

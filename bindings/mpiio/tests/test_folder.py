@@ -109,7 +109,7 @@ class Drafts(Rig):
     def test_the_other_folder_may_move_on_while_the_file_is_open(self):
         other = self.start_from("segments")
         job = self.launch("mpich", 2, "env", "WAIT=1", "./client", "sheaf:state", "b", 0, 2)
-        job.stdout.readline()
+        job.read_line()
         within = ["env", "-u", "SHEAF_FROM", f"SHEAF_STORE={other}"]
         self.job("mpich", 2, *within, "./client", "sheaf:state", "c", 0, 4 << 20)
         job.stdin.write("close\n")
@@ -119,7 +119,7 @@ class Drafts(Rig):
     def test_an_open_file_that_is_rewritten_does_not_grow(self):
         size = 16 << 20
         job = self.launch("openmpi", 2, sys.executable, CLIENTS / "rewriter.py", size, 8)
-        self.assertEqual(job.stdout.readline(), "written\n")
+        self.assertEqual(job.read_line(), "written\n")
         self.eventually("old passes were freed", lambda: self.stored_bytes() < 3 * size)
         job.stdin.write("close\n")
         self.finish(job)

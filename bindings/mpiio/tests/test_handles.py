@@ -11,7 +11,7 @@ class Handles(Rig):
         self.client = self.compile("mpicc.mpich", "handles.c")
 
     def kill_when_done(self, job):
-        line = job.stdout.readline()
+        line = job.read_line()
         job.terminate()
         self.assertEqual(line, "done\n", job.communicate(timeout=TIMEOUT))
 
@@ -23,7 +23,7 @@ class Handles(Rig):
 
     def run_with_a_rival(self, how, ranks):
         job = self.launch("mpich", 4, self.client, how, ranks, f"sheaf:{ranks}")
-        self.assertEqual(job.stdout.readline(), "written\n")
+        self.assertEqual(job.read_line(), "written\n")
         self.sheaf("import", CLIENTS / "check.h", ranks)
         job.stdin.write("\n")
         job.stdin.flush()

@@ -42,8 +42,10 @@ def stopped(ids):
     try:
         for process in ids:
             os.kill(process, signal.SIGSTOP)
+        deadline = time.monotonic() + TIMEOUT
         for process in ids:
             while Path(f"/proc/{process}/exe").exists() and not is_stopped(process):
+                assert time.monotonic() < deadline, f"process {process} did not stop"
                 time.sleep(0.001)
         yield
     finally:
@@ -80,7 +82,7 @@ class Memory(Rig):
     def gather(self, ranks, mebibytes, how="alone", nodes=1):
         """A job that is ready to start, and its processes."""
         job = self.launch("openmpi", ranks, self.client, how, mebibytes, nodes=nodes)
-        ids = [int(word) for word in job.stdout.readline().split()]
+        ids = [int(word) for word in job.read_line().split()]
         self.assertEqual(len(ids), ranks)
         return job, ids
 
@@ -100,7 +102,7 @@ class Memory(Rig):
             self.assertLess(time.monotonic(), deadline)
             is_done = select.select([job.stdout], [], [], 0.05)[0]
             peak = list(map(max, peak, measure(ids)))
-        self.assertEqual(job.stdout.readline(), "done\n")
+        self.assertEqual(job.read_line(), "done\n")
         sampled, private, resident = (most - least for most, least in zip(peak, before))
         aggregator = 0 if self.aggregators else 256
         bound, limit = private + layer_size(ids[0]), (128 + aggregator + 4 * ranks) * MB

@@ -89,7 +89,7 @@ class Clobbering(Trials):
         flags = self.succeeds("pkg-config", "--cflags", "--libs", "netcdf-mpi").split()
         prefix = self.succeeds("pkg-config", "--variable=prefix", "netcdf-mpi").strip()
         flags.append(f"-I{prefix}/include")
-        dump = lambda file: subprocess.run(["ncdump", file], capture_output=True).stdout
+        dump = lambda file: subprocess.run(["ncdump", file], capture_output=True, timeout=TIMEOUT).stdout
         self.clobbers("openmpi", "mpicc.openmpi", "-DNETCDF", *flags, read=dump)
         self.assertIn(b"ranks = 0, 1", dump(self.whole.file))
 

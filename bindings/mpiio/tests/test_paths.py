@@ -152,7 +152,7 @@ class Writers(PathRig):
         """Has a job write, and wait before it closes. Gives it, and rank 0's process."""
         writer = [self.client, path, letter, start, length]
         job = self.launch("mpich", 2, "env", "WAIT=1", *settings, *writer)
-        return job, int(job.stdout.readline())
+        return job, int(job.read_line())
 
     def close(self, job):
         job.stdin.write("\n")
@@ -351,7 +351,7 @@ class DeadJobs(Writers):
         self.env.update(SHEAF_JOB="again", SLURM_JOB_ID="7", SLURM_PROCID="0", SLURM_NTASKS="1")
         alone = ["env", f"LD_PRELOAD={library('mpich')}", self.client, "state"]
         dead = self.start("env", "WAIT=1", "SYNC=1", *alone, "x", 0, 4)
-        os.kill(int(dead.stdout.readline()), signal.SIGKILL)
+        os.kill(int(dead.read_line()), signal.SIGKILL)
         dead.wait()
         self.assertEqual(self.succeeds(*alone, "b", 0, 2), "success\n")
         self.assertEqual(self.file.read_text(), "bb")
@@ -447,7 +447,7 @@ class Settings(Writers):
         layer = f"LD_PRELOAD={library('mpich')}"
         writer = ["APART=1", "WAIT=1", "SYNC=1", "ONLY=0", self.client, "state", "x", 0, 8]
         dead = self.start(*launch, "-n", 1, "env", layer, *writer, ":", "-n", 1, "env", *writer)
-        os.kill(int(dead.stdout.readline()), signal.SIGKILL)
+        os.kill(int(dead.read_line()), signal.SIGKILL)
         self.assertRegex(dead.communicate(timeout=TIMEOUT)[1], "state is left to MPI.*SHEAF_EVERY_RANK", "the first job")
         for rank in [1, 0]:
             # No bytes of the dead job can appear in a file that has been removed since.
@@ -473,7 +473,7 @@ class Settings(Writers):
         layer = [f"LD_PRELOAD={library('mpich')}", "SHEAF_EVERY_RANK=1", "APART=1"]
         launch = [*self.shared_name_server(), "-n", 2, "env", *layer]
         dead = self.start(*launch, "WAIT=1", "SYNC=1", "ONLY=0", self.client, "state", "x", 0, 8)
-        os.kill(int(dead.stdout.readline()), signal.SIGKILL)
+        os.kill(int(dead.read_line()), signal.SIGKILL)
         dead.wait()
         outcomes, _ = self.said(self.start(*launch, "ONLY=1", self.client, "state", "b", 0, 2))
         self.assertEqual((outcomes, self.file.read_text()), ({"success"}, "\0b"))

@@ -18,7 +18,7 @@ class Writers:
         """Has a job write `blocks` MiB a rank, and wait. Gives it, and rank 0's process."""
         writer = [sys.executable, CLIENTS / "writer.py", seed, blocks, how]
         job = self.launch("openmpi", RANKS, *writer)
-        line = job.stdout.readline()
+        line = job.read_line()
         self.assertTrue(line.startswith(how), line or job.stderr.read())
         return job, int(line.split()[1])
 

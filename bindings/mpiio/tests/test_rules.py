@@ -65,7 +65,7 @@ class FolderRules(Rig):
 class Faults(Rig):
     def test_calls_of_every_kind_outlast_the_loss_of_a_server(self):
         job = self.launch("mpich", 4, self.compile("mpicc.mpich", "mixed.c", "-O2"), "sheaf:", 2, 80)
-        self.assertEqual(job.stdout.readline(), "begun\n")
+        self.assertEqual(job.read_line(), "begun\n")
         self.destroy(self.servers()[0])
         self.finish(job)
 

@@ -55,9 +55,9 @@ class Strangers(Rig):
         _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
         job = self.launch("mpich", 2, self.compile("mpicc.mpich", "strangers.c"))
-        of_mpi = listening(int(job.stdout.readline()))
+        of_mpi = listening(int(job.read_line()))
         self.go_on(job)
-        of_sheaf = listening(int(job.stdout.readline())) - of_mpi
+        of_sheaf = listening(int(job.read_line())) - of_mpi
         # The hub's port, and the two of the node's leader.
         self.assertGreaterEqual(len(of_sheaf), 3)
         self.crowd_until_it_ends(job, of_sheaf)
