@@ -13,7 +13,7 @@ Two exports that overtook a third had the same fault: the loser removed the dire
 
 **Test.** `paths/race_for_a_note_hangs_ceph_fuse` and `interfaces/race_to_overtake_an_export_hangs_ceph_fuse`.
 
-**Cost.** One or two listings of the file's hidden directory at a handle's first sync, and up to five at a close. Notes without a tag are still understood.
+**Cost.** One or two listings of the file's hidden directory at a handle's first sync, and up to five at a close. On a loaded CephFS that was lost in the noise. Notes without a tag are still understood.
 An earlier build does not see those with a tag, and so neither names nor removes their drafts.
 
 [Other renames](lost-race-hung-ceph-fuse.md#what-remains) can still meet this bug of ceph-fuse.
