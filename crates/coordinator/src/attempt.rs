@@ -32,6 +32,12 @@ pub struct Attempt<'a> {
     pub only_finds: bool,
     /// The policy in the catalog or, until the attempt is opened, that in the cluster file.
     pub policy: Policy,
+    /// Whether the list of servers in that policy has changed since the attempt began to write.
+    pub has_new_roster: bool,
+    /// The servers that had been retired when the last round of making durable began.
+    pub retired: BTreeSet<ServerId>,
+    /// Whether it commits a draft, any part of which may be new to the file.
+    pub closes_draft: bool,
     /// The attempts that wrote what it may inherit. On servers, that is read before the commit.
     pub inherits_from: BTreeSet<AttemptId>,
     /// The policy of its file, once it has been opened in a folder.
@@ -74,6 +80,9 @@ impl<'a> Attempt<'a> {
             is_open,
             only_finds: false,
             policy,
+            has_new_roster: false,
+            retired: BTreeSet::new(),
+            closes_draft: false,
             inherits_from: BTreeSet::new(),
             file_policy: None,
             source: String::new(),
@@ -104,7 +113,7 @@ impl<'a> Attempt<'a> {
 
     /// Servers that nothing may be written to.
     pub fn servers_to_avoid(&self) -> BTreeSet<ServerId> {
-        &self.context.servers.down() | &self.avoided
+        &(&self.context.servers.down() | &self.avoided) | &self.retired
     }
 
     /// The name of an object that the coordinator writes itself, under an epoch of its own.

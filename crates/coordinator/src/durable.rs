@@ -133,10 +133,11 @@ impl Attempt<'_> {
     }
 
     async fn store(&mut self, manifests: &[Manifest]) -> Result<Vec<Root>, SheafError> {
+        self.retired = self.find_retired().await;
         let (first, mut roots) = (self.new_object(), Vec::new());
         for (serial, manifest) in (0..).zip(manifests) {
             let object = ObjectId { serial, ..first };
-            let writer = Writer::new(&self.context.servers, object, self.avoided.clone())
+            let writer = Writer::new(&self.context.servers, object, &self.avoided | &self.retired)
                 .with_parity(self.policy.parity)
                 .with_domains(self.policy.roster.shared_domains());
             roots.push(writer.root(manifest).await?);
@@ -182,6 +183,7 @@ impl Attempt<'_> {
             let mut unconfirmed = confirm().await;
             if unconfirmed.is_empty() {
                 unconfirmed = self.crowded(machine, &parts).await;
+                unconfirmed.extend(self.on_retired_servers(&parts));
             }
             let is_inherited = |part: &Part| self.inherits_from.contains(&part.object.attempt);
             let mut unread = Vec::from_iter(parts.iter().map(|part| **part).filter(is_inherited));
@@ -242,7 +244,8 @@ impl Attempt<'_> {
             let is_inherited = |part: &Part| self.inherits_from.contains(&part.object.attempt);
             let is_old = segment.parts.iter().any(is_inherited) || machine.is_repair();
             // A repair may have given up on the segment, whose parts then need no confirming.
-            is_old && segment.parts.iter().all(|part| parts.binary_search(&part).is_ok())
+            (is_old || self.has_new_roster)
+                && segment.parts.iter().all(|part| parts.binary_search(&part).is_ok())
         };
         let segments: BTreeMap<_, _> =
             machine.manifests().iter().flat_map(Manifest::segments).collect();
@@ -253,7 +256,8 @@ impl Attempt<'_> {
         crowded.into_iter().map(|part| (part, Some(why.clone()))).collect()
     }
 
-    async fn check_quorum(&self) -> Result<(), SheafError> {
+    async fn check_quorum(&mut self) -> Result<(), SheafError> {
+        self.follow_roster().await?;
         match self.context.servers.can_replicate(&self.policy).await {
             true => Ok(()),
             false => Err(CatalogError::NoQuorum.into()),

@@ -32,6 +32,7 @@ mod queries;
 mod reclaim;
 mod replicas;
 mod retry;
+mod roster;
 mod runs;
 mod space;
 mod task;

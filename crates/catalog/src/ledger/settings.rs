@@ -14,7 +14,7 @@ use crate::CatalogError;
 use crate::keys::Key;
 
 impl Ledger {
-    /// The cluster's policy, if it has one yet. No server is asked, so this is only for display.
+    /// The cluster's policy, if it has one yet. No server is asked, so no outcome may rest on it.
     pub async fn peek_policy(&self) -> Result<Option<Policy>, CatalogError> {
         Ok(self.read_if_current(&[]).await?.head()?.policy)
     }
