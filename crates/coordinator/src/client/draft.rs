@@ -191,6 +191,7 @@ impl Draft {
     pub async fn leave(&mut self, discards: bool) {
         self.stop_vouching();
         let departure = Departure { owner: self.id.run, draft: self.draft, discards };
+        self.client = self.client.up_to_date().await;
         self.unconfirmed = self.client.depart(departure).await.err().map(|_| departure);
     }
 

@@ -9,6 +9,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,7 @@ use sheaf_core::{ObjectId, Rank, RunId, Status};
 use sheaf_net::Backoff;
 use sheaf_store::{Image, SegmentReader, SegmentWriter, WriteOptions};
 
+use super::following::{FollowingClient, FollowingReader};
 use super::{StoreClient, Vouching};
 use crate::attempt::Attempt;
 
@@ -43,10 +45,11 @@ pub struct DraftTicket {
     pub begun_from: Option<(Checkpoint, AttemptId)>,
 }
 
-/// One rank's access to a draft. Clones share their numbering of objects.
+/// One rank's access to a draft. It follows the cluster file. Clones share that, and their
+/// numbering of objects.
 #[derive(Clone)]
 pub struct DraftAccess {
-    client: StoreClient,
+    client: Arc<FollowingClient>,
     owner: AttemptId,
     draft: RunId,
     parity: u8,
@@ -93,7 +96,7 @@ impl StoreClient {
         let (owner, epoch) = (ticket.owner, Epoch(FIRST_RANK_EPOCH.0 + rank.0));
         let dir = ticket.revision.checkpoint.root.dir.clone();
         DraftAccess {
-            client: self,
+            client: Arc::new(FollowingClient::new(self)),
             owner,
             draft: ticket.revision.draft,
             dir,
@@ -108,8 +111,13 @@ impl StoreClient {
 
 impl DraftAccess {
     /// Starts to use the servers that the cluster file has now.
-    pub async fn update(&mut self) {
-        self.client = self.client.up_to_date().await;
+    pub async fn update(&self) {
+        self.client.not_older_than(Duration::ZERO).await;
+    }
+
+    /// As [`Self::update`], unless the file has been read a moment ago.
+    pub async fn update_if_due(&self) {
+        self.client.recent().await;
     }
 
     /// The same access, for a call that has used up its time. Each step is tried once.
@@ -117,8 +125,8 @@ impl DraftAccess {
         Self { may_retry: false, ..self.clone() }
     }
 
-    fn attempt(&self) -> Attempt<'_> {
-        let attempt = self.client.resume_attempt(self.owner);
+    fn attempt<'a>(&self, client: &'a StoreClient) -> Attempt<'a> {
+        let attempt = client.resume_attempt(self.owner);
         if !self.may_retry {
             attempt.retry.refuse(None);
         }
@@ -127,17 +135,17 @@ impl DraftAccess {
 
     /// A reader of the draft's segments.
     pub fn reader(&self) -> Arc<dyn SegmentReader> {
-        self.client.context.storage.reader(&self.dir)
+        Arc::new(FollowingReader::new(self.client.clone(), self.dir.clone()))
     }
 
     /// Whether some reads will have to be rebuilt from parity.
     pub fn is_degraded(&self) -> bool {
-        !self.client.context.servers.down().is_empty()
+        !self.client.last().context.servers.down().is_empty()
     }
 
-    /// A writer of a new object.
+    /// A writer of a new object. It keeps the servers of the last [update](Self::update_if_due).
     pub fn writer(&self) -> Arc<dyn SegmentWriter> {
-        let (context, serial) = (&self.client.context, self.serials.fetch_add(1, Relaxed));
+        let serial = self.serials.fetch_add(1, Relaxed);
         let object = ObjectId { attempt: self.owner, epoch: self.epoch, serial };
         let options = WriteOptions {
             dir: self.dir.clone(),
@@ -145,7 +153,7 @@ impl DraftAccess {
             shared_domains: Roster::clone(&self.shared_domains),
             ..Default::default()
         };
-        context.storage.writer(object, options)
+        self.client.last().context.storage.writer(object, options)
     }
 
     /// Does `step`, and again for as long as its error may pass.
@@ -153,17 +161,19 @@ impl DraftAccess {
         &self,
         mut step: impl FnMut() -> F,
     ) -> Result<T, SheafError> {
-        let mut retries = self.attempt().retry.start(1);
+        let first = self.client.last();
+        let mut retries = self.attempt(&first).retry.start(1);
         loop {
+            let context = &self.client.recent().await.context;
             let error = match step().await {
                 Ok(done) => return Ok(done),
-                Err(error) => self.client.context.servers.explain(error),
+                Err(error) => context.servers.explain(error),
             };
-            if self.client.context.backend.has_lost_draft(self.owner.run, self.draft).await {
+            if context.backend.has_lost_draft(self.owner.run, self.draft).await {
                 return Err(given_up(self.owner));
             }
             if error.status == Status::NoSpace {
-                self.client.context.make_room(self.owner, &BTreeSet::new(), true).await.ok();
+                context.make_room(self.owner, &BTreeSet::new(), true).await.ok();
             }
             retries.wait_or_fail(error).await?;
         }
@@ -198,7 +208,7 @@ impl DraftAccess {
         let mut segment = match writer.finish(&entries, &parts.concat()).await {
             Ok(segment) => segment,
             Err(error) => {
-                let own = self.client.context.backend.salvage(writer, error).await?;
+                let own = self.client.last().context.backend.salvage(writer, error).await?;
                 let parts = [parts.concat(), own].concat();
                 let apart = async || self.writer().finish(&entries, &parts).await;
                 self.retrying(&apart).await?
@@ -209,24 +219,26 @@ impl DraftAccess {
     }
 
     async fn seal(&self, parts: &mut [Part]) {
-        let context = &self.client.context;
+        let context = &self.client.recent().await.context;
         context.backend.seal(context, parts).await;
     }
 
     /// The newest revision of the `draft`.
     pub async fn newest(&self, draft: RunId, syncs: bool) -> Result<Revision, SheafError> {
-        self.client.context.backend.newest_revision(&self.attempt(), draft, syncs).await
+        let client = self.client.recent().await;
+        client.context.backend.newest_revision(&self.attempt(&client), draft, syncs).await
     }
 
     /// Tells the draft's other members that the open has reached a `stage`.
     pub async fn note_stage(&self, stage: Stage) -> Result<(), SheafError> {
-        self.client.context.backend.note_stage(&self.attempt(), self.draft, stage).await
+        let client = self.client.recent().await;
+        client.context.backend.note_stage(&self.attempt(&client), self.draft, stage).await
     }
 
     /// For a process that can close a handle without the open's rank zero, which would not know of
     /// a failure. Gives nothing if the store needs no such thing.
     pub async fn vouch(&self) -> Result<Option<Vouching>, SheafError> {
-        let context = &self.client.context;
+        let context = &self.client.last().context;
         let id = RunId(context.host.random());
         let Some(voucher) = context.backend.voucher(&self.dir, id) else { return Ok(None) };
         self.retrying(|| voucher.enlist()).await?;
@@ -238,12 +250,14 @@ impl DraftAccess {
     /// # Errors
     /// [`Status::PeerLost`] or [`Status::Conflict`] if it never can.
     pub async fn current(&self, file: &FileName) -> Result<DraftRecord, SheafError> {
-        self.client.context.backend.current_draft(&self.attempt(), file, self.draft).await
+        let client = self.client.recent().await;
+        client.context.backend.current_draft(&self.attempt(&client), file, self.draft).await
     }
 
     /// For a read-only open of `file`, takes in what has been synced or committed since.
     pub async fn follow(&self, file: &FileName, job: JobDraft) -> Result<Revision, SheafError> {
-        self.client.context.backend.follow_draft(&self.attempt(), file, job).await
+        let client = self.client.recent().await;
+        client.context.backend.follow_draft(&self.attempt(&client), file, job).await
     }
 
     /// Applies as much of `change` as fits in one revision, on top of `known` or a newer revision.
@@ -253,7 +267,7 @@ impl DraftAccess {
         mut known: Revision,
         change: &mut DraftChange,
     ) -> Result<(Revision, u64), SheafError> {
-        let context = &self.client.context;
+        let context = &self.client.last().context;
         let mut backoff = Backoff::up_to(timeouts::draft_retry_pause(&context.cluster));
         let mut access = self.clone();
         loop {
@@ -276,8 +290,11 @@ impl DraftAccess {
                     continue;
                 }
             };
-            known =
-                context.backend.revise_draft(&self.attempt(), &known, &new, change.syncs).await?;
+            let client = self.client.recent().await;
+            known = context
+                .backend
+                .revise_draft(&self.attempt(&client), &known, &new, change.syncs)
+                .await?;
             if known.checkpoint.root.parts == new.checkpoint.root.parts {
                 (change.overlay, change.size, change.least_size) = (None, None, 0);
                 change.segments.drain(..count);
@@ -313,19 +330,20 @@ impl DraftAccess {
         let (root, arrays) = (self.store(&image).await?, Default::default());
         let checkpoint =
             KeptCheckpoint { number, attempt, size, root, arrays, ..old.checkpoint.clone() };
-        let excess = image.excess(&self.client.context.cluster, size);
+        let excess = image.excess(&self.client.last().context.cluster, size);
         Ok((Revision { checkpoint, overlay, ..old.clone() }, count - small.len(), excess))
     }
 
     /// Zero unless `revision` should be compacted before more is added. Compaction lowers it.
     pub async fn excess(&self, revision: &Revision) -> Result<u64, SheafError> {
         let image = self.manifest(&revision.checkpoint.root).await?;
-        Ok(image.excess(&self.client.context.cluster, revision.checkpoint.size))
+        Ok(image.excess(&self.client.last().context.cluster, revision.checkpoint.size))
     }
 
     /// Reads a manifest, waiting a while for servers to return if that is what it takes.
     pub async fn manifest(&self, root: &Root) -> Result<Manifest, SheafError> {
-        self.attempt().manifest(root).await
+        let client = self.client.recent().await;
+        self.attempt(&client).manifest(root).await
     }
 
     /// The ranges of a stripe or more in which `new` has every byte. They are looked for only if
@@ -337,7 +355,8 @@ impl DraftAccess {
     ) -> Result<Vec<ByteRange>, SheafError> {
         /// Extents that are read of each layer at a time.
         const BATCH: usize = 1024;
-        let (stripe, mut hidden) = (self.client.context.cluster.stripe, Vec::<ByteRange>::new());
+        let (stripe, mut hidden) =
+            (self.client.last().context.cluster.stripe, Vec::<ByteRange>::new());
         let (image, mut rest) = (Image::new(self.reader(), new.clone()), ByteRange::ALL);
         let is_worth_it = old.bytes_under(new) >= stripe;
         while is_worth_it && !rest.is_empty() {

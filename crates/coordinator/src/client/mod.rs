@@ -6,6 +6,7 @@
 mod draft;
 mod draft_access;
 mod extents;
+mod following;
 mod open_checkpoint;
 mod recover;
 mod redundancy;

@@ -145,6 +145,9 @@ impl Appender {
         if self.open.as_ref().is_some_and(is_over) {
             self.end_segment();
         }
+        if self.open.is_none() {
+            self.session.wait(self.access.update_if_due());
+        }
         let access = self.access.clone();
         let error = self.error.clone();
         let open = self.open.get_or_insert_with(|| OpenSegment {
