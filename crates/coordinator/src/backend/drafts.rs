@@ -1,5 +1,7 @@
 //! The part of the seam that keeps drafts. The rules of their records are in [`sheaf_core::draft`].
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage};
 use sheaf_core::image::Part;
@@ -128,6 +130,9 @@ pub trait Drafts: Send + Sync {
 
     /// Makes the `parts` that a rank has written durable, and marks those that may not be.
     async fn seal(&self, context: &Context, parts: &mut [Part]);
+
+    /// For how long a rank may leave what it has written unsealed, if that could be lost meanwhile.
+    fn unsealed_limit(&self, context: &Context) -> Option<Duration>;
 
     /// The parts of a `writer` that has failed to finish with `error`, if they can still be used.
     async fn salvage(

@@ -49,7 +49,7 @@ pub struct DraftTicket {
 /// numbering of objects.
 #[derive(Clone)]
 pub struct DraftAccess {
-    client: Arc<FollowingClient>,
+    pub(super) client: Arc<FollowingClient>,
     owner: AttemptId,
     draft: RunId,
     parity: u8,
@@ -115,11 +115,6 @@ impl DraftAccess {
         self.client.not_older_than(Duration::ZERO).await;
     }
 
-    /// As [`Self::update`], unless the file has been read a moment ago.
-    pub async fn update_if_due(&self) {
-        self.client.recent().await;
-    }
-
     /// The same access, for a call that has used up its time. Each step is tried once.
     pub fn without_retries(&self) -> Self {
         Self { may_retry: false, ..self.clone() }
@@ -143,7 +138,7 @@ impl DraftAccess {
         !self.client.last().context.servers.down().is_empty()
     }
 
-    /// A writer of a new object. It keeps the servers of the last [update](Self::update_if_due).
+    /// A writer of a new object. It keeps the servers that the cluster file had at the last look.
     pub fn writer(&self) -> Arc<dyn SegmentWriter> {
         let serial = self.serials.fetch_add(1, Relaxed);
         let object = ObjectId { attempt: self.owner, epoch: self.epoch, serial };
@@ -204,18 +199,35 @@ impl DraftAccess {
         writer: &dyn SegmentWriter,
         stored: Vec<(Entry, Vec<Part>)>,
     ) -> Result<Arc<Segment>, SheafError> {
+        let mut segment = self.store_index(writer, stored).await?;
+        self.seal(&mut Arc::make_mut(&mut segment).parts).await;
+        Ok(segment)
+    }
+
+    /// As [`Self::finish`], but seals nothing.
+    pub(super) async fn store_index(
+        &self,
+        writer: &dyn SegmentWriter,
+        stored: Vec<(Entry, Vec<Part>)>,
+    ) -> Result<Arc<Segment>, SheafError> {
         let (entries, parts): (Vec<_>, Vec<_>) = stored.into_iter().unzip();
-        let mut segment = match writer.finish(&entries, &parts.concat()).await {
-            Ok(segment) => segment,
+        match writer.finish(&entries, &parts.concat()).await {
+            Ok(segment) => Ok(segment),
             Err(error) => {
                 let own = self.client.last().context.backend.salvage(writer, error).await?;
                 let parts = [parts.concat(), own].concat();
                 let apart = async || self.writer().finish(&entries, &parts).await;
-                self.retrying(&apart).await?
+                self.retrying(&apart).await
             }
-        };
-        self.seal(&mut Arc::make_mut(&mut segment).parts).await;
-        Ok(segment)
+        }
+    }
+
+    /// Seals those of the `parts` that are not `sealed` already.
+    pub(super) async fn seal_rest(&self, parts: &mut [Part], sealed: &BTreeSet<Part>) {
+        let places = Vec::from_iter(parts.iter_mut().filter(|part| !sealed.contains(part)));
+        let mut rest = Vec::from_iter(places.iter().map(|part| **part));
+        self.seal(&mut rest).await;
+        places.into_iter().zip(rest).for_each(|(place, part)| *place = part);
     }
 
     async fn seal(&self, parts: &mut [Part]) {

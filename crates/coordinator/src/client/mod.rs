@@ -5,6 +5,7 @@
 
 mod draft;
 mod draft_access;
+mod draft_segment;
 mod extents;
 mod following;
 mod open_checkpoint;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 
 pub use draft::{Departure, Draft};
 pub use draft_access::{DraftAccess, DraftChange, DraftTicket};
+pub use draft_segment::DraftSegment;
 use futures::FutureExt;
 pub use open_checkpoint::OpenCheckpoint;
 pub use recover::RecoveryReport;

@@ -145,3 +145,9 @@ pub fn disk_probe(cluster: &Cluster) -> Duration {
 pub fn first_scrub(cluster: &Cluster) -> Duration {
     suspect_after(cluster)
 }
+
+/// How long a rank leaves an object of an open file unsealed. A server that restarts meanwhile loses its
+/// part. A rank that writes steadily fills a segment sooner, and so makes no more objects for this.
+pub fn unsealed_object(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) * 3 / 4
+}

@@ -7,11 +7,10 @@
 use std::sync::{Arc, OnceLock};
 
 use futures::future::try_join_all;
-use sheaf_coordinator::DraftAccess;
+use sheaf_coordinator::{DraftAccess, DraftSegment};
 use sheaf_core::ByteRange;
-use sheaf_core::image::{Entry, Part, Segment};
+use sheaf_core::image::Segment;
 use sheaf_net::{Buffer, JoinHandle};
-use sheaf_store::SegmentWriter;
 
 use super::batch::MemorySpan;
 use super::ranges::JoinedRanges;
@@ -42,8 +41,7 @@ pub struct Appender {
 }
 
 struct OpenSegment {
-    writer: Arc<dyn SegmentWriter>,
-    windows: Vec<StoreTask<(Entry, Vec<Part>)>>,
+    segment: DraftSegment,
     end: u64,
     bytes: u64,
     index_bytes: usize,
@@ -145,14 +143,9 @@ impl Appender {
         if self.open.as_ref().is_some_and(is_over) {
             self.end_segment();
         }
-        if self.open.is_none() {
-            self.session.wait(self.access.update_if_due());
-        }
-        let access = self.access.clone();
         let error = self.error.clone();
         let open = self.open.get_or_insert_with(|| OpenSegment {
-            writer: access.writer(),
-            windows: Vec::new(),
+            segment: DraftSegment::new(self.access.clone()),
             end: 0,
             bytes: 0,
             index_bytes: 0,
@@ -160,20 +153,14 @@ impl Appender {
         open.end = hull.end;
         open.bytes += extents.bytes();
         open.index_bytes += ENTRY_BYTES + extents.encoded_len();
-        let writer = open.writer.clone();
-        open.windows.push(self.session.spawn(async move {
-            let stored = access.put(&*writer, extents, bytes).await;
-            stored.inspect_err(|why| _ = error.set(why.clone()))
-        }));
+        self.session.wait(open.segment.put(extents, bytes, move |why| _ = error.set(why.clone())));
         self.error.get().cloned().map_or(Ok(()), Err)
     }
 
     /// Has the next write begin a new segment, and starts to make the last one durable.
     pub fn end_segment(&mut self) {
-        let Some(OpenSegment { writer, windows, .. }) = self.open.take() else { return };
-        let access = self.access.clone();
-        let finish = async move { access.finish(&*writer, try_join_all(windows).await?).await };
-        self.finishing.push(self.session.spawn(finish));
+        let Some(open) = self.open.take() else { return };
+        self.finishing.push(self.session.spawn(open.segment.finish()));
     }
 
     /// Waits until all its segments are durable, and hands them over, the oldest first.

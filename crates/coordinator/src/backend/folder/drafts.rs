@@ -2,6 +2,7 @@
 //!
 //! A draft's record and its file's newest checkpoint cannot be read at one stroke. The record is read
 //! first, and then catches up with any commit of the draft that it has yet to note.
+use std::time::Duration;
 
 use async_trait::async_trait;
 use sheaf_core::draft::{DraftBase, DraftOrigin, DraftRecord, DraftStart};
@@ -545,6 +546,10 @@ impl Drafts for InFolder {
 
     /// Closing their writer has synced them.
     async fn seal(&self, _: &Context, _: &mut [Part]) {}
+
+    fn unsealed_limit(&self, _: &Context) -> Option<Duration> {
+        None
+    }
 
     /// A sync that has failed may have dropped the bytes, and must not be tried again.
     async fn salvage(

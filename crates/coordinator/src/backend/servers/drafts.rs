@@ -1,11 +1,13 @@
 //! Drafts on servers. A draft is a file in the catalog, so a commit and the note of it are one step.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use futures::FutureExt;
 use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage};
 use sheaf_core::image::{Manifest, Part, Root};
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
-use sheaf_core::{AttemptId, Boot, Checkpoint, FileName, Report, RunId, SheafError};
+use sheaf_core::{AttemptId, Boot, Checkpoint, FileName, Report, RunId, SheafError, timeouts};
 use sheaf_format::Stored;
 use sheaf_store::{SegmentWriter, Voucher};
 
@@ -203,6 +205,10 @@ impl Drafts for OnServers {
         let lacking = context.servers.seal(parts.iter().copied()).await;
         let unsealed = |part: &&mut Part| lacking.contains_key(&(part.server, part.object));
         parts.iter_mut().filter(unsealed).for_each(|part| part.boot = Boot(0));
+    }
+
+    fn unsealed_limit(&self, context: &Context) -> Option<Duration> {
+        Some(timeouts::unsealed_object(&context.cluster))
     }
 
     async fn salvage(
