@@ -136,6 +136,7 @@ impl Maintenance {
         let mut repairer = Repairer::new(&self.client, jobs_are_busy);
         let (mut timer, turn_ends) = (RoundTimer::new(self.tick()), host.now() + shortest_turn);
         loop {
+            repairer.compare_lists().await;
             let may_leave = host.now() >= turn_ends;
             if may_leave && repairer.has_old_cluster_file() {
                 let why = "this cluster file is out of date";

@@ -12,7 +12,9 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use sheaf_core::image::Root;
+use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
+use sheaf_core::roster::Roster;
 use sheaf_core::snapshot::Snapshot;
 use sheaf_core::{FileName, ServerId, SheafError, Status, timeouts};
 
@@ -24,6 +26,8 @@ use crate::{Context, StoreClient};
 
 /// Repair counts as stuck after this many ticks. A server that restarts is back sooner.
 const STUCK_TICKS: u32 = 10;
+/// The servers' cluster files are compared once in this many ticks.
+const COMPARE_TICKS: u32 = 10;
 
 /// Carries out rounds of repair. Each is [`Self::check_files`] and then [`Self::repair_files`].
 pub struct Repairer<'a> {
@@ -34,12 +38,25 @@ pub struct Repairer<'a> {
     degraded: DegradedFiles,
     /// Since when repairs have mended nothing while some server was out of reach.
     stuck_since: Option<Duration>,
+    /// When the other servers were last asked for the lists in their cluster files.
+    compared_at: Duration,
+    /// How often in a row a quorum of them has had another list.
+    times_outvoted: u32,
 }
 
 impl<'a> Repairer<'a> {
     pub fn new(client: &'a StoreClient, jobs_are_busy: &'a AtomicBool) -> Self {
         let (snapshot, degraded) = Default::default();
-        Self { client, jobs_are_busy, snapshot, degraded, stuck_since: None }
+        let compared_at = client.context.host.now();
+        Self {
+            client,
+            jobs_are_busy,
+            snapshot,
+            degraded,
+            stuck_since: None,
+            compared_at,
+            times_outvoted: 0,
+        }
     }
 
     pub fn file_count(&self) -> usize {
@@ -54,6 +71,30 @@ impl<'a> Repairer<'a> {
     pub fn has_old_cluster_file(&self) -> bool {
         self.degraded.files.values().any(|file| self.unlisted(&file.servers).is_some())
             || self.client.context.servers.any_misidentified()
+            // Once may be only because a new file is on its way to all hosts.
+            || self.times_outvoted > 1
+    }
+
+    /// Now and then, finds out whether a quorum of servers agrees on another list than this one's. If
+    /// that differs only in who is retired, nothing else would show it.
+    pub async fn compare_lists(&mut self) {
+        let Context { host, cluster, servers, .. } = &self.client.context;
+        let tick = timeouts::maintenance_tick(cluster);
+        let Some(policy) = &self.snapshot.head.policy else { return };
+        if host.now() < self.compared_at + tick * COMPARE_TICKS {
+            return;
+        }
+        let answers = servers.copy_positions(tick).await;
+        let has_quorum = |list: &Roster| {
+            let in_favour = answers.iter().filter(|(_, answer)| answer.listed == *list);
+            policy.quorums().copies(&in_favour.map(|(id, _)| *id).collect()) == Copies::Durable
+        };
+        let mut lists = Vec::from_iter(answers.values().map(|answer| &answer.listed));
+        lists.dedup();
+        let own = Roster::of(cluster);
+        let is_outvoted = lists.into_iter().any(|list| *list != own && has_quorum(list));
+        self.times_outvoted = if is_outvoted { self.times_outvoted + 1 } else { 0 };
+        self.compared_at = host.now();
     }
 
     /// Whether another server might mend more. This one may be cut off from the servers that seem down,
