@@ -20,12 +20,14 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, WeakUnboundedSender}
 
 use super::DraftAccess;
 
+/// What [`DraftAccess::put`] gives.
+type StoredWindow = (Entry, Vec<Part>);
 type SealedParts = Arc<Mutex<BTreeSet<Part>>>;
 
 /// A series of windows in file order, which are stored in the background.
 pub struct DraftSegment {
     access: DraftAccess,
-    windows: Vec<JoinHandle<Result<(Entry, Vec<Part>), SheafError>>>,
+    windows: Vec<JoinHandle<Result<StoredWindow, SheafError>>>,
     /// Only the last may take more windows.
     objects: Vec<OpenObject>,
     sealed: SealedParts,

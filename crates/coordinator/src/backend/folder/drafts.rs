@@ -2,6 +2,7 @@
 //!
 //! A draft's record and its file's newest checkpoint cannot be read at one stroke. The record is read
 //! first, and then catches up with any commit of the draft that it has yet to note.
+
 use std::time::Duration;
 
 use async_trait::async_trait;
