@@ -1,0 +1,17 @@
+# An open file's writes were lost to servers that went in turn (open in part)
+
+**Showed.** A job had written to a stored file, and had not synced. Two servers were restarted in turn, or retired as the guide says. The close failed, and the job lost its save.
+
+**Found by.** A tester of the operator's commands.
+
+**Cause.** A rank's last segment stayed in open objects until its next sync. A restart discards those, and the guide's test for a drained server did not see them.
+
+**Fix.** A rank has each object sealed after 3 s, in the background, and its segment goes on in a new one (`coordinator/src/client/draft_segment.rs`). If that seal gets no answer it is
+repeated, so an outage does an idle file no harm. The guide's test now also looks for `*.open`.
+
+**Open.** No manifest names these objects before a sync, so repair does not see them, and two lost disks still fail the close. Nothing that was confirmed is lost.
+Adding them to the draft in the background was considered and not tried: a revision that fails dooms the open, so any long outage would then fail files that are only idle.
+
+**Test.** `stored/rolling_restart_loses_an_open_files_writes` and `stored/retiring_by_the_guide_loses_an_open_files_writes`. `stored/two_disks_lost_in_turn_lose_unsynced_writes` is expected to fail.
+
+**Cost.** A rank that writes less than 64 MiB in 3 s makes more objects, each with a sync and its parts in the manifest. A retired server is not drained while an open file has unsynced writes on it.
