@@ -12,6 +12,7 @@ repeated, so an outage does an idle file no harm. The guide's test now also look
 **Open.** No manifest names these objects before a sync, so repair does not see them, and two lost disks still fail the close. Nothing that was confirmed is lost.
 Adding them to the draft in the background was considered and not tried: a revision that fails dooms the open, so any long outage would then fail files that are only idle.
 
-**Test.** `stored/rolling_restart_loses_an_open_files_writes` and `stored/retiring_by_the_guide_loses_an_open_files_writes`. `stored/two_disks_lost_in_turn_lose_unsynced_writes` is expected to fail.
+**Test.** `stored/rolling_restart_loses_an_open_files_writes`, `stored/retiring_by_the_guide_loses_an_open_files_writes` and `stored/segment_outlasts_pauses_and_restarts`.
+`stored/two_disks_lost_in_turn_lose_unsynced_writes` is expected to fail.
 
 **Cost.** A rank that writes less than 64 MiB in 3 s makes more objects, each with a sync and its parts in the manifest. A retired server is not drained while an open file has unsynced writes on it.
