@@ -13,11 +13,19 @@ use sheaf_core::Status;
 use sheaf_core::folder::{FromSight, OWN_DIR};
 
 use super::beneath::{Dir, identity};
+use super::mount_check::Place;
 
 pub struct FromFolder {
     pub path: PathBuf,
-    /// Its device, inode and real path, when this process first found it.
-    first_found: OnceLock<(u64, u64, Option<PathBuf>)>,
+    first_found: OnceLock<FirstFound>,
+}
+
+/// The folder as this process first found it.
+struct FirstFound {
+    device: u64,
+    inode: u64,
+    real_path: Option<PathBuf>,
+    place: Option<Place>,
 }
 
 fn is_missing(error: &io::Error) -> bool {
@@ -44,14 +52,20 @@ impl FromFolder {
         let dir = Dir::open(&self.path).map_err(|error| self.explain(error))?;
         let (device, inode) = identity(&dir.stat("", StatxFlags::INO)?);
         let real_path = || self.path.canonicalize().ok();
-        let &(first_device, first_inode, ref first_path) =
-            self.first_found.get_or_init(|| (device, inode, real_path()));
+        let first = self.first_found.get_or_init(|| FirstFound {
+            device,
+            inode,
+            real_path: real_path(),
+            place: Place::of(&self.path),
+        });
+        if (device, inode) == (first.device, first.inode) {
+            return Ok(dir);
+        }
         // A file system that is mounted again may get another device. And a folder that was moved to
         // another may have left a link in its place.
-        let is_elsewhere =
-            device != first_device && inode != first_inode && real_path() == *first_path;
-        let is_another = device != first_device || inode != first_inode;
-        if is_elsewhere || is_another && is_empty(&dir)? {
+        let is_elsewhere = device != first.device && inode != first.inode
+            || first.place.as_ref().is_some_and(|place| place.is_uncovered(&self.path));
+        if is_elsewhere && real_path() == first.real_path || is_empty(&dir)? {
             return Err(self.unmounted());
         }
         Ok(dir)
@@ -76,12 +90,12 @@ impl FromFolder {
             return error;
         }
         let shown = self.path.display();
-        let Some(&(device, ..)) = self.first_found.get() else {
+        let Some(first) = self.first_found.get() else {
             let why = format!("SHEAF_FROM names {shown}, which is not a directory");
             return io::Error::new(ErrorKind::NotADirectory, why);
         };
         let above = self.path.ancestors().find_map(|dir| dir.metadata().ok());
-        if above.is_some_and(|above| above.dev() != device) {
+        if above.is_some_and(|above| above.dev() != first.device) {
             return self.unmounted();
         }
         io::Error::other(Status::Expired.because(format!("SHEAF_FROM, {shown}, has gone")))

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::OnceLock;
 
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
-use sheaf_core::folder::OWN_DIR;
+use sheaf_core::folder::{CHECKPOINTS_SUFFIX, OWN_DIR};
 
 #[derive(Default)]
 pub struct MountCheck {
@@ -20,16 +20,41 @@ pub struct MountCheck {
     at_first: OnceLock<Option<Place>>,
 }
 
-struct Place {
+/// Which directory a path has led to, and on which mount.
+pub struct Place {
     /// An old kernel tells only the device.
     mount: (u64, u32, u32),
     inode: u64,
+    /// The tops of two file systems often have one inode number.
+    born: Option<(i64, u32)>,
 }
 
-fn place_of(root: &Path) -> Option<Place> {
-    let found = statx(CWD, root, AtFlags::empty(), StatxFlags::INO | StatxFlags::MNT_ID).ok()?;
-    let mount = (found.stx_mnt_id, found.stx_dev_major, found.stx_dev_minor);
-    Some(Place { mount, inode: found.stx_ino })
+impl Place {
+    pub fn of(root: &Path) -> Option<Self> {
+        let fields = StatxFlags::INO | StatxFlags::MNT_ID | StatxFlags::BTIME;
+        let found = statx(CWD, root, AtFlags::empty(), fields).ok()?;
+        let mount = (found.stx_mnt_id, found.stx_dev_major, found.stx_dev_minor);
+        let has_birth = found.stx_mask & StatxFlags::BTIME.bits() != 0;
+        let born = has_birth.then_some((found.stx_btime.tv_sec, found.stx_btime.tv_nsec));
+        Some(Self { mount, inode: found.stx_ino, born })
+    }
+
+    /// Whether `root`, which led to this place, is missing or shows what a mount had covered.
+    ///
+    /// On the same mount, a folder is believed even if it was emptied or made anew. On another, it
+    /// must hold something of Sheaf's, as a copy does, or be the same directory and hold anything.
+    pub fn is_uncovered(&self, root: &Path) -> bool {
+        let Some(now) = Self::of(root) else { return true };
+        if now.mount == self.mount {
+            return false;
+        }
+        let is_same_dir = now.inode == self.inode && now.born == self.born;
+        let is_sign =
+            |name: &str| name.ends_with(CHECKPOINTS_SUFFIX) || is_same_dir && name != "lost+found";
+        fs::read_dir(root).is_ok_and(|entries| {
+            !entries.flatten().any(|entry| is_sign(&entry.file_name().to_string_lossy()))
+        })
+    }
 }
 
 fn is_empty(root: &Path) -> bool {
@@ -50,7 +75,7 @@ impl MountCheck {
     ) -> io::Result<T> {
         let own_dir = root.join(OWN_DIR);
         if self.at_first.get().is_none() {
-            let place = place_of(root).filter(|_| own_dir.exists() || !is_empty(root));
+            let place = Place::of(root).filter(|_| own_dir.exists() || !is_empty(root));
             self.at_first.get_or_init(|| place);
         }
         match result.as_ref().map_err(io::Error::kind) {
@@ -74,16 +99,10 @@ impl MountCheck {
     /// Neither sign is enough alone. Sheaf's own directory may be tidied away while it is empty, and a
     /// file system that is mounted again may get another device.
     fn has_gone(&self, root: &Path, own_dir: &Path) -> bool {
-        let Some(&known) = self.with_own_dir.get() else { return self.has_left_nothing(root) };
-        !own_dir.exists() && identify(root) != Some(known)
-    }
-
-    /// Whether the folder is missing, or a bare mount point has its place. One that was only emptied,
-    /// made anew or mounted again is believed.
-    fn has_left_nothing(&self, root: &Path) -> bool {
-        let Some(Some(first)) = self.at_first.get() else { return false };
-        place_of(root).is_none_or(|now| {
-            now.mount != first.mount && now.inode != first.inode && is_empty(root)
-        })
+        match (self.with_own_dir.get(), self.at_first.get()) {
+            (Some(&known), _) => !own_dir.exists() && identify(root) != Some(known),
+            (None, Some(Some(first))) => first.is_uncovered(root),
+            (None, _) => false,
+        }
     }
 }
