@@ -83,6 +83,8 @@ enum Fact {
     Pending,
     /// `sheaf rm` has removed its checkpoint, and has put an older image in its place.
     Removed,
+    /// `sheaf rm` has gone back to it or to a later one, and could not [note](GoneBack) that.
+    Outlives,
 }
 
 impl Fact {
@@ -98,6 +100,7 @@ impl Fact {
             Self::Reaches(number) => format!("reaches {number}"),
             Self::Pending => "pending".into(),
             Self::Removed => "removed".into(),
+            Self::Outlives => "outlives".into(),
             Self::Replaces(it) => {
                 format!("replaces {} {} {} {}", it.inode, it.born, it.modified, it.length)
             }
@@ -157,10 +160,24 @@ impl Mark {
 
     /// This mark for an image that is no successor of any checkpoint, unless there is none to change.
     pub fn as_removed(&self) -> Option<Self> {
-        let is_due = !self.is_missing() && !self.has(Fact::Removed);
+        self.with(Fact::Removed)
+    }
+
+    /// This mark for an image that has outlived later ones, unless there is none to change.
+    pub fn as_outliving(&self) -> Option<Self> {
+        self.with(Fact::Outlives)
+    }
+
+    /// Whether a file that follows the marked image may be one that `sheaf rm` has removed.
+    pub fn has_outlived_others(&self) -> bool {
+        self.has(Fact::Outlives)
+    }
+
+    fn with(&self, fact: Fact) -> Option<Self> {
+        let is_due = !self.is_missing() && !self.has(fact);
         // It takes the place of the second fact, the home, since a longer mark may find no room.
         let (first, rest) = (self.0.get(..8)?, self.0.get(16..)?);
-        is_due.then(|| Self([first, &Fact::Removed.digest(), rest].concat()))
+        is_due.then(|| Self([first, &fact.digest(), rest].concat()))
     }
 
     /// Whether the marked image has yet to take the place of `file`, as that is now.
@@ -315,6 +332,9 @@ mod tests {
         assert_eq!(mark(), stored(&facts));
         let removed = [&facts[..1], &["removed"], &facts[2..]].concat();
         assert_eq!(mark().as_removed(), Some(stored(&removed)));
+        let outliving = stored(&[&facts[..1], &["outlives"], &facts[2..]].concat());
+        assert!(outliving.has_outlived_others() && outliving.is_image_of(IMAGE, attempt(3)));
+        assert_eq!(mark().as_outliving(), Some(outliving));
         let longer = stored(&[&facts[..], &["removed"]].concat());
         assert!(!longer.is_successor(IMAGE, HOME, saved(2)));
 

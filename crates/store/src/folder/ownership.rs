@@ -405,15 +405,15 @@ impl Change {
         }
     }
 
-    /// Gives up all the images that follow the checkpoint of `attempt` and were written before `time`,
+    /// Gives up all the images that follow the checkpoint `kept` and were written before `time`,
     /// also those that [`Self::disown_image`] cannot reach.
     pub(super) async fn note_going_back(
         &self,
-        attempt: AttemptId,
+        kept: &KeptCheckpoint,
         time: i128,
     ) -> Result<(), SheafError> {
         let Self { folder, checkpoints, .. } = self;
-        let record = self.gone_back().await?.and_to(attempt, time);
+        let record = self.gone_back().await?.and_to(kept.attempt, time);
         let note = async || {
             let noted = folder.files.set_dir_mark(&checkpoints.dir, record.0.clone()).await;
             noted.map_err(folder.cannot("mark", &checkpoints.dir))
@@ -426,10 +426,29 @@ impl Change {
                     checkpoints.file,
                     error.message
                 );
-                Ok(())
             }
-            noted => noted,
+            noted => noted?,
         }
+        // A directory may also refuse the note in silence, as a sticky one of another user's does.
+        if self.gone_back().await? == record {
+            return Ok(());
+        }
+        self.disown_successors(kept.number).await
+    }
+
+    /// Stands in for the note, and takes no room. Until the checkpoints up to `number` have expired,
+    /// no file counts as their successor, not even the image of a later save.
+    async fn disown_successors(&self, number: Checkpoint) -> Result<(), SheafError> {
+        let mut kept = self.checkpoints.numbers().await?;
+        kept.retain(|it| *it <= number);
+        for number in kept.into_iter().rev().take(Mark::MOST_NAMED) {
+            for image in self.folder.images_in(&self.checkpoints.dir_of(number)).await? {
+                if let Some(mark) = self.mark_on(&image).await?.as_outliving() {
+                    self.change_mark(&image, mark).await?;
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn gone_back(&self) -> Result<GoneBack, SheafError> {
@@ -478,9 +497,16 @@ impl Change {
         let mark = self.mark_on(self.target()).await?;
         let Some(home) = self.folder.stamp(&self.checkpoints.dir).await? else { return Ok(false) };
         // This comes last, or the image of a rival's commit could pass for one without a directory.
-        let newest = self.checkpoints.latest(1).await?.pop();
-        let follows = newest.is_some_and(|it| mark.is_successor(stamp, home, it.identity()));
-        Ok(follows && !self.gone_back().await?.has_passed(stamp, &mark))
+        let Some(newest) = self.checkpoints.latest(1).await?.pop() else { return Ok(false) };
+        if !mark.is_successor(stamp, home, newest.identity()) {
+            return Ok(false);
+        }
+        for image in self.folder.images_in(&self.checkpoints.dir_of(newest.number)).await? {
+            if self.mark_on(&image).await?.has_outlived_others() {
+                return Ok(false);
+            }
+        }
+        Ok(!self.gone_back().await?.has_passed(stamp, &mark))
     }
 
     /// Such a file may be the last copy of a checkpoint, and only its user knows whether that matters.

@@ -207,7 +207,7 @@ impl Change {
             let images = for_all(newer.clone(), list).await?.concat();
             // Losing the turn stops a removal, but not a mark, and later saves' images must get none.
             let turn_taken = self.folder.stamp(&self.dir()).await?.ok_or_else(turn_lost)?.modified;
-            self.note_going_back(kept.attempt, turn_taken).await?;
+            self.note_going_back(&kept, turn_taken).await?;
             for_all(images, async |image: String| self.disown_image(&image).await).await?;
         }
         self.remove_in_order(newer.into_iter().rev().collect()).await?;
