@@ -98,7 +98,8 @@ impl Change {
         newest.policy = options.policy_for(&self.checkpoints.file, Some(remembered));
         // This job may be saving another file, so its setting cannot stand in for a lost description's.
         let options = FolderOptions { keep: None, ..options };
-        let mut overdue = Save::of(self.clone(), None, options).expiring(&newest).await?;
+        let numbers = self.checkpoints.numbers().await?;
+        let mut overdue = Save::of(self.clone(), None, options).expiring(&newest, numbers).await?;
         // The others were copied in, and a save that may yet fail must not take them.
         overdue.retain(|number| newest.follows(*number));
         if let Some(put_back) = self.last_put_back(&overdue, &newest).await? {

@@ -287,11 +287,23 @@ impl Save {
         folder.host.step(Step::Renamed).await;
         let (format, number) = (description.policy.format, description.checkpoint.number);
         let dir = self.change.checkpoints.dir_of(number);
+        let numbers = self.change.checkpoints.numbers().await;
+        // This comes before a flat file is replaced, which may be a rival's checkpoint by now.
+        if let Ok(numbers) = &numbers
+            && let Some(conflict) = self.withdraw_if_outrun(number, numbers).await
+        {
+            self.abandon(conflict.clone());
+            return Err(conflict);
+        }
         if let Err(why) = folder.files.open_in_place(&dir).await {
             tracing::info!("{} may stay closed to colleagues: {why}", folder.files.show(&dir));
         }
         let complete = folder.persist(|| self.change.complete(format, number, Commit::Own));
-        let ((), expiring) = join(complete, self.expiring(description)).await;
+        let expiring = async {
+            let numbers = numbers?;
+            self.expiring(description, numbers).await
+        };
+        let ((), expiring) = join(complete, expiring).await;
         // Only now is the new checkpoint durable, and a flat file no longer one of the old.
         if let Err(why) = self.expire(expiring).await {
             tracing::info!("old checkpoints are left to the next save: {why}");
@@ -317,13 +329,14 @@ impl Save {
         verdict.into_outcome()
     }
 
-    /// The checkpoints that expire under the one that has this `description`.
+    /// Those of the file's `numbers` that expire under the checkpoint that has this `description`.
     pub(super) async fn expiring(
         &self,
         description: &Description,
+        numbers: Vec<Checkpoint>,
     ) -> Result<Vec<Checkpoint>, SheafError> {
         let checkpoints = &self.change.checkpoints;
-        let mut older = checkpoints.numbers().await?;
+        let mut older = numbers;
         older.retain(|number| *number < description.checkpoint.number);
         let keep = description.policy.keep.get() as usize;
         if older.len() < keep && description.checkpoint.replaces == 0 {
