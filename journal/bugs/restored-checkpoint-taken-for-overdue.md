@@ -14,6 +14,9 @@
 so one that was changed after the newest was written now counts as put back too (`folder/full_folder_takes_checkpoints_that_were_moved_back`).
 
 A tester found that `chmod -R` then passed for a move, so that after a missed expiry a tight folder refused saves for good (`folder/missed_expiry_and_chmod_fill_the_quota_for_good`).
-It now counts as a move only if the description has not been changed as well. **Left:** a move and a `chmod -R` leave the same times as the latter alone (`folder/full_folder_takes_moved_checkpoints_after_a_chmod`, open).
+It now counts as a move only if the description has not been changed as well.
+
+But a move and a `chmod -R` leave the same times as the latter alone (`folder/full_folder_takes_moved_checkpoints_after_a_chmod`). Moved checkpoints leave no gap only if the newest's commit found fewer than it keeps.
+Such a commit now marks its directory with the lowest number that was there, and all below that count as put back. It costs that save one call, and needs extended attributes. Other saves write nothing more.
 
 **Found by.** A review of the fix.

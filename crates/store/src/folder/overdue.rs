@@ -111,6 +111,29 @@ impl Change {
         Ok(overdue)
     }
 
+    /// If the checkpoint just `committed` has fewer of its ancestors beside it than are kept, this
+    /// marks its directory with the lowest of the file's `numbers`. The others may have been moved
+    /// away, and once they are back they leave no gap by which to tell them from overdue ones.
+    pub(super) async fn note_missing_ancestors(
+        &self,
+        committed: &Description,
+        numbers: &[Checkpoint],
+    ) {
+        let Some(&Checkpoint(lowest)) = numbers.first() else { return };
+        let has_too_few = numbers.len() <= committed.policy.keep.get() as usize;
+        if has_too_few && committed.earlier.iter().any(|series| series.first < lowest) {
+            let dir = self.checkpoints.dir_of(committed.checkpoint.number);
+            self.folder.files.set_dir_mark(&dir, lowest.to_be_bytes().into()).await.ok();
+        }
+    }
+
+    /// The number below which no checkpoint was there when the `newest` was committed, or else zero.
+    async fn lowest_at_commit(&self, newest: Checkpoint) -> Result<Checkpoint, SheafError> {
+        let (files, dir) = (&self.folder.files, self.checkpoints.dir_of(newest));
+        let mark = files.dir_mark(&dir).await.map_err(self.folder.cannot("look at", &dir))?;
+        Ok(Checkpoint(mark.try_into().map_or(0, u64::from_be_bytes)))
+    }
+
     /// The highest of the `overdue` that had expired, and that somebody has put back.
     async fn last_put_back(
         &self,
@@ -123,6 +146,7 @@ impl Change {
             Ok::<_, SheafError>(stamp.unwrap_or_default())
         };
         let of_newest = stamp(newest.checkpoint.number).await?;
+        let lowest_at_commit = self.lowest_at_commit(newest.checkpoint.number).await?;
         let mut numbers = self.checkpoints.numbers().await?;
         numbers.retain(|number| *number >= lowest);
         for pair in numbers.windows(2).rev().filter(|pair| overdue.contains(&pair[0])) {
@@ -134,7 +158,7 @@ impl Change {
                 // A close that replaces an earlier one leaves a gap of its own.
                 base > number.0 && next.checkpoint.replaces == 0
             });
-            if is_below_gap {
+            if is_below_gap || number < lowest_at_commit {
                 return Ok(Some(number));
             }
             // A move changes a checkpoint's directory alone, and `chmod -R` its files too.

@@ -301,6 +301,7 @@ impl Save {
         let complete = folder.persist(|| self.change.complete(format, number, Commit::Own));
         let expiring = async {
             let numbers = numbers?;
+            self.change.note_missing_ancestors(description, &numbers).await;
             self.expiring(description, numbers).await
         };
         let ((), expiring) = join(complete, expiring).await;
