@@ -10,7 +10,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "folder"))
 from trap import *
 from common import *
 
-CONTAINER = ["unshare", "--user", "--map-current-user"]
+CONTAINER = ["unshare", "--user", globals().get("MAP", "--map-current-user")]
 if attempt(*as_user(OWNER), *CONTAINER, "true").returncode:
     print("skipped: users may not make user namespaces", flush=True)
     sys.exit(77)

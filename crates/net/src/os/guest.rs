@@ -15,7 +15,7 @@ use rustix::fs::{self, Gid, Mode, Statx, StatxFlags, Uid};
 use sheaf_core::folder::OWN_DIR;
 
 use super::beneath::Dir;
-use super::unmapped::is_unmapped;
+use super::unmapped::{self, is_unmapped};
 
 /// The mode of a new directory, before the umask.
 const DIR_MODE: Mode = Mode::from_raw_mode(0o777);
@@ -33,7 +33,7 @@ pub fn make_dir(root: &Dir, path: &str) -> io::Result<()> {
     let is_shared = path.split('/').count() <= SHARED_DEPTH;
     if is_own && (is_shared || geteuid().is_root()) {
         let folder = root.stat("", StatxFlags::UID | StatxFlags::GID | StatxFlags::MODE)?;
-        if folder.stx_uid != geteuid().as_raw() {
+        if !unmapped::is_own(root, "", folder.stx_uid)? {
             check_group_is_kept(root, &folder)?;
             fs::mkdirat(&parent, name, DIR_MODE | Mode::SVTX)?;
             // The guest's own job can use the directory even if this fails.
@@ -76,7 +76,7 @@ fn check_no_stranger_keeps(root: &Dir, path: &str) -> io::Result<()> {
             found => found?.stx_uid,
         };
         let rules_folder = [0, folder.stx_uid].contains(&owner) && !is_unmapped(owner);
-        if !rules_folder && owner != geteuid().as_raw() {
+        if !rules_folder && !unmapped::is_own(root, dir, owner)? {
             let why = format!(
                 "the folder is sticky, and {dir} belongs to user {owner}, who could swap what is \
                  saved through it. Use a folder of your own"

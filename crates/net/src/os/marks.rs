@@ -5,12 +5,14 @@ use std::io;
 use std::path::Path;
 
 use nix::unistd::geteuid;
-use rustix::fs::{self, AtFlags, Mode, OFlags, Statx, StatxFlags, StatxTimestamp, XattrFlags};
+use rustix::fs::{
+    self, AtFlags, FileType, Mode, OFlags, Statx, StatxFlags, StatxTimestamp, XattrFlags,
+};
 use rustix::io::Errno;
 use sheaf_core::folder::Stamp;
 
-use super::beneath::Dir;
-use super::unmapped::is_unmapped;
+use super::beneath::{Dir, file_type};
+use super::unmapped::{is_own, is_unmapped};
 
 const ATTRIBUTE: &str = "user.sheaf";
 /// A longer value is not one of Sheaf's.
@@ -35,7 +37,14 @@ fn nanoseconds(time: StatxTimestamp) -> i128 {
 }
 
 pub fn stamp(root: &Dir, path: &str) -> io::Result<Stamp> {
-    root.stat(path, STAMPED).map(stamp_from)
+    let found = root.stat(path, STAMPED)?;
+    let mut stamp = stamp_from(found);
+    // Only a directory is trusted for its owner's sake, and opening an image would count as reading it.
+    let is_dir = file_type(&found) == FileType::Directory;
+    if is_dir && is_unmapped(stamp.owner) && !is_own(root, path, stamp.owner)? {
+        stamp.owner = Stamp::UNKNOWN_OWNER;
+    }
+    Ok(stamp)
 }
 
 /// The stamp of whatever has the name `path`, which may be a symbolic link.

@@ -10,7 +10,7 @@ use rustix::io::Errno;
 use sheaf_core::folder::OWN_DIR;
 
 use super::beneath::{Dir, device, file_type};
-use super::unmapped::is_unmapped;
+use super::unmapped::{is_own, is_unmapped};
 use crate::if_present;
 
 const FIELDS: StatxFlags =
@@ -34,24 +34,27 @@ pub fn check(root: &Dir, path: &str) -> io::Result<()> {
         Errno::ACCESS => denied("its directory may not be read, and so cannot be synced"),
         _ => errno.into(),
     })?;
-    match if_present(dir.stat(name, FIELDS))? {
-        Some(old) => check_removable(&parent, &old, geteuid().as_raw()),
-        None => Ok(()),
-    }
+    let Some(old) = if_present(dir.stat(name, FIELDS))? else { return Ok(()) };
+    let owns_either = || Ok(is_own(&dir, "", parent.stx_uid)? || is_own(&dir, name, old.stx_uid)?);
+    check_removable(&parent, &old, owns_either)
 }
 
 fn denied(why: &str) -> io::Error {
     io::Error::new(ErrorKind::PermissionDenied, why)
 }
 
-fn check_removable(parent: &Statx, old: &Statx, user: u32) -> io::Result<()> {
+fn check_removable(
+    parent: &Statx,
+    old: &Statx,
+    owns_either: impl FnOnce() -> io::Result<bool>,
+) -> io::Result<()> {
     let fixed = StatxAttributes::IMMUTABLE | StatxAttributes::APPEND;
     let is_sticky = Mode::from_raw_mode(parent.stx_mode.into()).contains(Mode::SVTX);
     // The root of a user namespace has no say over the files of those whom that does not map.
-    let is_root = user == 0 && !is_unmapped(old.stx_uid) && !is_unmapped(old.stx_gid);
+    let is_root = geteuid().is_root() && !is_unmapped(old.stx_uid) && !is_unmapped(old.stx_gid);
     if (old.stx_attributes | parent.stx_attributes).intersects(fixed) {
         Err(denied("it or its directory is immutable or append-only; see `lsattr`"))
-    } else if is_sticky && !is_root && ![old.stx_uid, parent.stx_uid].contains(&user) {
+    } else if is_sticky && !is_root && !owns_either()? {
         Err(denied("it belongs to another user, and its directory is sticky"))
     } else if old.stx_mnt_id != parent.stx_mnt_id {
         Err(denied("a file is mounted there"))

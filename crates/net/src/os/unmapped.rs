@@ -4,6 +4,13 @@
 //! file's owner. Nor may a file be given to it, since it may also be that of a subordinate user.
 
 use std::fs::read_to_string;
+use std::io;
+
+use nix::unistd::geteuid;
+use rustix::fs::{Mode, OFlags, openat};
+use rustix::io::Errno;
+
+use super::beneath::Dir;
 
 const OVERFLOW_ID: u32 = 65534;
 
@@ -11,6 +18,22 @@ const OVERFLOW_ID: u32 = 65534;
 pub fn is_unmapped(id: u32) -> bool {
     let all = u32::MAX.to_string();
     id == OVERFLOW_ID && read_to_string("/proc/self/uid_map").is_ok_and(|map| !map.contains(&all))
+}
+
+/// Whether what is at `path`, whose `owner` has been looked up, belongs to this process's user.
+pub fn is_own(root: &Dir, path: &str, owner: u32) -> io::Result<bool> {
+    let has_own_number = owner == geteuid().as_raw();
+    if !has_own_number || !is_unmapped(owner) {
+        return Ok(has_own_number);
+    }
+    // This user shows as everybody else does. But only a file's owner may use `O_NOATIME`.
+    let flags = OFlags::NOATIME | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    let (dir, name) = root.parent_of(path)?;
+    match openat(dir, name, flags, Mode::empty()) {
+        Ok(_) => Ok(true),
+        Err(Errno::PERM | Errno::ACCESS | Errno::LOOP | Errno::NXIO) => Ok(false),
+        Err(errno) => Err(errno.into()),
+    }
 }
 
 /// Whether a file of this `mode` is taken to have the same unmapped group as new files get.
