@@ -28,6 +28,8 @@ def trouble(format, dies, prefix):
     os.chown(folder.dir, OWNER, TEAM), folder.dir.chmod(0o2770)
     # As `setfacl -d -m g::rwx,o::-` does.
     entries = [(0x01, 7, -1), (0x04, 7, -1), (0x20, 0, -1)]
+    if globals().get("NAMES_TEAM"):
+        entries[2:2] = [(0x08, 7, TEAM), (0x10, 7, -1)]
     os.setxattr(folder.dir, "system.posix_acl_default", struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries))
     require(save(folder, load, "sea", 1, wrap=member(OWNER)).status == OK, "the first save failed")
     if dies:
