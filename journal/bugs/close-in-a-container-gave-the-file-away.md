@@ -15,4 +15,4 @@
 **Left.** Until the copy back, the file has its directory's group, since no call tells two unmapped groups apart.
 
 **Still open.** The user's own file keeps its directory's group for good (`close_in_a_container_changes_the_group`). Keeping the inode of each file whose group is not mapped was tried, and undone.
-That is every file in a team's directory, and a tester found that their readers then saw a mix of two versions (`reader_in_a_container_sees_a_mix`). From within the container the two scripts' files look the same.
+That is every file in a team's directory, and a tester found that their readers then saw a mix of two versions (`reader_in_a_container_sees_a_mix`). From within the container the two scripts' files look the same, so [no fix exists](container-closed-a-teams-file.md) that mends both.
