@@ -426,14 +426,10 @@ impl Change {
                     checkpoints.file,
                     error.message
                 );
+                self.disown_successors(kept.number).await
             }
-            noted => noted?,
+            noted => noted,
         }
-        // A directory may also refuse the note in silence, as a sticky one of another user's does.
-        if self.gone_back().await? == record {
-            return Ok(());
-        }
-        self.disown_successors(kept.number).await
     }
 
     /// Stands in for the note, and takes no room. Until the checkpoints up to `number` have expired,
