@@ -57,6 +57,11 @@ pub(super) struct Progress {
     rivals: Vec<Ticket>,
 }
 
+fn base_lost(file: &FileName) -> SheafError {
+    let why = format!("another job committed to {file}, or removed it, during this save");
+    Status::Conflict.because(why)
+}
+
 fn ended_by_another() -> SheafError {
     Status::Conflict.because("another job has ended this save")
 }
@@ -90,6 +95,8 @@ impl Folder {
         match save.check_target().await {
             // A commit in between explains the file, and the caller has no base to lose yet.
             Err(_) if newest().await? != base => Ok(()),
+            // That commit has been removed again since.
+            Err(why) if why == base_lost(file) => Ok(()),
             checked => checked,
         }
     }
@@ -265,9 +272,7 @@ impl Save {
         if is_newest {
             return Ok(());
         }
-        let file = &checkpoints.file;
-        Err(Status::Conflict
-            .because(format!("another job committed to {file}, or removed it, during this save")))
+        Err(base_lost(&checkpoints.file))
     }
 
     /// Why another process has aborted the save, if one has. It must not have been renamed.
