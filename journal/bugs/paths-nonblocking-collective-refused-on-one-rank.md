@@ -1,4 +1,4 @@
-# On ordinary paths, a nonblocking collective call that one rank refused hung the others (partly open)
+# On ordinary paths, a nonblocking collective call that one rank refused hung the others
 
 **Showed.** After a rival's save, `MPI_File_iwrite_all` failed on the ranks that had not yet touched the draft. The others waited for ever.
 
@@ -6,12 +6,13 @@
 
 **Cause.** In such a call each rank makes the draft ready by itself. One that could not returned without making MPI's call.
 
-**Fix.** It takes part with a count of zero, waits for that, and then gives its error.
+**Fix.** It takes part with a count of zero. The program gets that request, and the wait or test that ends it gives the error.
+The request is MPI's own, so MPI advances it in the same order as on the other ranks.
 
-**Test.** `paths/nonblocking_collective_write_hangs_after_a_rivals_save` and `nonblocking_collective_read_hangs_after_a_rivals_save`.
+Two earlier fixes caused bugs. Waiting for the empty call at its start hung ranks that pass a message between their starts. Giving the program
+the request without the error let the write pass for done.
 
-**Cost.** On that rank the failing call waits for the others.
+**Test.** In `paths/`: `nonblocking_collective_write_hangs_after_a_rivals_save` and `nonblocking_collective_read_hangs_after_a_rivals_save`. For the earlier fixes,
+`refused_nonblocking_collective_waits_for_the_others`, `refused_nonblocking_collective_write_passes_for_done` and `refused_nonblocking_collective_fails_its_own_request`.
 
-**Still open.** A tester found that this wait hangs ranks that pass a message between their starts (`refused_nonblocking_collective_waits_for_the_others`).
-Giving the program the empty request was tried, and undone: another tester found that the write then passed for done, and a read gave the old bytes
-(`refused_nonblocking_collective_write_passes_for_done`). What is left to try is a request of Sheaf's own that drives MPI's, and then gives the error.
+**Cost.** The layer takes over `MPI_Request_free` too. Each wait and test reads one more pointer.

@@ -156,7 +156,7 @@ int prepare_access(struct file *file, struct transfer transfer, const int64_t *s
     is_in_read = !transfer.writes && class == MPI_SUCCESS;
     bytes_written = 0;
     errno = 0;
-    return conclude(file->handle, class);
+    return class;
 }
 
 int after_read(int code) {

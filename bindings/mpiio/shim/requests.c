@@ -3,7 +3,9 @@
  * The background thread that makes such a call may not call MPI, and so cannot complete the
  * request. Instead the functions that wait for requests, or test them, are taken over, and first
  * complete the requests of calls that have ended. While the program has no such request, they only
- * pass the call on. */
+ * pass the call on.
+ *
+ * They also give the error of such a call on an ordinary path that this rank has had to refuse. */
 #include "shim.h"
 
 #include <pthread.h>
@@ -117,65 +119,165 @@ static bool is_running(int count, const MPI_Request *handles) {
     return found;
 }
 
-/* The result of a wait or test for which MPI returned `code`, including any error that query() has
- * kept. If the function has an array of statuses, `count` is how many it filled in, and otherwise
- * it is null. */
-static int outcome(int code, const int *count, MPI_Status *statuses) {
+/* A refused call's request is MPI's own, so that MPI advances it just as it does on the other ranks.
+ * ROMIO mixes up two calls on a file unless all ranks advance them in the same order. */
+struct refusal {
+    MPI_Request handle;
+    struct call_error error;
+    /* The place of the handle among those of the call that has claimed it. */
+    int index;
+    struct refusal *next;
+};
+
+static struct refusal *_Atomic refusals;
+
+static void list_refusal(struct refusal *refusal) {
+    pthread_mutex_lock(&lock);
+    refusal->next = refusals;
+    refusals = refusal;
+    pthread_mutex_unlock(&lock);
+}
+
+void refuse_request(MPI_File file, MPI_Request handle, int class) {
+    struct refusal *refusal = allocate(sizeof *refusal);
+    *refusal = (struct refusal){.handle = handle, .error = {file, class}};
+    list_refusal(refusal);
+}
+
+/* Takes the refusals of these requests off the list, before a call that may free them. MPI could
+ * otherwise give such a handle to another thread, whose wait would then fail. */
+static struct refusal *claim_refusals(int count, const MPI_Request *handles) {
+    if (!refusals || !handles) return NULL;
+    struct refusal *claimed = NULL, *others = NULL;
+    pthread_mutex_lock(&lock);
+    for (struct refusal *it = refusals, *next; it; it = next) {
+        next = it->next;
+        it->index = 0;
+        while (it->index < count && handles[it->index] != it->handle) it->index++;
+        struct refusal **list = it->index < count ? &claimed : &others;
+        it->next = *list;
+        *list = it;
+    }
+    refusals = others;
+    pthread_mutex_unlock(&lock);
+    return claimed;
+}
+
+/* Where a wait or test puts its statuses. `filled` is their number, or null if it has only one.
+ * `indices` says which request each is for, or is null if they are in the requests' order. */
+struct statuses {
+    const int *filled, *indices;
+    MPI_Status *array;
+};
+
+static void mark_as_failed(struct statuses statuses, int index, int class) {
+    for (int i = 0; statuses.filled && statuses.array != MPI_STATUSES_IGNORE && i < *statuses.filled; i++) {
+        if ((statuses.indices ? statuses.indices[i] : i) != index) continue;
+        statuses.array[i].MPI_SOURCE = FAILED;
+        statuses.array[i].MPI_TAG = class;
+    }
+}
+
+/* Keeps the errors of the requests that MPI has ended, as query() does, and lists the others again. */
+static void settle_refusals(struct refusal *claimed, const MPI_Request *handles, struct statuses statuses) {
+    for (struct refusal *it = claimed, *next; it; it = next) {
+        next = it->next;
+        if (handles[it->index] != MPI_REQUEST_NULL) {
+            list_refusal(it);
+            continue;
+        }
+        call_error = it->error;
+        mark_as_failed(statuses, it->index, it->error.class);
+        core_release(it, sizeof *it);
+    }
+}
+
+/* The result of a wait or test for which MPI returned `code`, including any error that has been kept. */
+static int outcome(int code, struct statuses statuses) {
     struct call_error found = call_error;
     call_error.class = MPI_SUCCESS;
     if (found.class == MPI_SUCCESS) return code;
-    for (int i = 0; count && statuses != MPI_STATUSES_IGNORE && i < *count; i++) {
-        bool has_failed = statuses[i].MPI_SOURCE == FAILED;
-        if (has_failed) statuses[i].MPI_SOURCE = MPI_UNDEFINED;
-        if (has_failed || code == MPI_SUCCESS)
-            statuses[i].MPI_ERROR = has_failed ? statuses[i].MPI_TAG : MPI_SUCCESS;
+    for (int i = 0; statuses.filled && statuses.array != MPI_STATUSES_IGNORE && i < *statuses.filled; i++) {
+        MPI_Status *status = &statuses.array[i];
+        bool has_failed = status->MPI_SOURCE == FAILED;
+        if (has_failed) status->MPI_SOURCE = MPI_UNDEFINED;
+        if (has_failed || code == MPI_SUCCESS) status->MPI_ERROR = has_failed ? status->MPI_TAG : MPI_SUCCESS;
     }
     int class = conclude(find_file(found.file) ? found.file : MPI_FILE_NULL, found.class);
-    return count ? MPI_ERR_IN_STATUS : class;
+    return statuses.filled ? MPI_ERR_IN_STATUS : class;
 }
 
 /* The pause between tests while waiting. It is short compared with any I/O call, and long enough to
  * leave the processor to the background thread. */
 enum { POLL_MICROSECONDS = 50 };
 
-#define TEST(function, parameters, arguments, filled, statuses)                                    \
+#define ONE_STATUS ((struct statuses){NULL, NULL, NULL})
+#define ALL_STATUSES ((struct statuses){&n, NULL, statuses})
+#define SOME_STATUSES ((struct statuses){ended, at, statuses})
+
+#define TEST(function, parameters, arguments, count, statuses)                                     \
     int function parameters {                                                                      \
-        if (!requests) return NEXT(function) arguments;                                            \
+        if (!requests && !refusals) return NEXT(function) arguments;                               \
         complete_requests();                                                                       \
+        struct refusal *claimed = claim_refusals(count, handles);                                  \
         int code = NEXT(function) arguments;                                                       \
-        return outcome(code, filled, statuses);                                                    \
+        settle_refusals(claimed, handles, statuses);                                               \
+        return outcome(code, statuses);                                                            \
     }
 
 /* `test` sets `done`. Testing also lets MPI make progress, which other ranks may need. */
-#define WAIT(function, parameters, arguments, count, test, filled, statuses)                       \
+#define WAIT(function, parameters, arguments, count, test, statuses)                               \
     int function parameters {                                                                      \
-        if (!requests) return NEXT(function) arguments;                                            \
+        if (!requests && !refusals) return NEXT(function) arguments;                               \
+        struct refusal *claimed = claim_refusals(count, handles);                                  \
         int code = MPI_SUCCESS, done = false;                                                      \
         while (is_running(count, handles) && (code = test) == MPI_SUCCESS && !done)                \
             usleep(POLL_MICROSECONDS);                                                             \
         if (code == MPI_SUCCESS && !done) code = NEXT(function) arguments;                         \
-        return outcome(code, filled, statuses);                                                    \
+        settle_refusals(claimed, handles, statuses);                                               \
+        return outcome(code, statuses);                                                            \
     }
 
-BOTH_NAMES(TEST, Request_get_status, (MPI_Request handle, int *done, MPI_Status *status),
-           (handle, done, status), NULL, NULL)
-BOTH_NAMES(TEST, Test, (MPI_Request *handle, int *done, MPI_Status *status), (handle, done, status),
-           NULL, NULL)
+/* This leaves the request to a later wait, which gives the error again. */
+#define GET_STATUS(function, unused)                                                               \
+    int function(MPI_Request handle, int *done, MPI_Status *status) {                              \
+        if (!requests && !refusals) return NEXT(function)(handle, done, status);                   \
+        complete_requests();                                                                       \
+        struct refusal *claimed = claim_refusals(1, &handle);                                      \
+        int code = NEXT(function)(handle, done, status);                                           \
+        if (claimed && code == MPI_SUCCESS && *done) call_error = claimed->error;                  \
+        if (claimed) list_refusal(claimed);                                                        \
+        return outcome(code, ONE_STATUS);                                                          \
+    }
+
+/* No wait follows, so this is the last chance to tell of a refusal. */
+#define FREE(function, unused)                                                                     \
+    int function(MPI_Request *handle) {                                                            \
+        struct refusal *claimed = claim_refusals(1, handle);                                       \
+        int code = NEXT(function)(handle);                                                         \
+        settle_refusals(claimed, handle, ONE_STATUS);                                              \
+        return claimed ? outcome(code, ONE_STATUS) : code;                                         \
+    }
+
+BOTH_NAMES(GET_STATUS, Request_get_status, )
+BOTH_NAMES(FREE, Request_free, )
+
+BOTH_NAMES(TEST, Test, (MPI_Request *handles, int *done, MPI_Status *status), (handles, done, status), 1,
+           ONE_STATUS)
 BOTH_NAMES(TEST, Testany, (int n, MPI_Request handles[], int *index, int *done, MPI_Status *status),
-           (n, handles, index, done, status), NULL, NULL)
+           (n, handles, index, done, status), n, ONE_STATUS)
 BOTH_NAMES(TEST, Testall, (int n, MPI_Request handles[], int *done, MPI_Status statuses[]),
-           (n, handles, done, statuses), &n, statuses)
+           (n, handles, done, statuses), n, ALL_STATUSES)
 BOTH_NAMES(TEST, Testsome, (int n, MPI_Request handles[], int *ended, int at[], MPI_Status statuses[]),
-           (n, handles, ended, at, statuses), ended, statuses)
+           (n, handles, ended, at, statuses), n, SOME_STATUSES)
 
 BOTH_NAMES(WAIT, Wait, (MPI_Request *handles, MPI_Status *status), (handles, status), 1,
-           NATIVE(Test)(handles, &done, status), NULL, NULL)
+           NATIVE(Test)(handles, &done, status), ONE_STATUS)
 BOTH_NAMES(WAIT, Waitany, (int n, MPI_Request handles[], int *index, MPI_Status *status),
-           (n, handles, index, status), n, NATIVE(Testany)(n, handles, index, &done, status), NULL,
-           NULL)
+           (n, handles, index, status), n, NATIVE(Testany)(n, handles, index, &done, status), ONE_STATUS)
 BOTH_NAMES(WAIT, Waitall, (int n, MPI_Request handles[], MPI_Status statuses[]),
-           (n, handles, statuses), n, NATIVE(Testall)(n, handles, &done, statuses), &n, statuses)
+           (n, handles, statuses), n, NATIVE(Testall)(n, handles, &done, statuses), ALL_STATUSES)
 BOTH_NAMES(WAIT, Waitsome, (int n, MPI_Request handles[], int *ended, int at[], MPI_Status statuses[]),
            (n, handles, ended, at, statuses), n,
            ({ int tested = NATIVE(Testsome)(n, handles, ended, at, statuses); done = *ended; tested; }),
-           ended, statuses)
+           SOME_STATUSES)

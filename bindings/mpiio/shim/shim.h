@@ -123,7 +123,8 @@ int finalize_path(struct file *file);
 int resize_path(struct file *file, MPI_Offset size);
 int sync_path(struct file *file);
 int delete_path(const char *path, MPI_Info info);
-/* Around a call of MPI's on an ordinary path. If the first fails, that call must not be made. */
+/* Around a call of MPI's on an ordinary path. If the first fails, that call must not be made, and the
+ * caller sees to the error handler. */
 int before_access(struct file *file, struct transfer transfer, const int64_t *size);
 /* The same, for a call that leaves no write running. */
 int prepare_access(struct file *file, struct transfer transfer, const int64_t *size);
@@ -224,6 +225,8 @@ int conclude(MPI_File handle, int class);
 void report(uint64_t moved, MPI_Status *status);
 /* Starts a nonblocking collective call. */
 int start_request(struct file *file, const struct call *call, MPI_Request *request);
+/* Has the wait or test that ends this request of MPI's give `class`. */
+void refuse_request(MPI_File file, MPI_Request request, int class);
 /* Completes the requests of the calls that have ended. */
 void complete_requests(void);
 /* The numbers in a predefined type. */
@@ -295,9 +298,12 @@ enum clobber take_deferred_clobber(const char *path);
 
 /* Has MPI read an ordinary path, or else it `writes`. `size` is null unless it sets the size. */
 #define ACCESS_PATH(name, arguments, writes, together, size)                                      \
-    (before_access(file, (struct transfer){writes, together}, size)                               \
-         ?: (writes ? after_change(file, NATIVE(File_##name) arguments)                           \
-                    : after_read(NATIVE(File_##name) arguments)))
+    ({                                                                                            \
+        int refusal = before_access(file, (struct transfer){writes, together}, size);             \
+        refusal  ? conclude(file->handle, refusal)                                                \
+        : writes ? after_change(file, NATIVE(File_##name) arguments)                              \
+                 : after_read(NATIVE(File_##name) arguments);                                     \
+    })
 
 /* For a function that reads or changes the file. */
 #define TAKE_OVER_ACCESS(name, parameters, arguments, action, writes, together, size)             \

@@ -80,17 +80,18 @@ static int end_split(struct file *file, MPI_Status *status) {
 #define AFTER_blocking(code) code
 #define AFTER_nonblocking(code) after_start(file, code, count, type, result)
 
-/* Waits for the empty call that has given `code`, and leaves the program no request. */
-static int end_empty_call(int code, MPI_Request *request, int refusal) {
-    if (code == MPI_SUCCESS) NATIVE(Wait)(request, MPI_STATUS_IGNORE);
-    return refusal;
+/* Follows the start of an empty call, which has given `code`. The program gets its request, and learns
+ * of the refusal when it waits. A wait here would hang a rank that needs a message before it starts. */
+static int refuse_later(MPI_File handle, int code, const MPI_Request *request, int refusal) {
+    if (code == MPI_SUCCESS) refuse_request(handle, *request, refusal);
+    return code;
 }
 
 /* The result of a call whose draft could not be made ready. In a nonblocking collective call the
  * other ranks may not know that. They would wait for ever unless this one took part, with nothing. */
-#define REFUSED_blocking(call, together) refusal
+#define REFUSED_blocking(call, together) conclude(handle, refusal)
 #define REFUSED_nonblocking(call, together)                                                        \
-    (together ? (count = 0, end_empty_call(call, result, refusal)) : refusal)
+    (together ? (count = 0, refuse_later(handle, call, result, refusal)) : conclude(handle, refusal))
 
 #define TAKE_OVER_TRANSFER(name, parameters, arguments, action, writes, together, is_shared, form, \
                            has_offset, offset)                                                     \
