@@ -219,3 +219,6 @@ Both still show their bugs. `verify_of_a_sparse_flat_file_crawls` is skipped on 
 A third reader checked the last ones. `damaged_copy_passes_for_a_torn_one` now follows the guide after `sheaf recover` has refused, which gives up one server's newer objects.
 It is as strict for the other three, and still shows its bug on 6562453. The changes to the set-up of `overlap.c`, `close_commits_its_own_rotted_writes` and
 `verify_of_a_sparse_flat_file_crawls` touch no assertion.
+
+`static_pnetcdf_close_hangs_if_one_ranks_handle_fails` asked only that both closes end. It now asks for an error on both, and also has the case of a rival. It shares
+`pnetcdf_closes` with the script for a shared PnetCDF, whose checks are the same as before.

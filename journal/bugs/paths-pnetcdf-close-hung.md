@@ -8,8 +8,9 @@
 
 **Fix.** Within `ncmpi_close`, such a handle passes its failure on to the common one, whose close then fails on all ranks.
 
-**Test.** `paths/pnetcdf_close_hangs_if_one_ranks_handle_fails`.
+A static PnetCDF's calls cannot be taken over, so its handles are known by their hints. It opens the common one with the hints that have the layer's mark.
+It then asks that handle for its hints, and opens each second handle with that very object, which the program never gets.
 
-**Cost.** None.
+**Test.** `paths/pnetcdf_close_hangs_if_one_ranks_handle_fails` and `static_pnetcdf_close_hangs_if_one_ranks_handle_fails`.
 
-**Still open.** A static PnetCDF's close looks like the program's own, which must not succeed without a commit (`paths/static_pnetcdf_close_hangs_if_one_ranks_handle_fails`).
+**Cost.** Each open and each `MPI_Info_free` looks through the process's open files. The static case was tried only with PnetCDF 1.12.

@@ -33,9 +33,21 @@ static int get_info(struct file *file, MPI_Info *info) {
     return PMPI_Info_set(*info, BUFFER_HINT, text);
 }
 
+/* PnetCDF keeps the first hints that it gets, and opens each rank's second handle with them. Later
+ * ones may be for the program. */
+static int note_given_hints(struct file *file, const MPI_Info *info, int code) {
+    if (code == MPI_SUCCESS && file->is_main_handle && !file->has_given_hints) {
+        file->has_given_hints = true;
+        file->given_hints = *info;
+    }
+    return code;
+}
+
 TAKE_OVER(set_info, (MPI_File handle, MPI_Info info), (handle, info),
           (take_hints(file, info), MPI_SUCCESS))
-TAKE_OVER(get_info, (MPI_File handle, MPI_Info *info), (handle, info), get_info(file, info))
+TAKE_OVER_BOTH(get_info, (MPI_File handle, MPI_Info *info), (handle, info),
+               note_given_hints(file, info, get_info(file, info)),
+               note_given_hints(file, info, NATIVE(File_get_info)(handle, info)))
 
 /* Views. */
 

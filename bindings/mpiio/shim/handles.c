@@ -155,6 +155,23 @@ bool is_written_by_mpi(const char *path) {
     return is_written;
 }
 
+/* This is how a static PnetCDF's second handle differs from one of the program's own. */
+static bool are_hints_of_main_handle(MPI_Info info, uint64_t tally) {
+    bool are_given = false;
+    pthread_rwlock_rdlock(&files_lock);
+    for (struct file *it = files; it && info && info != MPI_INFO_NULL; it = it->next)
+        are_given |= it->given_hints == info && it->tally == tally;
+    pthread_rwlock_unlock(&files_lock);
+    return are_given;
+}
+
+void forget_hints(MPI_Info info) {
+    pthread_rwlock_rdlock(&files_lock);
+    for (struct file *it = files; it; it = it->next)
+        if (it->given_hints == info) it->given_hints = MPI_INFO_NULL;
+    pthread_rwlock_unlock(&files_lock);
+}
+
 static uint64_t own_job_name(void) {
     return job_name(MPI_COMM_SELF);
 }
@@ -213,7 +230,8 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
     PMPI_Comm_size(comm, &size);
     struct file opened = {.handle = MPI_FILE_NULL, .mode = mode, .tally = tally_of(path)};
     opened.ranks = (struct comm){.rank = rank, .size = size};
-    opened.is_main_handle = pnetcdf_call == OPENING;
+    opened.is_main_handle = is_pnetcdf_opening(info);
+    opened.is_for_independent_mode = are_hints_of_main_handle(info, opened.tally);
     int code = open_by_route(&opened, comm, path, info);
     *handle = opened.handle;
     if (code != MPI_SUCCESS) {
@@ -266,7 +284,8 @@ EXPORT(File_close, (MPI_File *handle)) {
     /* PnetCDF closes each rank's own handle, and then the one that the ranks share. Only a rank that
      * is alone may decide by itself to leave the commit to that. */
     bool is_second_handle = !file->is_main_handle && file->ranks.size == 1;
-    bool is_one_of_several = pnetcdf_call == CLOSING && is_second_handle && find_twin(file->tally, NULL, NULL);
+    bool is_by_pnetcdf = pnetcdf_call == CLOSING || file->is_for_independent_mode;
+    bool is_one_of_several = is_by_pnetcdf && is_second_handle && find_twin(file->tally, NULL, NULL);
     /* An exit handler may come after MPI_Finalize, when any call to MPI would abort. */
     int class = file->core             ? close_stored(file, is_one_of_several)
                 : file->path           ? close_path(file, is_one_of_several)

@@ -111,6 +111,10 @@ int MPI_Info_set(MPI_Info info, const char *key, const char *value) {
     return NEXT(MPI_Info_set)(info, key, value);
 }
 
+bool is_pnetcdf_opening(MPI_Info info) {
+    return pnetcdf_call == OPENING || (marked_hints && info == marked_hints);
+}
+
 /* PnetCDF frees its hints as its call ends. If that has failed, the steps that follow are the
  * program's own. */
 int MPI_Info_free(MPI_Info *info) {
@@ -118,6 +122,7 @@ int MPI_Info_free(MPI_Info *info) {
         marked_hints = 0;
         take_deferred_clobber("");
     }
+    if (info) forget_hints(*info);
     return NEXT(MPI_Info_free)(info);
 }
 

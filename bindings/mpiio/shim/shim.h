@@ -66,6 +66,11 @@ struct file {
     } view;
     /* Whether it was opened by ncmpi_create or ncmpi_open, and is no second handle of PnetCDF's. */
     bool is_main_handle;
+    /* Of a main handle: the hints that PnetCDF has asked it for, until those are freed. */
+    bool has_given_hints;
+    _Atomic MPI_Info given_hints;
+    /* Whether it was opened with those very hints, which only PnetCDF has. */
+    bool is_for_independent_mode;
     /* Whether PnetCDF has been kept from emptying the ordinary file before this open. */
     bool is_to_be_emptied;
 
@@ -100,6 +105,8 @@ struct file *find_file(MPI_File handle);
 bool is_written_by_mpi(const char *path);
 /* Makes the close of PnetCDF's common handle on this draft fail. False if the process has none. */
 bool pass_failure_on(uint64_t draft);
+/* Before these hints are freed. MPI may give their handle to the program's next ones. */
+void forget_hints(MPI_Info info);
 /* Closes the files that are still open, and commits those whose writes were all synced. */
 void finalize_files(void);
 /* A duplicate, on which an error ends the job. */
@@ -252,6 +259,8 @@ extern _Thread_local enum creation next_creation;
 extern _Thread_local enum pnetcdf_call { NO_CALL, OPENING, CLOSING } pnetcdf_call;
 /* A hint that means nothing, by which local_files.c sees that PnetCDF reads its hints. */
 #define MARKING_HINT "sheaf_mark"
+/* Whether an open with these hints is that of ncmpi_create or ncmpi_open, however that is linked. */
+bool is_pnetcdf_opening(MPI_Info info);
 /* The path of Sheaf's that this thread is having PnetCDF create, or null. */
 extern _Thread_local const char *being_created;
 /* If PnetCDF is about to create this path, leaves `clobber` to its open, and returns true. */
