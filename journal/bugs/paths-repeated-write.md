@@ -16,6 +16,10 @@ Until nothing is owed, a note keeps every handle from committing.
 **Nonblocking writes** were left out at first. An independent one that fails in its own call is now owed like a blocking one, and one that has ended no longer makes later failures final
 (`close_fails_after_a_repeated_nonblocking_write`, `repeated_nonblocking_write_is_matched_to_its_bytes`).
 
+**The shared pointer and split writes** made every later failure final too. But MPI carries a shared write on only as it does any independent one, or in an ordered write or the close,
+whose failures stay final. A split write now counts only until its end (`close_fails_after_a_repeated_write_beside_a_shared_one`).
+
 **Still open.** MPI may carry on another write within the call that fails, and the layer cannot tell whose bytes were lost. So the close fails as before, and leaves the previous file, if a nonblocking write
-was under way, or the handle has made a nonblocking or split collective one, or has used the shared pointer (`close_fails_after_a_repeated_write_beside_a_shared_one`).
+was under way, or the handle has made a nonblocking collective one (`close_fails_after_a_repeated_write_beside_a_nonblocking_collective`).
+For the last, the layer would have to follow each such request through every wait of the program's. That was not tried, since it burdens the saves that go well.
 So it does if a view with gaps was set anew or was written at the pointer, or if another rank or handle repeats the write.

@@ -74,7 +74,7 @@ static _Thread_local bool is_of_this_call, may_be_of_another;
 
 static void find_owner(struct watch *watch, int descriptor __attribute__((unused))) {
     is_of_this_call |= is_in_own_write && watch == being_changed;
-    may_be_of_another |= watch->may_write_later;
+    may_be_of_another |= watch->may_write_later || watch->is_in_split_write;
     if (watch->has_begun_nonblocking) may_be_of_another |= watch != being_changed || watch->running > 0;
 }
 

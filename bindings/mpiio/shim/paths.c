@@ -142,11 +142,6 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
 }
 
 int before_access(struct file *file, struct transfer transfer, const int64_t *size) {
-    if (transfer.writes && !size) file->watch.may_write_later = true;
-    return prepare_access(file, transfer, size);
-}
-
-int prepare_access(struct file *file, struct transfer transfer, const int64_t *size) {
     is_in_own_write = false;
     const struct comm *ranks = transfer.together ? &file->ranks : NULL;
     if (ranks) begin_collective(file);

@@ -33,11 +33,10 @@ int before_write(struct file *file, struct own_write *call) {
     /* In a view with gaps, ROMIO counts every piece up to the pointer. */
     if (!call->has_offset && file->view.kind == WITHOUT_GAPS && !(file->mode & MPI_MODE_SEQUENTIAL))
         call->has_offset = NATIVE(File_get_position)(file->handle, &call->offset) == MPI_SUCCESS;
-    int class = prepare_access(file, (struct transfer){true, call->together}, NULL);
+    int class = before_access(file, (struct transfer){true, call->together}, NULL);
     if (class != MPI_SUCCESS) return class;
     /* MPI may carry on an earlier nonblocking write in this call, and a failure may be that one's. */
     is_in_own_write = file->watch.running == 0;
-    if (!call->is_blocking) file->watch.has_begun_nonblocking = true;
     has_write_failed = false;
     /* A handler that throws or jumps would leave the other ranks in after_write. */
     defer_handler(true);

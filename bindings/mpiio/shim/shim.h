@@ -22,8 +22,10 @@ struct watch {
     struct path_alarm *alarm;
     /* MPI's descriptor, once that has had a nonblocking write, and how many of those have not ended. */
     _Atomic int descriptor, running;
-    /* Whether a write has been begun that may go on during a later call, with nothing to show its end. */
+    /* Whether a nonblocking collective write has been begun. Nothing shows its end. */
     _Atomic bool may_write_later;
+    /* Whether a split collective write has yet to be ended. */
+    _Atomic bool is_in_split_write;
     /* Whether an independent nonblocking write has been begun. `running` shows the end of those. */
     _Atomic bool has_begun_nonblocking;
     /* How many blocking writes have failed, and have yet to tell the handle. */
@@ -133,8 +135,6 @@ int delete_path(const char *path, MPI_Info info);
 /* Around a call of MPI's on an ordinary path. If the first fails, that call must not be made, and the
  * caller sees to the error handler. */
 int before_access(struct file *file, struct transfer transfer, const int64_t *size);
-/* The same, for a call that leaves no write running. */
-int prepare_access(struct file *file, struct transfer transfer, const int64_t *size);
 int after_change(struct file *file, int code);
 int after_read(int code);
 /* Follows after_change, for an independent nonblocking write of `count` of `type`. */
@@ -153,7 +153,7 @@ bool tells_of_failure(int code);
 /* A write to an ordinary path that is blocking or independent, at an offset or else at the rank's own
  * pointer. */
 struct own_write {
-    bool together, is_blocking, has_offset;
+    bool together, has_offset;
     MPI_Offset offset;
     MPI_Count count;
     MPI_Datatype type;

@@ -76,6 +76,12 @@ static int end_split(struct file *file, MPI_Status *status) {
 #define MAY_WAIT_blocking true
 #define MAY_WAIT_nonblocking false
 
+/* MPI may carry such a write on in a later call, whose failure may then be this one's. */
+static void note_nonblocking_write(struct file *file, bool together) {
+    if (together) file->watch.may_write_later = true;
+    else file->watch.has_begun_nonblocking = true;
+}
+
 /* What follows an independent write to an ordinary path that has given `code`. */
 #define AFTER_blocking(code) code
 #define AFTER_nonblocking(code) after_start(file, code, count, type, result)
@@ -96,7 +102,8 @@ static int refuse_later(MPI_File handle, int code, const MPI_Request *request, i
 #define TAKE_OVER_TRANSFER(name, parameters, arguments, action, writes, together, is_shared, form, \
                            has_offset, offset)                                                     \
     TAKE_OVER_BOTH(name, parameters, arguments, action, ({                                         \
-        struct own_write call = {together, MAY_WAIT_##form, has_offset, offset, count, type};      \
+        if (writes && !MAY_WAIT_##form) note_nonblocking_write(file, together);                    \
+        struct own_write call = {together, has_offset, offset, count, type};                       \
         bool is_own = writes && (MAY_WAIT_##form || !together) && !is_shared;                      \
         struct transfer transfer = {writes, together && MAY_WAIT_##form};                          \
         int refusal = is_own ? before_write(file, &call) : before_access(file, transfer, NULL);    \
@@ -120,18 +127,32 @@ static int refuse_later(MPI_File handle, int code, const MPI_Request *request, i
                        (handle, at, buffer, count, type, result),                                  \
                        form(file, CALL(writes, together, &(int64_t){at}, is_shared), result),      \
                        writes, together, is_shared, form, true, at)
+
+/* Follows the end of a split write to an ordinary path, which has given `code`. */
+static int after_split_write(struct file *file, int code) {
+    if (code == MPI_SUCCESS) file->watch.is_in_split_write = false;
+    return code;
+}
+
+#define TAKE_OVER_BEGIN(name, parameters, arguments, call, writes)                                 \
+    TAKE_OVER_BOTH(name, parameters, arguments, begin_split(file, call), ({                        \
+        if (writes) file->watch.is_in_split_write = true;                                          \
+        ACCESS_PATH(name, arguments, writes, true, NULL);                                          \
+    }))
+
 #define BEGIN_AT_POINTER(name, Count, Buffer, writes, is_shared)                                   \
-    TAKE_OVER_ACCESS(name, (MPI_File handle, Buffer buffer, Count count, MPI_Datatype type),       \
-                     (handle, buffer, count, type),                                                \
-                     begin_split(file, CALL(writes, true, NULL, is_shared)), writes, true, NULL)
+    TAKE_OVER_BEGIN(name, (MPI_File handle, Buffer buffer, Count count, MPI_Datatype type),        \
+                    (handle, buffer, count, type), CALL(writes, true, NULL, is_shared), writes)
 #define BEGIN_AT_OFFSET(name, Count, Buffer, writes, is_shared)                                    \
-    TAKE_OVER_ACCESS(                                                                              \
+    TAKE_OVER_BEGIN(                                                                               \
         name, (MPI_File handle, MPI_Offset at, Buffer buffer, Count count, MPI_Datatype type),     \
-        (handle, at, buffer, count, type),                                                         \
-        begin_split(file, CALL(writes, true, &(int64_t){at}, is_shared)), writes, true, NULL)
-#define END(name, Buffer)                                                                          \
-    TAKE_OVER(name, (MPI_File handle, Buffer buffer, MPI_Status *status),                          \
-              (handle, buffer, status), end_split(file, status))
+        (handle, at, buffer, count, type), CALL(writes, true, &(int64_t){at}, is_shared), writes)
+#define END(name, Buffer, writes)                                                                  \
+    TAKE_OVER_BOTH(name, (MPI_File handle, Buffer buffer, MPI_Status *status),                     \
+                   (handle, buffer, status), end_split(file, status), ({                           \
+        int code = NATIVE(File_##name)(handle, buffer, status);                                    \
+        writes ? after_split_write(file, code) : code;                                             \
+    }))
 
 #define EVERY_FORM(name, place, Buffer, writes)                                                    \
     COUNTED(place, name, Buffer, writes, false, false, blocking, MPI_Status)                       \
@@ -139,14 +160,14 @@ static int refuse_later(MPI_File handle, int code, const MPI_Request *request, i
     COUNTED(place, i##name, Buffer, writes, false, false, nonblocking, MPI_Request)                \
     COUNTED(place, i##name##_all, Buffer, writes, true, false, nonblocking, MPI_Request)           \
     COUNTED(BEGIN_##place, name##_all_begin, Buffer, writes, false)                                \
-    END(name##_all_end, Buffer)
+    END(name##_all_end, Buffer, writes)
 
 #define EVERY_SHARED_FORM(name, Buffer, writes)                                                    \
     COUNTED(AT_POINTER, name##_shared, Buffer, writes, false, true, blocking, MPI_Status)          \
     COUNTED(AT_POINTER, name##_ordered, Buffer, writes, true, true, blocking, MPI_Status)          \
     COUNTED(AT_POINTER, i##name##_shared, Buffer, writes, false, true, nonblocking, MPI_Request)   \
     COUNTED(BEGIN_AT_POINTER, name##_ordered_begin, Buffer, writes, true)                          \
-    END(name##_ordered_end, Buffer)
+    END(name##_ordered_end, Buffer, writes)
 
 EVERY_FORM(read, AT_POINTER, void *, false)
 EVERY_FORM(read_at, AT_OFFSET, void *, false)
