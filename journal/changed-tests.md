@@ -223,3 +223,4 @@ It is as strict for the other three, and still shows its bug on 6562453. The cha
 `static_pnetcdf_close_hangs_if_one_ranks_handle_fails` asked only that both closes end. It now asks for an error on both, and also has the case of a rival. It shares
 `pnetcdf_closes` with the script for a shared PnetCDF, whose checks are the same as before.
 `close_fails_after_a_repeated_write_beside_a_shared_one` has gained cases, and a previous file. What is left of its bug is in `close_fails_after_a_repeated_write_beside_a_nonblocking_collective`.
+`full_heap_aborts_the_job` showed its bug in 2 of 585 runs. It has gained a case that shows what is left of that every time.

@@ -5,11 +5,16 @@ MPIS ?= $(foreach mpi,openmpi mpich,$(if $(shell command -v mpicc.$(mpi)),$(mpi)
 MPIIO_JOBS ?= $(shell jobs=$$(($$(nproc) / 4)); echo $$((jobs > 4 ? jobs : 4)))
 MPIIO_PYTHON = SHEAF_BUILD=$(TARGET_DIR)/debug PYTHONPATH=bindings/mpiio/tests /usr/bin/python3
 MPIIO_SHIM := $(wildcard bindings/mpiio/shim/*.c)
+# See shim/reserve.c.
+MPIIO_LINKING := -Wl,--wrap=malloc,--wrap=calloc,--wrap=realloc,--wrap=posix_memalign,--wrap=free
+# glibc aborts if it has no memory to note the destructor of a thread's variable. Nothing defines this
+# wrapper, so Rust takes the function for missing, and keeps its own list. The code must then stay loaded.
+MPIIO_LINKING += -Wl,--wrap=__cxa_thread_atexit_impl,-z,nodelete
 
 # Links the libraries in the folder $(1), where the crate has been built.
 link_mpiio = for mpi in $(MPIS); do \
 	$${MPICC:-mpicc.$$mpi} -std=gnu11 -O2 -g -Wall -Wextra -Werror -fPIC -shared $(MPIIO_SHIM) \
-		$(1)/libsheaf_mpiio.a -lpthread -ldl -lm -o $(1)/libsheaf_mpiio_$$mpi.so \
+		$(1)/libsheaf_mpiio.a -lpthread -ldl -lm $(MPIIO_LINKING) -o $(1)/libsheaf_mpiio_$$mpi.so \
 		-Wl,--version-script=bindings/mpiio/shim/exports.map,--gc-sections,--no-undefined || exit; \
 	done
 

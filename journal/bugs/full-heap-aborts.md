@@ -6,10 +6,16 @@
 
 **Cause.** `allocate` aborted if it could not get the record of a request, an open file or an agreement. So did a gather, for four bytes a rank.
 
-**Fix.** These calls are collective, so a rank that only returned an error would leave the others waiting. The layer's small allocations, in C and in Rust, now fall back on a reserve of 1 MiB, and the call goes on.
+**Fix.** These calls are collective, so a rank that only returned an error would leave the others waiting. The layer's small allocations fall back on a reserve of 2 MiB, and the call goes on.
 
-**Test.** `paths/full_heap_aborts_the_job`, which failed every time. It now failed 2 of 585 runs, so it stays on the list of open bugs.
+The first reserve was a Rust allocator, and left three ways to abort. Rust's standard library goes round it for a new thread's records, so a job of two ranks was aborted every time.
+glibc aborts if it has no memory to note the destructor of a thread's variable. And that reserve reused no block until all were back.
+Now the linker sends each `malloc` in the layer through `shim/reserve.c`, which reuses blocks, and Rust keeps its own list of destructors.
 
-**Cost.** 1 MiB of addresses, which is untouched until it is needed, and one comparison at each release of memory.
+**Test.** `paths/full_heap_aborts_a_thread_or_a_long_job`, and the first case of `paths/full_heap_aborts_the_job`.
 
-**Still open.** The one of those two that was traced was glibc's abort: it cannot register the destructor of a thread's own variable without memory. And the reserve starts over only when all its blocks are back. A job that goes on with a full heap can spend it, and is then aborted as before. MPI's own allocations get nothing from it.
+**Cost.** 2 MiB of addresses, which are untouched until they are needed, and one comparison at each release of memory. The linker must know `--wrap`, and `dlclose` no longer unloads the layer.
+
+**Still open.** A job that needs more than the reserve at one time is aborted (the second case of `paths/full_heap_aborts_the_job`). No reserve is enough for any number of calls under way,
+and a rank that refused one would need a record too, to tell the others in its turn. MPI's own allocations get nothing from the reserve: with a heap that is really full,
+two ranks that start such a write are ended by MPICH and by Open MPI, with the layer or without.

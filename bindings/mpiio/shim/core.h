@@ -121,9 +121,4 @@ int core_sync(struct core_file *file);
 int core_publish(struct core_file *file, bool together);
 uint64_t core_capacity(struct core_file *file, const uint64_t *wanted);
 
-/* src/reserve.rs */
-
-void *core_allocate(size_t size);
-void core_release(void *record, size_t size);
-
 #endif

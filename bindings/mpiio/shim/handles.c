@@ -292,7 +292,7 @@ EXPORT(File_close, (MPI_File *handle)) {
                 : file->is_left_to_mpi ? close_left_to_mpi(file)
                                        : close_after_finalize(file);
     if (file->is_nameless) count_nameless_open(-1);
-    core_release(file, sizeof *file);
+    free(file);
     *handle = MPI_FILE_NULL;
     return class;
 }

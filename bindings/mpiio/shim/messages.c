@@ -50,6 +50,6 @@ bool shim_test_max(struct started_max *started, uint64_t *largest) {
     NATIVE(Test)(&started->request, &has_ended, MPI_STATUS_IGNORE);
     if (!has_ended) return false;
     *largest = started->value;
-    core_release(started, sizeof *started);
+    free(started);
     return true;
 }

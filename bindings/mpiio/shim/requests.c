@@ -34,7 +34,7 @@ static void remove_if_over(struct request *request) {
     while (before != request && before->next != request) before = before->next;
     if (before == request) requests = request->next;
     else before->next = request->next;
-    core_release(request, sizeof *request);
+    free(request);
 }
 
 /* If query() returned an error, MPI would give it to the error handler of MPI_COMM_WORLD, which
@@ -73,7 +73,7 @@ int start_request(struct file *file, const struct call *call, MPI_Request *handl
     struct request *request = allocate(sizeof *request);
     int class = mpi_class(core_start(file->core, call, &request->completion));
     if (class != MPI_SUCCESS) {
-        core_release(request, sizeof *request);
+        free(request);
         return class;
     }
     PMPI_Grequest_start(query, release, cancel, request, handle);
@@ -188,7 +188,7 @@ static void settle_refusals(struct refusal *claimed, const MPI_Request *handles,
         }
         call_error = it->error;
         mark_as_failed(statuses, it->index, it->error.class);
-        core_release(it, sizeof *it);
+        free(it);
     }
 }
 

@@ -238,8 +238,7 @@ void refuse_request(MPI_File file, MPI_Request request, int class);
 void complete_requests(void);
 /* The numbers in a predefined type. */
 void describe_fields(MPI_Datatype type, int combiner, int size, struct number fields[2]);
-/* Zeroed, and never null: if even the reserve has no room for so little, that is fatal. The record is
- * freed with core_release. */
+/* Zeroed, and never null: if even the reserve has no room for so little, that is fatal. */
 void *allocate(size_t size);
 /* The `lengths` are every rank's. */
 void shim_gather_bytes(int comm, const void *mine, const int *lengths, void *all, bool to_all);

@@ -29,7 +29,7 @@ void shim_gather_bytes(int handle, const void *mine, const int *lengths, void *a
     for (int i = 1; i < size; i++) starts[i] = starts[i - 1] + lengths[i - 1];
     if (to_all) PMPI_Allgatherv(mine, lengths[rank], MPI_BYTE, all, lengths, starts, MPI_BYTE, comm);
     else PMPI_Gatherv(mine, lengths[rank], MPI_BYTE, all, lengths, starts, MPI_BYTE, 0, comm);
-    core_release(starts, size * sizeof *starts);
+    free(starts);
 }
 
 void shim_broadcast(int comm, void *bytes, size_t length) {
@@ -105,7 +105,7 @@ void drop_type(MPI_Datatype type) {
 }
 
 void *allocate(size_t size) {
-    void *memory = core_allocate(size);
+    void *memory = calloc(1, size);
     if (!memory) PMPI_Abort(MPI_COMM_WORLD, MPI_ERR_NO_MEM);
     return memory;
 }

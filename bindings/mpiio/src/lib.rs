@@ -25,7 +25,6 @@ mod handle;
 mod hub;
 mod layout;
 mod mpi;
-mod reserve;
 mod routes;
 mod routing;
 mod user_buffer;
