@@ -12,6 +12,14 @@ A tester found that each let a crash tear a file that had been protected. The bu
 - A file with no room beside an unsynced draft was written in place. But that draft may be a living job's. A second job then tore the file, and the first one's close was refused (`paths/tight_disk_lets_a_second_job_tear_the_file`).
 - Each draft claimed its file's room at the open, and a later file that did not fit was written in place. But a file that was only held open then took the protection from one that did fit twice (`paths/idle_file_leaves_another_unprotected`).
 
+**Why no fix keeps the promises.** In each case the previous file, the dead job's draft and the new version do not fit together, so one of the first two must go before the commit.
+Promise 12 keeps the previous file until then, and promise 13 the draft.
+
+That leaves writing in place, which promise 13 allows with a notice. A lease on the draft would show, on a local disk, that its job is dead, and so avoid the first fault above.
+It was not built, because it loses data with no crash at all: if the file grows into the draft's room, the write fails after the previous version has been destroyed. Nor does it help where there was no file.
+
+If promise 13 let a restart that is short of room remove a dead job's unsynced draft, both restarts could succeed, and the previous file would stay whole.
+
 **Test.** `paths/save_fails_without_room_for_two_versions` and `paths/dead_draft_fails_each_restart`, which are expected to fail. The two above hold again.
 
 **Cost.** None.
