@@ -93,6 +93,8 @@ int core_finalize(struct core_file *file, bool *has_committed);
 void core_announce_end(struct core_file *file);
 bool core_must_wait_to_end(struct core_file *file);
 void core_finish(void);
+/* For a thread of the shim's. The program's thread-local data could fill a stack of the usual size. */
+size_t core_stack_size(void);
 /* MPI_Finalize closes the files in the order of these numbers, the oldest first among equals. */
 uint64_t core_draft(struct core_file *file);
 int core_delete(const char *path, uint64_t job);

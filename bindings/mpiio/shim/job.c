@@ -292,7 +292,11 @@ static void *end_job_unless_met(void *unused) {
 static void meet_without_board(void) {
     enum { TAG = 27182 };
     pthread_t timer;
-    if (pthread_create(&timer, NULL, end_job_unless_met, NULL) == 0) pthread_detach(timer);
+    pthread_attr_t attributes;
+    pthread_attr_init(&attributes);
+    pthread_attr_setstacksize(&attributes, core_stack_size());
+    if (pthread_create(&timer, &attributes, end_job_unless_met, NULL) == 0) pthread_detach(timer);
+    pthread_attr_destroy(&attributes);
     MPI_Group ranks;
     MPI_Comm comm;
     PMPI_Comm_group(MPI_COMM_WORLD, &ranks);

@@ -10,6 +10,7 @@ use std::thread::JoinHandle;
 
 use parking_lot::Mutex;
 use sheaf_file::{Collectives, Comm, HandleId, SharedState, lock_together};
+use sheaf_net::os::{block_signals, thread_builder};
 
 use crate::error::{Class, Error, Result};
 use crate::file::{File, note_partial_write};
@@ -65,8 +66,8 @@ impl Worker {
         let (queue, messages) = mpsc::channel();
         let own_caller = caller.clone();
         let own_connection = connection.clone();
-        let spawned = std::thread::Builder::new().name("sheaf-calls".into()).spawn(move || {
-            sheaf_net::os::block_signals();
+        let spawned = thread_builder().name("sheaf-calls".into()).spawn(move || {
+            block_signals();
             messages.iter().for_each(|message| own_caller.take(message, &own_connection));
         });
         let thread = spawned.ok();

@@ -130,6 +130,11 @@ extern "C" fn core_finalize(file: Box<Handle>, has_committed: &mut bool) -> c_in
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn core_stack_size() -> usize {
+    sheaf_net::os::stack_size()
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn core_finish() {
     catch_unwind(sheaf_file::finish).ok();
 }

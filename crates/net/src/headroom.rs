@@ -11,7 +11,7 @@ use nix::sys::resource::{RLIM_INFINITY, Resource, getrlimit};
 use parking_lot::Mutex;
 use sheaf_core::memory::NoMemory;
 
-use crate::os::memory_figure;
+use crate::os::{memory_figure, stack_size};
 use crate::pages::Pages;
 use crate::{Buffer, release_buffers};
 
@@ -21,10 +21,10 @@ const HEADROOM: usize = 32 << 20;
 /// new thread, glibc's allocator maps 128 MiB and keeps half.
 const AMPLE: usize = HEADROOM + (128 << 20);
 
-/// The size of a thread's stack, which is Rust's default.
-pub const STACK: usize = 2 << 20;
 /// The addresses that a thread takes in all, with the heap that glibc's allocator gives it.
-pub(crate) const THREAD: usize = STACK + (64 << 20);
+pub(crate) fn thread_size() -> usize {
+    stack_size() + (64 << 20)
+}
 
 /// Each limit, and the figure in proc_pid_status(5) that the kernel compares with it.
 const LIMITS: [(Resource, &str); 2] =
@@ -72,7 +72,7 @@ pub(crate) fn has_ample_room(bytes: usize) -> bool {
 /// Whether a thread that Sheaf cannot do without may start, even out of the headroom. One that gets
 /// its stack, and nothing more, aborts the process.
 pub(crate) fn has_room_for_thread() -> bool {
-    room().is_none_or(|room| room >= 2 * STACK)
+    room().is_none_or(|room| room >= 2 * stack_size())
 }
 
 /// The headroom, set aside between calls. An application may use up all else that its limit

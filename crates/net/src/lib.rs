@@ -31,7 +31,7 @@ pub use file_system::{
     FileKind, FileSystem, OpenFile, OpenMode, Readers, TurnElsewhere, file_error, folder_error,
     if_present, is_full, may_be_bad_medium, parent_dir, within_from,
 };
-pub use headroom::{STACK, SpareMemory, ensure_room};
+pub use headroom::{SpareMemory, ensure_room};
 pub use host::{Backoff, Host, JoinHandle, Machine, Secret};
 pub use interface::Interface;
 pub use link::{Answer, Incoming, KeepAlive, Link, LinkError, Router, Service, serve};

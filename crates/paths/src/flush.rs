@@ -7,10 +7,9 @@
 use std::fs::File;
 use std::io;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
-use std::thread;
 
 use sheaf_core::timeouts;
-use sheaf_net::os::block_signals;
+use sheaf_net::os::{block_signals, thread_builder};
 
 use crate::entry::Entry;
 
@@ -31,7 +30,7 @@ impl Flusher {
             }
             dir.sync_all().ok();
         };
-        thread::Builder::new().spawn(flush).ok().map(|_| Self { _stop: stop })
+        thread_builder().spawn(flush).ok().map(|_| Self { _stop: stop })
     }
 }
 

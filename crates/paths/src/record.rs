@@ -16,7 +16,7 @@ use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::timeouts;
-use sheaf_net::os::block_signals;
+use sheaf_net::os::{block_signals, thread_builder};
 
 use crate::entry::{Status, Version};
 use crate::error::{if_present, insist};
@@ -278,7 +278,7 @@ impl Drop for Locked {
                 let mut wait = Wait::beside(&place);
                 while wait.pause().is_ok() && unlock().is_err() {}
             };
-            thread::Builder::new().spawn(keep_trying).ok();
+            thread_builder().spawn(keep_trying).ok();
         }
         if self.record.drafts.is_empty() {
             self.place.remove_empty_dirs();

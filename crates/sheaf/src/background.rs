@@ -7,12 +7,13 @@
 
 use std::io;
 use std::sync::{Arc, OnceLock};
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 
 use memmap2::{MmapMut, MmapOptions};
 use sheaf_core::memory::NoMemory;
 use sheaf_core::{Outcome, Rank, SheafError};
-use sheaf_net::{STACK, ensure_room};
+use sheaf_net::ensure_room;
+use sheaf_net::os::{stack_size, thread_builder};
 
 use crate::log::log_error;
 use crate::memory::Region;
@@ -80,8 +81,8 @@ impl Background {
         });
         let shared = work.clone();
         // A thread that gets its stack, and nothing more, aborts the process as it starts.
-        let spawned = ensure_room(STACK).map_err(io::Error::from).and_then(|()| {
-            thread::Builder::new().name("sheaf-save".into()).spawn(move || {
+        let spawned = ensure_room(stack_size()).map_err(io::Error::from).and_then(|()| {
+            thread_builder().name("sheaf-save".into()).spawn(move || {
                 sheaf_net::os::block_signals();
                 shared();
             })
@@ -212,7 +213,7 @@ mod tests {
                 (Background::default(), Arc::new(AtomicBool::new(false)));
             let ends = has_ended.clone();
             _ = background.begin(Rank(1), move || {
-                thread::sleep(std::time::Duration::from_millis(20));
+                std::thread::sleep(std::time::Duration::from_millis(20));
                 ends.store(true, SeqCst);
                 Ok(Report::default())
             });

@@ -12,7 +12,7 @@ use std::panic::resume_unwind;
 use std::thread;
 
 use parking_lot::Mutex;
-use sheaf_net::os::{Runtime, block_signals};
+use sheaf_net::os::{Runtime, block_signals, thread_builder};
 use tokio::runtime::Handle;
 
 thread_local! {
@@ -55,7 +55,7 @@ pub fn on_a_live_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     let work = Mutex::new(Some(work));
     let run = || work.lock().take().expect("only one thread runs the work")();
     thread::scope(|scope| {
-        let spawned = thread::Builder::new().name("sheaf-exit".into()).spawn_scoped(scope, || {
+        let spawned = thread_builder().name("sheaf-exit".into()).spawn_scoped(scope, || {
             block_signals();
             run()
         });

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sheaf_core::timeouts;
-use sheaf_net::os::{block_signals, explain_shortage};
+use sheaf_net::os::{block_signals, explain_shortage, thread_builder};
 use socket2::{Domain, Socket, Type};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -62,7 +62,7 @@ fn bind(ip: IpAddr) -> io::Result<std::net::TcpListener> {
 fn listen(ip: IpAddr) -> io::Result<SocketAddr> {
     let listener = bind(ip)?;
     let address = listener.local_addr()?;
-    std::thread::Builder::new().name("sheaf-hub".into()).spawn(|| {
+    thread_builder().name("sheaf-hub".into()).spawn(|| {
         block_signals();
         tokio::runtime::Builder::new_current_thread()
             .enable_all()

@@ -9,12 +9,12 @@ use std::collections::VecDeque;
 use std::hint::black_box;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 
 use parking_lot::{Condvar, Mutex};
 
-use super::block_signals;
-use crate::headroom::{THREAD, has_ample_room, has_room_for_thread};
+use super::{block_signals, thread_builder};
+use crate::headroom::{has_ample_room, has_room_for_thread, thread_size};
 
 pub type Work = Box<dyn FnOnce() + Send>;
 
@@ -50,7 +50,7 @@ impl FrugalThreads {
         }
         let is_wanted = state.busy + state.queue.len() >= count && count < most;
         // Each asks for more room than the last, so that threads never take most of it.
-        if is_wanted && (count == 0 || has_ample_room(count * THREAD)) {
+        if is_wanted && (count == 0 || has_ample_room(count * thread_size())) {
             state.threads.extend(self.start_thread());
         }
         if state.threads.is_empty() {
@@ -65,7 +65,7 @@ impl FrugalThreads {
     fn start_thread(self: &Arc<Self>) -> Option<JoinHandle<()>> {
         let (started, has_started) = mpsc::sync_channel(1);
         let this = self.clone();
-        let spawned = thread::Builder::new().name("sheaf".into()).spawn(move || {
+        let spawned = thread_builder().name("sheaf".into()).spawn(move || {
             block_signals();
             drop(black_box(Box::new(0)));
             started.send(()).ok();
@@ -106,12 +106,12 @@ impl FrugalThreads {
 #[cfg(test)]
 mod tests {
     use std::process::Command;
+    use std::thread;
 
     use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
     use super::*;
-    use crate::headroom::STACK;
-    use crate::os::memory_figure;
+    use crate::os::{memory_figure, stack_size};
 
     const IS_CHILD: &str = "SHEAF_TEST_IS_CHILD";
 
@@ -121,7 +121,9 @@ mod tests {
         let threads = Arc::new(FrugalThreads::default());
         let (done, is_done) = mpsc::sync_channel(1);
         let work = Box::new(move || done.send(()).unwrap());
-        let limit = memory_figure("VmSize:").unwrap() + STACK as u64 + pages * 4096;
+        let limit = memory_figure("VmSize:").unwrap()
+            + stack_size().next_multiple_of(4096) as u64
+            + pages * 4096;
         setrlimit(Resource::RLIMIT_AS, limit, hard).unwrap();
         let is_taken = threads.run(work, 1).is_ok();
         setrlimit(Resource::RLIMIT_AS, soft, hard).unwrap();

@@ -37,6 +37,7 @@ mod runtime;
 mod signals;
 mod site;
 mod socket;
+mod stacks;
 mod sys;
 mod tls;
 #[cfg(debug_assertions)]
@@ -62,6 +63,7 @@ pub use runtime::Runtime;
 pub use signals::{GuestStderr, block_signals};
 pub use site::{Site, check_from};
 pub use socket::traffic;
+pub use stacks::{stack_size, thread_builder};
 pub use unmapped::is_unmapped;
 pub(crate) use usage::memory_figure;
 pub use usage::processor_time;

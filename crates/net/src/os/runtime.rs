@@ -31,9 +31,9 @@ use super::listener::OsListener;
 use super::mount_check::MountCheck;
 use super::socket::Priority;
 use super::usage::memory_figure;
-use super::{Site, block_signals, handshake, processor_time};
+use super::{Site, block_signals, handshake, processor_time, stack_size};
 use crate::headroom::{
-    STACK, THREAD, has_ample_room, has_limit, has_room_for_thread, leaves_headroom,
+    has_ample_room, has_limit, has_room_for_thread, leaves_headroom, thread_size,
 };
 use crate::{Address, FileSystem, Host, Interface, Listener, Machine, Pipe, Secret, SharedMemory};
 
@@ -115,13 +115,14 @@ impl Drop for Runtime {
 
 fn start_threads(workers: usize) -> io::Result<Threads> {
     // A thread that gets its stack, and nothing more, aborts the process as it starts.
-    leaves_headroom(workers * STACK)?;
+    leaves_headroom(workers * stack_size())?;
     let mut builder = Builder::new_multi_thread();
     builder
         .worker_threads(workers)
         .max_blocking_threads(MAX_BLOCKING_THREADS)
         .thread_keep_alive(BLOCKING_THREAD_LINGERS)
         .thread_name("sheaf")
+        .thread_stack_size(stack_size())
         .on_thread_start(block_signals)
         .enable_all();
     // tokio panics if the system will not give it a thread.
@@ -159,7 +160,7 @@ impl Os {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
         let workers = if cores > 1 { WIDE_THREADS } else { 1 };
         let (stopped, mut wide) = (self.shared.stopped.read(), self.shared.wide.lock());
-        if wide.is_none() && workers > 1 && !*stopped && has_ample_room(workers * THREAD) {
+        if wide.is_none() && workers > 1 && !*stopped && has_ample_room(workers * thread_size()) {
             let warn = |error: &_| tracing::warn!("carrying on with few threads: {error}");
             *wide = start_threads(workers).inspect_err(warn).ok();
         }

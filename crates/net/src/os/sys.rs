@@ -6,7 +6,7 @@ use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::{io, ptr};
 
-use libc::c_int;
+use libc::{c_int, c_void};
 use nix::sys::signal::SigSet;
 use sheaf_core::ByteRange;
 use socket2::Socket;
@@ -89,4 +89,24 @@ pub fn take_read_lease(file: &File) -> bool {
         libc::fcntl(descriptor, F_SETSIG, libc::SIGURG) == 0
             && libc::fcntl(descriptor, libc::F_SETLEASE, libc::F_RDLCK) == 0
     }
+}
+
+/// How much thread-local data the program and its libraries have for each thread, with room to align it.
+pub fn thread_local_bytes() -> usize {
+    unsafe extern "C" fn add(object: *mut libc::dl_phdr_info, _: usize, sum: *mut c_void) -> c_int {
+        // SAFETY: The loader describes one object during this call, and `sum` is the one given below.
+        let (object, sum) = unsafe { (&*object, &mut *sum.cast::<usize>()) };
+        for index in 0..usize::from(object.dlpi_phnum) {
+            // SAFETY: The object has that many segments.
+            let segment = unsafe { &*object.dlpi_phdr.add(index) };
+            if segment.p_type == libc::PT_TLS {
+                *sum += (segment.p_memsz + segment.p_align) as usize;
+            }
+        }
+        0
+    }
+    let mut sum = 0_usize;
+    // SAFETY: Only `add` uses the pointer, and only until the call returns.
+    unsafe { libc::dl_iterate_phdr(Some(add), ptr::from_mut(&mut sum).cast()) };
+    sum
 }

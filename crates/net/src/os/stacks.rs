@@ -1,0 +1,24 @@
+//! The stacks of the library's threads.
+//!
+//! glibc takes the whole program's thread-local data out of each stack. A model can have megabytes of
+//! that, as OpenMP's `threadprivate` arrays, and a stack of a fixed size would then overflow at once.
+
+use std::sync::LazyLock;
+use std::thread;
+
+use super::sys;
+
+/// What a thread needs for its calls. It is Rust's default for the whole stack.
+const FOR_CALLS: usize = 2 << 20;
+
+/// The size to ask for.
+pub fn stack_size() -> usize {
+    // A library that is loaded later keeps its data elsewhere.
+    static SIZE: LazyLock<usize> = LazyLock::new(|| FOR_CALLS + sys::thread_local_bytes());
+    *SIZE
+}
+
+/// Every thread that the library starts in an application comes from here, or has [`stack_size`].
+pub fn thread_builder() -> thread::Builder {
+    thread::Builder::new().stack_size(stack_size())
+}
