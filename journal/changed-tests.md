@@ -224,3 +224,8 @@ It is as strict for the other three, and still shows its bug on 6562453. The cha
 `pnetcdf_closes` with the script for a shared PnetCDF, whose checks are the same as before.
 `close_fails_after_a_repeated_write_beside_a_shared_one` has gained cases, and a previous file. What is left of its bug is in `close_fails_after_a_repeated_write_beside_a_nonblocking_collective`.
 `full_heap_aborts_the_job` showed its bug in 2 of 585 runs. It has gained a case that shows what is left of that every time.
+## Limits on the waits of the MPI-IO tests
+
+A test on CephFS waited for ever for a rank that [had hung](bugs/paths-race-for-a-note-hung-ceph-fuse.md). Every wait for a job's line or for its end now has the
+limit that the other waits had, 300 s. The test then fails with the state of the job's processes, and replaces the mounts. `make test-paths-ceph` as a whole
+has an hour. No assertion has changed.
