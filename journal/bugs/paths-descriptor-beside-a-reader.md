@@ -1,12 +1,19 @@
-# On ordinary paths, a descriptor and a reader that outlasts a save have different inodes (open)
+# On ordinary paths, a reader that outlasted its job's save read old bytes
 
 **Showed.** A job saved a file with two names, kept a handle for reading, and opened a descriptor. The reader did not see what that wrote, and the job's next save failed with `MPI_ERR_FILE_IN_USE`.
+The reader also missed a save that followed a rename of the file.
 
 **Found by.** A tester, who attacked [the fix for parted links](paths-crash-parts-links.md).
 
-**Cause.** The original gets its name back when the last writer ends, and the reader stays on the draft. The next writer joins that draft, and its commit takes the descriptor's change for a rival's.
+**Cause.** The original gets its name back when the last writer ends, and the reader stayed on the draft. The next writer joined that draft, and its commit took the descriptor's change for a rival's.
 
-**Tried.** A writer beside such a descriptor began a new draft. Its close succeeded, but the reader then missed that writer's bytes too, and nothing failed. That is worse than an error, so it was undone.
-Keeping the name from the original while a reader is open would bring back three worse bugs, which that entry names.
+**Fix.** Such a reader follows the job's bytes. Before each access its MPI's descriptor is pointed at the original if the draft rests, and otherwise at the draft (`crates/paths/src/following.rs`).
+A writer beside a descriptor that can write now takes the original itself as its draft, as it would with no reader. An earlier try did only that, and the reader then missed that writer's bytes too.
 
-**Test.** In `paths/`: `descriptor_beside_a_reader_fails_the_next_save` and `reader_misses_a_save_beside_a_descriptor`.
+**Test.** In `paths/`: `reader_misses_a_save_beside_a_descriptor`, `descriptor_beside_a_reader_fails_the_next_save` and `reader_misses_what_follows_its_jobs_save`.
+
+**Cost.** Only for a handle that is opened for reading while its job has a draft of a file with a second hard link or another owner. It takes two more descriptors, reads the job's record at each access,
+and agrees on the result in a collective one. It counts as a descriptor of the file, so a later save that cannot join its draft has [the weaker kind](paths-crash-parts-links.md#still-open).
+Like any other reader of such a file, it now sees what is written by one of the other names.
+
+A writer that opens the file by another hard link still joins the resting draft. The descriptor is then one that was opened while the file was open, which promise 50 leaves out.

@@ -127,6 +127,8 @@ int delete_path(const char *path, MPI_Info info);
 int before_access(struct file *file, struct transfer transfer, const int64_t *size);
 /* The same, for a call that leaves no write running. */
 int prepare_access(struct file *file, struct transfer transfer, const int64_t *size);
+/* The same, for a call that may ask for the file's size, and touches no bytes. */
+int before_size(struct file *file, bool together);
 int after_change(struct file *file, int code);
 int after_read(int code);
 /* Follows after_change, for an independent nonblocking write of `count` of `type`. */

@@ -109,6 +109,10 @@ pub fn leave(
             let updated = original::update(place, draft, has_committed, has_written);
             outcome.and(updated.map(|notice| ended.notice = notice)).map(|()| has_committed)
         } else {
+            if writes && original::has_nothing_new(draft) {
+                place.note_in_place(id);
+                original::rest(place, draft);
+            }
             outcome
         };
         if draft.handles == 0 && draft.original.is_some() {

@@ -62,6 +62,7 @@ pub use runtime::Runtime;
 pub use signals::{GuestStderr, block_signals};
 pub use site::{Site, check_from};
 pub use socket::traffic;
+pub use sys::redirect_descriptor;
 pub use unmapped::is_unmapped;
 pub(crate) use usage::memory_figure;
 pub use usage::processor_time;
