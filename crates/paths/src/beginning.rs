@@ -186,6 +186,7 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         original: None,
         has_lost_original: false,
         is_resting: false,
+        is_nameless: false,
         handles: 0,
         writers: 0,
         has_stand_in: false,

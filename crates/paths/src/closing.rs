@@ -90,7 +90,8 @@ pub fn leave(
         // If the original cannot have its name back now, it stays in sight, as after a crash.
         let is_displaced = draft.stage == Stage::Linked
             && draft.handles == 0
-            && undo_separation(place, draft).is_err_and(|error| error.kind != ErrorKind::Conflict);
+            && undo_separation(place, draft, &own)
+                .is_err_and(|error| error.kind != ErrorKind::Conflict);
         if draft.stage == Stage::InPlace && changes != Changes::None {
             // The handle may have made all its changes before another committed them.
             let has_changed = || place.version().is_ok_and(|found| found != draft.base);
@@ -171,6 +172,8 @@ fn settle(
         // The bytes are where they would be without Sheaf, and MPI has reported any failure.
         (Stage::InPlace, _) if ending == Ending::WithOthers => Ok(false),
         (_, Changes::Flawed(kind, why)) => Err(kind.because(why)),
+        // Whatever has the name now is another file. The copy back decides this close.
+        (Stage::InPlace, _) if draft.is_nameless && draft.original.is_some() => Ok(false),
         (Stage::InPlace, Changes::Synced) => {
             // A commit that has failed may have left the name unsynced, or have taken it back.
             if draft.is_spoiled {
@@ -179,7 +182,7 @@ fn settle(
                 }
                 place.dir.sync_dir()?;
             }
-            rivals::confirm(place, draft.id, draft.inode)?.clear(place, own);
+            rivals::confirm(place, draft.inode, own)?.clear(place, own);
             Ok(false)
         }
         (Stage::Apart, _) if ending == Ending::WithOthers && draft.handles > 0 => {
@@ -210,7 +213,7 @@ fn give_back(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<bool> {
     {
         rivals::note_return(place, own, draft.inode, found.version.inode);
     }
-    match rivals::replace(place, draft.id, &entry, draft.inode, |found| found == draft.base) {
+    match rivals::replace_with_draft(place, draft, own, |found| found == draft.base) {
         Ok(_) => place.dir.sync_dir()?,
         // Whatever has happened to the file meanwhile, this job has nothing to add to it.
         Err(error) if error.kind == ErrorKind::Conflict => {}
@@ -221,14 +224,13 @@ fn give_back(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<bool> {
 
 /// A copy may have taken the file's name just before a fault, of which the record knows nothing. The
 /// draft is about to go, and is the only name here of the inode that has the file's links and owner.
-fn undo_separation(place: &Place, draft: &Draft) -> Result<()> {
+fn undo_separation(place: &Place, draft: &Draft, own: &[u64]) -> Result<()> {
     let Some((copy, _)) = rivals::stand_in_of(place, draft.id) else { return Ok(()) };
-    let entry = place.draft(draft.id);
-    let original = entry.version()?.ok_or_else(conflict)?;
+    let original = place.draft(draft.id).version()?.ok_or_else(conflict)?;
     let is_copy = |found: Option<Version>| {
         found.is_some_and(|it| it.inode == copy && it.looks_like(original))
     };
-    rivals::replace(place, draft.id, &entry, draft.inode, is_copy)?;
+    rivals::replace_with_draft(place, draft, own, is_copy)?;
     Ok(place.dir.sync_dir()?)
 }
 
@@ -252,7 +254,7 @@ fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
     let published = match kept {
         // The file system is failing, and a rename could not be taken back.
         Err(error) if may_pass(&error) => Err(error.into()),
-        kept => publish(place, draft, kept.map(|kept| kept.is_some())),
+        kept => publish(place, draft, own, kept.map(|kept| kept.is_some())),
     };
     // ceph-fuse loses sight of the other names of a file that is renamed over.
     place.hidden_dir().find_lost_names();
@@ -267,14 +269,18 @@ fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
 
 /// Gives the draft the file's name durably, or else takes it back. `has_previous` says whether there
 /// was a file, unless that could not be given its second name.
-fn publish(place: &Place, draft: &mut Draft, has_previous: io::Result<bool>) -> Result<Overtaken> {
+fn publish(
+    place: &Place,
+    draft: &mut Draft,
+    own: &[u64],
+    has_previous: io::Result<bool>,
+) -> Result<Overtaken> {
     let replaced = Cell::new(None);
     let is_expected = |found: Option<Version>| {
         replaced.set(found);
         found.is_none_or(|found| is_base(place, found, draft.base))
     };
-    let entry = place.draft(draft.id);
-    let overtaken = rivals::replace(place, draft.id, &entry, draft.inode, is_expected)?;
+    let overtaken = rivals::replace_with_draft(place, draft, own, is_expected)?;
     // A rival that has put a copy in the original's place may write to the original at any time.
     if draft.original.is_some() && replaced.get() != draft.original {
         draft.has_lost_original = true;
@@ -350,6 +356,7 @@ fn unname(place: &Place, draft: &mut Draft) -> Result<()> {
         draft.stage = Stage::InPlace;
         place.note_in_place(draft.id);
     }
+    draft.is_nameless = true;
     Ok(())
 }
 

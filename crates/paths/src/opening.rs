@@ -376,8 +376,10 @@ impl Plan {
             }
             draft.handles += 1;
             draft.writers += u32::from(writes);
-            locked.record.drafts.retain(|other| other.id != id);
-            locked.record.drafts.push(draft);
+            match locked.record.draft(id) {
+                Some(joined) => *joined = draft,
+                None => locked.record.drafts.push(draft),
+            }
             Ok(locked.save()?)
         };
         let entered = is_open.then(enter);

@@ -58,9 +58,10 @@ pub fn follow_hard_link(place: &Place, job: impl FnOnce() -> u64) -> Option<Plac
         return None;
     }
     let mut record = Record::read(&first, job).ok()?;
-    let original = record.current(&first).ok()??.original?;
+    let draft = record.current(&first).ok()??;
+    let original = draft.original?;
     // Without the first name, no commit is left that would notice a change by somebody else.
-    if first.is_missing() && original != file.version {
+    if draft.has_no_name(&first) && original != file.version {
         return None;
     }
     // The inode may have gone since it was remembered, and another file may have its number.
@@ -106,7 +107,7 @@ pub fn update(
     has_written: bool,
 ) -> Result<Option<String>> {
     let has_changed = has_committed || has_written;
-    let Some(expected) = draft.original else { return Ok(None) };
+    let Some(expected) = draft.original.filter(|_| !draft.is_resting) else { return Ok(None) };
     let waiting = place.note(draft.id, Note::Copy);
     let has_other_names = is_linked(place, draft).unwrap_or(true);
     let is_last = draft.writers == 0;
@@ -119,11 +120,12 @@ pub fn update(
         false => !place.holds(draft.inode).unwrap_or(false),
     };
     let mut is_torn = false;
+    let is_due = is_last && !draft.is_nameless;
     let updated = copy_back(place, draft, expected, &mut is_torn).and_then(|committed| {
-        if is_last { give_name_back(place, draft.id, committed, expected.inode) } else { Ok(()) }
+        if is_due { give_name_back(place, draft.id, committed, expected.inode) } else { Ok(()) }
     });
     let Err(error) = updated else {
-        if is_last && draft.handles > 0 && !place.is_missing() {
+        if is_last && draft.handles > 0 {
             rest(place, draft);
         }
         return Ok(None);
@@ -131,7 +133,8 @@ pub fn update(
     draft.original = None;
     waiting.remove().ok();
     if has_changed && is_removed {
-        let state = "It has been removed, and its other hard links may lack the changes";
+        let state =
+            "It has been replaced or removed, and its other hard links may lack the changes";
         return Err(error.explained(|why| format!("{why}. {state}")));
     }
     if (is_torn && has_other_names) || (has_changed && place.is_by_hard_link) {
@@ -152,10 +155,14 @@ pub fn has_nothing_new(draft: &Draft) -> bool {
 /// Makes a draft whose original has the name again into one that can be committed once more. The job's
 /// readers still have it open, and must see what the job's next writer writes.
 pub fn rest(place: &Place, draft: &mut Draft) {
+    draft.is_resting = true;
+    // A commit would bring the name back. The original keeps waiting, for a writer by another name.
+    if draft.has_no_name(place) {
+        return;
+    }
     place.note(draft.id, Note::Copy).remove().ok();
     draft.stage = Stage::Apart;
     draft.base = draft.original;
-    draft.is_resting = true;
     draft.has_orphaned_changes = false;
     draft.is_unprotected = false;
 }

@@ -79,8 +79,10 @@ pub struct Draft {
     pub original: Option<Version>,
     /// Whether the original must not get its bytes, as when something else had its name at the commit.
     pub has_lost_original: bool,
-    /// Whether it has been copied into its original, which has the name again, and has only readers.
+    /// Whether it has only readers, and its original has all its bytes, and the name unless that is gone.
     pub is_resting: bool,
+    /// Whether the job has removed the file's name, so that its bytes go only to the original's others.
+    pub is_nameless: bool,
     /// How many opens have it.
     pub handles: u32,
     /// How many of those can write.
@@ -101,9 +103,14 @@ impl Draft {
     pub fn is_unborn(&self) -> bool {
         self.inode == 0
     }
+
+    /// Whether the file's name has been removed, even if a new file has it now.
+    pub fn has_no_name(&self, place: &Place) -> bool {
+        self.is_nameless || place.is_missing()
+    }
 }
 
-/// A job's drafts of one file. Only the last can be joined.
+/// A job's drafts of one file. By the file's own name, only the last can be joined.
 #[derive(Debug, Default, Clone, Serialize, Deserialize)]
 pub struct Record {
     pub drafts: Vec<Draft>,
@@ -136,7 +143,9 @@ impl Record {
 
     /// The draft that stands for the file's name within the job.
     pub fn current(&mut self, place: &Place) -> io::Result<Option<&mut Draft>> {
-        let Some(draft) = self.drafts.last_mut() else { return Ok(None) };
+        // A new file that has since got the first name is nothing to the original's other names.
+        let is_meant = |draft: &&mut Draft| !place.is_by_hard_link || draft.original.is_some();
+        let Some(draft) = self.drafts.iter_mut().rfind(is_meant) else { return Ok(None) };
         let is_current = match draft.stage {
             // Since the job's last close, other programs have been free to change the file.
             Stage::Apart if draft.is_resting => {
@@ -146,9 +155,7 @@ impl Record {
             }
             Stage::Hollow | Stage::Apart => !draft.is_spoiled,
             // The file's other names outlast the removal of this one.
-            Stage::InPlace if place.is_by_hard_link && place.is_missing() => {
-                draft.original.is_some()
-            }
+            Stage::InPlace if place.is_by_hard_link && draft.has_no_name(place) => true,
             Stage::Linked | Stage::InPlace => place.holds(draft.inode)?,
             Stage::Removed => false,
         };

@@ -20,7 +20,7 @@ use sheaf_core::timeouts;
 use crate::entry::{Entry, Version};
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::place::{Note, Place};
-use crate::record::{Record, Wait};
+use crate::record::{Draft, Record, Wait};
 
 pub fn conflict() -> Error {
     ErrorKind::Conflict
@@ -87,6 +87,29 @@ pub fn replace(
     inode: u64,
     is_expected: impl Fn(Option<Version>) -> bool,
 ) -> Result<Overtaken> {
+    let stop = |notes: &[_]| stop_rivals(place, &[draft], notes, false);
+    rename_over(place, draft, source, inode, stop, is_expected)
+}
+
+/// As [`replace`], with the `draft` itself. `own` has the numbers of the job and of its drafts.
+pub fn replace_with_draft(
+    place: &Place,
+    draft: &Draft,
+    own: &[u64],
+    is_expected: impl Fn(Option<Version>) -> bool,
+) -> Result<Overtaken> {
+    let stop = |notes: &[_]| stop_rivals(place, own, notes, true);
+    rename_over(place, draft.id, &place.draft(draft.id), draft.inode, stop, is_expected)
+}
+
+fn rename_over(
+    place: &Place,
+    draft: u64,
+    source: &Entry,
+    inode: u64,
+    stop_rivals: impl Fn(&[(u64, Note)]) -> Result<()>,
+    is_expected: impl Fn(Option<Version>) -> bool,
+) -> Result<Overtaken> {
     let next = place.note(draft, Note::Next);
     let try_once = || -> Result<Overtaken> {
         next.remove()?;
@@ -98,8 +121,7 @@ pub fn replace(
         let check = || if is_expected(place.version()?) { Ok(()) } else { Err(conflict()) };
         // A job that has lost already must not stop others.
         check()?;
-        let is_commit = source.path() == place.draft(draft).path();
-        stop_rivals(place, draft, &notes, is_commit)?;
+        stop_rivals(&notes)?;
         check()?;
         match next.rename_to(&place.file()) {
             // A request that was sent twice reports a failure although it has renamed.
@@ -122,7 +144,7 @@ pub fn replace(
 
 /// Makes sure that the `inode`, which has been changed in place, has the file's name, and that no
 /// version from before that change can take its place.
-pub fn confirm(place: &Place, draft: u64, inode: u64) -> Result<Overtaken> {
+pub fn confirm(place: &Place, inode: u64, own: &[u64]) -> Result<Overtaken> {
     let check = || match place.version()? {
         Some(found) if found.inode != inode => Err(conflict()),
         _ => Ok(()),
@@ -130,15 +152,15 @@ pub fn confirm(place: &Place, draft: u64, inode: u64) -> Result<Overtaken> {
     let notes = insist(|| place.notes())?;
     // A job that has lost already must not stop others.
     check()?;
-    stop_rivals(place, draft, &notes, true)?;
+    stop_rivals(place, own, &notes, true)?;
     check()?;
     Ok(Overtaken(notes))
 }
 
 /// Makes the renames that others are about to make fail. If this job `has_changed` the file, their
-/// copies of it are out of date too.
-fn stop_rivals(place: &Place, draft: u64, notes: &[(u64, Note)], has_changed: bool) -> Result<()> {
-    for (rival, note) in notes.iter().copied().filter(|(id, _)| *id != draft) {
+/// copies of it are out of date too. Its `own` older drafts are no rivals, and may still need theirs.
+fn stop_rivals(place: &Place, own: &[u64], notes: &[(u64, Note)], has_changed: bool) -> Result<()> {
+    for (rival, note) in notes.iter().copied().filter(|(id, _)| !own.contains(id)) {
         if note == Note::Next || (note == Note::Copy && has_changed) {
             // In this order, since the rival makes its `.next` as a link to its `.copy`.
             if has_changed {
