@@ -14,6 +14,7 @@ A writer beside a descriptor that can write now takes the original itself as its
 
 **Cost.** Only for a handle that is opened for reading while its job has a draft of a file with a second hard link or another owner. It takes two more descriptors, reads the job's record at each access,
 and agrees on the result in a collective one. It counts as a descriptor of the file, so a later save that cannot join its draft has [the weaker kind](paths-crash-parts-links.md#still-open).
+If the last writer has neither read nor written, its close makes the copy that the reader's first access would have made.
 Like any other reader of such a file, it now sees what is written by one of the other names.
 
 A writer that opens the file by another hard link still joins the resting draft. The descriptor is then one that was opened while the file was open, which promise 50 leaves out.

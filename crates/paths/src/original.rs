@@ -149,7 +149,8 @@ pub fn update(
 pub fn has_nothing_new(draft: &Draft) -> bool {
     let has_only_readers = draft.writers == 0 && draft.handles > 0;
     let is_unchanged = !(draft.has_orphaned_changes || draft.is_spoiled);
-    draft.stage == Stage::Apart && draft.original.is_some() && has_only_readers && is_unchanged
+    let is_uncommitted = matches!(draft.stage, Stage::Hollow | Stage::Apart);
+    is_uncommitted && draft.original.is_some() && has_only_readers && is_unchanged
 }
 
 /// Makes a draft whose original has the name again into one that can be committed once more. The job's

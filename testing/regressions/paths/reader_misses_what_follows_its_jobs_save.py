@@ -5,22 +5,24 @@ from concurrent.futures import ThreadPoolExecutor
 
 from rig import *
 
-SAVE = "open,0,world,w,rst open,1,world,r,rst write,0,a,0,4 close,0 get,1,0,16"
+OPENS = "open,0,world,w,rst open,1,world,r,rst"
+SAVE = "write,0,a,0,4 close,0 get,1,0,16"
 BY_DESCRIPTOR = "barrier 0/fopen,0,rst 0/fput,0,h,14,4 0/fclose,0 barrier size,1 getall,1,0,18"
 BY_MPI = "open,2,world,w,{} write,2,b,4,2 sync,2 barrier get,1,0,16 barrier close,2 getall,1,0,16"
 CASES = {
-    "a descriptor, then MPI": f"{BY_DESCRIPTOR} {BY_MPI.format('rst')}",
-    "MPI, then a descriptor": f"{BY_MPI.format('rst')} {BY_DESCRIPTOR}",
-    "the other name": f"{BY_DESCRIPTOR} {BY_MPI.format('latest')}",
-    "a writer that writes nothing": f"open,2,world,w,rst close,2 {BY_DESCRIPTOR}",
-    "a new name": f"barrier 0/sh,mv${{IFS}}rst${{IFS}}moved barrier {BY_MPI.format('moved')}",
+    "a descriptor, then MPI": f"{SAVE} {BY_DESCRIPTOR} {BY_MPI.format('rst')}",
+    "MPI, then a descriptor": f"{SAVE} {BY_MPI.format('rst')} {BY_DESCRIPTOR}",
+    "the other name": f"{SAVE} {BY_DESCRIPTOR} {BY_MPI.format('latest')}",
+    "a writer that writes nothing": f"{SAVE} open,2,world,w,rst close,2 {BY_DESCRIPTOR}",
+    "a new name": f"{SAVE} barrier 0/sh,mv${{IFS}}rst${{IFS}}moved barrier {BY_MPI.format('moved')}",
+    "no save at all": f"close,0 {BY_DESCRIPTOR} {BY_MPI.format('rst')}",
 }
 
 
 def outcome(flavour, steps, sheaf):
     where = folder(rst=b"o" * 16)
     os.link(where / "rst", where / "latest")
-    job = Mpi(flavour, 2, where, f"{SAVE} {steps} close,1", sheaf).wait(200)
+    job = Mpi(flavour, 2, where, f"{OPENS} {steps} close,1", sheaf).wait(200)
     return job.is_clean, job.lines, {name.name: name.is_file() and runs(name) for name in where.iterdir()}
 
 
