@@ -15,7 +15,7 @@ So nothing uncommitted gets there. If the job opens another of the file's names 
 
 **Cost.** Rewriting such a file of 256 MiB takes 0.74 to 0.88 s in place of 0.41 to 0.64 ([measured](../cost-of-fixes.md#after-the-last-fixes)).
 One rank compares the whole file at the close, and writes what differs. A file with two names pays that at each handle's close.
-It needs room for its new version twice, and the close fails before the commit if there is none. A fault that outlasts a second in that copy fails the close although the file has its new version, and says so.
+It needs room for its new version twice, and the close fails before the commit if there is none. A fault that outlasts 20 s in that copy fails the close although the file has its new version, and says so.
 If a rival has put a copy in the file's place meanwhile, the save succeeds and parts the links, with a notice.
 
 **Attacked.** A tester found seven cases that had worked before. Five are fixed: a file that the kernel will not link (`foreign_set_group_file_fails_each_close`), a name that the job deletes
@@ -24,7 +24,9 @@ If a rival has put a copy in the file's place meanwhile, the save succeeds and p
 ## Still open
 
 - **A file that grows until it does not fit twice** (`growing_file_loses_its_owner`). The fix caused this, and stays: it gives an error or a notice and loses no bytes, and the old bug gave wrong bytes in silence.
-- **A fault that outlasts a second in the copy back** (`fault_in_the_copy_back_tears_the_other_name`). The fix caused this too, and stays: the name has a whole version, and the user is told. Before, any failed close left the other name torn.
+- **A fault that outlasts 20 s in the copy back** (`lasting_fault_in_the_copy_back_tears_the_other_name`). The fix caused this too, and stays: the name has a whole version, and the user is told. Before, any failed close left the other name torn.
+  The close used to give up after a second (`fault_in_the_copy_back_tears_the_other_name`), and now takes up to 20 s longer to fail. No fix exists for a fault that lasts: the other name's inode is half written,
+  and takes neither the rest nor its old bytes. Sheaf does not know that name, so it cannot give it to another inode.
 - **A crash between the commit and the return of the name** (`crash_in_the_copy_back_parts_links`). That time lasts until the job's last writer ends. No call changes an inode's bytes at one stroke, so another inode must have the name for a while.
 - **A reader of such a file can see both versions** if it reads during or across a close (`reader_of_a_linked_file_sees_a_mix`). The inode that it has open is the one that the other names need changed.
 - **A file of which the job may have a descriptor** is still its own draft: that descriptor writes to the inode, whatever Sheaf does. An open by only some ranks cannot rule one out on the others

@@ -207,9 +207,9 @@ fn give_name_back(place: &Place, id: u64, committed: Version, original: u64) -> 
     })
 }
 
-/// Makes a call that is safe to repeat until it succeeds, or a fault has lasted for a second.
+/// Makes a call that is safe to repeat until it succeeds, or a fault has lasted for 20 s.
 fn outlast_faults<T>(mut call: impl FnMut() -> Result<T>) -> Result<T> {
-    for pause in timeouts::PATH_FAULT_PAUSES {
+    for pause in timeouts::PATH_COPY_BACK_PAUSES {
         match call() {
             Err(Error { kind: ErrorKind::Io | ErrorKind::NoSpace, .. }) => thread::sleep(pause),
             outcome => return outcome,

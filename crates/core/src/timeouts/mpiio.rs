@@ -49,3 +49,14 @@ pub const PATH_REPLACE_TRIES: u32 = 64;
 /// that may pass. After the last the file is left to MPI, since the program must run as without Sheaf.
 pub const PATH_FAULT_PAUSES: [Duration; 3] =
     [Duration::from_millis(10), Duration::from_millis(100), Duration::from_secs(1)];
+
+/// The pauses between a close's tries to bring a file's own inode up to date: 20 s in all. To give up
+/// parts the file's links and may leave them torn, which is worse than a late close.
+pub const PATH_COPY_BACK_PAUSES: [Duration; 6] = [
+    Duration::from_millis(10),
+    Duration::from_millis(100),
+    Duration::from_secs(1),
+    Duration::from_secs(3),
+    Duration::from_secs(6),
+    Duration::from_secs(10),
+];
