@@ -24,13 +24,23 @@ If a rival has put a copy in the file's place meanwhile, the save succeeds and p
 ## Still open
 
 - **A file that grows until it does not fit twice** (`growing_file_loses_its_owner`). The fix caused this, and stays: it gives an error or a notice and loses no bytes, and the old bug gave wrong bytes in silence.
+  The new version must be whole somewhere while the old inode is filled with it, so it needs its room twice. Only a draft that is the old inode avoids that, and the open cannot know that the file will grow.
+  Where the file system can share blocks, the copy back could do so. That has not been tried.
 - **A fault that outlasts 20 s in the copy back** (`lasting_fault_in_the_copy_back_tears_the_other_name`). The fix caused this too, and stays: the name has a whole version, and the user is told. Before, any failed close left the other name torn.
   The close used to give up after a second (`fault_in_the_copy_back_tears_the_other_name`), and now takes up to 20 s longer to fail. No fix exists for a fault that lasts: the other name's inode is half written,
   and takes neither the rest nor its old bytes. Sheaf does not know that name, so it cannot give it to another inode.
 - **A crash between the commit and the return of the name** (`crash_in_the_copy_back_parts_links`). That time lasts until the job's last writer ends. No call changes an inode's bytes at one stroke, so another inode must have the name for a while.
+  Nor can the next job finish the copy. The first may only be paused, with the old inode open, and would then write its older bytes into the file: no call takes a descriptor away from another process.
+  And a torn inode cannot be told from one that has since been saved by its other name, which the copy would undo.
 - **A reader of such a file can see both versions** if it reads during or across a close (`reader_of_a_linked_file_sees_a_mix`). The inode that it has open is the one that the other names need changed.
+  So for a program such as `ncdump` no fix exists: the close must change that inode or part the links. A reader that has the layer could get an error instead, which has not been tried.
+  The file's time does not tell it whether its own job has made the change, which it must then read. So it would have to enter a record beside the file at each open, and check that after each read.
+  That would write in the folders of shared input files, under one lock for thousands of readers.
 - **A file of which the job may have a descriptor** is still its own draft: that descriptor writes to the inode, whatever Sheaf does. An open by only some ranks cannot rule one out on the others
   (`restart_by_some_ranks_leaves_links_parted`, `reader_sees_a_draft_of_some_ranks`, `idle_job_with_two_handles_parts_links`).
+  The kernel can, by a lease, for the user's own file on a local disk. A new inode for such a draft was tried, and the first and the third script held. But a rank outside the open cannot find that draft by the file's other name.
+  It read old bytes, and its close failed (`ranks_that_each_open_another_link_lose_a_write`), with no crash and no second job. So that was undone.
+  It would not have helped the second script: a lease does not say whether a reader is of this job, which must see each write, or of another, which must not.
 
 Leaving such files to MPI would tear files that are protected today. Mending at the restart was tried, and undone. It cannot tell the dead job's bytes from a later save by the other name,
 except by a clock, and a tester found four ways in which it did more harm than the bug: `restart_undoes_a_save_by_the_other_name`, `fault_in_a_restart_empties_the_other_name`,

@@ -17,4 +17,5 @@ and agrees on the result in a collective one. It counts as a descriptor of the f
 If the last writer has neither read nor written, its close makes the copy that the reader's first access would have made.
 Like any other reader of such a file, it now sees what is written by one of the other names.
 
-A writer that opens the file by another hard link still joins the resting draft. The descriptor is then one that was opened while the file was open, which promise 50 leaves out.
+Promise 13 leaves out a descriptor that is opened while the job has the file open, and three such cases still differ from plain MPI. A writer by another hard link joins the resting draft, and fails if the descriptor writes.
+A descriptor that only reads sees a later save at its close. And if the file has one name and its writer has changed nothing, a reader that is left stays on the draft.
