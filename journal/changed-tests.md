@@ -225,3 +225,8 @@ It is as strict for the other three, and still shows its bug on 6562453. The cha
 A test on CephFS waited for ever for a rank that [had hung](bugs/paths-race-for-a-note-hung-ceph-fuse.md). Every wait for a job's line or for its end now has the
 limit that the other waits had, 300 s. The test then fails with the state of the job's processes, and replaces the mounts. `make test-paths-ceph` as a whole
 has an hour. No assertion has changed.
+
+## A second handle that was not always late
+
+`the_second_is_too_late`, in `clients/handles.c`, let the other job commit as soon as rank 0 had written. The other half of the ranks could open its handle after that,
+and its close then rightly succeeded: 4 of 28 runs failed so on a busy machine. The ranks now meet first. No assertion has changed.

@@ -76,6 +76,8 @@ static void an_idle_handle_is_closed(MPI_Comm comm) {
 static void the_second_is_too_late(MPI_Comm comm) {
     MPI_File first = open_file(MPI_COMM_WORLD), second = open_file(comm);
     put(second, 0, 'a');
+    /* Ranks that opened it only after the other job's commit would not be too late. */
+    meet();
     if (rank == 0) puts("written"), fflush(stdout), getchar();
     MPI_Barrier(MPI_COMM_WORLD);
     CHECK(MPI_File_close(&second) != MPI_SUCCESS && MPI_File_close(&first) != MPI_SUCCESS);
