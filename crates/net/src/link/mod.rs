@@ -115,6 +115,8 @@ struct Shared {
     engaged: Notify,
     /// Set while this end has stopped reading for lack of memory. Silence then does not count.
     admitting: AtomicBool,
+    /// See [`Link::was_hung_up`].
+    hung_up: AtomicBool,
     /// See [`Pipe::progress`].
     progress: Arc<AtomicU64>,
     /// Why the link was closed, if it was.
@@ -140,6 +142,7 @@ impl Link {
             outbox_filled: Notify::new(),
             engaged: Notify::new(),
             admitting: AtomicBool::new(false),
+            hung_up: AtomicBool::new(false),
             progress: pipe.progress.clone(),
             why_closed: Watched::default(),
         }));
@@ -225,6 +228,11 @@ impl Link {
     /// Whether the link is closed.
     pub fn is_closed(&self) -> bool {
         self.0.state.lock().closed
+    }
+
+    /// Whether the other end has closed the connection in good order, which no firewall does.
+    pub fn was_hung_up(&self) -> bool {
+        self.0.hung_up.load(Relaxed)
     }
 
     /// Closes the link. What has not been sent is dropped.

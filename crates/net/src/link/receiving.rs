@@ -32,7 +32,11 @@ impl Link {
         service: Service,
     ) -> Result<(), LinkError> {
         loop {
-            let (mut head, length) = self.next_head(&mut *receiver, &progress).await?;
+            let next = self.next_head(&mut *receiver, &progress).await;
+            if next.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::UnexpectedEof) {
+                self.0.hung_up.store(true, Relaxed);
+            }
+            let (mut head, length) = next?;
             let label = Label::detach(&mut head)?;
             let mut bulk = Bytes::new();
             if length > 0 {

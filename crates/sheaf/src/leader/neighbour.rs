@@ -33,6 +33,18 @@ struct NeighbourInner {
     state: Watched<Connections>,
 }
 
+/// What has become of the latest [lifeline](super::reconnect) to a neighbour.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Lifeline {
+    /// No dial for one has succeeded.
+    #[default]
+    NotYet,
+    /// The neighbour has taken it, and has not closed it.
+    Taken,
+    /// The neighbour has closed it in good order.
+    Closed,
+}
+
 #[derive(Default)]
 struct Connections {
     /// The links that both ends have agreed to use. Requests go on the last one that is open.
@@ -46,8 +58,7 @@ struct Connections {
     needs_redial: bool,
     /// Why the last dial failed, unless a link has been added since.
     dial_error: Option<String>,
-    /// Whether it has taken a [lifeline](super::reconnect), and has not closed it.
-    seems_alive: bool,
+    lifeline: Lifeline,
     lost: Option<NeighbourLost>,
 }
 
@@ -161,12 +172,20 @@ impl Neighbour {
         self.0.state.wait_until(|state| state.link().is_some()).await;
     }
 
-    pub fn seems_alive(&self) -> bool {
-        self.0.state.read(|state| state.seems_alive)
+    pub fn lifeline(&self) -> Lifeline {
+        self.0.state.read(|state| state.lifeline)
     }
 
-    pub fn set_seems_alive(&self, seems_alive: bool) {
-        self.0.state.update(|state| state.seems_alive = seems_alive);
+    pub fn set_lifeline(&self, lifeline: Lifeline) {
+        self.0.state.update(|state| state.lifeline = lifeline);
+    }
+
+    /// Whether it has closed its lifeline in good order or, before there was any, its link.
+    pub fn has_hung_up(&self) -> bool {
+        self.0.state.read(|state| match state.lifeline {
+            Lifeline::NotYet => state.links.last().is_some_and(Link::was_hung_up),
+            lifeline => lifeline == Lifeline::Closed,
+        })
     }
 
     /// Sets whether to dial although a link is open.

@@ -4,7 +4,7 @@
 //! closed connection would, that the process is gone. But a firewall refuses dials too, and resets
 //! connections that carry anything. So each end also holds a *lifeline* to the other: a connection
 //! that carries nothing, and that only the other's kernel closes in good order. Until that happens, a
-//! refusal counts as silence.
+//! refusal counts as silence. Before there is a lifeline, the link must have been closed in that way.
 
 use std::convert::Infallible;
 use std::io::ErrorKind::{ConnectionRefused, PermissionDenied, UnexpectedEof, Unsupported};
@@ -18,7 +18,7 @@ use sheaf_core::tree::{ChildId, LeaderEvent};
 use sheaf_core::{RunId, timeouts};
 use sheaf_net::{Address, Backoff, Incoming, Link, Service};
 
-use super::neighbour::{Neighbour, NeighbourLost};
+use super::neighbour::{Lifeline, Neighbour, NeighbourLost};
 use super::state::{Leader, LeaderState};
 
 /// A link between leaders never closes for silence, because [`super::silence`] decides when a
@@ -118,11 +118,11 @@ impl Dialler<'_> {
             // A process that is short of descriptors needs the link more.
             neighbour.has_a_link().await;
             if let Ok(mut lifeline) = host.dial(&address).await {
-                neighbour.set_seems_alive(true);
+                neighbour.set_lifeline(Lifeline::Taken);
                 let closed = lifeline.receiver.head().await;
                 // A reset may come from a firewall, in answer to the kernel's own probe.
                 if closed.is_err_and(|error| error.kind() == UnexpectedEof) {
-                    neighbour.set_seems_alive(false);
+                    neighbour.set_lifeline(Lifeline::Closed);
                 }
             }
             backoff.wait(host).await;
@@ -152,16 +152,17 @@ impl Dialler<'_> {
     async fn dial(&self, neighbour: &Neighbour) -> Result<(), DialError> {
         let (host, edge) = (&self.leader.context.host, neighbour.edge());
         let pipe = host.dial(&Address::Network(neighbour.address().to_owned())).await;
-        let pipe = pipe.map_err(|error| match error.kind() {
-            // There can be no lifeline yet, so nothing says that this is not a firewall.
-            ConnectionRefused if !neighbour.has_ever_had_a_link() => {
-                DialError::Failed(error.to_string())
+        let pipe = pipe.map_err(|error| {
+            let has_ended = match error.kind() {
+                ConnectionRefused => neighbour.has_hung_up(),
+                // Some other program has the port now.
+                PermissionDenied | Unsupported => neighbour.lifeline() != Lifeline::Taken,
+                _ => false,
+            };
+            match has_ended {
+                true => DialError::Gone(format!("its process has ended ({error})")),
+                false => DialError::Failed(error.to_string()),
             }
-            // The last two mean that some other program has the port now.
-            ConnectionRefused | PermissionDenied | Unsupported if !neighbour.seems_alive() => {
-                DialError::Gone(format!("its process has ended ({error})"))
-            }
-            _ => DialError::Failed(error.to_string()),
         })?;
         let link = Link::open(host, pipe, self.service.clone(), NO_SILENCE_LIMIT);
         let _close_if_unused = OnDrop(|| neighbour.withdraw(&link));
