@@ -219,3 +219,10 @@ Both still show their bugs. `verify_of_a_sparse_flat_file_crawls` is skipped on 
 A third reader checked the last ones. `damaged_copy_passes_for_a_torn_one` now follows the guide after `sheaf recover` has refused, which gives up one server's newer objects.
 It is as strict for the other three, and still shows its bug on 6562453. The changes to the set-up of `overlap.c`, `close_commits_its_own_rotted_writes` and
 `verify_of_a_sparse_flat_file_crawls` touch no assertion.
+
+## Tests of claims and turns
+
+| test | change |
+| --- | --- |
+| `few_changes_are_followed_by_a_claim_however_many_callers_starve` | The limit is the same. It now counts the claims that the stored record admits, since that is what limits them |
+| `a_caller_claims_only_after_losing_often_and_for_long` | Each loss has a new index, as it has in a catalog. The limits are the same |

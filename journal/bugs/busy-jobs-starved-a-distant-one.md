@@ -1,4 +1,4 @@
-# Busy jobs starved a distant one (open in part)
+# Busy jobs starved a distant one
 
 **Showed.** Three jobs made small saves without a pause. The save of a fourth, 20 ms from the catalog, had no outcome after 60 s.
 
@@ -6,15 +6,15 @@
 
 **Cause.** Every logged change swaps the one `head` key. The distant job lost each time, and tried again for ever.
 
-**Fix.** A change that has lost four times, and for a second, writes the key `claim`. Others hold their logged changes back while they see it, for a second at most.
-The next logged change removes it (`catalog/ledger/claim.rs`). No outcome rests on a claim.
+**Fix.** A change that has lost to four others, and for a second, writes the key `claim`. Others hold their logged changes back while they see it,
+for twice as long as the claimant's last try took, and from 1 to 3 s (`catalog/ledger/claim.rs`). No outcome rests on a claim.
 
 A first version was undone, since with 280 jobs on an overloaded machine 3 runs of 11 had failed reads. In such a crowd every change was preceded by a claim.
-Now only the losers of every 13th change may claim, and [a change that keeps losing keeps its lease](lease-lapsed-while-an-outcome-lost-races.md).
+Now a claim stays, marked as spent, until the next 13th change, and there is no other meanwhile, and [a change that keeps losing keeps its lease](lease-lapsed-while-an-outcome-lost-races.md).
 
-**Open.** A job that is 75 ms from the catalog each way saves, and one that is 300 ms away still starves. Its claim, read and swap take about as long as the others hold back.
-A longer hold would let a claimant that dies stop every job for longer. There was no time to try one that grows with the claimant's distance.
+A second version held for a second, and let only the losers of every 13th change claim. A job 300 ms away each way still starved: it needs 1.2 s, and as long for each of those 13 tries.
+Any hold has a limit. This one covers 750 ms each way.
 
-**Test.** `servers/busy_jobs_starve_a_distant_one`, whose save took 2 to 10 s in nine runs; the tests in `claim.rs`. `servers/busy_jobs_starve_a_very_distant_one` is expected to fail.
+**Test.** `servers/busy_jobs_starve_a_distant_one`, whose save took 2 to 10 s in nine runs; the tests in `claim.rs`. `servers/busy_jobs_starve_a_very_distant_one` and `a_very_distant_caller_gets_in_among_busy_ones` have 300 ms each way.
 
-**Cost.** A new key in the catalog, which each change reads. If a claimant dies, the next change waits a second.
+**Cost.** A new key in the catalog, which each change reads. If a claimant dies, the next change waits for up to 3 s. While a distant job makes a change, the others wait for two of its round trips.

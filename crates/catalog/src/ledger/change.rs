@@ -9,7 +9,7 @@ use sheaf_core::{SheafError, timeouts};
 use sheaf_format::{Stored, checked};
 use sheaf_net::Backoff;
 
-use super::claim::Contender;
+use super::claim::{Claim, Contender};
 use super::transaction::Transaction;
 use super::{Ledger, damage};
 use crate::keys::{FILES, Key};
@@ -20,6 +20,10 @@ pub(super) struct Unconfirmed {
     head: Head,
     written: Vec<String>,
     needs: Copies,
+}
+
+fn record_of(claim: Claim) -> LogEntry {
+    LogEntry { nonce: claim.0, ..LogEntry::default() }
 }
 
 impl Ledger {
@@ -92,6 +96,7 @@ impl Ledger {
         let mut contender = Contender::default();
         let mut renewed_at = self.host.now();
         loop {
+            let began = self.host.now();
             let durable = Some(*self.seen_durable.lock()).filter(|seen| seen.index > 0);
             let selectors =
                 [keys, &Key::log_at(durable.as_slice()), &[Key::claim().into()]].concat();
@@ -100,14 +105,17 @@ impl Ledger {
             let needs = transaction.needs.max(transaction.misses_run.then_some(Copies::Quorum));
             let mut head = transaction.head()?;
             let (mut guarded, mut written) = (keys.to_vec(), Vec::new());
-            let claim = transaction.get(&Key::claim())?.map(|claim| claim.nonce);
+            let claim = transaction.get(&Key::claim())?.map(|record| Claim(record.nonce));
             let is_logged = transaction.entry.is_some();
             if let Some(entry) = transaction.entry.take() {
                 if contender.must_yield(claim, self.host.now()) {
                     backoff.wait(&self.host).await;
                     continue;
                 }
-                transaction.remove(&Key::claim());
+                match claim.and_then(|claim| claim.after_change(head.position.index)) {
+                    Some(spent) => transaction.put(&Key::claim(), &record_of(spent)),
+                    None => transaction.remove(&Key::claim()),
+                }
                 written.clone_from(&entry.keys);
                 // The head is written anyway, so it costs nothing to tell those without a quorum.
                 if let Some(durable) = durable
@@ -138,6 +146,7 @@ impl Ledger {
             if swap.write.is_empty() || self.catalog.swap(&swap).await? {
                 return Ok((result, needs.map(|needs| Unconfirmed { head, written, needs })));
             }
+            let took = self.host.now() - began;
             // Between two tries, since a renewal beside one would make it lose.
             if self.host.now() >= renewed_at + timeouts::LOSING_RENEWAL {
                 self.renew_while_deciding().await?;
@@ -145,9 +154,9 @@ impl Ledger {
             }
             let index = head.position.index;
             if is_logged && contender.note_loss(index, self.host.now()) && claim.is_none() {
-                let nonce = self.host.random();
-                contender.own_claim = Some(nonce);
-                if self.post_claim(nonce).await? {
+                let own = Claim::new(self.host.random(), took);
+                contender.own_claim = Some(own);
+                if self.post_claim(own).await? {
                     continue;
                 }
             }
@@ -168,9 +177,9 @@ impl Ledger {
     }
 
     /// Fails if there is a claim already. Otherwise a crowd of losers would each cost a synced write.
-    async fn post_claim(&self, nonce: u64) -> Result<bool, CatalogError> {
+    async fn post_claim(&self, claim: Claim) -> Result<bool, CatalogError> {
         let key = Key::claim().0;
-        let stored = checked::wrap(&key, &LogEntry { nonce, ..LogEntry::default() }.encode());
+        let stored = checked::wrap(&key, &record_of(claim).encode());
         let expect = vec![(key.clone(), Version::ABSENT)];
         self.catalog.swap(&Swap { expect, write: vec![(key, Some(stored))] }).await
     }
@@ -249,6 +258,51 @@ mod tests {
         async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
             let is_logged = swap.expect.iter().any(|(key, _)| *key == Key::head().0);
             Ok(!is_logged && self.0.swap(swap).await?)
+        }
+    }
+
+    /// A catalog that is 300 ms away, each way.
+    struct Distant(Arc<MemoryCatalog>);
+
+    async fn from_afar<T>(call: impl Future<Output = T>) -> T {
+        let one_way = || tokio::time::sleep(Duration::from_millis(300));
+        one_way().await;
+        let answer = call.await;
+        one_way().await;
+        answer
+    }
+
+    #[async_trait]
+    impl Catalog for Distant {
+        async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
+            from_afar(self.0.read(selectors)).await
+        }
+
+        async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
+            from_afar(self.0.swap(swap)).await
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_very_distant_caller_gets_in_among_busy_ones() {
+        let host = Host::new(TestMachine::new(1));
+        let catalog = Arc::new(MemoryCatalog::default());
+        let near = Ledger::new(&host, catalog.clone());
+        let distant = Ledger::new(&host, Arc::new(Distant(catalog)));
+        let change = async |ledger: &Ledger, run, call| {
+            let id = AttemptId { run: RunId(run), call: Call(call) };
+            ledger.decide(id, Ok(Report::default())).await.unwrap();
+        };
+        let keep_changing = async {
+            for call in 0.. {
+                change(&near, 1, call).await;
+                host.sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = keep_changing => unreachable!(),
+            done = host.timeout(Duration::from_secs(10), change(&distant, 2, 0)) => done.unwrap(),
         }
     }
 

@@ -9,8 +9,12 @@ use crate::Cluster;
 pub const CATALOG_CALL: Duration = Duration::from_secs(5);
 
 /// A change to the catalog that has lost to others for this long claims the next turn. The others
-/// wait this long at most, which is several round trips to a distant catalog.
+/// wait this long for it, which is several round trips to all but a very distant catalog.
 pub const CLAIM_WAIT: Duration = Duration::from_secs(1);
+
+/// A claimant whose tries are slow may ask for up to this long. If it dies, all others are held up
+/// for so long, once.
+pub const LONGEST_CLAIM_WAIT: Duration = Duration::from_secs(3);
 
 /// While a call's outcome keeps losing to other changes, its lease is renewed this often.
 pub const LOSING_RENEWAL: Duration = Duration::from_secs(2);
