@@ -3,8 +3,8 @@
 //! Whatever goes wrong here is an [`AggregatorError::Node`] or an [`AggregatorError::Unreachable`].
 //! Only the job can say that a node is dead.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -30,6 +30,7 @@ const NODE_BYTES: usize = size_of::<LeaderLink>() + 192;
 pub struct Nodes {
     host: Host,
     suspect_after: Duration,
+    link_silence: Duration,
     leaders: Vec<LeaderLink>,
     pub stalls: StallDetector,
     overhead: Overhead,
@@ -39,16 +40,22 @@ pub struct Nodes {
 
 struct LeaderLink {
     name: String,
-    peer: Peer,
-    /// If the leader is in this process, it is asked directly, and `peer` is never dialled.
+    address: String,
+    /// Kept between requests, while there is memory for that.
+    connection: Mutex<Option<Arc<Connection>>>,
+    /// If the leader is in this process, it is asked directly, and is never dialled.
     local: Option<Arc<dyn LocalNode>>,
     is_remote: bool,
     listings: Mutex<Listings>,
     /// Whether the leader is asked for whole windows. It is not if it is in this process, or has
     /// said that it cannot share memory.
     takes_windows: AtomicBool,
-    /// For the link, from when it is first dialled.
-    charge: OnceLock<Charge>,
+}
+
+/// A link to a leader, which closes when it is dropped.
+struct Connection {
+    peer: Peer,
+    _charge: Charge,
 }
 
 /// The error for a node that has sent more or fewer bytes than were asked for.
@@ -67,16 +74,17 @@ impl Nodes {
     ) -> Self {
         let leader = |node @ Node { name, address }: &Node| LeaderLink {
             name: name.clone(),
-            peer: Peer::new(host, address, timeouts::link_silence(cluster)),
+            address: address.clone(),
+            connection: Mutex::default(),
             local: home.local_node(node),
             is_remote: *name != home.name,
             listings: Mutex::default(),
             takes_windows: AtomicBool::new(home.local_node(node).is_none()),
-            charge: OnceLock::new(),
         };
         Self {
             host: host.clone(),
             suspect_after: timeouts::suspect_after(cluster),
+            link_silence: timeouts::link_silence(cluster),
             leaders: nodes.iter().map(leader).collect(),
             stalls: StallDetector::default(),
             overhead: overhead.clone(),
@@ -159,9 +167,31 @@ impl Nodes {
 
     /// Closes the link to `node`, which frees a parcel that is stuck half sent.
     pub fn disconnect(&self, node: NodeId) {
-        let leader = self.leader(node).ok().filter(|leader| leader.local.is_none());
-        let link = leader.and_then(|leader| leader.peer.link().now_or_never());
+        let kept = self.leader(node).ok().and_then(|leader| leader.connection.lock().clone());
+        let link = kept.and_then(|connection| connection.peer.link().now_or_never());
         link.and_then(Result::ok).inspect(Link::close);
+    }
+
+    /// Closes every link, once the requests that are on it have ended.
+    pub fn give_up_links(&self) {
+        for leader in &self.leaders {
+            *leader.connection.lock() = None;
+        }
+    }
+
+    /// The link for a request to `leader`. If there is no memory to keep it, it ends with that request.
+    ///
+    /// Tasks ask their nodes in turn, so the link that was used last is the best one to close.
+    fn connection_to(&self, leader: &LeaderLink) -> Arc<Connection> {
+        let mut kept = leader.connection.lock();
+        let connection = kept.take().unwrap_or_else(|| {
+            let peer = Peer::new(&self.host, &leader.address, self.link_silence);
+            Arc::new(Connection { peer, _charge: self.overhead.charge(LINK_BYTES) })
+        });
+        if !self.overhead.is_full() {
+            *kept = Some(connection.clone());
+        }
+        connection
     }
 
     /// Asks a node's leader, on behalf of a task that holds memory meanwhile.
@@ -192,7 +222,7 @@ impl Nodes {
         request: R,
         bulk: Vec<Bytes>,
     ) -> Result<(R::Answer, Bytes), AggregatorError> {
-        let LeaderLink { name, peer, local, charge, .. } = self.leader(node)?;
+        let leader @ LeaderLink { name, local, .. } = self.leader(node)?;
         let message = |why: String| format!("node {name} does not serve its pieces: {why}");
         let to_error = |refusal: NotMoved| match refusal {
             NotMoved::Stale(stale) => AggregatorError::Node(message(stale.to_string())),
@@ -203,8 +233,8 @@ impl Nodes {
         if let Some(local) = local {
             return request.ask_directly(&**local, bulk).await.map_err(to_error);
         }
-        charge.get_or_init(|| self.overhead.charge(LINK_BYTES));
-        match peer.exchange(&request, bulk).await {
+        let connection = self.connection_to(leader);
+        match connection.peer.exchange(&request, bulk).await {
             Ok((Ok(answer), bulk)) => Ok((answer, bulk)),
             Ok((Err(refusal), _)) => Err(to_error(refusal.into())),
             Err(LinkError::PeerHasNoMemory(error)) => Err(to_error(error.into())),

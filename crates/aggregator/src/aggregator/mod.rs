@@ -54,6 +54,7 @@ impl Aggregator {
     pub async fn introduce(self: Arc<Self>, Incoming { request, link, .. }: Incoming<Introduce>) {
         let Resources { host, cluster, memory, .. } = &*self.resources;
         let nodes = Nodes::new(host, cluster, &request.0, &self.home, &memory.overhead);
+        self.make_room_for_links();
         let mut runs = self.runs.lock();
         if runs.iter().any(|(known, _)| *known == link) {
             return;
@@ -65,6 +66,17 @@ impl Aggregator {
             all.lock().retain(|(known, _)| *known != link);
         };
         host.spawn(forget.boxed());
+    }
+
+    /// Closes the links of runs that have no task, if there is no memory for more.
+    fn make_room_for_links(&self) {
+        let is_full = || self.resources.memory.overhead.is_full();
+        let runs = self.runs.lock();
+        for (_, nodes) in runs.iter().take_while(|_| is_full()) {
+            if !nodes.stalls.wants_memory() {
+                nodes.give_up_links();
+            }
+        }
     }
 
     pub async fn on_run_task(
@@ -101,6 +113,7 @@ impl Aggregator {
     ) -> Result<Done, AggregatorError> {
         let holders = nodes.holders(&request.task);
         let (_counted, turn) = self.admit(request, nodes, &holders).await?;
+        self.make_room_for_links();
         let task = async {
             let walker = |cell| {
                 let reader = self.resources.reader(request, self.others_have_tasks(nodes));

@@ -297,6 +297,40 @@ async fn links_to_thousands_of_nodes_come_out_of_the_budgets_for_data() {
     assert_eq!(lendable(&memory), 128);
 }
 
+/// 7,000 links of 28 KiB, with the least budgets for data and the program itself, take 256 MB.
+#[tokio::test(start_paused = true)]
+async fn an_aggregator_keeps_no_more_links_than_it_has_memory_for() {
+    const NODES: u32 = 10_000;
+    let host = Host::new(TestMachine::new(1));
+    let cluster = Cluster { stripe: 1 << 20, ..cluster(3, 1) };
+    let memory = MemoryBudgets::within(256, &cluster);
+    let links = Arc::new(Mutex::new(Vec::new()));
+    let note = async |links: Arc<Mutex<Vec<Link>>>, incoming: Incoming<Pull>| {
+        links.lock().push(incoming.link);
+        Ok::<_, NotMoved>(())
+    };
+    let service = Router::new(links.clone()).on(note).build();
+    let listener = host.listen(&Address::Network("all:2".into())).unwrap();
+    let own = host.clone();
+    tokio::spawn(async move { sheaf_net::serve(&own, listener, service, MINUTE).await });
+    let open_links = async || {
+        host.sleep(Duration::from_secs(1)).await;
+        links.lock().iter().filter(|link| !link.is_closed()).count()
+    };
+
+    let node = |index| Node { name: format!("node{index}"), address: "all:2".into() };
+    let all = Vec::from_iter((0..NODES).map(node));
+    let nodes = Nodes::new(&host, &cluster, &all, &HomeNode::default(), &memory.overhead);
+    for node in 0..NODES {
+        let request = Pull { attempt: attempt(1), ranks: Vec::new() };
+        nodes.ask(NodeId(node), request, Vec::new()).await.unwrap();
+    }
+    let kept = open_links().await;
+    assert!((6250..6500).contains(&kept), "{kept}");
+    nodes.give_up_links();
+    assert_eq!(open_links().await, 0);
+}
+
 /// A task that must read from server 0, or else from server 1.
 fn read_from_servers(_: Cell) -> Task {
     let stripe = |id| Stripe { server: ServerId(id), object: object(1, 1), slot: 0, checksum: 0 };
