@@ -226,3 +226,4 @@ It is as strict for the other three, and still shows its bug on 6562453. The cha
 | --- | --- |
 | `few_changes_are_followed_by_a_claim_however_many_callers_starve` | The limit is the same. It now counts the claims that the stored record admits, since that is what limits them |
 | `a_caller_claims_only_after_losing_often_and_for_long` | Each loss has a new index, as it has in a catalog. The limits are the same |
+| `a_job_keeps_its_only_turn_against_a_large_call` | It required the bug that `six_crawling_jobs_hold_up_no_large_call` shows, so that calls cannot end each other's tasks for ever. Two tests now require that directly: seven calls that do not crawl end no task, and seven that crawl end one |

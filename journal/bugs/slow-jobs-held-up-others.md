@@ -9,7 +9,8 @@
 **Fix.** A free turn goes to the job that has fewest. A job that has had none for a second ends the newest task of the job that has most, if that has several.
 A call of at most one group may also end a large call's only task. The oldest task is never ended (`aggregator/turns.rs`).
 
-**Open.** If six slow jobs have one turn each, a large call waits for one of their cells. If it could end those tasks, seven large calls might end each other's for ever.
+If six slow jobs had one turn each, a large call still waited for one of their cells. Now it may end a task that crawls, which is one that has moved under 16 stripes a second.
+A call loses that right once a task of its own has crawled, or seven slow calls would end each other's tasks over and over.
 
 **Test.** `outages/slow_jobs_hold_up_others`; the tests of crawling jobs in `aggregator/tests.rs`.
 

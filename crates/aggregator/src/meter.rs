@@ -107,6 +107,11 @@ fn with_busy_time(entry: AttemptActivity, since: Duration, now: Duration) -> Att
 }
 
 impl ByteCounter {
+    /// The bytes so far.
+    pub fn total(&self) -> u64 {
+        self.bytes.lock().unwrap_or_default()
+    }
+
     pub fn count(&self, bytes: u64) {
         let Some(own) = &mut *self.bytes.lock() else { return };
         *own = own.saturating_add(bytes);

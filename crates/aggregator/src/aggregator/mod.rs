@@ -17,9 +17,13 @@ use crate::meter::{ByteCounter, Meter};
 use crate::nodes::Nodes;
 use crate::resources::Resources;
 use crate::stall::TaskGuard;
-use crate::turns::Turn;
+use crate::turns::{Applicant, Pace, Turn};
 use crate::walker::Walker;
 use crate::{load, save};
+
+/// A task crawls if it moves fewer stripes than this in each [`timeouts::turn_wait`]. By default,
+/// six tasks that share a gigabit are just faster.
+const LEAST_STRIPES: u64 = 16;
 
 /// Each coordinator's link, and the nodes of its run.
 type Runs = Vec<(Link, Arc<Nodes>)>;
@@ -112,7 +116,7 @@ impl Aggregator {
         counter: ByteCounter,
     ) -> Result<Done, AggregatorError> {
         let holders = nodes.holders(&request.task);
-        let (_counted, turn) = self.admit(request, nodes, &holders).await?;
+        let (_counted, turn) = self.admit(request, nodes, &holders, &counter).await?;
         self.make_room_for_links();
         let task = async {
             let walker = |cell| {
@@ -149,9 +153,10 @@ impl Aggregator {
         request: &RunTask,
         nodes: &'a Nodes,
         holders: &[NodeId],
+        counter: &ByteCounter,
     ) -> Result<(TaskGuard<'a>, Turn), AggregatorError> {
         let is_first_of_run = !nodes.stalls.wants_memory();
-        let mut admitted = pin!(self.wait_for_turn(request, nodes, holders));
+        let mut admitted = pin!(self.wait_for_turn(request, nodes, holders, counter));
         if let Some(admitted) = admitted.as_mut().now_or_never() {
             return admitted;
         }
@@ -166,14 +171,20 @@ impl Aggregator {
         request: &RunTask,
         nodes: &'a Nodes,
         holders: &[NodeId],
+        counter: &ByteCounter,
     ) -> Result<(TaskGuard<'a>, Turn), AggregatorError> {
         let Resources { host, cluster, memory, .. } = &*self.resources;
-        let is_small = request.goal <= cluster.group_bytes();
         let patience = timeouts::turn_wait(cluster);
+        let task = Applicant {
+            attempt: request.attempt,
+            is_small: request.goal <= cluster.group_bytes(),
+            moved: counter.clone(),
+            least_pace: Pace { bytes: LEAST_STRIPES * cluster.stripe, time: patience },
+        };
         loop {
             nodes.ping_suspects(holders).await?;
             let counted = nodes.stalls.count_task();
-            let turn = memory.tasks.take(host, request.attempt.run, is_small, patience).await;
+            let turn = memory.tasks.take(host, task.clone(), patience).await;
             if nodes.stalls.suspects_among(holders).is_empty() {
                 return Ok((counted, turn));
             }

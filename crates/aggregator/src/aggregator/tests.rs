@@ -21,6 +21,7 @@ use sheaf_net::{Address, Answer, Budget, Host, Peer, Router};
 
 use super::*;
 use crate::memory::MemoryBudgets;
+use crate::turns::Turns;
 
 const MINUTE: Duration = Duration::from_secs(60);
 const CELL: ByteRange = ByteRange::new(0, 100);
@@ -78,6 +79,22 @@ fn start_aggregator() -> Host {
     host
 }
 
+fn request_for(attempt: AttemptId, task: Task, goal: u64) -> RunTask {
+    RunTask {
+        attempt,
+        epoch: Epoch(1),
+        avoid: Default::default(),
+        parity: 1,
+        shared_domains: Default::default(),
+        may_narrow: false,
+        format: Default::default(),
+        source: String::new(),
+        target: String::new(),
+        task: Arc::new(task),
+        goal,
+    }
+}
+
 /// A coordinator's link to the aggregator.
 struct Run {
     id: RunId,
@@ -117,20 +134,8 @@ impl Run {
 
     async fn task(&self, call: u64, kind: fn(Cell) -> Task) -> Result<Done, AggregatorError> {
         let cell = Cell { range: CELL, nodes: self.nodes.clone(), image: Default::default() };
-        let request = RunTask {
-            attempt: AttemptId { run: self.id, call: Call(call) },
-            epoch: Epoch(1),
-            avoid: Default::default(),
-            parity: 1,
-            shared_domains: Default::default(),
-            may_narrow: false,
-            format: Default::default(),
-            source: String::new(),
-            target: String::new(),
-            task: Arc::new(kind(cell)),
-            goal: self.goal,
-        };
-        self.link.call(&request).await.unwrap()
+        let attempt = AttemptId { run: self.id, call: Call(call) };
+        self.link.call(&request_for(attempt, kind(cell), self.goal)).await.unwrap()
     }
 
     /// As many tasks as the aggregator has memory for.
@@ -236,17 +241,57 @@ async fn a_crawling_job_gives_its_only_turn_to_a_small_call() {
     assert!(done_at < Duration::from_secs(2) && ended == 1, "{done_at:?}, {ended}");
 }
 
-/// Otherwise seven large calls could end each other's tasks for ever.
 #[tokio::test(start_paused = true)]
-async fn a_job_keeps_its_only_turn_against_a_large_call() {
-    assert_eq!(beside_crawling_jobs(6, 1 << 40).await.1, 0);
+async fn six_crawling_jobs_hold_up_no_large_call() {
+    let (done_at, ended) = beside_crawling_jobs(6, 1 << 40).await;
+    assert!(done_at < Duration::from_secs(2) && ended == 1, "{done_at:?}, {ended}");
+}
+
+/// How often seven large calls end each other's tasks, before each has done three of half a minute.
+/// Every task moves this many `bytes` a second, and crawls below 100.
+async fn recalls_among_seven_calls(bytes: u64) -> usize {
+    let host = Host::new(TestMachine::new(1));
+    let (turns, meter) = (Turns::new(6), Meter::new(&host));
+    let second = Duration::from_secs(1);
+    let is_recalled = async |run| {
+        let cell = Cell { range: CELL, nodes: NodeSet::default(), image: Default::default() };
+        let attempt = AttemptId { run: RunId(run), call: Call(1) };
+        let metered = meter.begin(&request_for(attempt, Task::Check(cell), 1 << 40));
+        let least_pace = Pace { bytes: 100, time: second };
+        let task = Applicant { attempt, is_small: false, moved: metered.counter(), least_pace };
+        let turn = turns.take(&host, task, second).await;
+        let work = async {
+            for _ in 0..30 {
+                metered.counter().count(bytes);
+                host.sleep(second).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = work => false,
+            () = turn.until_recalled() => true,
+        }
+    };
+    let call = async |run| {
+        let mut recalls = 0;
+        for _ in 0..3 {
+            while is_recalled(run).await {
+                recalls += 1;
+            }
+        }
+        recalls
+    };
+    host.timeout(MINUTE * 3, join_all((0..7).map(call))).await.unwrap().into_iter().sum()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "known issue"]
-async fn six_crawling_jobs_hold_up_no_large_call() {
-    let (done_at, _) = beside_crawling_jobs(6, 1 << 40).await;
-    assert!(done_at < Duration::from_secs(2), "known issue: it waits for {done_at:?}");
+async fn a_job_that_does_not_crawl_keeps_its_only_turn_against_a_large_call() {
+    assert_eq!(recalls_among_seven_calls(110).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_calls_that_all_crawl_do_not_keep_ending_each_others_tasks() {
+    assert_eq!(recalls_among_seven_calls(50).await, 1);
 }
 
 /// A task whose image takes a MiB.
