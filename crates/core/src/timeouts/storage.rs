@@ -53,7 +53,7 @@ pub fn request_deadline_ticks<R: Request>() -> u32 {
 ///
 /// Giving up means rebuilding the server's parts on the same disks, which may take that long again.
 /// With a fixed deadline, disks that need longer would have their parts rebuilt round after round.
-/// A server that is silent, or whose disk has hung, is given up as soon as ever.
+/// A server that is silent, or whose disk has hung or is idle, is given up as soon as ever.
 pub fn commit_deadline_ticks<R: Request>(cluster: &Cluster, spent: Duration) -> u32 {
     let ticks_spent = spent.div_duration_f64(request_tick(cluster)) as u32;
     request_deadline_ticks::<R>().max(ticks_spent)

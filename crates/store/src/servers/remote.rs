@@ -94,7 +94,7 @@ impl Remote {
                 unanswered.0 = None;
                 answer.map_err(|error| self.hung_disk().unwrap_or(error))
             }
-            error = self.give_up(deadline_ticks) => Err(error),
+            error = self.give_up(deadline_ticks, timeouts::request_deadline_ticks::<R>()) => Err(error),
         }
     }
 
@@ -175,7 +175,15 @@ impl Remote {
     /// Completes when a request has waited long enough. A server whose disk is known to have hung
     /// is asked only as a last resort, and part of that disk may still work. So the request still
     /// gets as long as it would with a silent server.
-    async fn give_up(&self, deadline_ticks: u32) -> LinkError {
+    ///
+    /// Only a disk that is at work earns a longer deadline than the `usual_ticks`. While it is idle,
+    /// the request is in no queue that could explain the wait.
+    async fn give_up(&self, deadline_ticks: u32, usual_ticks: u32) -> LinkError {
+        let overdue = |ticks| {
+            let waited = timeouts::request_tick(&self.cluster) * ticks;
+            LinkError::Overdue(format!("no answer within {waited:?}"))
+        };
+        let mut idle_ticks = 0;
         for ticks in 1..=deadline_ticks {
             self.host.sleep(timeouts::request_tick(&self.cluster)).await;
             if ticks >= timeouts::TICKS_BEFORE_PROBING {
@@ -186,9 +194,12 @@ impl Remote {
             {
                 return error;
             }
+            idle_ticks += u32::from(self.stall().is_zero());
+            if idle_ticks >= usual_ticks {
+                return overdue(ticks);
+            }
         }
-        let waited = timeouts::request_tick(&self.cluster) * deadline_ticks;
-        LinkError::Overdue(format!("no answer within {waited:?}"))
+        overdue(deadline_ticks)
     }
 
     /// Takes the stall that the server has reported to someone's probe.
@@ -270,5 +281,50 @@ impl Drop for MonitorOnDrop<'_> {
             let tick = timeouts::request_tick(&remote.cluster);
             remote.monitor(tick * timeouts::TICKS_BEFORE_PROBING);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sheaf_core::message::server::{Health, PartErrors, Seal};
+    use sheaf_core::testing::cluster;
+    use sheaf_net::testing::TestMachine;
+    use sheaf_net::{Address, Incoming, Router};
+
+    use super::*;
+
+    const MINUTE: Duration = Duration::from_secs(60);
+    const SPENT: Duration = Duration::from_secs(700);
+
+    /// How long a save that has [`SPENT`] so long waits for a seal that never comes, from a server
+    /// whose disk has always been at its current operation for `disk_stall`.
+    async fn wait_for_a_seal(disk_stall: Duration) -> Duration {
+        let host = Host::new(TestMachine::new(1));
+        let cluster = Arc::new(cluster(3, 1));
+        let service = Router::new(Arc::new(Health { disk_stall, ..Health::default() }))
+            .on(async |health, _: Incoming<Probe>| Health::clone(&health))
+            .on(|_, _: Incoming<Seal>| std::future::pending::<PartErrors>())
+            .build();
+        let listener = host.listen(&Address::Network("s0:1".into())).unwrap();
+        let own = host.clone();
+        tokio::spawn(async move { sheaf_net::serve(&own, listener, service, MINUTE).await });
+
+        let stalls = Arc::new(Mutex::new(Stalls::new(&cluster)));
+        let peer = || Peer::new(&host, "s0:1", MINUTE);
+        let remote = Remote::new(&host, &cluster, ServerId(0), &stalls, peer);
+        let deadline = timeouts::commit_deadline_ticks::<Seal>(&cluster, SPENT);
+        remote.call_within(&Seal(Vec::new()), deadline).await.unwrap_err();
+        host.now()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_save_gives_up_within_a_minute_on_an_idle_server_that_never_confirms() {
+        let waited = wait_for_a_seal(Duration::ZERO).await;
+        assert!((Duration::from_secs(40)..MINUTE).contains(&waited), "{waited:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_save_waits_for_a_disk_that_works_through_its_queue() {
+        assert!(wait_for_a_seal(Duration::from_millis(100)).await >= SPENT);
     }
 }
