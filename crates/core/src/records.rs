@@ -337,7 +337,13 @@ impl File {
         let has = |series: &ExpiredSeries| series.contains(number.0);
         let replaces = |kept: &KeptCheckpoint| (kept.first_number()..kept.number).contains(&number);
         let has_expired = self.expired.iter().any(has) || self.checkpoints.iter().any(replaces);
+        // The status cannot say that this is in doubt, so the message does.
+        let is_joined = self.expired.len() == MAX_SERIES && has(&self.expired[0]);
         let (status, what_happened) = match has_expired {
+            true if is_joined => (
+                Status::Expired,
+                "is older than the file's history: it is gone, if it ever existed",
+            ),
             true => (Status::Expired, "has been reclaimed"),
             false => (Status::NotCommitted, "was never committed"),
         };
@@ -578,6 +584,9 @@ mod tests {
             [1, recent, recent + 1].map(Checkpoint).map(status),
             [Status::Expired, Status::Expired, Status::NotCommitted]
         );
+        let message = |number| file.error_for_absent(&name(), Checkpoint(number)).message;
+        assert!(message(2).contains("if it ever existed"));
+        assert!(message(recent).contains("has been reclaimed"));
     }
 
     #[test]
