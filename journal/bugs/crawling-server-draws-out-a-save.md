@@ -9,8 +9,12 @@ mostly with `SHEAF_UNAVAILABLE`, after up to 444 s. Random faults seldom come to
 A task that gets through is progress, and starts the 24 s again. The opening, each try and the record of the refusal take 8 to 30 s each.
 The coordinator does not count the server as out, since it answers probes.
 
-**Fix.** None yet. [Leaving out a last try](last-try-after-a-slow-start.md) is in the numbers above. Starting the clock after an opening of 6 s, and not of 12,
-left 69 of the 400 late, and would let a short cut refuse a call. Not tried: a server whose permission has come too late could refuse all writes until the catalog answers it promptly.
-That alone cannot be enough: the opening, the 24 s and the record of the refusal would still add up to as much as 84 s, and each is needed to outlast a cut or to give one outcome.
+**Fix.** None has worked. [Leaving out a last try](last-try-after-a-slow-start.md) is in the numbers above. Starting the clock after an opening of 6 s, and not of 12,
+left 69 of the 400 late, and would let a short cut refuse a call.
+
+Two more were tried on a later build, on which 73 of the 400 were late. A server whose permission had come too late refused all writes until the catalog answered it within 0.5 s: then 140 were late.
+A permission that lasts 22 s left 9 late, but is unsafe, unless every fence waits that long for a server that is away.
+
+No such rule can be enough: the opening, the 24 s and the record of the refusal would still add up to as much as 84 s, and each is needed to outlast a cut or to give one outcome.
 
 **Test.** `testing/regressions/simulator/crawling_server_draws_out_a_save.py`, which is expected to fail.
