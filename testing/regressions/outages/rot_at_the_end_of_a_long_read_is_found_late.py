@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """Promise 7: once too few servers are left, the error comes within 60 s. The end of a file has rotted on all servers.
-Their disks are slow, so that reading 1 GiB takes as long as terabytes would."""
+Their disks are slow, so that reading 1.5 GiB takes as long as terabytes would."""
 from by_hand import *
 
-SIZE, END = 1024 * MiB, 8 * MiB
+SIZE, END = 1536 * MiB, 8 * MiB
 
 
 def objects(cluster):
@@ -21,8 +21,10 @@ with cluster, Job(cluster) as job:
     require(len(of_the_end) >= 3, f"the end of the file is in {of_the_end}")
     for path in of_the_end:
         with open(path, "r+b") as stored:
-            stored.seek(MiB + 4096)
-            stored.write(b"rot" * 100)
+            # Every stripe, since those of one group may be in different places on their servers.
+            for stripe in range(path.stat().st_size // MiB):
+                stored.seek(stripe * MiB + MiB // 2)
+                stored.write(b"rot" * 100)
     for server in range(3):
         cluster.fault(server, "slow-reads")
     job.call("load", whole)
