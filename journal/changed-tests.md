@@ -224,6 +224,13 @@ It is as strict for the other three, and still shows its bug on 6562453. The cha
 `pnetcdf_closes` with the script for a shared PnetCDF, whose checks are the same as before.
 `close_fails_after_a_repeated_write_beside_a_shared_one` has gained cases, and a previous file. What is left of its bug is in `close_fails_after_a_repeated_write_beside_a_nonblocking_collective`.
 `full_heap_aborts_the_job` showed its bug in 2 of 585 runs. It has gained a case that shows what is left of that every time.
+## Tests of claims and turns
+
+| test | change |
+| --- | --- |
+| `few_changes_are_followed_by_a_claim_however_many_callers_starve` | The limit is the same. It now counts the claims that the stored record admits, since that is what limits them |
+| `a_caller_claims_only_after_losing_often_and_for_long` | Each loss has a new index, as it has in a catalog. The limits are the same |
+| `a_job_keeps_its_only_turn_against_a_large_call` | It required the bug that `six_crawling_jobs_hold_up_no_large_call` shows, so that calls cannot end each other's tasks for ever. Two tests now require that directly: seven calls that do not crawl end no task, and seven that crawl end one |
 ## Limits on the waits of the MPI-IO tests
 
 A test on CephFS waited for ever for a rank that [had hung](bugs/paths-race-for-a-note-hung-ceph-fuse.md). Every wait for a job's line or for its end now has the
