@@ -22,8 +22,10 @@ struct watch {
     struct path_alarm *alarm;
     /* MPI's descriptor, once that has had a nonblocking write, and how many of those have not ended. */
     _Atomic int descriptor, running;
-    /* Whether a write has been begun that may go on during a later call, with nothing to show its end. */
+    /* Whether a nonblocking collective write has been begun. Nothing shows its end. */
     _Atomic bool may_write_later;
+    /* Whether a split collective write has yet to be ended. */
+    _Atomic bool is_in_split_write;
     /* Whether an independent nonblocking write has been begun. `running` shows the end of those. */
     _Atomic bool has_begun_nonblocking;
     /* How many blocking writes have failed, and have yet to tell the handle. */
@@ -66,6 +68,11 @@ struct file {
     } view;
     /* Whether it was opened by ncmpi_create or ncmpi_open, and is no second handle of PnetCDF's. */
     bool is_main_handle;
+    /* Of a main handle: the hints that PnetCDF has asked it for, until those are freed. */
+    bool has_given_hints;
+    _Atomic MPI_Info given_hints;
+    /* Whether it was opened with those very hints, which only PnetCDF has. */
+    bool is_for_independent_mode;
     /* Whether PnetCDF has been kept from emptying the ordinary file before this open. */
     bool is_to_be_emptied;
 
@@ -100,6 +107,8 @@ struct file *find_file(MPI_File handle);
 bool is_written_by_mpi(const char *path);
 /* Makes the close of PnetCDF's common handle on this draft fail. False if the process has none. */
 bool pass_failure_on(uint64_t draft);
+/* Before these hints are freed. MPI may give their handle to the program's next ones. */
+void forget_hints(MPI_Info info);
 /* Closes the files that are still open, and commits those whose writes were all synced. */
 void finalize_files(void);
 /* A duplicate, on which an error ends the job. */
@@ -123,10 +132,11 @@ int finalize_path(struct file *file);
 int resize_path(struct file *file, MPI_Offset size);
 int sync_path(struct file *file);
 int delete_path(const char *path, MPI_Info info);
-/* Around a call of MPI's on an ordinary path. If the first fails, that call must not be made. */
+/* Around a call of MPI's on an ordinary path. If the first fails, that call must not be made, and the
+ * caller sees to the error handler. */
 int before_access(struct file *file, struct transfer transfer, const int64_t *size);
-/* The same, for a call that leaves no write running. */
-int prepare_access(struct file *file, struct transfer transfer, const int64_t *size);
+/* Before a call that may ask for the file's size, and touches no bytes. It sees to the handler itself. */
+int before_size(struct file *file, bool together);
 int after_change(struct file *file, int code);
 int after_read(int code);
 /* Follows after_change, for an independent nonblocking write of `count` of `type`. */
@@ -145,7 +155,7 @@ bool tells_of_failure(int code);
 /* A write to an ordinary path that is blocking or independent, at an offset or else at the rank's own
  * pointer. */
 struct own_write {
-    bool together, is_blocking, has_offset;
+    bool together, has_offset;
     MPI_Offset offset;
     MPI_Count count;
     MPI_Datatype type;
@@ -224,12 +234,13 @@ int conclude(MPI_File handle, int class);
 void report(uint64_t moved, MPI_Status *status);
 /* Starts a nonblocking collective call. */
 int start_request(struct file *file, const struct call *call, MPI_Request *request);
+/* Has the wait or test that ends this request of MPI's give `class`. */
+void refuse_request(MPI_File file, MPI_Request request, int class);
 /* Completes the requests of the calls that have ended. */
 void complete_requests(void);
 /* The numbers in a predefined type. */
 void describe_fields(MPI_Datatype type, int combiner, int size, struct number fields[2]);
-/* Zeroed, and never null: if even the reserve has no room for so little, that is fatal. The record is
- * freed with core_release. */
+/* Zeroed, and never null: if even the reserve has no room for so little, that is fatal. */
 void *allocate(size_t size);
 /* The `lengths` are every rank's. */
 void shim_gather_bytes(int comm, const void *mine, const int *lengths, void *all, bool to_all);
@@ -249,6 +260,8 @@ extern _Thread_local enum creation next_creation;
 extern _Thread_local enum pnetcdf_call { NO_CALL, OPENING, CLOSING } pnetcdf_call;
 /* A hint that means nothing, by which local_files.c sees that PnetCDF reads its hints. */
 #define MARKING_HINT "sheaf_mark"
+/* Whether an open with these hints is that of ncmpi_create or ncmpi_open, however that is linked. */
+bool is_pnetcdf_opening(MPI_Info info);
 /* The path of Sheaf's that this thread is having PnetCDF create, or null. */
 extern _Thread_local const char *being_created;
 /* If PnetCDF is about to create this path, leaves `clobber` to its open, and returns true. */
@@ -295,9 +308,12 @@ enum clobber take_deferred_clobber(const char *path);
 
 /* Has MPI read an ordinary path, or else it `writes`. `size` is null unless it sets the size. */
 #define ACCESS_PATH(name, arguments, writes, together, size)                                      \
-    (before_access(file, (struct transfer){writes, together}, size)                               \
-         ?: (writes ? after_change(file, NATIVE(File_##name) arguments)                           \
-                    : after_read(NATIVE(File_##name) arguments)))
+    ({                                                                                            \
+        int refusal = before_access(file, (struct transfer){writes, together}, size);             \
+        refusal  ? conclude(file->handle, refusal)                                                \
+        : writes ? after_change(file, NATIVE(File_##name) arguments)                              \
+                 : after_read(NATIVE(File_##name) arguments);                                     \
+    })
 
 /* For a function that reads or changes the file. */
 #define TAKE_OVER_ACCESS(name, parameters, arguments, action, writes, together, size)             \
