@@ -142,11 +142,6 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
 }
 
 int before_access(struct file *file, struct transfer transfer, const int64_t *size) {
-    if (transfer.writes && !size) file->watch.may_write_later = true;
-    return prepare_access(file, transfer, size);
-}
-
-int prepare_access(struct file *file, struct transfer transfer, const int64_t *size) {
     is_in_own_write = false;
     const struct comm *ranks = transfer.together ? &file->ranks : NULL;
     if (ranks) begin_collective(file);
@@ -156,6 +151,14 @@ int prepare_access(struct file *file, struct transfer transfer, const int64_t *s
     is_in_read = !transfer.writes && class == MPI_SUCCESS;
     bytes_written = 0;
     errno = 0;
+    return class;
+}
+
+int before_size(struct file *file, bool together) {
+    if (!(file->mode & MPI_MODE_RDONLY)) return MPI_SUCCESS;
+    if (together) begin_collective(file);
+    int class = mpi_class(path_follow(file->path, together ? &file->ranks : NULL));
+    if (together) end_collective(file);
     return conclude(file->handle, class);
 }
 

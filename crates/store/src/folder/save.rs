@@ -57,6 +57,11 @@ pub(super) struct Progress {
     rivals: Vec<Ticket>,
 }
 
+fn base_lost(file: &FileName) -> SheafError {
+    let why = format!("another job committed to {file}, or removed it, during this save");
+    Status::Conflict.because(why)
+}
+
 fn ended_by_another() -> SheafError {
     Status::Conflict.because("another job has ended this save")
 }
@@ -90,6 +95,8 @@ impl Folder {
         match save.check_target().await {
             // A commit in between explains the file, and the caller has no base to lose yet.
             Err(_) if newest().await? != base => Ok(()),
+            // That commit has been removed again since.
+            Err(why) if why == base_lost(file) => Ok(()),
             checked => checked,
         }
     }
@@ -265,9 +272,7 @@ impl Save {
         if is_newest {
             return Ok(());
         }
-        let file = &checkpoints.file;
-        Err(Status::Conflict
-            .because(format!("another job committed to {file}, or removed it, during this save")))
+        Err(base_lost(&checkpoints.file))
     }
 
     /// Why another process has aborted the save, if one has. It must not have been renamed.
@@ -287,11 +292,24 @@ impl Save {
         folder.host.step(Step::Renamed).await;
         let (format, number) = (description.policy.format, description.checkpoint.number);
         let dir = self.change.checkpoints.dir_of(number);
+        let numbers = self.change.checkpoints.numbers().await;
+        // This comes before a flat file is replaced, which may be a rival's checkpoint by now.
+        if let Ok(numbers) = &numbers
+            && let Some(conflict) = self.withdraw_if_outrun(number, numbers).await
+        {
+            self.abandon(conflict.clone());
+            return Err(conflict);
+        }
         if let Err(why) = folder.files.open_in_place(&dir).await {
             tracing::info!("{} may stay closed to colleagues: {why}", folder.files.show(&dir));
         }
         let complete = folder.persist(|| self.change.complete(format, number, Commit::Own));
-        let ((), expiring) = join(complete, self.expiring(description)).await;
+        let expiring = async {
+            let numbers = numbers?;
+            self.change.note_missing_ancestors(description, &numbers).await;
+            self.expiring(description, numbers).await
+        };
+        let ((), expiring) = join(complete, expiring).await;
         // Only now is the new checkpoint durable, and a flat file no longer one of the old.
         if let Err(why) = self.expire(expiring).await {
             tracing::info!("old checkpoints are left to the next save: {why}");
@@ -317,13 +335,14 @@ impl Save {
         verdict.into_outcome()
     }
 
-    /// The checkpoints that expire under the one that has this `description`.
+    /// Those of the file's `numbers` that expire under the checkpoint that has this `description`.
     pub(super) async fn expiring(
         &self,
         description: &Description,
+        numbers: Vec<Checkpoint>,
     ) -> Result<Vec<Checkpoint>, SheafError> {
         let checkpoints = &self.change.checkpoints;
-        let mut older = checkpoints.numbers().await?;
+        let mut older = numbers;
         older.retain(|number| *number < description.checkpoint.number);
         let keep = description.policy.keep.get() as usize;
         if older.len() < keep && description.checkpoint.replaces == 0 {
