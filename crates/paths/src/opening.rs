@@ -8,6 +8,7 @@ use sheaf_core::comm::Comm;
 use sheaf_core::timeouts;
 
 use crate::beginning::{Clobber, Request, Survey, begin, find_obstacle};
+use crate::chores;
 use crate::closing::{Ending, discard, discard_if_unlinked};
 use crate::error::{Error, ErrorKind, Result, insist, may_pass};
 use crate::following::Follower;
@@ -114,6 +115,8 @@ fn open_once(
     setbacks: &mut Setbacks,
     mpi: &mut dyn MpiFile,
 ) -> Result<Option<Opened>> {
+    // Any of the ranks may have led the close that has left one.
+    comm.agree(chores::finish(place).map_err(Error::from))?;
     let survey = Survey::take(comm, place, request);
     let mut opened = Opened::default();
     let mut plan = None;
@@ -176,9 +179,10 @@ fn open_once(
             (None, open_draft())
         };
         let is_open = !comm.any(!has_opened);
+        let mut may_have_lost = false;
         let entered = comm.lead(|| {
             let plan = plan.take().expect("the leader has a plan");
-            plan.conclude(place, is_open, request.writes)
+            plan.conclude(place, is_open, request.writes).inspect_err(|_| may_have_lost = true)?
         });
         match entered {
             Ok(()) if is_open => {
@@ -224,6 +228,9 @@ fn open_once(
         if is_fault {
             setbacks.pause_after_fault();
             return Ok(None);
+        }
+        if comm.any(may_have_lost) {
+            entered.clone()?;
         }
         let why = entered.err().and_then(|error| error.message);
         let otherwise = if is_in_reach { "MPI cannot open a draft of it" } else { OUT_OF_REACH };
@@ -331,11 +338,19 @@ fn decide(
     if !may_begin {
         return Ok(Decision::LeaveToMpi(obstacle));
     }
-    Ok(match begin(place, request, survey) {
-        Ok(Some(draft)) => Decision::Use(Box::new(Plan { locked, draft, is_new: true })),
-        // A job that has lost to a rival must not go on to write over the winner in place.
-        _ if !locked.is_held() => return Err(conflict()),
-        Ok(None) => Decision::LeaveToMpi(None),
+    let begun = begin(place, request, survey);
+    if let Ok(Some(draft)) = begun {
+        return Ok(Decision::Use(Box::new(Plan { locked, draft, is_new: true })));
+    }
+    // A job that has lost to a rival must not go on to write over the winner in place.
+    match locked.is_held() {
+        Ok(true) => {}
+        Ok(false) => return Err(conflict()),
+        Err(error) if is_passing(&error) => return Ok(Decision::TryAgain),
+        Err(error) => return Err(error.into()),
+    }
+    Ok(match begun {
+        Ok(_) => Decision::LeaveToMpi(None),
         Err(error) if is_passing(&error) => Decision::TryAgain,
         // In place, the job would destroy the file, and might then lack the room that Sheaf has taken.
         Err(error) if error.kind() == io::ErrorKind::StorageFull => {
@@ -358,9 +373,14 @@ fn misses_a_descriptor(place: &Place, draft: &Draft, survey: Survey) -> bool {
 
 impl Plan {
     /// Counts the open among the draft's handles if MPI has opened it, and releases the lock.
-    fn conclude(self, place: &Place, is_open: bool, writes: bool) -> Result<()> {
+    ///
+    /// # Errors
+    /// The inner one if the open could not be counted. The outer one if, besides, a rival has won or a
+    /// fault hides whether it has. The open must then not go on in place.
+    fn conclude(self, place: &Place, is_open: bool, writes: bool) -> Result<Result<()>> {
         let Self { mut locked, mut draft, is_new } = self;
         let id = draft.id;
+        let before = locked.record.clone();
         let enter = || {
             if draft.is_unborn() {
                 if !place.change_note(id, Note::Blank, Note::Unsynced)? {
@@ -383,16 +403,22 @@ impl Plan {
             Ok(locked.save()?)
         };
         let entered = is_open.then(enter);
-        if is_new && !matches!(entered, Some(Ok(()))) {
-            place.remove_draft(id);
-            // A save that has failed may have been made all the same.
-            locked.record.drafts.retain(|other| other.id != id);
-            locked.save().ok();
-            if !locked.is_held() {
-                return Err(conflict());
-            }
+        if matches!(entered, Some(Ok(()))) || (entered.is_none() && !is_new) {
+            return Ok(Ok(()));
         }
-        entered.unwrap_or(Ok(()))
+        if is_new {
+            place.remove_draft(id);
+        }
+        let is_held = locked.is_held();
+        if matches!(is_held, Ok(false)) {
+            return Err(conflict());
+        }
+        // A save that has failed may have been made all the same.
+        locked.record = before;
+        if entered.is_some() && locked.save().is_err_and(|error| may_pass(&error)) {
+            locked.save_after_fault();
+        }
+        Ok(is_held.map(|_| entered.unwrap_or(Ok(())))?)
     }
 }
 

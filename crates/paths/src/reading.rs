@@ -39,7 +39,7 @@ impl Witness {
         locked: Option<Locked>,
     ) -> bool {
         // This comes before the look at the name. A draft that ends in between changes the inode.
-        let is_fenced = locked.is_some_and(|locked| locked.is_held());
+        let is_fenced = locked.is_some_and(|locked| locked.is_held().unwrap_or(false));
         let may_have_draft = comm.rank == 0 && !is_fenced && Record::may_exist(place, request.job);
 
         // The name alone does not show what was opened: a copy may have had it for a while. Each
