@@ -10,7 +10,7 @@ use sheaf::drafts::{FileName, Session};
 
 use crate::{Result, last_read};
 
-static SESSION: OnceLock<Result<Session>> = OnceLock::new();
+static SESSION: OnceLock<Session> = OnceLock::new();
 
 static START_DIR: OnceLock<PathBuf> = OnceLock::new();
 
@@ -26,10 +26,16 @@ pub fn start() {
     }
 }
 
-/// The connection is made when a file is first opened or deleted.
+/// The connection is made when a file is first opened or deleted. A fault may pass, so a failure is
+/// not kept.
 pub fn session() -> Result<&'static Session> {
-    let connect = || Session::from_env_in(START_DIR.get_or_init(PathBuf::new));
-    SESSION.get_or_init(connect).as_ref().map_err(Clone::clone)
+    static CONNECTING: Mutex<()> = Mutex::new(());
+    let _turn = CONNECTING.lock();
+    if let Some(session) = SESSION.get() {
+        return Ok(session);
+    }
+    let session = Session::from_env_in(START_DIR.get_or_init(PathBuf::new))?;
+    Ok(SESSION.get_or_init(|| session))
 }
 
 /// Removes a file, with all its checkpoints, and with what the `job` has written if it is new.
@@ -47,7 +53,7 @@ pub fn delete(name: &FileName, job: u64) -> Result<()> {
 /// All must have done this before any writes a file under the name `job`, or that file could
 /// inherit the wrong bytes from `SHEAF_FROM`.
 pub fn note_under_name(job: u64) -> Result<()> {
-    let Some(Ok(session)) = SESSION.get() else { return Ok(()) };
+    let Some(session) = SESSION.get() else { return Ok(()) };
     let store = session.store();
     for (name, source) in last_read::own() {
         session.wait(store.note_early_read(Session::job_draft(job, &name, true), source))?;
@@ -62,7 +68,7 @@ pub fn note_under_name(job: u64) -> Result<()> {
 /// Waits for the cleanup that closed files have left running in the background. Call it when the
 /// process is about to end.
 pub fn finish() {
-    if let Some(Ok(session)) = SESSION.get() {
+    if let Some(session) = SESSION.get() {
         session.wait_for_closes(0);
     }
 }
