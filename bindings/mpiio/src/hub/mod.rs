@@ -11,7 +11,7 @@ mod state;
 use std::io::{self, Read};
 use std::net::Ipv4Addr;
 use std::ops::Range;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf_file::Comm;
@@ -38,7 +38,7 @@ impl Hub {
     /// Collective. If rank zero cannot listen, only the calls that need the hub fail.
     pub fn new(comm: Comm) -> Self {
         let own = (comm.rank == 0).then(|| Arc::new(Mutex::new(HubState::new(comm.size))));
-        let is_one_machine = comm.all_have(*NETWORK_STACK);
+        let is_one_machine = comm.all_have(network_stack());
         let offered = own.as_ref().filter(|_| comm.size > 1);
         let invite = || offered.and_then(|group| invite(group, comm.size, is_one_machine).ok());
         let invitation = comm.broadcast(invite().unwrap_or_default());
@@ -103,13 +103,14 @@ fn can_reach(invitation: Invitation, rank: u32) -> bool {
     })
 }
 
-/// A number that is the same in all the processes that share a loopback interface.
-static NETWORK_STACK: LazyLock<u64> = LazyLock::new(|| {
+/// A number that is the same in all the processes that share a loopback interface. It is not kept,
+/// since a process that is short of descriptors for a moment gets a wrong one.
+fn network_stack() -> u64 {
     let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok();
     let namespace = std::fs::read_link("/proc/self/ns/net").ok();
     let host = std::fs::read_to_string("/proc/sys/kernel/hostname").ok();
     xxhash_rust::xxh3::xxh3_64(format!("{boot:?}{namespace:?}{host:?}").as_bytes())
-});
+}
 
 fn invite(group: &Arc<Mutex<HubState>>, size: u32, is_one_machine: bool) -> io::Result<Invitation> {
     let ip = match is_one_machine {

@@ -62,18 +62,20 @@ fn bind(ip: IpAddr) -> io::Result<std::net::TcpListener> {
 fn listen(ip: IpAddr) -> io::Result<SocketAddr> {
     let listener = bind(ip)?;
     let address = listener.local_addr()?;
-    std::thread::Builder::new().name("sheaf-hub".into()).spawn(|| {
+    // The address is offered for good, so all that can fail comes before the thread starts.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let listener = {
+        let _context = runtime.enter();
+        TcpListener::from_std(listener)?
+    };
+    std::thread::Builder::new().name("sheaf-hub".into()).spawn(move || {
         block_signals();
-        tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()?
-            .block_on(accept(listener))
+        runtime.block_on(accept(listener));
     })?;
     Ok(address)
 }
 
-async fn accept(listener: std::net::TcpListener) -> io::Result<()> {
-    let listener = TcpListener::from_std(listener)?;
+async fn accept(listener: TcpListener) {
     let mut strangers = VecDeque::<Stranger>::new();
     loop {
         strangers.retain(|stranger| !stranger.greeting.is_finished());
