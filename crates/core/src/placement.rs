@@ -13,6 +13,9 @@ use crate::{Cluster, ServerId, timeouts};
 
 /// Servers in a neighbourhood beyond those of one group. Each adds a part to every segment.
 const SPARE_SERVERS: usize = 9;
+/// A pace is as good as forgotten after so many half-lives. To halve it further would underflow after some
+/// idle hours, and that kills a program which traps floating-point exceptions.
+const MOST_HALVINGS: f64 = 64.0;
 
 /// One writer's knowledge of one server.
 #[derive(Debug, Clone, Default)]
@@ -30,10 +33,8 @@ struct Candidate {
 impl Candidate {
     fn pace(&self, now: Duration) -> Option<f64> {
         let (pace, since) = self.pace?;
-        Some(
-            pace * 0.5f64
-                .powf(now.saturating_sub(since).div_duration_f64(timeouts::SERVER_PACE_HALF_LIFE)),
-        )
+        let halvings = now.saturating_sub(since).div_duration_f64(timeouts::SERVER_PACE_HALF_LIFE);
+        Some(pace * 0.5f64.powf(halvings.min(MOST_HALVINGS)))
     }
 }
 
@@ -167,6 +168,15 @@ mod tests {
         let mut racks: Vec<_> = chosen.iter().map(|server| server.0 / 3).collect();
         racks.sort_unstable();
         assert_eq!(racks, [0, 2, 3]);
+    }
+
+    #[test]
+    fn a_pace_does_not_underflow_in_an_idle_job() {
+        let candidate = Candidate { pace: Some((1e-9, START)), ..Candidate::default() };
+        for hours in 0..1000 {
+            let pace = candidate.pace(Duration::from_secs(3600 * hours));
+            assert!(pace.is_some_and(f64::is_normal), "{pace:?} after {hours} hours");
+        }
     }
 
     #[test]
