@@ -26,6 +26,7 @@ mod memory;
 mod overlay;
 mod pending;
 mod read_ahead;
+mod readers;
 mod session;
 mod state;
 mod stored;

@@ -16,6 +16,7 @@ use crate::access::AccessRuns;
 use crate::memory::SourceBytes;
 use crate::overlay::CountedOverlay;
 use crate::pending::Pending;
+use crate::readers::KeptReader;
 use crate::team::Team;
 use sheaf_core::comm::Comm;
 
@@ -54,7 +55,7 @@ pub struct StoredBytes {
     is_stale: bool,
     /// The revision's reader, which is opened when it is first needed. `Some(None)` means that the
     /// revision's manifest or indexes are too large for a rank to read it by itself.
-    reader: Option<Option<DirectReader>>,
+    reader: Option<Option<KeptReader>>,
     overlay: CountedOverlay,
     appender: Appender,
     /// One for each communicator that has saved or loaded.
@@ -357,7 +358,7 @@ impl StoredBytes {
     /// reclaimed. The error is returned only if the revision was still the newest.
     fn with_reader<T>(&mut self, work: impl Fn(Option<&DirectReader>) -> Result<T>) -> Result<T> {
         loop {
-            let error = match self.open_reader().and_then(&work) {
+            let error = match self.open_reader().and_then(|reader| work(reader.as_deref())) {
                 Ok(done) => return Ok(done),
                 Err(error) => error,
             };
@@ -377,13 +378,18 @@ impl StoredBytes {
         }
     }
 
-    fn open_reader(&mut self) -> Result<Option<&DirectReader>> {
-        if self.reader.is_none() {
-            self.session.wait(self.access.update());
-            self.reader =
-                Some(DirectReader::open(self.session, &self.access, &self.revision.checkpoint)?);
+    fn open_reader(&mut self) -> Result<Option<Arc<DirectReader>>> {
+        match self.reader.as_ref().map(|reader| reader.as_ref().map(KeptReader::get)) {
+            Some(None) => return Ok(None),
+            Some(Some(Some(reader))) => return Ok(Some(reader)),
+            // It has made way for another file's.
+            Some(Some(None)) => {}
+            None => self.session.wait(self.access.update()),
         }
-        Ok(self.reader.as_ref().and_then(Option::as_ref))
+        let reader = DirectReader::open(self.session, &self.access, &self.revision.checkpoint)?;
+        let reader = reader.map(Arc::new);
+        self.reader = Some(reader.as_ref().map(KeptReader::keep));
+        Ok(reader)
     }
 
     /// Has the aggregators read `runs`.

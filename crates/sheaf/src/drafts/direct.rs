@@ -44,6 +44,7 @@ pub struct DirectReader {
     /// The blocks kept for tiny reads, each with its offset, the newest first.
     blocks: Mutex<VecDeque<(u64, Vec<u8>)>>,
     size: u64,
+    footprint: u64,
 }
 
 /// Bytes to read at once, and the position in memory and the length of each piece of them.
@@ -74,7 +75,10 @@ impl DirectReader {
             ..=MANIFEST_BYTES => session.wait(access.manifest(&kept.root))?.without_parts(),
             _ => return Ok(None),
         };
-        Ok((index_bytes(&manifest) <= INDEX_BYTES).then(|| {
+        let index_bytes = index_bytes(&manifest);
+        // Each of the two images has its own manifest and indexes.
+        let footprint = 2 * (kept.root.blob.length() + index_bytes) + BLOCKS as u64 * BLOCK;
+        Ok((index_bytes <= INDEX_BYTES).then(|| {
             let reader = CachingReader { inner: access.reader(), cache: session.cache.clone() };
             let uncached = Arc::new(Image::new(access.reader(), manifest.clone()));
             Self {
@@ -85,8 +89,14 @@ impl DirectReader {
                 pattern: Mutex::default(),
                 blocks: Mutex::default(),
                 size: kept.size,
+                footprint,
             }
         }))
+    }
+
+    /// About how many bytes of memory it keeps between reads.
+    pub fn footprint(&self) -> u64 {
+        self.footprint
     }
 
     /// Reads `spans` up to the end of the file, and says how many bytes that was.
