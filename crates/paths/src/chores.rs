@@ -6,10 +6,10 @@
 //! Invariant: no process takes part in an open of a file while a fault holds up a chore of its own for
 //! that file. For the job's other processes, a thread does each chore as soon as it can.
 
+use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::{io, thread};
 
-use sheaf_net::os::block_signals;
+use sheaf_net::os::{block_signals, thread_builder};
 
 use crate::error::may_pass;
 use crate::place::Place;
@@ -65,7 +65,7 @@ pub fn add(place: &Place, work: impl FnMut() -> io::Result<bool> + Send + 'stati
         while wait.pause().is_ok() && !chore.try_once().unwrap_or(false) {}
     };
     // Without a thread, or once that has given up, the chore waits for the next open.
-    thread::Builder::new().spawn(keep_trying).ok();
+    thread_builder().spawn(keep_trying).ok();
 }
 
 /// Does this process's chores for the file.

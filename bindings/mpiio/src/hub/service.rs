@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sheaf_core::timeouts;
-use sheaf_net::os::{block_signals, explain_shortage};
+use sheaf_net::os::{block_signals, explain_shortage, thread_builder};
 use socket2::{Domain, Socket, Type};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -68,7 +68,7 @@ fn listen(ip: IpAddr) -> io::Result<SocketAddr> {
         let _context = runtime.enter();
         TcpListener::from_std(listener)?
     };
-    std::thread::Builder::new().name("sheaf-hub".into()).spawn(move || {
+    thread_builder().name("sheaf-hub".into()).spawn(move || {
         block_signals();
         runtime.block_on(accept(listener));
     })?;
