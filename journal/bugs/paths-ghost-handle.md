@@ -14,5 +14,6 @@ A close that had no lock, or no room for the record, leaves the draft later, and
 
 **Cost.** Each open has one more collective call. While a fault keeps one process from storing the record, the job's others wait for the lock.
 
-**Limit.** If a close could not reach the file system at all, other processes learn of that only when its thread can again, which it tries twice a second at least.
-Until then its handle counts as open, so a close by other ranks commits its bytes too.
+**Still open.** If a close could not reach the file system at all, other processes learn of that only when its thread can again, which it tries twice a second at least.
+Until then its handle counts as open, so a close by other ranks commits its bytes too (`paths/failed_close_of_a_cut_off_rank_is_committed_by_another`).
+Such a rank has no way to tell them: they are in no call with it, and a commit cannot wait for handles that may stay open for hours.
