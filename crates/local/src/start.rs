@@ -14,7 +14,7 @@ use sheaf_net::os::Runtime;
 use sheaf_net::{Backoff, Host};
 
 use crate::cluster::lock;
-use crate::{CommandClient, LocalCluster, Process, ProcessState, Role, own_folder, sys};
+use crate::{CommandClient, Instance, LocalCluster, Process, ProcessState, Role, own_folder, sys};
 
 const START_LIMIT: Duration = Duration::from_secs(60);
 /// How long a process that was already there may be silent before it is left as it is.
@@ -28,6 +28,7 @@ impl LocalCluster {
     /// Starts the processes that are dead or have lost their folder, and says which those were.
     /// Returns once they answer. If one cannot start, the others are still left running.
     pub fn up(&self) -> Result<Vec<Process>> {
+        self.refuse_beside_a_copy()?;
         self.replace_lost_catalog()?;
         let started = self.revive(&self.processes())?;
         if !started.is_empty() {
@@ -36,6 +37,30 @@ impl LocalCluster {
             runtime.block_on(host.timeout(CATCH_UP_LIMIT, caught_up));
         }
         Ok(started)
+    }
+
+    /// A copy of a cluster's folder has the same key and addresses. If one of its servers took the
+    /// place of a dead one, it would follow the running catalog, and delete what that has expired.
+    fn refuse_beside_a_copy(&self) -> Result<()> {
+        let runtime = Runtime::new(self.site(), 1)?;
+        let host = runtime.host();
+        let dead = self.processes().into_iter().filter(|&process| self.instance(process).is_none());
+        let copies = runtime.block_on(join_all(dead.map(|one| self.copy_that_runs(&host, one))));
+        let Some(copy) = copies.into_iter().flatten().next() else { return Ok(()) };
+        bail!(
+            "this cluster is already running from another copy of its folder, and the two must not \
+             mix. To start this one, first run `sheaf down {}`",
+            copy.dir().display()
+        )
+    }
+
+    /// The other folder in which `process` was started, if that is what answers at its address.
+    async fn copy_that_runs(&self, host: &Host, process: Process) -> Option<Self> {
+        let answerer = process.identify(host, self.site()).await?.pid;
+        let copy = Self::open(&fs::read_link(format!("/proc/{answerer}/cwd")).ok()?).ok()?;
+        // A rival may have started it in this very folder since it was found dead.
+        let runs = |cluster: &Self| cluster.instance(process).map(Instance::pid) == Some(answerer);
+        (runs(&copy) && !runs(self)).then_some(copy)
     }
 
     /// As [`Self::up`], for some of the processes.
@@ -170,7 +195,7 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
-    use crate::{ClusterShape, Instance};
+    use crate::ClusterShape;
 
     #[test]
     fn a_member_is_not_taken_for_dead_when_a_child_of_it_ends() {
