@@ -127,7 +127,7 @@ impl Ledger {
     }
 
     /// Has an open attempt hold a checkpoint as it is now, which repair may have changed, and gives
-    /// that. Gives nothing, and changes nothing, if the checkpoint is no longer kept.
+    /// that. If the checkpoint is no longer kept, gives what the attempt holds of it already.
     pub async fn refresh_hold(
         &self,
         id: AttemptId,
@@ -137,7 +137,11 @@ impl Ledger {
         self.change(&[Key::open(id.run).into(), Key::file(file).into()], |transaction| {
             let open = transaction.attempt(id)?;
             let now = transaction.current_record(file, held)?;
-            let (Some(open), Some(now)) = (open, now) else { return Ok(None) };
+            let Some(open) = open else { return Ok(None) };
+            let Some(now) = now else {
+                // An earlier try, whose answer was lost, may have moved the hold.
+                return Ok(open.holds.into_iter().find(|it| it.attempt == held.attempt));
+            };
             transaction.put(&Key::open(id.run), &OpenAttempt { holds: vec![now.clone()], ..open });
             Ok(Some(now))
         })

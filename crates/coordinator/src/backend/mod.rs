@@ -161,6 +161,9 @@ pub trait Backend: Drafts {
         error: SheafError,
     ) -> SheafError;
 
+    /// Whether a kept checkpoint can be repaired, which gives it a new root.
+    fn has_repair(&self) -> bool;
+
     /// Looks into an `error` that `holder` has met in reading `held`. Gives the checkpoint as it is
     /// stored now if reading that may succeed, and otherwise the error to report.
     async fn after_failed_read(

@@ -5,6 +5,7 @@
 //! that hold: the names of objects never recur, and every byte is checked. Without the hold a read
 //! can only fail.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -109,7 +110,11 @@ async fn keep_holding(current: Arc<Mutex<Arc<HeldCheckpoint>>>) {
             let held = current.lock();
             (held.client.clone(), held.holder, held.file.clone(), held.checkpoint.clone())
         };
-        let lapsed = client.keep_lease(holder).await;
+        let lapsed = tokio::select! {
+            biased;
+            lapsed = client.keep_lease(holder) => lapsed,
+            never = follow_repairs(&current, &client, holder) => match never {},
+        };
         client.end_attempt(holder, lapsed).await.ok();
         match client.hold(&file, Some((checkpoint.number, checkpoint.attempt))).await {
             Ok(held) => *current.lock() = Arc::new(held),
@@ -119,6 +124,36 @@ async fn keep_holding(current: Arc<Mutex<Arc<HeldCheckpoint>>>) {
             Err(error) => tracing::warn!("cannot hold {file} again yet: {error}"),
         }
     }
+}
+
+/// Moves the hold to each repair of the checkpoint. It would be too late once a read has failed: if
+/// the checkpoint has expired by then, only what the hold names is left.
+async fn follow_repairs(
+    current: &Mutex<Arc<HeldCheckpoint>>,
+    client: &StoreClient,
+    holder: AttemptId,
+) -> Infallible {
+    if !client.context.backend.has_repair() {
+        return std::future::pending().await;
+    }
+    let every = client.resume_attempt(holder).lease().every;
+    loop {
+        client.context.host.sleep(every).await;
+        let held = current.lock().clone();
+        if held.has_readable_repair().await {
+            renew(current, &held).await;
+        }
+    }
+}
+
+/// Puts a renewal of `held` in its place, if there is one. Says whether anybody has replaced it.
+async fn renew(current: &Mutex<Arc<HeldCheckpoint>>, held: &Arc<HeldCheckpoint>) -> bool {
+    let renewed = held.renewed().await;
+    let mut current = current.lock();
+    if let Some(renewed) = renewed.filter(|_| Arc::ptr_eq(&current, held)) {
+        *current = Arc::new(renewed);
+    }
+    !Arc::ptr_eq(&current, held)
 }
 
 impl HeldCheckpoint {
@@ -155,15 +190,33 @@ impl HeldCheckpoint {
         Ok(kept.into_iter().find(|checkpoint| checkpoint.attempt == self.checkpoint.attempt))
     }
 
+    /// Whether the checkpoint has been repaired, on servers that this host knows. With an old cluster
+    /// file it may be able to read only what it holds now.
+    async fn has_readable_repair(&self) -> bool {
+        let Ok(Some(now)) = self.current_record().await else { return false };
+        if now.root == self.checkpoint.root {
+            return false;
+        }
+        let renewed = self.client.context.renewed().await;
+        let context = renewed.as_ref().unwrap_or(&self.client.context);
+        let Some(parts) = context.manifest_parts(&now.root).await else { return false };
+        parts.iter().all(|part| context.cluster.server(part.server).is_some())
+    }
+
     /// A fresh hold on the same checkpoint, if it has been repaired or the cluster file has
     /// changed.
     async fn renewed(&self) -> Option<Self> {
         let Self { client, holder, file, checkpoint, .. } = self;
         let context = client.context.renewed().await;
-        let checkpoint = match self.current_record().await {
-            Ok(Some(now)) if now.root != checkpoint.root => {
-                client.context.ledger.refresh_hold(*holder, file, checkpoint).await.unwrap_or(now)
-            }
+        let refresh = || client.context.ledger.refresh_hold(*holder, file, checkpoint);
+        let latest = match self.current_record().await {
+            Ok(Some(now)) if now.root != checkpoint.root => Some(refresh().await.unwrap_or(now)),
+            // The hold may have moved just before the checkpoint expired.
+            Ok(None) if client.context.backend.has_repair() => refresh().await,
+            _ => None,
+        };
+        let checkpoint = match latest {
+            Some(latest) if latest.root != checkpoint.root => latest,
             _ if context.is_some() => checkpoint.clone(),
             _ => return None,
         };
@@ -247,14 +300,7 @@ impl OpenCheckpoint {
         error: SheafError,
         retries: &mut Retries<'_>,
     ) -> Result<(), SheafError> {
-        let renewed = failed.renewed().await;
-        let is_renewed = {
-            let mut current = self.current.lock();
-            if let Some(renewed) = renewed.filter(|_| Arc::ptr_eq(&current, failed)) {
-                *current = Arc::new(renewed);
-            }
-            !Arc::ptr_eq(&current, failed)
-        };
+        let is_renewed = renew(&self.current, failed).await;
         let SheafError { status, message } = failed.explain(error).await;
         let name = format!("checkpoint {} of {}", failed.checkpoint.number, failed.file);
         let message =

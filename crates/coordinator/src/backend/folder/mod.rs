@@ -341,6 +341,10 @@ impl Backend for InFolder {
         self.explain_in_folder(context, holder, file, held, error).await
     }
 
+    fn has_repair(&self) -> bool {
+        false
+    }
+
     /// Nothing in a folder is ever repaired, but a draft may have been revised.
     async fn after_failed_read(
         &self,

@@ -168,6 +168,10 @@ impl Backend for OnServers {
         latest.filter(|latest| latest.root != held.root).ok_or(error)
     }
 
+    fn has_repair(&self) -> bool {
+        true
+    }
+
     /// Maintenance finds out who is dead.
     async fn make_room(
         &self,
