@@ -22,6 +22,9 @@ impl Context {
         scope: Scope,
         spread: Duration,
     ) -> Result<(), SheafError> {
+        // A server refuses a deletion whose position it no longer remembers. Beside a busy catalog,
+        // those whose turns come last would refuse in every round.
+        let spread = if state.has_failed_deletion { Duration::ZERO } else { spread };
         state.run_round(&OnServers { context: self, spread }, scope).await
     }
 

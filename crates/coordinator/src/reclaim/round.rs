@@ -14,6 +14,8 @@ pub struct ReclaimState {
     pub reclaimer: Reclaimer,
     /// The catalog as the reclaimer last read it.
     pub snapshot: Snapshot,
+    /// Whether some server has failed to delete in the last round.
+    pub(super) has_failed_deletion: bool,
 }
 
 impl ReclaimState {
@@ -24,7 +26,8 @@ impl ReclaimState {
         scope: Scope,
     ) -> Result<(), SheafError> {
         let context = servers.context;
-        let Self { reclaimer, snapshot } = self;
+        let Self { reclaimer, snapshot, has_failed_deletion } = self;
+        *has_failed_deletion = false;
         reclaimer.start(scope);
         while let Some(action) = reclaimer.action() {
             let event = match action {
@@ -50,7 +53,9 @@ impl ReclaimState {
                     Event::CatalogDurable(position)
                 }
                 Action::Delete(deletion) => {
-                    Event::Deleted { failed: servers.delete(deletion).await? }
+                    let failed = servers.delete(deletion).await?;
+                    *has_failed_deletion |= !failed.is_empty();
+                    Event::Deleted { failed }
                 }
             };
             reclaimer.handle(event)?;
