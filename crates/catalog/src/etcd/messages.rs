@@ -214,9 +214,27 @@ pub struct AskStatus {}
 
 #[derive(Clone, PartialEq, Message)]
 pub struct EtcdStatus {
+    #[prost(message, optional, tag = "1")]
+    header: Option<ReplyHeader>,
     /// Zero if it knows of none.
     #[prost(uint64, tag = "4")]
     pub leader: u64,
+    /// How far it knows the log to be committed.
+    #[prost(uint64, tag = "5")]
+    pub committed: u64,
+}
+
+impl EtcdStatus {
+    /// Whether the member that answered is itself the leader.
+    pub fn is_leader(&self) -> bool {
+        self.header.as_ref().is_some_and(|header| header.member == self.leader)
+    }
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct ReplyHeader {
+    #[prost(uint64, tag = "2")]
+    member: u64,
 }
 
 impl Method for AskStatus {

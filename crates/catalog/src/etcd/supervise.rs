@@ -6,23 +6,30 @@
 //!
 //! So is one whose database has rotted until it differs from both others. They have a quorum, so its
 //! member then starts anew, with a copy of theirs.
+//!
+//! A leader that commits nothing is only paused, until the others have elected another.
 
+use std::convert::Infallible;
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus};
 use std::time::Duration;
 
 use nix::sys::prctl::set_pdeathsig;
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid};
 use nix::unistd::{Pid, getpid, getppid};
 use sheaf_core::timeouts;
 
 use super::channel::Channel;
 use super::client::EtcdClient;
-use super::messages::AskStatus;
+use super::messages::{AskStatus, EtcdStatus};
 use super::startup_check::Others;
 use crate::{Item, agreement};
+
+/// A leader gives way after so many checks, of a second each, in which it has committed nothing.
+/// That is longer than a call to the catalog may take, so no call could have succeeded.
+const STUCK_CHECKS: u32 = 8;
 
 /// Why an etcd is no longer running.
 pub enum Ending {
@@ -50,6 +57,7 @@ pub async fn supervise(
             Ending::Stranded { has_served }
         }
         () = until_astray(address, others) => Ending::Astray,
+        never = unseat_when_stuck(pid, address, others) => match never {},
     };
     etcd.kill()?;
     until_exited(&mut etcd, others).await?;
@@ -119,6 +127,38 @@ async fn until_astray(address: &str, others: &Others<'_>) {
         // The same answers again show that no swap has come in between.
         if read().await == Some(first) {
             return;
+        }
+    }
+}
+
+/// Has the others elect a new leader whenever the etcd at `address` leads and commits nothing.
+///
+/// A link that loses only large packets lets its heartbeats through, and none of its entries. Nor can
+/// it hand over, since its successor would need those entries first.
+async fn unseat_when_stuck(etcd: Pid, address: &str, others: &Others<'_>) -> Infallible {
+    let host = others.host;
+    let channel = Channel::new(host, others.site, address);
+    let mut last_committed = None;
+    // Checks are counted, and not time, so that a pause of this process says nothing against etcd.
+    let mut stuck_checks = 0;
+    loop {
+        host.sleep(timeouts::ETCD_CHECK).await;
+        let status =
+            host.timeout(timeouts::CATALOG_MEMBER_PROBE, channel.call(&AskStatus {})).await;
+        let as_leader = status.and_then(Result::ok).filter(EtcdStatus::is_leader);
+        let committed = as_leader.map(|status| status.committed);
+        let is_still = committed.is_some() && committed == last_committed;
+        last_committed = committed;
+        // It may only have had nothing to commit.
+        let is_stuck =
+            is_still && host.timeout(timeouts::ETCD_CHECK, channel.barrier()).await.is_none();
+        stuck_checks = if is_stuck { stuck_checks + 1 } else { 0 };
+        if stuck_checks >= STUCK_CHECKS && !is_paused(etcd) {
+            tracing::warn!("etcd leads and commits nothing, so it gives way. Check its link's MTU");
+            kill(etcd, Signal::SIGSTOP).ok();
+            host.sleep(timeouts::ETCD_GIVING_WAY).await;
+            kill(etcd, Signal::SIGCONT).ok();
+            stuck_checks = 0;
         }
     }
 }

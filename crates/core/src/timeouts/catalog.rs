@@ -56,6 +56,9 @@ pub const ETCD_LEADERLESS: Duration = Duration::from_secs(10);
 /// The same for an etcd that has yet to serve. It doubles with each try, in case the disk is slow.
 pub const ETCD_FIRST_LEADER: Duration = Duration::from_secs(20);
 
+/// How long an etcd that leads and commits nothing is paused. That is time for two elections.
+pub const ETCD_GIVING_WAY: Duration = Duration::from_secs(4);
+
 /// How soon a member notices that its etcd has ended, and ends too.
 pub const ETCD_EXIT_POLL: Duration = Duration::from_millis(20);
 
