@@ -88,8 +88,13 @@ async fn run_embedded(
     }
     // An earlier version may have left it open to other users.
     folder.create().map_err(|error| folder.disk_error(error))?;
-    let (disk, writer) = embedded::RedbCatalog::open(host, &folder.path)
-        .map_err(|error| folder.disk_error(error))?;
+    let explain = |error| match error {
+        redb::Error::Corrupted(_) => folder.disk_error(format_args!(
+            "{error}. Move the folder aside, start with --format, and run `sheaf recover`"
+        )),
+        _ => folder.disk_error(error),
+    };
+    let (disk, writer) = embedded::RedbCatalog::open(host, &folder.path).map_err(explain)?;
     let serve = embedded::serve(host, &member.address, Arc::new(disk));
     tokio::select! {
         biased;

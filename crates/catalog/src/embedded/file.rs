@@ -52,7 +52,10 @@ impl PreallocatedFile {
         let length = backend.len()?;
         if length == 0 {
             // redb would make a new catalog in it, which knows of no checkpoint.
-            return Err(io::Error::new(ErrorKind::InvalidData, "its database is empty").into());
+            return Err(redb::Error::Corrupted("the file is empty".into()));
+        }
+        if is_cut_short(&backend, length)? {
+            return Err(redb::Error::Corrupted("the file has been cut short".into()));
         }
         let lengths = Mutex::new(Lengths { apparent: length, real: length, allocated: 0 });
         let opened = Self { backend, file, lengths };
@@ -120,6 +123,31 @@ impl StorageBackend for PreallocatedFile {
     }
 }
 
+/// Whether a file of `length` bytes ends before its header says, or within a page. redb would panic.
+fn is_cut_short(file: &FileBackend, length: u64) -> io::Result<bool> {
+    let mut header = [0; 32];
+    if length < header.len() as u64 {
+        return Ok(true);
+    }
+    file.read(0, &mut header)?;
+    // redb itself refuses what is not its own.
+    if !header.starts_with(b"redb") {
+        return Ok(false);
+    }
+    let field = |at: usize| u128::from(u32::from_le_bytes(std::array::from_fn(|i| header[at + i])));
+    let page_size = field(12);
+    let region_header_pages = field(16);
+    let region_data_pages = field(20);
+    let full_regions = field(24);
+    let last_region_pages = match field(28) {
+        0 => 0,
+        data_pages => region_header_pages + data_pages,
+    };
+    let pages = 1 + full_regions * (region_header_pages + region_data_pages) + last_region_pages;
+    let length = u128::from(length);
+    Ok(length < pages * page_size || !length.is_multiple_of(page_size))
+}
+
 fn wait_for_space(write: impl Fn() -> io::Result<()>) -> io::Result<()> {
     let mut tries = 0;
     loop {
@@ -160,6 +188,20 @@ mod tests {
         file.set_len(200_000).unwrap();
         file.read(0, &mut contents).unwrap();
         assert!(contents[..10] == [1; 10] && contents[10..].iter().all(|byte| *byte == 0));
+    }
+
+    #[test]
+    fn a_database_that_is_cut_short_anywhere_is_refused() {
+        let temporary = tempfile::NamedTempFile::new().unwrap();
+        drop(Database::create(temporary.path()).unwrap());
+        let whole = temporary.as_file().metadata().unwrap().len();
+        assert!(PreallocatedFile::open(temporary.path()).is_ok());
+        // The file never shrinks, so it may have been longer than its header says.
+        for length in [whole + 100, whole - 1, whole - 4096, 8192, 100, 5] {
+            temporary.as_file().set_len(length).unwrap();
+            let opened = PreallocatedFile::open(temporary.path());
+            assert!(matches!(opened, Err(redb::Error::Corrupted(_))), "at {length}");
+        }
     }
 
     #[test]
