@@ -220,8 +220,24 @@ A third reader checked the last ones. `damaged_copy_passes_for_a_torn_one` now f
 It is as strict for the other three, and still shows its bug on 6562453. The changes to the set-up of `overlap.c`, `close_commits_its_own_rotted_writes` and
 `verify_of_a_sparse_flat_file_crawls` touch no assertion.
 
+`static_pnetcdf_close_hangs_if_one_ranks_handle_fails` asked only that both closes end. It now asks for an error on both, and also has the case of a rival. It shares
+`pnetcdf_closes` with the script for a shared PnetCDF, whose checks are the same as before.
+`close_fails_after_a_repeated_write_beside_a_shared_one` has gained cases, and a previous file. What is left of its bug is in `close_fails_after_a_repeated_write_beside_a_nonblocking_collective`.
+`full_heap_aborts_the_job` showed its bug in 2 of 585 runs. It has gained a case that shows what is left of that every time.
+## Tests of claims and turns
+
+| test | change |
+| --- | --- |
+| `few_changes_are_followed_by_a_claim_however_many_callers_starve` | The limit is the same. It now counts the claims that the stored record admits, since that is what limits them |
+| `a_caller_claims_only_after_losing_often_and_for_long` | Each loss has a new index, as it has in a catalog. The limits are the same |
+| `a_job_keeps_its_only_turn_against_a_large_call` | It required the bug that `six_crawling_jobs_hold_up_no_large_call` shows, so that calls cannot end each other's tasks for ever. Two tests now require that directly: seven calls that do not crawl end no task, and seven that crawl end one |
 ## Limits on the waits of the MPI-IO tests
 
 A test on CephFS waited for ever for a rank that [had hung](bugs/paths-race-for-a-note-hung-ceph-fuse.md). Every wait for a job's line or for its end now has the
 limit that the other waits had, 300 s. The test then fails with the state of the job's processes, and replaces the mounts. `make test-paths-ceph` as a whole
 has an hour. No assertion has changed.
+
+## A second handle that was not always late
+
+`the_second_is_too_late`, in `clients/handles.c`, let the other job commit as soon as rank 0 had written. The other half of the ranks could open its handle after that,
+and its close then rightly succeeded: 4 of 28 runs failed so on a busy machine. The ranks now meet first. No assertion has changed.

@@ -33,9 +33,21 @@ static int get_info(struct file *file, MPI_Info *info) {
     return PMPI_Info_set(*info, BUFFER_HINT, text);
 }
 
+/* PnetCDF keeps the first hints that it gets, and opens each rank's second handle with them. Later
+ * ones may be for the program. */
+static int note_given_hints(struct file *file, const MPI_Info *info, int code) {
+    if (code == MPI_SUCCESS && file->is_main_handle && !file->has_given_hints) {
+        file->has_given_hints = true;
+        file->given_hints = *info;
+    }
+    return code;
+}
+
 TAKE_OVER(set_info, (MPI_File handle, MPI_Info info), (handle, info),
           (take_hints(file, info), MPI_SUCCESS))
-TAKE_OVER(get_info, (MPI_File handle, MPI_Info *info), (handle, info), get_info(file, info))
+TAKE_OVER_BOTH(get_info, (MPI_File handle, MPI_Info *info), (handle, info),
+               note_given_hints(file, info, get_info(file, info)),
+               note_given_hints(file, info, NATIVE(File_get_info)(handle, info)))
 
 /* Views. */
 
@@ -105,10 +117,14 @@ static enum whence whence_of(int whence) {
     }
 }
 
-TAKE_OVER(seek, (MPI_File handle, MPI_Offset offset, int whence), (handle, offset, whence),
-          mpi_class(core_seek(file->core, offset, whence_of(whence))))
-TAKE_OVER(seek_shared, (MPI_File handle, MPI_Offset offset, int whence), (handle, offset, whence),
-          mpi_class(core_seek_shared(file->core, offset, whence_of(whence))))
+#define TAKE_OVER_SEEK(name, together)                                                             \
+    TAKE_OVER_BOTH(name, (MPI_File handle, MPI_Offset offset, int whence),                         \
+                   (handle, offset, whence),                                                       \
+                   mpi_class(core_##name(file->core, offset, whence_of(whence))),                  \
+                   before_size(file, together) ?: NATIVE(File_##name)(handle, offset, whence))
+
+TAKE_OVER_SEEK(seek, false)
+TAKE_OVER_SEEK(seek_shared, true)
 TAKE_OVER(get_position_shared, (MPI_File handle, MPI_Offset *offset), (handle, offset),
           mpi_class(core_shared_position(file->core, (int64_t *)offset)))
 TAKE_OVER(get_position, (MPI_File handle, MPI_Offset *offset), (handle, offset),
@@ -135,8 +151,9 @@ static int get_size(struct file *file, MPI_Offset *size, void *caller) {
     return mpi_class(core_size(file->core, (int64_t *)size));
 }
 
-TAKE_OVER(get_size, (MPI_File handle, MPI_Offset *size), (handle, size),
-          get_size(file, size, __builtin_return_address(0)))
+TAKE_OVER_BOTH(get_size, (MPI_File handle, MPI_Offset *size), (handle, size),
+               get_size(file, size, __builtin_return_address(0)),
+               before_size(file, false) ?: NATIVE(File_get_size)(handle, size))
 TAKE_OVER_BOTH(set_size, (MPI_File handle, MPI_Offset size), (handle, size),
                mpi_class(core_resize(file->core, size, false)), resize_path(file, size))
 TAKE_OVER_ACCESS(preallocate, (MPI_File handle, MPI_Offset size), (handle, size),
