@@ -121,29 +121,75 @@ impl Folder {
         let file = self.files.open(path, OpenMode::Read).await.map_err(failed())?;
         let (mut compared, mut step) = (0, FIRST_STEP);
         while compared < kept.size {
-            // A sparse file may have far more bytes than could ever be read.
-            let (until, held) = image.list_all(ByteRange::new(compared, kept.size), 1).await?;
-            let first_held = held.first().map_or(until, |range| range.start);
-            let start = first_held.min(file.skip_holes(compared).await.map_err(failed())?);
-            if start >= kept.size {
-                break;
+            let window = Window::read(&image, ByteRange::new(compared, kept.size)).await?;
+            while compared < window.end {
+                // A sparse file may have far more bytes than could ever be read.
+                let mut held = window.extents.within(ByteRange::new(compared, window.end));
+                let first_held = held.next().map_or(window.end, |range| range.start);
+                let start = first_held.min(file.skip_holes(compared).await.map_err(failed())?);
+                if start >= window.end {
+                    break;
+                }
+                // What follows a hole may be a few bytes, or all the rest.
+                step = self.stripe.min(if start.saturating_sub(compared) < step {
+                    2 * step
+                } else {
+                    FIRST_STEP
+                });
+                compared = window.end.min(start + step);
+                let range = ByteRange::new(start, compared);
+                let due = window.bytes_in(range)?;
+                if read_range(&*file, range).await.map_err(failed())?[..] != due[..] {
+                    return Ok(false);
+                }
             }
-            // What follows a hole may be a few bytes, or all the rest.
-            step = self.stripe.min(if start.saturating_sub(compared) < step {
-                2 * step
-            } else {
-                FIRST_STEP
-            });
-            compared = kept.size.min(start + step);
-            let range = ByteRange::new(start, compared);
-            let mut due = Buffer::new(range.len() as usize)?;
-            let memory = Budget::new(self.stripe as usize);
-            image.read(&Extents::from_iter([range]), &mut due, &memory).await?;
-            if read_range(&*file, range).await.map_err(failed())?[..] != due[..] {
-                return Ok(false);
-            }
+            compared = window.end;
         }
         Ok(true)
+    }
+}
+
+/// The declared bytes in a stretch of an image. They are read together, since a read of one tiny piece
+/// fetches all the thousands that share its checksum.
+struct Window {
+    extents: Extents,
+    /// Those of the `extents`, back to back.
+    bytes: Buffer,
+    /// Where the stretch ends.
+    end: u64,
+}
+
+impl Window {
+    /// As many pieces as one checksum can cover.
+    const ENOUGH_EXTENTS: usize = 64 << 10;
+
+    /// The window with which `rest` begins.
+    async fn read(image: &Image, mut rest: ByteRange) -> Result<Self, SheafError> {
+        let stripe = image.reader.stripe();
+        let mut extents = Extents::default();
+        while extents.count() < Self::ENOUGH_EXTENTS && extents.bytes() < stripe {
+            let Some((more, after)) = image.next_window(rest, stripe - extents.bytes()).await?
+            else {
+                rest.start = rest.end;
+                break;
+            };
+            more.iter().for_each(|extent| extents.push(extent));
+            rest = after;
+        }
+        let mut bytes = Buffer::new(extents.bytes() as usize)?;
+        image.read(&extents, &mut bytes, &Budget::new(stripe as usize)).await?;
+        Ok(Self { extents, bytes, end: rest.start })
+    }
+
+    /// All of `range`, with zeros where nothing is declared.
+    fn bytes_in(&self, range: ByteRange) -> Result<Buffer, SheafError> {
+        let mut due = Buffer::new(range.len() as usize)?;
+        due.fill(0);
+        for (piece, position) in self.extents.packed_within(range) {
+            let declared = &self.bytes[ByteRange::at(position, piece.len()).indices()];
+            due[piece.relative_to(range.start).indices()].copy_from_slice(declared);
+        }
+        Ok(due)
     }
 }
 
