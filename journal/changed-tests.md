@@ -234,3 +234,13 @@ has an hour. No assertion has changed.
 
 `the_second_is_too_late`, in `clients/handles.c`, let the other job commit as soon as rank 0 had written. The other half of the ranks could open its handle after that,
 and its close then rightly succeeded: 4 of 28 runs failed so on a busy machine. The ranks now meet first. No assertion has changed.
+
+## Swaps after a hundred aggregators have died
+
+`dead-aggregators` allowed 50 swaps from the deaths to the end of the save. In seed 3100134 one task was done very early, so all the rest looked slow and were raced.
+The 83 races ended one by one over 2.7 s, and each loser needs a fence: 59 swaps in all, with one batch on its way at a time, as it should be.
+A swap that was applied, and fenced only grants that were made after the deaths, is now left out. For all others, defeated ones too, the limit has gone down from 50 to 25.
+
+## Frames of a node that has lost power
+
+They [no longer wait](bugs/simulated-node-spoke-after-losing-power.md) until its power is back. No assertion has changed.

@@ -91,6 +91,16 @@ impl Fences {
         granted.insert(epoch, (range, nodes));
     }
 
+    /// How many changes to the catalog have fenced only epochs that came after this `epoch`.
+    pub fn batches_after(&self, epoch: Epoch) -> u64 {
+        let attempts = self.0.lock();
+        let mut lowest = BTreeMap::new();
+        for (fenced, at) in attempts.values().flat_map(|epochs| &epochs.fenced_at) {
+            lowest.entry(at).or_insert(*fenced);
+        }
+        lowest.values().filter(|lowest| **lowest > epoch).count() as u64
+    }
+
     fn judge_write(&self, world: &World, file: &str) {
         let Some((object, Kind::Open)) = Kind::parse(file) else { return };
         let attempts = self.0.lock();

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use sheaf_core::Epoch;
 use sheaf_net::{Host, Step};
 
 use super::save;
@@ -28,8 +29,11 @@ pub async fn play(world: &Arc<World>, host: &Host) {
         world.records.swaps_asked()
     };
     let (before, ()) = tokio::join!(biased; dead_aggregators, save(world, &file, 1));
-    let swaps = world.records.swaps_asked() - before;
-    if swaps > u64::from(AGGREGATORS) / 2 {
+    // The tasks that are granted again may be raced, and each race that ends needs a fence then.
+    // A swap that was defeated counts whatever it was for.
+    let for_later_grants = world.fences.batches_after(Epoch(AGGREGATORS.into()));
+    let swaps = world.records.swaps_asked() - before - for_later_grants;
+    if swaps > u64::from(AGGREGATORS) / 4 {
         world.violate(Promise::Progress, format!("the catalog was asked for {swaps} swaps"));
     }
     check_after_faults(world, host, &[file]).await;
