@@ -103,6 +103,10 @@ pub enum Scenario {
     SilentNode,
     /// A job's nodes are out in turn, or their connections are reset or stuck, or one of them dies.
     Outages,
+    /// A node loses power as it sends something, and is back just before it would be given up.
+    Reboot,
+    /// A node loses power, and so does the root before it has given that node up.
+    TwoDeaths,
     /// A coordinator is cut off from the catalog for longer than its lease.
     NoCatalog,
     /// Jobs, drafts and commands on a shared folder, with segments, under all manner of faults.

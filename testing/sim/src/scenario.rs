@@ -103,6 +103,8 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::LostServer => return lost_server::play(world, host).await,
         Scenario::SilentNode => return silent_node::play(world, host).await,
         Scenario::Outages => return outages::play(world).await,
+        Scenario::Reboot => return outages::reboot(world).await,
+        Scenario::TwoDeaths => return outages::two_deaths(world).await,
         Scenario::NoQuorum => return no_quorum::play(world).await,
         Scenario::LostChanges => return lost_changes::play(world, host).await,
         Scenario::Unverified => return unverified::play(world, host).await,

@@ -78,6 +78,19 @@ fn a_job_survives_all_faults_between_its_nodes_but_a_death() {
 }
 
 #[test]
+fn a_node_that_has_lost_power_is_given_up_in_time_although_it_boots_again() {
+    holds(Scenario::Reboot, 100, "deaths timed");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_second_death_does_not_put_off_the_outcome() {
+    let late = sweep(Scenario::TwoDeaths, 0..20, None, usize::MAX).violations;
+    assert!(late.values().all(|violation| violation.promise == Promise::Progress), "{late:?}");
+    assert!(late.is_empty(), "known issue: {late:?}");
+}
+
+#[test]
 fn a_job_whose_coordinator_has_no_catalog_waits() {
     holds(NoCatalog, 300, "one node, several nodes, no servers either");
 }

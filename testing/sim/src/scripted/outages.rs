@@ -12,7 +12,7 @@ use crate::Promise;
 use crate::fault_log::Effect;
 use crate::job::{Job, Script};
 use crate::pattern::{File, Plan, Verb};
-use crate::times::{SECOND, SILENCE};
+use crate::times::{OUTCOME_AFTER_DEATH, SECOND, SILENCE};
 use crate::world::{Condition, Death, Site, Trigger, World};
 
 /// Longer than an attempt's lease, and than a rank may be silent.
@@ -40,10 +40,7 @@ pub async fn play(world: &Arc<World>) {
     let nodes = if rng.one_in(16) { 36 } else { rng.within(2..=4) };
     tracing::info!("the case is {case:?}, on {nodes} nodes");
     world.count(format!("case {case:?}"));
-    let file = File::dense("climate", 4 * nodes * world.cluster.stripe);
-    let save = in_blocks(world, &file, 2 * nodes);
-    let load = Plan { verb: Verb::Load(None), ..save.clone() };
-    let job = Job::start(world, 0, Script::Fixed(vec![save, load]));
+    let job = save_and_load(world, nodes);
     let other = node(rng.within(1..=nodes - 1) as usize);
     let pair = rng.pick(&[[node(0), other], [other, node(0)]]);
     if !matches!(case, Resets) {
@@ -63,6 +60,40 @@ pub async fn play(world: &Arc<World>) {
         PowerLoss => lose_power(world, &job, pair).await,
     }
     job.ended().await;
+}
+
+pub async fn reboot(world: &Arc<World>) {
+    let job = save_and_load(world, 2);
+    let victim = node(world.rng.below(2));
+    world.triggers.wait_for(Trigger::Step(Step::Opened), 0).await;
+    let mut frames_left = 1 + world.rng.below(3);
+    while frames_left > 0 {
+        let sender = world.triggers.wait_for(Trigger::Frame, 0).await;
+        frames_left -= usize::from(sender.is_some_and(|sender| sender.site == victim));
+    }
+    let outage = async {
+        let _dark = switch_off(world, victim);
+        world.sleep(SILENCE - SECOND).await;
+    };
+    tokio::join!(biased; outage, require_loss(world, &job, OUTCOME_AFTER_DEATH));
+}
+
+pub async fn two_deaths(world: &Arc<World>) {
+    let job = save_and_load(world, 3);
+    world.triggers.wait_for(Trigger::Step(Step::Opened), 0).await;
+    let _dark = switch_off(world, node(1));
+    let second_death = async {
+        world.sleep(SILENCE * 3 / 4).await;
+        switch_off(world, node(0))
+    };
+    tokio::join!(biased; second_death, require_loss(world, &job, OUTCOME_AFTER_DEATH));
+}
+
+fn save_and_load(world: &Arc<World>, nodes: u64) -> Arc<Job> {
+    let file = File::dense("climate", 4 * nodes * world.cluster.stripe);
+    let save = in_blocks(world, &file, 2 * nodes);
+    let load = Plan { verb: Verb::Load(None), ..save.clone() };
+    Job::start(world, 0, Script::Fixed(vec![save, load]))
 }
 
 fn node(node: usize) -> Site {
@@ -123,9 +154,14 @@ fn kill_victim(world: &World, site: Site, death: Death) {
     world.executor.living(|other| other == site).iter().for_each(|rank| rank.kill(death));
 }
 
+/// The node has no power until the result is dropped.
+fn switch_off(world: &World, site: Site) -> impl Sized {
+    kill_victim(world, site, Death::PowerLost);
+    world.impose(&[Condition::Cut(Some(site), None)])
+}
+
 async fn lose_power(world: &World, job: &Job, [victim, neighbour]: [Site; 2]) {
-    kill_victim(world, victim, Death::PowerLost);
-    let _dark = world.conditions.impose(Condition::Cut(Some(victim), None));
+    let _dark = switch_off(world, victim);
     let hiccup = async {
         world.sleep(world.rng.time(SILENCE)).await;
         pause(world, neighbour, 3 * SECOND).await;

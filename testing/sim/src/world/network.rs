@@ -3,7 +3,8 @@
 //! - Frames arrive in order or not at all. A cut holds them up, for however long it lasts.
 //! - What has arrived is kept for a process that is paused, whatever is cut afterwards.
 //! - A sender waits, and keeps its buffers, while a few stripes of its bulk data are unread.
-//! - What a process has sent is still delivered after its death.
+//! - What a process has sent is still delivered after its death. A node without power cannot send
+//!   anything again, so what is on its way to another node does not wait until the power is back.
 //! - A peer that lost its power says nothing, and resets the connection when it is next spoken to.
 //! - Ports are used again as soon as they are free.
 
@@ -180,7 +181,8 @@ impl World {
         for wire in self.wires().filter(|wire| wire.is_between_nodes()).filter(is_open) {
             wire.state.update(|state| {
                 let arrivals = state.frames.iter().map(|(arrival, _)| *arrival);
-                state.received = arrivals.take_while(|arrival| *arrival <= self.now()).count();
+                let arrived = arrivals.take_while(|arrival| *arrival <= self.now()).count();
+                state.received = state.received.max(arrived);
             });
         }
     }
@@ -197,8 +199,12 @@ struct End {
 impl Drop for End {
     fn drop(&mut self) {
         self.inward.state.update(|state| state.is_unheard = true);
+        let Self { world, outward, .. } = self;
         if self.process.death() != Some(Death::PowerLost) {
-            self.outward.carry(&self.world, [None]);
+            outward.carry(world, [None]);
+        } else if outward.is_between_nodes() && world.conditions.is_open(outward.from, outward.to) {
+            // The cut that stands for the darkness would keep these as a late sign of life.
+            outward.state.update(|state| state.received = state.frames.len());
         }
     }
 }
