@@ -133,10 +133,11 @@ impl Attempt<'_> {
     }
 
     async fn store(&mut self, manifests: &[Manifest]) -> Result<Vec<Root>, SheafError> {
+        self.retired = self.find_retired().await;
         let (first, mut roots) = (self.new_object(), Vec::new());
         for (serial, manifest) in (0..).zip(manifests) {
             let object = ObjectId { serial, ..first };
-            let writer = Writer::new(&self.context.servers, object, self.avoided.clone())
+            let writer = Writer::new(&self.context.servers, object, &self.avoided | &self.retired)
                 .with_parity(self.policy.parity)
                 .with_domains(self.policy.roster.shared_domains());
             roots.push(writer.root(manifest).await?);
@@ -168,13 +169,13 @@ impl Attempt<'_> {
 
     /// Inherited parts are also read, unless an earlier round has put them in `found_intact`.
     async fn confirm(
-        &self,
+        &mut self,
         machine: &MakeDurable,
         parts: Vec<&Part>,
         found_intact: &mut BTreeSet<Part>,
         spent: Duration,
     ) -> Event {
-        let Context { host, servers, .. } = self.context;
+        let context @ Context { host, servers, .. } = self.context;
         let mut lacking = UnconfirmedParts::new();
         if !host.has_bug(InjectedBug::CommitBeforeSync) {
             host.step(Step::Sealed).await;
@@ -182,6 +183,7 @@ impl Attempt<'_> {
             let mut unconfirmed = confirm().await;
             if unconfirmed.is_empty() {
                 unconfirmed = self.crowded(machine, &parts).await;
+                unconfirmed.extend(self.on_retired_servers(&parts));
             }
             let is_inherited = |part: &Part| self.inherits_from.contains(&part.object.attempt);
             let mut unread = Vec::from_iter(parts.iter().map(|part| **part).filter(is_inherited));
@@ -191,18 +193,15 @@ impl Attempt<'_> {
             }
             // Reading may take minutes, for which a save that lacks servers must not wait.
             if unconfirmed.is_empty() && !unread.is_empty() {
-                let read = async {
-                    let damaged = servers.scrub(unread.iter().copied()).await;
-                    let is_intact =
-                        |part: &&Part| !damaged.contains_key(&(part.server, part.object));
-                    found_intact.extend(unread.iter().filter(is_intact));
-                    damaged
-                };
+                let (unread, parity) = (Vec::from_iter(&unread), self.policy.parity);
                 // Nor must a save that loses its servers meanwhile.
                 unconfirmed = tokio::select! {
                     biased;
-                    damaged = read => damaged,
-                    lost = self.until_too_few_servers(&parts, spent) => lost,
+                    read = self.read_or_rebuild(machine, &unread, found_intact) => match read {
+                        Event::Sealed(damaged) => damaged,
+                        rebuilt => return rebuilt,
+                    },
+                    lost = Self::until_too_few_servers(context, parity, &parts, spent) => lost,
                 };
                 // A server may have lost its disk while the others were reading.
                 if unconfirmed.is_empty() {
@@ -214,15 +213,20 @@ impl Attempt<'_> {
         Event::Confirmed { lacking, down: servers.down() }
     }
 
-    /// Ends only once more servers are out than parity covers, with the `parts` that are then lacking.
-    async fn until_too_few_servers(&self, parts: &[&Part], spent: Duration) -> UnconfirmedParts {
-        let Context { host, cluster, servers, .. } = self.context;
+    /// Ends only once more servers are out than `parity` covers, with the `parts` that are then lacking.
+    async fn until_too_few_servers(
+        context: &Context,
+        parity: u8,
+        parts: &[&Part],
+        spent: Duration,
+    ) -> UnconfirmedParts {
+        let Context { host, cluster, servers, .. } = context;
         let tick = timeouts::stuck_attempt_tick(cluster);
         loop {
             host.sleep(tick).await;
             // A server that has done its reading is asked nothing else, so its death would not show.
             host.timeout(tick, servers.health()).await;
-            if servers.are_short(self.policy.parity) {
+            if servers.are_short(parity) {
                 let lacking = servers.confirm_after(parts.iter().map(|part| **part), spent).await;
                 if !lacking.is_empty() {
                     return lacking;
@@ -242,7 +246,8 @@ impl Attempt<'_> {
             let is_inherited = |part: &Part| self.inherits_from.contains(&part.object.attempt);
             let is_old = segment.parts.iter().any(is_inherited) || machine.is_repair();
             // A repair may have given up on the segment, whose parts then need no confirming.
-            is_old && segment.parts.iter().all(|part| parts.binary_search(&part).is_ok())
+            (is_old || self.has_new_roster)
+                && segment.parts.iter().all(|part| parts.binary_search(&part).is_ok())
         };
         let segments: BTreeMap<_, _> =
             machine.manifests().iter().flat_map(Manifest::segments).collect();
@@ -253,7 +258,8 @@ impl Attempt<'_> {
         crowded.into_iter().map(|part| (part, Some(why.clone()))).collect()
     }
 
-    async fn check_quorum(&self) -> Result<(), SheafError> {
+    async fn check_quorum(&mut self) -> Result<(), SheafError> {
+        self.follow_roster().await?;
         match self.context.servers.can_replicate(&self.policy).await {
             true => Ok(()),
             false => Err(CatalogError::NoQuorum.into()),

@@ -53,7 +53,7 @@ pub fn request_deadline_ticks<R: Request>() -> u32 {
 ///
 /// Giving up means rebuilding the server's parts on the same disks, which may take that long again.
 /// With a fixed deadline, disks that need longer would have their parts rebuilt round after round.
-/// A server that is silent, or whose disk has hung, is given up as soon as ever.
+/// A server that is silent, or whose disk has hung or is idle, is given up as soon as ever.
 pub fn commit_deadline_ticks<R: Request>(cluster: &Cluster, spent: Duration) -> u32 {
     let ticks_spent = spent.div_duration_f64(request_tick(cluster)) as u32;
     request_deadline_ticks::<R>().max(ticks_spent)
@@ -144,4 +144,10 @@ pub fn disk_probe(cluster: &Cluster) -> Duration {
 /// How long a server that has just started waits before it scrubs, so that it serves clients first.
 pub fn first_scrub(cluster: &Cluster) -> Duration {
     suspect_after(cluster)
+}
+
+/// How long a rank leaves an object of an open file unsealed. A server that restarts meanwhile loses its
+/// part. A rank that writes steadily fills a segment sooner, and so makes no more objects for this.
+pub fn unsealed_object(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) * 3 / 4
 }
