@@ -1,21 +1,24 @@
-# On ordinary paths, a reader that outlasted its job's save read old bytes
+# On ordinary paths, a descriptor and a reader that outlasts a save have different inodes (open)
 
 **Showed.** A job saved a file with two names, kept a handle for reading, and opened a descriptor. The reader did not see what that wrote, and the job's next save failed with `MPI_ERR_FILE_IN_USE`.
-The reader also missed a save that followed a rename of the file.
+The reader also misses a save that follows a rename of the file.
 
 **Found by.** A tester, who attacked [the fix for parted links](paths-crash-parts-links.md).
 
-**Cause.** The original gets its name back when the last writer ends, and the reader stayed on the draft. The next writer joined that draft, and its commit took the descriptor's change for a rival's.
+**Cause.** The original gets its name back when the last writer ends, and the reader stays on the draft. The next writer joins that draft, and its commit takes the descriptor's change for a rival's.
 
-**Fix.** Such a reader follows the job's bytes. Before each access its MPI's descriptor is pointed at the original if the draft rests, and otherwise at the draft (`crates/paths/src/following.rs`).
-A writer beside a descriptor that can write now takes the original itself as its draft, as it would with no reader. An earlier try did only that, and the reader then missed that writer's bytes too.
+**Tried.** A writer beside such a descriptor began a new draft. Its close succeeded, but the reader then missed that writer's bytes too, and nothing failed. That is worse than an error, so it was undone.
+Keeping the name from the original while a reader is open would bring back three worse bugs, which that entry names.
 
-**Test.** In `paths/`: `reader_misses_a_save_beside_a_descriptor`, `descriptor_beside_a_reader_fails_the_next_save` and `reader_misses_what_follows_its_jobs_save`.
+A second try added that the reader follows the job's bytes: before each access, MPI's descriptor was pointed at the original if the draft rested, and otherwise at the draft.
+That passed the three tests below. But a tester found five new bugs, all in programs that use MPI alone, so it was undone too. Their scripts, in `paths/`, must hold:
 
-**Cost.** Only for a handle that is opened for reading while its job has a draft of a file with a second hard link or another owner. It takes two more descriptors, reads the job's record at each access,
-and agrees on the result in a collective one. It counts as a descriptor of the file, so a later save that cannot join its draft has [the weaker kind](paths-crash-parts-links.md#still-open).
-If the last writer has neither read nor written, its close makes the copy that the reader's first access would have made.
-Like any other reader of such a file, it now sees what is written by one of the other names.
+- `slow_read_mixes_in_a_rivals_save` and `reader_mixes_in_a_save_by_the_other_name`: a rival's copy back changes the original, so a reader that is on it gets parts of two versions.
+- `reader_misses_a_save_after_a_dead_job`: a dead job's record passed for a rival's, and kept the reader on a draft that the writer had left.
+- `reader_that_opens_late_keeps_the_old_size`: ROMIO may open the file long after `MPI_File_open`, and that descriptor was never moved.
+- `crash_beside_a_reader_changes_the_owner`: an open by some ranks has to assume a descriptor, so it left a draft that it could have joined, and lost the protection against a crash.
 
-Promise 13 leaves out a descriptor that is opened while the job has the file open, and three such cases still differ from plain MPI. A writer by another hard link joins the resting draft, and fails if the descriptor writes.
-A descriptor that only reads sees a later save at its close. And if the file has one name and its writer has changed nothing, a reader that is left stays on the draft.
+An error in place of the old bytes is no simple way out either. The descriptor may be another rank's, or closed again before the read. All that the reader can then see is that the original has changed,
+as it does after a rival's save, and that must not fail a reader.
+
+**Test.** In `paths/`: `descriptor_beside_a_reader_fails_the_next_save`, `reader_misses_a_save_beside_a_descriptor` and `reader_misses_what_follows_its_jobs_save`.

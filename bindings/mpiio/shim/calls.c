@@ -117,14 +117,10 @@ static enum whence whence_of(int whence) {
     }
 }
 
-#define TAKE_OVER_SEEK(name, together)                                                             \
-    TAKE_OVER_BOTH(name, (MPI_File handle, MPI_Offset offset, int whence),                         \
-                   (handle, offset, whence),                                                       \
-                   mpi_class(core_##name(file->core, offset, whence_of(whence))),                  \
-                   before_size(file, together) ?: NATIVE(File_##name)(handle, offset, whence))
-
-TAKE_OVER_SEEK(seek, false)
-TAKE_OVER_SEEK(seek_shared, true)
+TAKE_OVER(seek, (MPI_File handle, MPI_Offset offset, int whence), (handle, offset, whence),
+          mpi_class(core_seek(file->core, offset, whence_of(whence))))
+TAKE_OVER(seek_shared, (MPI_File handle, MPI_Offset offset, int whence), (handle, offset, whence),
+          mpi_class(core_seek_shared(file->core, offset, whence_of(whence))))
 TAKE_OVER(get_position_shared, (MPI_File handle, MPI_Offset *offset), (handle, offset),
           mpi_class(core_shared_position(file->core, (int64_t *)offset)))
 TAKE_OVER(get_position, (MPI_File handle, MPI_Offset *offset), (handle, offset),
@@ -151,9 +147,8 @@ static int get_size(struct file *file, MPI_Offset *size, void *caller) {
     return mpi_class(core_size(file->core, (int64_t *)size));
 }
 
-TAKE_OVER_BOTH(get_size, (MPI_File handle, MPI_Offset *size), (handle, size),
-               get_size(file, size, __builtin_return_address(0)),
-               before_size(file, false) ?: NATIVE(File_get_size)(handle, size))
+TAKE_OVER(get_size, (MPI_File handle, MPI_Offset *size), (handle, size),
+          get_size(file, size, __builtin_return_address(0)))
 TAKE_OVER_BOTH(set_size, (MPI_File handle, MPI_Offset size), (handle, size),
                mpi_class(core_resize(file->core, size, false)), resize_path(file, size))
 TAKE_OVER_ACCESS(preallocate, (MPI_File handle, MPI_Offset size), (handle, size),

@@ -154,14 +154,6 @@ int before_access(struct file *file, struct transfer transfer, const int64_t *si
     return class;
 }
 
-int before_size(struct file *file, bool together) {
-    if (!(file->mode & MPI_MODE_RDONLY)) return MPI_SUCCESS;
-    if (together) begin_collective(file);
-    int class = mpi_class(path_follow(file->path, together ? &file->ranks : NULL));
-    if (together) end_collective(file);
-    return conclude(file->handle, class);
-}
-
 int after_read(int code) {
     is_in_read = false;
     return code;

@@ -48,8 +48,6 @@ void path_identify(struct path_handle *handle, uint64_t *device, uint64_t *inode
 /* `ranks` is null in an independent call. `size` is null unless the call sets the size. */
 int path_before(struct path_handle *handle, const struct comm *ranks, bool writes,
                 const int64_t *size);
-/* In place of that, for a call that needs only the file's size. */
-int path_follow(struct path_handle *handle, const struct comm *ranks);
 void path_after(struct path_handle *handle, bool was_refused, bool has_failed);
 /* The same for a blocking write. `span` is null if it is not known. */
 void path_after_write(struct path_handle *handle, const struct comm *ranks, const struct span *span,

@@ -135,8 +135,6 @@ int delete_path(const char *path, MPI_Info info);
 /* Around a call of MPI's on an ordinary path. If the first fails, that call must not be made, and the
  * caller sees to the error handler. */
 int before_access(struct file *file, struct transfer transfer, const int64_t *size);
-/* Before a call that may ask for the file's size, and touches no bytes. It sees to the handler itself. */
-int before_size(struct file *file, bool together);
 int after_change(struct file *file, int code);
 int after_read(int code);
 /* Follows after_change, for an independent nonblocking write of `count` of `type`. */

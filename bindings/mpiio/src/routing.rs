@@ -198,11 +198,6 @@ extern "C" fn path_before(
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn path_follow(handle: &Handle, comm: Option<&MpiComm>) -> c_int {
-    guarded(|| handle.lock().follow(comm.map(|comm| (*comm).into())).map_err(translate))
-}
-
-#[unsafe(no_mangle)]
 extern "C" fn path_after(handle: &Handle, was_refused: bool, has_failed: bool) {
     handle.lock().after(was_refused, has_failed);
 }

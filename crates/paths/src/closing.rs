@@ -110,11 +110,6 @@ pub fn leave(
             let updated = original::update(place, draft, has_committed, has_written);
             outcome.and(updated.map(|notice| ended.notice = notice)).map(|()| has_committed)
         } else {
-            if writes && original::has_nothing_new(draft) && fill_for_handles(place, draft).is_ok()
-            {
-                place.note_in_place(id);
-                original::rest(place, draft);
-            }
             outcome
         };
         if draft.handles == 0 && draft.original.is_some() {
@@ -334,7 +329,7 @@ fn take_back(place: &Place, draft: &Draft, has_previous: bool) -> Result<()> {
     Ok(())
 }
 
-/// The handles of a hollow `draft` can still read, and soon the file is gone, or is free to change.
+/// The handles of a hollow `draft` can still read, and soon there is no file to copy.
 fn fill_for_handles(place: &Place, draft: &mut Draft) -> Result<()> {
     if draft.stage == Stage::Hollow && draft.handles > 0 {
         let copy = Copy::begin(place, draft, Access::Read)?;

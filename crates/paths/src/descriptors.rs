@@ -2,16 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
-use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::{fs, io};
 
-use sheaf_net::os::redirect_descriptor;
-
-use crate::entry::Status;
-use crate::error::if_present;
 use crate::place::INCOMPLETE;
 
 /// What the kernel adds to a descriptor's path once the name has been removed or renamed over, even
@@ -22,7 +17,7 @@ const DELETED: &[u8] = b" (deleted)";
 const WRITES: u32 = 0o200;
 
 /// A descriptor of a regular file.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 pub struct Descriptor {
     link: PathBuf,
     pub device: u64,
@@ -33,17 +28,6 @@ impl Descriptor {
     /// False only if it is known not to.
     pub fn may_write(&self) -> bool {
         !fs::symlink_metadata(&self.link).is_ok_and(|link| link.mode() & WRITES == 0)
-    }
-
-    /// Makes it a descriptor of `to`, if it is one of `from`.
-    pub fn redirect(&self, from: &Status, to: &File) -> io::Result<()> {
-        let is_of_from =
-            |it: fs::Metadata| (it.dev(), it.ino()) == (from.device, from.version.inode);
-        if !if_present(fs::metadata(&self.link))?.is_some_and(is_of_from) {
-            return Ok(());
-        }
-        let number = self.link.file_name().and_then(|name| name.to_str()?.parse().ok());
-        redirect_descriptor(number.ok_or(io::ErrorKind::InvalidData)?, to)
     }
 }
 

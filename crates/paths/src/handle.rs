@@ -15,7 +15,6 @@ use crate::copy::{Copy, Work, copy_share};
 use crate::debts::{Debts, Span};
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::flush::Flusher;
-use crate::following::Follower;
 use crate::place::{Note, Place, random};
 use crate::record::{Access, Draft, Locked, Record, Stage, Wait};
 use crate::rivals::{self, conflict};
@@ -56,8 +55,6 @@ pub struct Handle {
     is_kept_for_user: bool,
     /// Whether the draft is the file's own inode, and this rank has changed nothing yet.
     pub(crate) may_be_unlinked: bool,
-    /// All the ranks have one, or none has.
-    pub(crate) follower: Option<Follower>,
     /// What [`ENDS`] was when this rank last looked whether the draft had been committed.
     ends_at_last_look: Option<u64>,
     /// Why the file has had to be left unprotected, until the caller takes it.
@@ -99,7 +96,6 @@ impl Handle {
             has_cut_early: false,
             is_kept_for_user: false,
             may_be_unlinked: false,
-            follower: None,
             ends_at_last_look: None,
             obstacle: None,
         }
@@ -177,23 +173,7 @@ impl Handle {
         if changes && ready.is_ok() && comm.is_none_or(|comm| comm.rank == 0) {
             self.look_for_commit().ok();
         }
-        ready.map_err(|error| self.unusable(error))?;
-        self.follow(comm)
-    }
-
-    /// Has MPI read the job's latest bytes. Unlike [`Self::before`] it copies nothing, and is enough
-    /// for a call that needs only the size.
-    ///
-    /// # Errors
-    /// If MPI might read older ones. It must then not make the call.
-    pub fn follow(&mut self, comm: Option<Comm>) -> Result<()> {
-        let Some(follower) = &mut self.follower else { return Ok(()) };
-        let followed = follower.follow(&self.place, self.job, self.draft);
-        comm.unwrap_or(Comm::ALONE).agree(followed).map_err(|error| self.unusable(error))
-    }
-
-    fn unusable(&self, error: Error) -> Error {
-        error.explained(|why| format!("cannot use {}: {why}", self.place))
+        ready.map_err(|error| error.explained(|why| format!("cannot use {}: {why}", self.place)))
     }
 
     /// A program may remove the name of a scratch file just after the open. It must then stay gone.

@@ -8,8 +8,7 @@
 //!   `record` of it, under a lock.
 //! - A [`Handle`] is told of each access, sync and close. Before the first change to a file that is
 //!   not emptied it has to `copy` the file, so that the previous version stays whole.
-//! - `original` keeps the inode of a file that has a second hard link, or another owner. A handle
-//!   that only reads such a file is kept on the job's latest bytes by `following`.
+//! - `original` keeps the inode of a file that has a second hard link, or another owner.
 //! - `rivals` decides between jobs, and deals with what dead ones have left.
 //!
 //! Rank zero of an open is its *leader*, which alone changes directories.
@@ -25,7 +24,6 @@ mod descriptors;
 mod entry;
 mod error;
 mod flush;
-mod following;
 mod handle;
 mod opening;
 mod original;

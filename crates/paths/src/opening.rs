@@ -10,7 +10,6 @@ use sheaf_core::timeouts;
 use crate::beginning::{Clobber, Request, Survey, begin, find_obstacle};
 use crate::closing::{Ending, discard, discard_if_unlinked};
 use crate::error::{Error, ErrorKind, Result, insist, may_pass};
-use crate::following::Follower;
 use crate::handle::Handle;
 use crate::original;
 use crate::place::{Note, Place, random};
@@ -118,22 +117,22 @@ fn open_once(
     let mut opened = Opened::default();
     let mut plan = None;
     let mut readers_lock = None;
-    let [id, stage, is_new, has_created, is_made, copies_at_once, has_stand_in, original, is_fault] =
-        comm.lead(|| {
+    let [id, stage, is_new, has_created, is_made, copies_at_once, has_stand_in, is_fault] = comm
+        .lead(|| {
             // An open by all of several ranks is a save of its own, whatever handle the job has leaked.
             let may_be_a_part = request.writes && !(request.is_whole_job && comm.size > 1);
             let decision = decide(place, request, may_be_a_part, survey, setbacks)?;
             opened.leftovers = rivals::leftovers(place, request.job);
             let Plan { draft, is_new, .. } = match decision {
                 Decision::Use(decided) => plan.insert(*decided),
-                Decision::TryAgain => return Ok([0, 0, 0, 0, 0, 0, 0, 0, 1]),
+                Decision::TryAgain => return Ok([0, 0, 0, 0, 0, 0, 0, 1]),
                 Decision::ReadUnder(locked) => {
                     readers_lock = Some(*locked);
-                    return Ok([0; 9]);
+                    return Ok([0; 8]);
                 }
                 Decision::LeaveToMpi(obstacle) => {
                     opened.obstacle = obstacle;
-                    return carry_out(request.clobber, place).map(|()| [0; 9]);
+                    return carry_out(request.clobber, place).map(|()| [0; 8]);
                 }
             };
             opened.leftovers.retain(|path| *path != place.draft(draft.id).path());
@@ -148,7 +147,6 @@ fn open_once(
                 is_made.into(),
                 copies_at_once.into(),
                 draft.has_stand_in.into(),
-                draft.original.map_or(0, |original| original.inode),
                 0,
             ])
         })?;
@@ -168,14 +166,7 @@ fn open_once(
         // A rank may have given another hard link of the file. OMPIO hangs if only some ranks' opens fail.
         let is_missing = has_created == 0 && matches!(place.draft(id).status(), Ok(None));
         let is_in_reach = !comm.any(is_missing);
-        let mut open_draft = || is_in_reach && mpi.open(Some(&place.draft_for_mpi(id)), true);
-        let (follower, has_opened) = if original != 0 && !request.writes {
-            let (follower, has_opened) = Follower::around_open(place, id, original, open_draft);
-            (Some(follower), has_opened)
-        } else {
-            (None, open_draft())
-        };
-        let is_open = !comm.any(!has_opened);
+        let is_open = is_in_reach && !comm.any(!mpi.open(Some(&place.draft_for_mpi(id)), true));
         let entered = comm.lead(|| {
             let plan = plan.take().expect("the leader has a plan");
             plan.conclude(place, is_open, request.writes)
@@ -184,7 +175,6 @@ fn open_once(
             Ok(()) if is_open => {
                 let mut handle = Handle::new(place, request.job, id, request.writes, stage);
                 handle.may_be_unlinked = has_stand_in > 0 || stage == Stage::Linked;
-                handle.follower = follower;
                 if has_created > 0 {
                     handle.note_change();
                 }
@@ -312,11 +302,6 @@ fn decide(
             discard(place, draft)?;
             locked.save()?;
         }
-        // A descriptor writes to the original, so that must be the draft. The readers follow it.
-        Some(draft) if request.writes && misses_a_descriptor(place, draft, survey) => {
-            draft.stage = Stage::Removed;
-            locked.save()?;
-        }
         Some(draft) => {
             let draft = draft.clone();
             return Ok(Decision::Use(Box::new(Plan { locked, draft, is_new: false })));
@@ -347,13 +332,6 @@ fn decide(
         }
         Err(error) => Decision::LeaveToMpi(Some(error.to_string())),
     })
-}
-
-/// Whether the `draft` rests, and something may write to its original meanwhile.
-fn misses_a_descriptor(place: &Place, draft: &Draft, survey: Survey) -> bool {
-    // A new draft would protect the first name, and not the one that the program has given.
-    let can_begin_anew = draft.stage == Stage::Apart && !place.is_by_hard_link;
-    draft.is_resting && can_begin_anew && survey.may_be_written(place)
 }
 
 impl Plan {

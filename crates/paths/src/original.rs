@@ -145,17 +145,9 @@ pub fn update(
     Ok(Some(format!("{place} is saved, but may have lost its owner or its hard links: {why}")))
 }
 
-/// Whether a `draft` has only readers left, and no bytes that its original lacks.
-pub fn has_nothing_new(draft: &Draft) -> bool {
-    let has_only_readers = draft.writers == 0 && draft.handles > 0;
-    let is_unchanged = !(draft.has_orphaned_changes || draft.is_spoiled);
-    let is_uncommitted = matches!(draft.stage, Stage::Hollow | Stage::Apart);
-    is_uncommitted && draft.original.is_some() && has_only_readers && is_unchanged
-}
-
 /// Makes a draft whose original has the name again into one that can be committed once more. The job's
 /// readers still have it open, and must see what the job's next writer writes.
-pub fn rest(place: &Place, draft: &mut Draft) {
+fn rest(place: &Place, draft: &mut Draft) {
     draft.is_resting = true;
     // A commit would bring the name back. The original keeps waiting, for a writer by another name.
     if draft.has_no_name(place) {

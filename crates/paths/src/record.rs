@@ -49,7 +49,7 @@ pub enum Stage {
     Apart,
     /// The draft is the file, and writes change that in place.
     InPlace,
-    /// The draft will never be the file: the job has removed that, or has passed over a resting draft.
+    /// The job has removed the file, and the draft has no name.
     Removed,
 }
 

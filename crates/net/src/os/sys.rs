@@ -3,7 +3,7 @@
 #![allow(unsafe_code)]
 
 use std::fs::File;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::AsRawFd;
 use std::{io, ptr};
 
 use libc::{c_int, c_void};
@@ -77,21 +77,6 @@ pub fn stripe_widely(file: &File, size: u32) {
     // SAFETY: `LL_IOC_LOV_SETSTRIPE` reads `layout`. Old versions also write the layout back, but
     // only after setting the count to zero, and so with no list of targets.
     unsafe { libc::ioctl(file.as_raw_fd(), set_stripe, &raw mut layout) };
-}
-
-/// Makes `descriptor`, which another library has open, one of the file `to`, at the same position.
-///
-/// # Errors
-/// If it is not open, or has no position.
-pub fn redirect_descriptor(descriptor: RawFd, to: &File) -> io::Result<()> {
-    // SAFETY: The calls take no pointer. The number stays open throughout, and stays its owner's.
-    let is_redirected = unsafe {
-        let position = libc::lseek(descriptor, 0, libc::SEEK_CUR);
-        position >= 0
-            && libc::lseek(to.as_raw_fd(), position, libc::SEEK_SET) >= 0
-            && libc::dup3(to.as_raw_fd(), descriptor, libc::O_CLOEXEC) >= 0
-    };
-    if is_redirected { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 /// Whether the kernel grants a read lease on `file`. The lease ends when that is closed.
