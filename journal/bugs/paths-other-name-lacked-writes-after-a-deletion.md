@@ -18,3 +18,6 @@ A commit now spares the job's own drafts, and the record says that the job has r
 The fix first took a rival's later commit for a removal, and so failed a close that had committed. `UpdatesThatKeepTheInode`, in `test_path_crashes.py`, showed that.
 Excusing every rival was too much: a tester got a close to succeed whose bytes had no name (`paths/rivals_commit_hides_that_a_deleted_files_link_lacks_writes`). Only a close that has itself committed is excused now.
 The others cannot tell a removal from a rival's save, and their error now names both.
+
+The fix also lets a draft without a name rest. A writer that joined it took up its note for a commit that never came, and after a sync the next writer's open failed
+with `MPI_ERR_FILE_IN_USE` (`paths/deleted_files_third_writer_is_refused`, by a tester). Joining such a draft now changes no note.

@@ -347,7 +347,9 @@ impl Plan {
                 draft.inode = place.draft(id).version()?.ok_or_else(conflict)?.inode;
             }
             if draft.is_resting && writes {
-                if !place.change_note(id, Note::Spent, Note::Unsynced)? {
+                // A draft without a name has no commit ahead, which would make its note spent again.
+                let awaits_commit = draft.stage != Stage::InPlace;
+                if awaits_commit && !place.change_note(id, Note::Spent, Note::Unsynced)? {
                     return Err(conflict());
                 }
                 draft.is_resting = false;
