@@ -178,9 +178,22 @@ fn copy_back(
         Ok((source.ok_or_else(conflict)?, target))
     })?;
     let committed = Status::of(&source)?.version;
+    let version = || insist(|| Status::of(&target)).map(|found| found.version);
+    let mut left = expected;
     outlast_faults(|| {
         let is_repeated = std::mem::replace(is_torn, true);
-        Ok(make_equal(place, &source, &target, is_repeated)?)
+        if is_repeated {
+            // A client of NFS asks its server for the version only at an open.
+            waiting.open_inode(expected.inode, OFlags::RDONLY).ok();
+            // A save by one of its other names may have fitted into the pause.
+            if version()? != left {
+                return Err(conflict());
+            }
+        }
+        let copied = make_equal(place, &source, &target, is_repeated);
+        // If this try's own change cannot be seen now, the next must take it for a rival's.
+        left = version().unwrap_or(left);
+        Ok(copied?)
     })?;
     *is_torn = false;
     draft.original = Some(Status::of(&target)?.version);
