@@ -1,11 +1,13 @@
 //! Drafts on servers. A draft is a file in the catalog, so a commit and the note of it are one step.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use futures::FutureExt;
 use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage};
 use sheaf_core::image::{Manifest, Part, Root};
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
-use sheaf_core::{AttemptId, Boot, Checkpoint, FileName, Report, RunId, SheafError};
+use sheaf_core::{AttemptId, Boot, Checkpoint, FileName, Report, RunId, SheafError, timeouts};
 use sheaf_format::Stored;
 use sheaf_store::{SegmentWriter, Voucher};
 
@@ -24,6 +26,7 @@ async fn make_durable_copy(
     let manifest = attempt.manifest(&checkpoint.root).await?;
     // The draft's own writes are read too. A file may be open for hours, and they can rot meanwhile.
     attempt.inherits_from = checkpoint.root.attempts.clone();
+    attempt.closes_draft = true;
     // No rank has a draft's bytes any more, so a segment that cannot be rebuilt cannot be redone.
     attempt.make_durable(manifest, &[]).await
 }
@@ -202,6 +205,10 @@ impl Drafts for OnServers {
         let lacking = context.servers.seal(parts.iter().copied()).await;
         let unsealed = |part: &&mut Part| lacking.contains_key(&(part.server, part.object));
         parts.iter_mut().filter(unsealed).for_each(|part| part.boot = Boot(0));
+    }
+
+    fn unsealed_limit(&self, context: &Context) -> Option<Duration> {
+        Some(timeouts::unsealed_object(&context.cluster))
     }
 
     async fn salvage(
