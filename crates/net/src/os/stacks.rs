@@ -13,8 +13,10 @@ const FOR_CALLS: usize = 2 << 20;
 
 /// The size to ask for.
 pub fn stack_size() -> usize {
-    // A library that is loaded later keeps its data elsewhere.
-    static SIZE: LazyLock<usize> = LazyLock::new(|| FOR_CALLS + sys::thread_local_bytes());
+    // A library from `dlopen` keeps its data elsewhere. Only glibc knows which those are, so the sum
+    // over all libraries may be far too much.
+    static SIZE: LazyLock<usize> =
+        LazyLock::new(|| FOR_CALLS + sys::least_stack().unwrap_or_else(sys::thread_local_bytes));
     *SIZE
 }
 

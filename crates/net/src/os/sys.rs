@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 use std::fs::File;
+use std::mem::{self, MaybeUninit};
 use std::os::fd::{AsRawFd, RawFd};
 use std::{io, ptr};
 
@@ -103,6 +104,25 @@ pub fn take_read_lease(file: &File) -> bool {
     unsafe {
         libc::fcntl(descriptor, F_SETSIG, libc::SIGURG) == 0
             && libc::fcntl(descriptor, libc::F_SETLEASE, libc::F_RDLCK) == 0
+    }
+}
+
+/// The least stack that glibc accepts, which includes all the thread-local data that it keeps there.
+/// Other C libraries do not say.
+pub fn least_stack() -> Option<usize> {
+    type Query = unsafe extern "C" fn(*const libc::pthread_attr_t) -> usize;
+    let mut attributes = MaybeUninit::uninit();
+    // SAFETY: The function is private, but has had this type since glibc 2.15, and Rust's standard
+    // library calls it too. The attributes are initialized for as long as they are in use.
+    unsafe {
+        let symbol = libc::dlsym(libc::RTLD_DEFAULT, c"__pthread_get_minstack".as_ptr());
+        let query = mem::transmute::<*mut c_void, Option<Query>>(symbol)?;
+        if libc::pthread_attr_init(attributes.as_mut_ptr()) != 0 {
+            return None;
+        }
+        let size = query(attributes.as_ptr());
+        libc::pthread_attr_destroy(attributes.as_mut_ptr());
+        Some(size)
     }
 }
 
