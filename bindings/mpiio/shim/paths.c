@@ -224,7 +224,7 @@ int sync_path(struct file *file) {
 
 static enum ending ending_of(const struct file *file, bool is_one_of_several) {
     if (file->mode & MPI_MODE_DELETE_ON_CLOSE) return DELETE;
-    return is_one_of_several ? WITH_OTHERS : COMMIT;
+    return is_one_of_several ? HAND_OVER : COMMIT;
 }
 
 /* Follows begin_collective. */
@@ -245,6 +245,15 @@ static int end_path(struct file *file, enum ending ending) {
     return class;
 }
 
+/* PnetCDF closes its common handle right after its second one, on the same thread. That close must
+ * find the second one's changes at the file's name, although its own handle may have made none. */
+static void hand_changes_on(struct file *file, enum ending ending) {
+    static _Thread_local uint64_t changed_draft;
+    uint64_t draft = path_draft(file->path);
+    if (draft == changed_draft) path_take_over_changes(file->path);
+    changed_draft = ending == HAND_OVER && path_has_changed(file->path) ? draft : 0;
+}
+
 int close_path(struct file *file, bool is_one_of_several) {
     /* The program's handler is called once, with the outcome that all ranks have agreed on. */
     MPI_Errhandler handler;
@@ -252,6 +261,7 @@ int close_path(struct file *file, bool is_one_of_several) {
     PMPI_File_set_errhandler(file->handle, MPI_ERRORS_RETURN);
 
     enum ending ending = ending_of(file, is_one_of_several);
+    hand_changes_on(file, ending);
     begin_collective(file);
     bool needs_sync = path_begin_close(file->path, file->ranks, ending);
     /* On Lustre a close takes the error of a failed write-back, and OMPIO drops that. */

@@ -34,7 +34,7 @@ struct span {
     uint64_t view, start, end;
 };
 
-enum ending { COMMIT, WITH_OTHERS, DELETE };
+enum ending { COMMIT, WITH_OTHERS, DELETE, HAND_OVER };
 
 /* The functions that return an int give a number for mpi_class(). Those that take ranks are
  * collective. */
@@ -43,6 +43,9 @@ enum ending { COMMIT, WITH_OTHERS, DELETE };
 int path_open(struct comm ranks, const char *path, struct path_request request,
               struct native_open *native, struct path_handle **handle);
 uint64_t path_draft(struct path_handle *handle);
+bool path_has_changed(struct path_handle *handle);
+/* Makes the close answer for the changes of a handle that has ended with HAND_OVER. */
+void path_take_over_changes(struct path_handle *handle);
 /* The draft as this node sees it. */
 void path_identify(struct path_handle *handle, uint64_t *device, uint64_t *inode);
 /* `ranks` is null in an independent call. `size` is null unless the call sets the size. */

@@ -170,6 +170,16 @@ extern "C" fn path_draft(handle: &Handle) -> u64 {
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn path_has_changed(handle: &Handle) -> bool {
+    handle.lock().has_changed()
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn path_take_over_changes(handle: &Handle) {
+    handle.lock().take_over_changes();
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn path_identify(handle: &Handle, device: &mut u64, inode: &mut u64) {
     if let Some(found) = handle.lock().identify() {
         (*device, *inode) = found;

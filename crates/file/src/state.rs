@@ -323,6 +323,9 @@ impl FileState {
             self.note_synced();
         }
         self.handles.remove(handle);
+        if how == Closing::HandOver && keeps_open && has_ever_changed {
+            self.handles.note_hand_over();
+        }
         self.release(comm);
         self.note_loss(outcome).map(|()| commits)
     }

@@ -31,6 +31,15 @@ pub enum Ending {
     WithOthers,
     /// It is closed, and removes the file.
     Delete,
+    /// Another handle is closed next, as by `ncmpi_close`, and answers for its changes. So this close
+    /// fails only if they are flawed.
+    HandOver,
+}
+
+impl Ending {
+    fn leaves_changes_to_others(self) -> bool {
+        matches!(self, Self::WithOthers | Self::HandOver)
+    }
 }
 
 /// Why a file is no longer protected once it has been committed.
@@ -106,7 +115,7 @@ pub fn leave(
         draft.is_spoiled |= outcome.is_err();
         let outcome = if draft.stage == Stage::InPlace {
             let has_committed = matches!(outcome, Ok(true));
-            let has_written = changes != Changes::None && ending != Ending::WithOthers;
+            let has_written = changes != Changes::None && !ending.leaves_changes_to_others();
             let updated = original::update(place, draft, has_committed, has_written);
             outcome.and(updated.map(|notice| ended.notice = notice)).map(|()| has_committed)
         } else {
@@ -173,6 +182,7 @@ fn settle(
         // The bytes are where they would be without Sheaf, and MPI has reported any failure.
         (Stage::InPlace, _) if ending == Ending::WithOthers => Ok(false),
         (_, Changes::Flawed(kind, why)) => Err(kind.because(why)),
+        (Stage::InPlace, _) if ending == Ending::HandOver => Ok(false),
         // Whatever has the name now is another file. The copy back decides this close.
         (Stage::InPlace, _) if draft.is_nameless && draft.original.is_some() => Ok(false),
         (Stage::InPlace, Changes::Synced) => {
@@ -186,7 +196,7 @@ fn settle(
             rivals::confirm(place, draft.inode, own)?.clear(place, own);
             Ok(false)
         }
-        (Stage::Apart, _) if ending == Ending::WithOthers && draft.handles > 0 => {
+        (Stage::Apart, _) if ending.leaves_changes_to_others() && draft.handles > 0 => {
             draft.has_orphaned_changes = has_changes;
             Ok(false)
         }

@@ -115,6 +115,16 @@ impl Handle {
         self.is_unsynced = true;
     }
 
+    /// Whether this rank has changed the file through the handle.
+    pub fn has_changed(&self) -> bool {
+        self.has_changed
+    }
+
+    /// Makes the close answer for the changes of a handle that has ended with [`Ending::HandOver`].
+    pub fn take_over_changes(&mut self) {
+        self.has_changed = true;
+    }
+
     /// The file.
     pub fn place(&self) -> &Place {
         &self.place

@@ -28,6 +28,8 @@ pub struct Handles {
     next_id: u64,
     /// Whether a handle has been closed whose changes are not committed.
     is_commit_owed: bool,
+    /// Whether a handle that has changed the file has handed over since a whole one was last closed.
+    has_changer_handed_over: bool,
 }
 
 /// What a rank knows when a handle is closed. The ranks of the handle combine their votes: a flag
@@ -52,7 +54,13 @@ impl CloseVote {
 impl Handles {
     /// For an open of that many `ranks`. Its first handle must be whole.
     pub fn new(ranks: u32) -> Self {
-        Self { ranks, open: Vec::new(), next_id: 0, is_commit_owed: false }
+        Self {
+            ranks,
+            open: Vec::new(),
+            next_id: 0,
+            is_commit_owed: false,
+            has_changer_handed_over: false,
+        }
     }
 
     /// Whether a handle of that many `ranks`, which all have this open, may share it.
@@ -87,13 +95,21 @@ impl Handles {
     }
 
     /// Whether `id` has changed the file. If another handle's close has committed that, its own
-    /// close commits nothing, but must fail if that checkpoint has been removed since.
+    /// close commits nothing, but must fail if that checkpoint has been removed since. So must the next
+    /// whole one's, if it hands over.
     pub fn has_ever_changed(&self, id: HandleId) -> bool {
-        self.open.iter().any(|handle| handle.id == id && handle.has_ever_changed)
+        let has_taken_over = self.has_changer_handed_over && self.is_whole(id);
+        has_taken_over || self.open.iter().any(|handle| handle.id == id && handle.has_ever_changed)
+    }
+
+    /// Notes that a handle which has changed the file has just been removed, and has handed over.
+    pub fn note_hand_over(&mut self) {
+        self.has_changer_handed_over = true;
     }
 
     /// Notes that the open has ended and its file is to be deleted, so no close answers for a change.
     pub fn note_discard(&mut self) {
+        self.has_changer_handed_over = false;
         for handle in &mut self.open {
             handle.has_uncommitted = false;
             handle.has_ever_changed = false;
@@ -122,6 +138,7 @@ impl Handles {
 
     /// Removes a handle, whatever the outcome of its close.
     pub fn remove(&mut self, id: HandleId) {
+        self.has_changer_handed_over &= !self.is_whole(id);
         for handle in self.open.extract_if(.., |handle| handle.id == id) {
             self.is_commit_owed |= handle.has_uncommitted;
         }
