@@ -221,9 +221,15 @@ It is as strict for the other three, and still shows its bug on 6562453. The cha
 `verify_of_a_sparse_flat_file_crawls` touch no assertion.
 
 `static_pnetcdf_close_hangs_if_one_ranks_handle_fails` asked only that both closes end. It now asks for an error on both, and also has the case of a rival. It shares
-`pnetcdf_closes` with the script for a shared PnetCDF, whose checks are the same as before.
+`pnetcdf_closes` with the script for a shared PnetCDF, whose checks are the same as before. That had raised its limit for a hang from 20 s to 60 s, which a second reader found. Its old case
+and control are back as they were, with 20 s from the launch. Only the added checks wait 60 s, as those of the other script do.
+
 `close_fails_after_a_repeated_write_beside_a_shared_one` has gained cases, and a previous file. What is left of its bug is in `close_fails_after_a_repeated_write_beside_a_nonblocking_collective`.
-`full_heap_aborts_the_job` showed its bug in 2 of 585 runs. It has gained a case that shows what is left of that every time.
+That change had also dropped its case of a new file and its control without the layer, and had raised its wait from 40 s to 120 s. All three are as before again.
+
+`full_heap_aborts_the_job` showed its bug in 2 of 585 runs. It now has a case that shows what is left of that every time. Its old case holds, but could not fail the run
+beside an open one. So that is now `full_heap_aborts_one_nonblocking_call`, unchanged, and must pass.
+
 ## Tests of claims and turns
 
 | test | change |
