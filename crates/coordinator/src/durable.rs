@@ -169,13 +169,13 @@ impl Attempt<'_> {
 
     /// Inherited parts are also read, unless an earlier round has put them in `found_intact`.
     async fn confirm(
-        &mut self,
+        &self,
         machine: &MakeDurable,
         parts: Vec<&Part>,
         found_intact: &mut BTreeSet<Part>,
         spent: Duration,
     ) -> Event {
-        let context @ Context { host, servers, .. } = self.context;
+        let Context { host, servers, .. } = self.context;
         let mut lacking = UnconfirmedParts::new();
         if !host.has_bug(InjectedBug::CommitBeforeSync) {
             host.step(Step::Sealed).await;
@@ -193,15 +193,18 @@ impl Attempt<'_> {
             }
             // Reading may take minutes, for which a save that lacks servers must not wait.
             if unconfirmed.is_empty() && !unread.is_empty() {
-                let (unread, parity) = (Vec::from_iter(&unread), self.policy.parity);
+                let read = async {
+                    let damaged = servers.scrub(unread.iter().copied()).await;
+                    let is_intact =
+                        |part: &&Part| !damaged.contains_key(&(part.server, part.object));
+                    found_intact.extend(unread.iter().filter(is_intact));
+                    damaged
+                };
                 // Nor must a save that loses its servers meanwhile.
                 unconfirmed = tokio::select! {
                     biased;
-                    read = self.read_or_rebuild(machine, &unread, found_intact) => match read {
-                        Event::Sealed(damaged) => damaged,
-                        rebuilt => return rebuilt,
-                    },
-                    lost = Self::until_too_few_servers(context, parity, &parts, spent) => lost,
+                    damaged = read => damaged,
+                    lost = self.until_too_few_servers(&parts, spent) => lost,
                 };
                 // A server may have lost its disk while the others were reading.
                 if unconfirmed.is_empty() {
@@ -213,20 +216,15 @@ impl Attempt<'_> {
         Event::Confirmed { lacking, down: servers.down() }
     }
 
-    /// Ends only once more servers are out than `parity` covers, with the `parts` that are then lacking.
-    async fn until_too_few_servers(
-        context: &Context,
-        parity: u8,
-        parts: &[&Part],
-        spent: Duration,
-    ) -> UnconfirmedParts {
-        let Context { host, cluster, servers, .. } = context;
+    /// Ends only once more servers are out than parity covers, with the `parts` that are then lacking.
+    async fn until_too_few_servers(&self, parts: &[&Part], spent: Duration) -> UnconfirmedParts {
+        let Context { host, cluster, servers, .. } = self.context;
         let tick = timeouts::stuck_attempt_tick(cluster);
         loop {
             host.sleep(tick).await;
             // A server that has done its reading is asked nothing else, so its death would not show.
             host.timeout(tick, servers.health()).await;
-            if servers.are_short(parity) {
+            if servers.are_short(self.policy.parity) {
                 let lacking = servers.confirm_after(parts.iter().map(|part| **part), spent).await;
                 if !lacking.is_empty() {
                     return lacking;

@@ -1,5 +1,5 @@
 /* LD_PRELOAD: while the file $CRAWLING exists, the disk of `sheaf server --id 0` reads checkpoints' data at 8 MiB/s, one
- * request at a time. No read fails, and none hangs. */
+ * request at a time. No read fails, and none hangs. With $ONLY_STRIPES_CRAWL it reads 4 MiB/s, but small reads do not wait. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <pthread.h>
@@ -8,20 +8,22 @@
 #include <string.h>
 #include <unistd.h>
 
-static int is_victim;
+static int is_victim, only_stripes;
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 static pthread_cond_t served = PTHREAD_COND_INITIALIZER;
 static unsigned long next_ticket, serving;
 
 __attribute__((constructor)) static void find_victim(int count, char **words) {
     is_victim = count > 3 && !strcmp(words[1], "server") && !strcmp(words[3], "0");
+    only_stripes = getenv("ONLY_STRIPES_CRAWL") != NULL;
 }
 
 static void wait_for_the_disk(size_t bytes) {
+    if (only_stripes && bytes < 65536) return;
     pthread_mutex_lock(&lock);
     for (unsigned long ticket = next_ticket++; ticket != serving;) pthread_cond_wait(&served, &lock);
     pthread_mutex_unlock(&lock);
-    if (!access(getenv("CRAWLING"), F_OK)) usleep(bytes * 1000000 >> 23);
+    if (!access(getenv("CRAWLING"), F_OK)) usleep(bytes * 1000000 >> (only_stripes ? 22 : 23));
     pthread_mutex_lock(&lock);
     serving++;
     pthread_cond_broadcast(&served);

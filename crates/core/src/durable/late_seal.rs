@@ -6,8 +6,6 @@
 //!
 //! - Hedging decides only where stripes lie. What was rebuilt is sealed and confirmed in a new round.
 //! - A hedge that would make groups narrower is never begun. So few hedges can win in one save.
-//!
-//! The reading of what a save inherits is hedged too, but much later.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -60,34 +58,18 @@ impl<'a> SealProgress<'a> {
         elapsed: Duration,
         unusable: impl FnOnce() -> BTreeSet<ServerId>,
     ) -> Option<Duration> {
-        let width = self.cluster.width_with(self.parity);
-        if !self.lacking.is_empty() || !self.can_do_without_awaited(width, unusable) {
+        if !self.lacking.is_empty() || !self.can_do_without_awaited(unusable) {
             return None;
         }
         // A rebuild loads the whole cluster, so the more it would have to read, the later it begins.
-        let share_to_read =
-            width as f64 * sum(&self.awaited) as f64 / self.total_bytes.max(1) as f64;
+        let width = self.cluster.width_with(self.parity) as f64;
+        let share_to_read = width * sum(&self.awaited) as f64 / self.total_bytes.max(1) as f64;
         let rebuild_time = self.transfer_time.mul_f64(share_to_read.min(1.0));
         Some(elapsed.max(timeouts::LATE_SEAL_GRACE) + rebuild_time / 2)
     }
 
-    /// As [`Self::hedge_after`], if the servers are reading the parts. A failing disk may need hours for
-    /// that, so this hedge may make groups narrower, as the server's death would.
-    pub fn hedge_reading_after(
-        &self,
-        elapsed: Duration,
-        unusable: impl FnOnce() -> BTreeSet<ServerId>,
-    ) -> Option<Duration> {
-        let may_hedge = self.lacking.is_empty() && self.can_do_without_awaited(1, unusable);
-        may_hedge.then(|| timeouts::late_reading(self.cluster, elapsed))
-    }
-
-    /// Whether parity covers the servers that are awaited, and the others can take groups of `width`.
-    fn can_do_without_awaited(
-        &self,
-        width: usize,
-        unusable: impl FnOnce() -> BTreeSet<ServerId>,
-    ) -> bool {
+    /// Whether parity covers the servers that are awaited, and the others can take full groups.
+    fn can_do_without_awaited(&self, unusable: impl FnOnce() -> BTreeSet<ServerId>) -> bool {
         let (cluster, parity) = (self.cluster, usize::from(self.parity));
         let is_late = |server: &&ServerConfig| self.awaited.contains_key(&server.id);
         let late: BTreeSet<_> =
@@ -98,7 +80,7 @@ impl<'a> SealProgress<'a> {
         let unusable = unusable();
         let usable = cluster.in_service().filter(|it| !is_late(it) && !unusable.contains(&it.id));
         let others: BTreeSet<_> = usable.map(ServerConfig::domain).collect();
-        others.len() >= width + parity
+        others.len() >= cluster.width_with(self.parity) + parity
     }
 
     /// The parts on the servers that have yet to answer.
@@ -159,20 +141,6 @@ mod tests {
     fn a_hedge_that_would_make_groups_narrower_is_not_begun() {
         assert!(wait(1, 6, SECOND, SECOND).is_some());
         assert_eq!(wait(1, 7, SECOND, SECOND), None);
-    }
-
-    #[test]
-    fn a_reading_is_hedged_late_and_only_if_the_others_can_hold_a_group() {
-        let wait = |servers, elapsed| {
-            let (cluster, parts) = (cluster(servers, 1), parts(servers));
-            let parts: Vec<_> = parts.iter().collect();
-            let mut reading = SealProgress::new(&cluster, 1, &parts, Duration::ZERO);
-            (1..servers).for_each(|id| reading.answered(ServerId(id), UnconfirmedParts::new()));
-            reading.hedge_reading_after(elapsed, BTreeSet::new)
-        };
-        assert_eq!(wait(3, SECOND), Some(20 * SECOND));
-        assert_eq!(wait(3, 100 * SECOND), Some(300 * SECOND));
-        assert_eq!(wait(2, SECOND), None);
     }
 
     #[test]

@@ -61,8 +61,7 @@ pub enum Action<'a> {
         may_hedge: bool,
     },
     /// Have the servers find these parts on their disks, and read those that a save inherits against
-    /// their checksums. Answer with [`Event::Confirmed`] or, if a server is late with its reading, with
-    /// [`Event::RebuiltInstead`].
+    /// their checksums. Answer with [`Event::Confirmed`].
     Confirm(Vec<&'a Part>),
     /// Check that enough servers are up to copy a commit, because after its swap a commit can only
     /// wait for them. Answer with [`Event::HasQuorum`].
@@ -89,7 +88,7 @@ pub enum Event {
     Stored(Vec<Root>),
     /// Every server has answered or been given up on, and these parts are not synced.
     Sealed(UnconfirmedParts),
-    /// The [`MakeDurable::rebuild_tasks`] for some parts all succeeded before those were sealed, or read.
+    /// The [`MakeDurable::rebuild_tasks`] for some parts all succeeded before those were sealed.
     RebuiltInstead {
         /// The parts on the servers that were late.
         late: LostParts,
@@ -213,10 +212,7 @@ impl MakeDurable {
                 Stage::Sealing(roots)
             }
             (Stage::Sealing(roots), Event::Sealed(lacking)) => Stage::Confirming(roots, lacking),
-            (
-                Stage::Sealing(_) | Stage::Confirming(..),
-                Event::RebuiltInstead { late, rebuilt },
-            ) => {
+            (Stage::Sealing(_), Event::RebuiltInstead { late, rebuilt }) => {
                 let results = rebuilt.into_iter().map(Ok).collect();
                 notes = self.candidate.apply_rebuilds(&late, results)?.notes;
                 self.servers.note_late(&late);

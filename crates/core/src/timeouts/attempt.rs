@@ -118,9 +118,3 @@ pub fn turn_wait(cluster: &Cluster) -> Duration {
 /// The last server to sync gets at least this much longer than the others, before its stripes are
 /// rebuilt elsewhere. Healthy syncs differ by less.
 pub const LATE_SEAL_GRACE: Duration = Duration::from_millis(200);
-
-/// How much longer the last server gets to read what a save inherits, when the others took `elapsed`.
-/// A rebuild reads all that again and writes too, so it cannot win against a disk that is only busy.
-pub fn late_reading(cluster: &Cluster, elapsed: Duration) -> Duration {
-    (elapsed * 3).max(suspect_after(cluster) * 5)
-}
