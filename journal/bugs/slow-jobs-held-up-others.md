@@ -14,4 +14,4 @@ A call loses that right once a task of its own has crawled, or seven slow calls 
 
 **Test.** `outages/slow_jobs_hold_up_others`; the tests of crawling jobs in `aggregator/tests.rs`.
 
-**Cost.** The work of a task that is ended is done again. Not measured.
+**Cost.** The work of a task that is ended is done again. Since large calls may end tasks too, seven slow jobs beside a fast one take 127 to 174 s, against 95 to 116 s before.

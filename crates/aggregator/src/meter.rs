@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -42,6 +43,7 @@ pub struct ByteCounter {
     key: Key,
     /// The bytes so far, until the task ends.
     bytes: Arc<Mutex<Option<u64>>>,
+    progress: Arc<AtomicU64>,
 }
 
 impl Meter {
@@ -62,8 +64,12 @@ impl Meter {
             entry.running += 1;
             entry.goal = request.goal;
         });
-        let counter =
-            ByteCounter { meter: self.clone(), key, bytes: Arc::new(Mutex::new(Some(0))) };
+        let counter = ByteCounter {
+            meter: self.clone(),
+            key,
+            bytes: Arc::new(Mutex::new(Some(0))),
+            progress: Arc::default(),
+        };
         MeteredTask { counter, succeeded: None }
     }
 
@@ -107,12 +113,18 @@ fn with_busy_time(entry: AttemptActivity, since: Duration, now: Duration) -> Att
 }
 
 impl ByteCounter {
-    /// The bytes so far.
-    pub fn total(&self) -> u64 {
-        self.bytes.lock().unwrap_or_default()
+    /// The bytes that the task has dealt with so far, counted or only noted.
+    pub fn progress(&self) -> u64 {
+        self.progress.load(Ordering::Relaxed)
+    }
+
+    /// Notes `bytes` that were rebuilt, inherited or checked. They are in no total.
+    pub fn note_progress(&self, bytes: u64) {
+        self.progress.fetch_add(bytes, Ordering::Relaxed);
     }
 
     pub fn count(&self, bytes: u64) {
+        self.note_progress(bytes);
         let Some(own) = &mut *self.bytes.lock() else { return };
         *own = own.saturating_add(bytes);
         self.meter.update(self.key, |totals, entry| {

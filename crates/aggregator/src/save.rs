@@ -75,6 +75,7 @@ async fn assemble(walker: &Walker, window: &Window) -> Result<Bytes, AggregatorE
     let (mut buffer, local) = walker.buffer_for(window)?;
     let transit = &walker.resources.memory.transit;
     walker.image.read_over(&window.gaps, &window.extents, &mut buffer, transit).await?;
+    walker.counter.note_progress(window.gaps.bytes());
     let others = Sources::AllBut(local.as_ref().map(|part| part.source));
     let copied = walker.copy_local(local, Direction::ToWindow);
     let (left, ()) = try_join(copied, pull_parcels(walker, window, others, &mut buffer)).await?;
@@ -109,6 +110,8 @@ async fn pull(
 /// Merges the nodes' lists as a save would, which fails if any pieces overlap.
 pub async fn check(walker: Arc<Walker>) -> Result<Done, AggregatorError> {
     let mut walk = walker.walk(Overlaps::Refuse);
-    while walker.next_layout(&mut walk).await?.is_some() {}
+    while let Some(window) = walker.next_layout(&mut walk).await? {
+        walker.counter.note_progress(window.extents.bytes());
+    }
     Ok(walker.done())
 }

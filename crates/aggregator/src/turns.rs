@@ -67,7 +67,7 @@ impl Claim {
     fn is_crawling(&self, now: Duration) -> bool {
         let Pace { bytes, time } = self.task.least_pace;
         let periods = now.saturating_sub(self.since).div_duration_f64(time);
-        periods >= 1.0 && (self.task.moved.total() as f64) < bytes as f64 * periods
+        periods >= 1.0 && (self.task.moved.progress() as f64) < bytes as f64 * periods
     }
 }
 

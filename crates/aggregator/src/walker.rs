@@ -32,7 +32,7 @@ pub struct Walker {
     range: ByteRange,
     parity: u8,
     done: Mutex<Done>,
-    counter: ByteCounter,
+    pub counter: ByteCounter,
 }
 
 /// Some of a window's sources.

@@ -85,7 +85,7 @@ impl Store {
             for entry in reader.entries(segment).await.unwrap_or_default() {
                 reader.mismatches(&entry.data).await;
             }
-            rebuild_segment(segment, lost, &reader, &self.writer(serial), &memory).await.ok();
+            rebuild_segment(segment, lost, &reader, &self.writer(serial), &memory, drop).await.ok();
         }
     }
 }

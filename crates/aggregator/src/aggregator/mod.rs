@@ -218,7 +218,9 @@ impl Aggregator {
         let reader = self.resources.server_reader(request, self.others_have_tasks(nodes));
         let writer = self.resources.server_writer(request, 0);
         let room = &self.resources.memory.windows;
-        let rebuilt = sheaf_store::rebuild_segment(segment, lost, &reader, &writer, room).await?;
+        let progress = |bytes| counter.note_progress(bytes);
+        let rebuilt =
+            sheaf_store::rebuild_segment(segment, lost, &reader, &writer, room, progress).await?;
         counter.count(segment.bytes);
         let traffic = Traffic { exchange: 0, storage: reader.traffic() + writer.traffic() };
         Ok(Done { segments: vec![rebuilt], bytes: 0, traffic })

@@ -33,6 +33,8 @@ enum Leader {
     Lists(u64, u64),
     /// It lists one byte at a time, and takes a third of a second over each.
     Crawls,
+    /// As slow to answer, but it lists 64 MiB at a time.
+    Strides,
     Paused,
     HasLeftTheCall,
     Dead,
@@ -42,12 +44,13 @@ impl Leader {
     async fn list(self: Arc<Self>, incoming: Incoming<List>) -> Result<Listed, Stale> {
         let (start, end) = match *self {
             Self::Lists(start, end) => (start, end),
-            Self::Crawls => {
+            Self::Crawls | Self::Strides => {
                 tokio::time::sleep(Duration::from_millis(300)).await;
                 let start = incoming.request.range.start;
+                let until = start + if matches!(*self, Self::Crawls) { 1 } else { 64 << 20 };
                 let mut extents = Extents::default();
-                extents.push(ByteRange::new(start, start + 1));
-                let listing = Listing { until: start + 1, ranks: vec![(Rank(0), extents)] };
+                extents.push(ByteRange::new(start, until));
+                let listing = Listing { until, ranks: vec![(Rank(0), extents)] };
                 return Ok(Listed::Changed(ListVersion(1), listing));
             }
             Self::Paused => pending().await,
@@ -245,6 +248,18 @@ async fn a_crawling_job_gives_its_only_turn_to_a_small_call() {
 async fn six_crawling_jobs_hold_up_no_large_call() {
     let (done_at, ended) = beside_crawling_jobs(6, 1 << 40).await;
     assert!(done_at < Duration::from_secs(2) && ended == 1, "{done_at:?}, {ended}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_check_that_moves_no_bytes_keeps_its_only_turn() {
+    let host = start_aggregator();
+    let call = async |_| {
+        let run = Run { goal: 1 << 40, ..Run::on(&host, &[Leader::Strides]).await };
+        run.task(1, |cell| Task::Check(Cell { range: ByteRange::new(0, 1 << 30), ..cell })).await
+    };
+    let errors =
+        Vec::from_iter(join_all((0..7).map(call)).await.into_iter().filter_map(Result::err));
+    assert_eq!(errors, []);
 }
 
 /// How often seven large calls end each other's tasks, before each has done three of half a minute.

@@ -13,12 +13,14 @@ use super::writer::Writer;
 use crate::{SegmentReader, SegmentWriter};
 
 /// A segment with the same bytes as `segment`, that uses none of the `lost` parts.
+/// It tells `progress` the length of each group that it has rebuilt.
 pub async fn rebuild_segment(
     segment: &Segment,
     lost: &LostParts,
     reader: &Reader,
     writer: &Writer,
     memory: &Budget,
+    progress: impl Fn(u64) + Sync,
 ) -> Result<Arc<Segment>, SheafError> {
     /// Entries at a time, if the memory allows.
     const AT_ONCE: usize = 8;
@@ -27,7 +29,9 @@ pub async fn rebuild_segment(
     let damaged = blobs.filter(|blob| blob.stripes().any(|stripe| is_lost(stripe, lost)));
     let to_rebuild = stream::iter(damaged.map(Ok).collect::<Vec<_>>());
     to_rebuild
-        .try_for_each_concurrent(AT_ONCE, |blob| rebuild_blob(blob, lost, reader, writer, memory))
+        .try_for_each_concurrent(AT_ONCE, |blob| {
+            rebuild_blob(blob, lost, reader, writer, memory, &progress)
+        })
         .await?;
     writer.finish(&entries, &segment.parts).await
 }
@@ -42,6 +46,7 @@ async fn rebuild_blob(
     reader: &Reader,
     writer: &Writer,
     memory: &Budget,
+    progress: &(impl Fn(u64) + Sync),
 ) -> Result<(), SheafError> {
     let mut groups = Vec::new();
     for group in blob.groups() {
@@ -58,6 +63,7 @@ async fn rebuild_blob(
                 groups.extend(regroup(group, reader, writer).await?);
             }
         }
+        progress(group.length.into());
     }
     *blob = Blob::Groups(groups);
     Ok(())

@@ -1,7 +1,9 @@
 //! A stripe that is late is had elsewhere, without any help from the server that is late.
 
+use std::sync::mpsc;
+
 use sheaf_core::extents::Extents;
-use sheaf_core::image::Entry;
+use sheaf_core::image::{Entry, LostParts};
 use sheaf_core::{ByteRange, ServerId};
 use sheaf_net::Budget;
 use sheaf_store::{SegmentReader, SegmentWriter};
@@ -42,8 +44,27 @@ async fn a_repair_waits_neither_for_the_old_server_nor_for_the_new_one() {
         let segment = first.finish(&[Entry { extents, data }], &[]).await.unwrap();
         let (lost, memory) = ([(stripe.server, stripe.object)].into(), Budget::new(1 << 20));
         let (reader, writer) = (rig.reader(), rig.writer(1));
-        let repair = sheaf_store::rebuild_segment(&segment, &lost, &reader, &writer, &memory);
+        let repair = sheaf_store::rebuild_segment(&segment, &lost, &reader, &writer, &memory, drop);
         let rebuilt = rig.within(SUSPECT_AFTER, repair).await.unwrap();
         rig.check(&reader.entries(&rebuilt).await.unwrap()[0].data, 8 * STRIPE).await;
     }
+}
+
+/// Otherwise its aggregator would take a long repair for one that crawls.
+#[tokio::test(start_paused = true)]
+async fn a_repair_reports_each_group_that_it_has_rebuilt() {
+    let (rig, length) = (Rig::new(11, 1), 8 * STRIPE as u64);
+    let (mut entries, mut lost) = (Vec::new(), LostParts::new());
+    for serial in 0..2 {
+        let data = rig.put(serial).await;
+        lost.extend(data.stripes().take(1).map(|stripe| (stripe.server, stripe.object)));
+        let extents = Extents::from_iter([ByteRange::at(u64::from(serial) * length, length)]);
+        entries.push(Entry { extents, data });
+    }
+    let segment = rig.writer(2).finish(&entries, &[]).await.unwrap();
+    let (reader, writer, memory) = (rig.reader(), rig.writer(3), Budget::new(1 << 20));
+    let (sender, reports) = mpsc::channel();
+    let report = |bytes| sender.send(bytes).unwrap();
+    sheaf_store::rebuild_segment(&segment, &lost, &reader, &writer, &memory, report).await.unwrap();
+    assert_eq!(Vec::from_iter(reports.try_iter()), [length; 2]);
 }
