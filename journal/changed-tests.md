@@ -241,3 +241,8 @@ has an hour. No assertion has changed.
 
 `the_second_is_too_late`, in `clients/handles.c`, let the other job commit as soon as rank 0 had written. The other half of the ranks could open its handle after that,
 and its close then rightly succeeded: 4 of 28 runs failed so on a busy machine. The ranks now meet first. No assertion has changed.
+
+## A test of a fix that was undone
+
+`folder/outrun_save_succeeds_beside_its_rival` came and went with [the attempt to take a save back](bugs/hidden-rivals-both-committed.md). It staged the race of
+`container_hides_the_outer_store`, which is open again, with a `mv` in the place of the hidden job.

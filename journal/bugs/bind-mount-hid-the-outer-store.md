@@ -10,7 +10,7 @@
 
 **Cost.** Each commit reads `/proc/self/mountinfo`. Not measured.
 
-**Then.** In a container, or on a node that mounts only the inner directory, no path leads to the outer store: `folder/container_hides_the_outer_store`.
-A sign in `FILE.sheaf`, which both see, was [tried and undone](nested-stores-guessed-at-rights.md). [The second save now takes itself back](hidden-rivals-both-committed.md).
+**Still open.** In a container, or on a node that mounts only the inner directory, no path leads to the outer store: `folder/container_hides_the_outer_store`.
+A sign in `FILE.sheaf`, which both see, was [tried and undone](nested-stores-guessed-at-rights.md).
 
 **Found by.** A tester of the folder, by reading.

@@ -1,21 +1,22 @@
-# Saves that could not see each other's turn both succeeded (open after a crash)
+# Saves that cannot see each other's turn both succeed (open)
 
-**Showed.** Two saves over one base both succeeded through [nested stores](nested-stores-guessed-at-rights.md). The flat file ended as the older, or the newest checkpoint lacked the other's bytes.
+**Showed.** Two saves over one base both succeed through [nested stores](nested-stores-guessed-at-rights.md). The flat file ends as the older, or the newest checkpoint lacks the other's bytes.
 
 **Found by.** Testers of nested stores.
 
-**Cause.** Only the turn kept them apart, and a container or a closed `.sheaf` hides that.
+**Cause.** Only the turn keeps them apart, and a container or a closed `.sheaf` hides that.
 
-**Fix.** All stores share `FILE.sheaf`, and a save lists that after its rename anyway. It now does so before it replaces a flat file. If another directory above its base came first, by the times of change,
-it records `SHEAF_CONFLICT` and removes its own. It does neither if its turn has been ended, its success has been recorded, or a later save has built on it. Nothing new is kept anywhere.
+**Tried and undone.** All stores share `FILE.sheaf`, and a save lists that after its rename. If another directory above its base had come first, by the times of change, the save recorded `SHEAF_CONFLICT` and removed its own.
+A tester of the fix found that this made new bugs, some of them with a single store:
 
-**Test.** In `folder/`: `container_hides_the_outer_store`, `container_hides_a_slow_newer_save` and `outrun_save_succeeds_beside_its_rival`.
+- It went by the number. A job that was paused after its rename removed another job's confirmed checkpoint, which had taken that number since.
+- The failure was recorded while the checkpoint was there. After a death, a restart or a lack of room in that moment, a save that had failed was read, or stayed as the flat file and stopped later saves.
+
+Nor did it end the old bug. Both saves still succeeded if the rival had used the slow save's number and let it expire, or if the second died after its rename.
+
+**What a fix would need.** The rename itself would have to be stopped. A rival can do that by taking its source, which is in a `.sheaf` that it cannot reach, or by filling its target, whose number it cannot know.
+For either, something other than a checkpoint must lie beside the checkpoints, and that was [tried and undone](nested-stores-guessed-at-rights.md) too.
+
+**Test.** Expected to fail, in `folder/`: `container_hides_the_outer_store`, `container_hides_a_slow_newer_save`, `container_hides_a_save_that_dies_in_its_commit` and `outrun_save_takes_an_expired_number`.
 In `interfaces/`: `closed_turn_above_a_store_is_missed`, `closed_turn_below_a_store_is_missed`, `first_turn_below_a_store_is_missed` and `turn_from_a_user_namespace_is_missed`.
-
-**Cost.** A commit's sync now waits for one listing that ran beside it. Not measured. A save also fails if a person moves a higher checkpoint in just before its rename, as it did a moment earlier.
-The checkpoint that is taken back can be read for a moment. Before, it stayed.
-
-**Still open.** It stays if its job dies in that moment, or a restart settles it first (`folder/container_hides_a_save_that_dies_in_its_commit`), and if clocks that differ hide which came first.
-Only stopping the rename itself would mend the first two, and no fix exists within promise 9. A rival can stop a rename by taking its source, which is in a `.sheaf` that it cannot reach, or by filling its target, whose number it cannot know.
-A rename that refuses to replace decides only between saves of one number, and the commit is one already. To learn the number, or to share a source, something other than a checkpoint must lie beside the checkpoints, and that was
-[tried and undone](nested-stores-guessed-at-rights.md). Nor can a later job take such a checkpoint away: it looks just like one that a person has copied in.
+These guard against the attempt, in `folder/`: `withdrawal_removes_anothers_checkpoint`, `withdrawal_removes_a_checkpoint_that_was_moved_in`, `failed_save_stays_if_its_withdrawal_is_cut_short` and `withdrawn_save_stays_as_the_flat_file`.

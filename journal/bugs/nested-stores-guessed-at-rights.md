@@ -20,6 +20,7 @@ For that reason, too, a dead job's turn stops the saves of one that sees its sto
 since its ranks may be only paused, and learn their outcome from its checkpoint being the newest.
 
 **Test.** `folder/dead_jobs_sign_stops_saves` and `folder/dead_jobs_sign_stops_saves_after_a_move` guard against the attempt.
-Expected to fail: `folder/dead_turn_behind_a_read_only_mount_stops_all_saves`, and the two `interfaces/strangers_turn_stops_*_in_a_user_namespace`.
+Expected to fail: `folder/container_hides_the_outer_store` and `folder/dead_turn_behind_a_read_only_mount_stops_all_saves`, and in `interfaces/`: `closed_turn_above_a_store_is_missed`,
+`closed_turn_below_a_store_is_missed`, `first_turn_below_a_store_is_missed`, `turn_from_a_user_namespace_is_missed`, and the two `strangers_turn_stops_*_in_a_user_namespace`.
 
-**Then.** A turn can still be missed, but [the second save now takes itself back](hidden-rivals-both-committed.md).
+**Then.** Having the second save take its checkpoint back was [tried and undone](hidden-rivals-both-committed.md) too.

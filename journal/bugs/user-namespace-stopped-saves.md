@@ -11,7 +11,7 @@ planted above its store, so that his bytes replaced the flat file.
 
 **Test.** `interfaces/save_fails_in_a_user_namespace` and `interfaces/strangers_image_replaces_a_flat_file_in_a_user_namespace`.
 
-**Cost.** Without the proof, a store below can miss the turn of a colleague in such a container, and both saves succeeded (`interfaces/turn_from_a_user_namespace_is_missed`, [since mended](hidden-rivals-both-committed.md)).
+**Cost.** Without the proof, a store below can miss the turn of a colleague in such a container, and both saves succeed (`interfaces/turn_from_a_user_namespace_is_missed`, open).
 We kept the fix, since that takes two stores for one file, and the old bug stopped every save with one.
 
 **Still open.** A stranger's turn above the store stops such a job's saves (`strangers_turn_stops_saves_in_a_user_namespace`, `strangers_turn_stops_a_groups_saves_in_a_user_namespace`).

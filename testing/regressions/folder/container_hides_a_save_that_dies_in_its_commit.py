@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Promise 4. As `container_hides_a_slow_newer_save`, but the slow job dies straight after its rename, so it cannot take its checkpoint back.
+"""Promise 4. As `container_hides_a_slow_newer_save`, but the slow job dies straight after its rename, so it can mend nothing afterwards.
 The newest checkpoint must still have the bytes that only the other save has declared."""
 from bound import *
 

@@ -449,7 +449,7 @@ impl Change {
     }
 
     /// Records its result, unless it has one, and gives the one that it has.
-    pub(super) async fn record(&self, verdict: Verdict) -> Result<Verdict, SheafError> {
+    async fn record(&self, verdict: Verdict) -> Result<Verdict, SheafError> {
         let is_success = matches!(verdict, Verdict::Decided(Ok(_)));
         match self.folder.record_result(self.ticket, verdict.clone()).await {
             // It wrote that record before it committed.

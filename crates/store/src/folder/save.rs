@@ -292,20 +292,12 @@ impl Save {
         folder.host.step(Step::Renamed).await;
         let (format, number) = (description.policy.format, description.checkpoint.number);
         let dir = self.change.checkpoints.dir_of(number);
-        let numbers = self.change.checkpoints.numbers().await;
-        // This comes before a flat file is replaced, which may be a rival's checkpoint by now.
-        if let Ok(numbers) = &numbers
-            && let Some(conflict) = self.withdraw_if_outrun(number, numbers).await
-        {
-            self.abandon(conflict.clone());
-            return Err(conflict);
-        }
         if let Err(why) = folder.files.open_in_place(&dir).await {
             tracing::info!("{} may stay closed to colleagues: {why}", folder.files.show(&dir));
         }
         let complete = folder.persist(|| self.change.complete(format, number, Commit::Own));
         let expiring = async {
-            let numbers = numbers?;
+            let numbers = self.change.checkpoints.numbers().await?;
             self.change.note_missing_ancestors(description, &numbers).await;
             self.expiring(description, numbers).await
         };
