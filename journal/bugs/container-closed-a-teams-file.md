@@ -13,8 +13,10 @@
 **Cost.** A file of mode 660 that had been given to a smaller team goes back to the directory's group, as before the earlier fix (`interfaces/shared_file_changes_its_group_in_a_user_namespace`, open).
 The two look the same in every call, so one of them has to lose. The lock-out came from plain use, and this takes a `chgrp`.
 
-**Then.** The same lock-out came from a default list that names a user or a group, since a container cannot set a list with a name that it does not map (`interfaces/save_in_a_user_namespace_locks_a_named_team_out`).
-The list that the new file has inherited now stays, if it looks the same. The cost is of the same kind: a list in which one such name has been swapped for another, with equal rights, goes back to the default.
+**Still open.** The same lock-out comes from a default list that names a user or a group, since a container cannot set a list with a name that it does not map (`interfaces/save_in_a_user_namespace_locks_a_named_team_out`).
+We tried to keep the list that the new file has inherited, if it looks the same, and undid it. Lists that name different teams look the same there, and a save's directory in `.sheaf` inherits from the top of the folder.
+A tester of the fix found that a team which was shut out of a subdirectory could then read a save to it, with no fault and no change of rights. That is worse than a lock-out.
+`interfaces/container_opens_a_closed_directorys_save_to_another_team` guards against the attempt.
 
-**Why no fix exists for what is left.** The kernel shows every unmapped id as one number, in a stamp and in a list, and takes none of them in `chown` or in a list. So a new file can get only the group and the list that its directory passes on,
+**Why the container cannot tell.** The kernel shows every unmapped id as one number, in a stamp and in a list, and takes none of them in `chown` or in a list. So a new file can get only the group and the list that its directory passes on,
 and nothing shows whether those are the old file's. Keeping the old inode would give up the replacement at one stroke, and [was tried](close-in-a-container-gave-the-file-away.md) under `SHEAF_PATHS`.

@@ -28,19 +28,6 @@ pub fn withholds(list: &[u8], right: u16) -> bool {
     entries(list).values().any(|rights| rights & right == 0)
 }
 
-/// Whether two lists are equal but for the entries that a change of mode sets.
-pub fn differ_only_in_mode(a: &[u8], b: &[u8]) -> bool {
-    // All who are not mapped have one id, so `entries` would count them as one.
-    let beyond_mode = |list: &[u8]| {
-        let (entries, _) = list.get(VERSION..).unwrap_or_default().as_chunks::<ENTRY>();
-        let tag = |entry: &[u8; ENTRY]| u64::from_le_bytes(*entry) as u16;
-        Vec::from_iter(
-            entries.iter().copied().filter(|it| [USER, OWN_GROUP.0, GROUP].contains(&tag(it))),
-        )
-    };
-    beyond_mode(a) == beyond_mode(b)
-}
-
 /// Who may write a directory.
 #[derive(Default)]
 pub struct Writers {

@@ -13,7 +13,7 @@ use rustix::fs::{
 use rustix::io::Errno;
 use sheaf_core::folder::DESCRIPTION;
 
-use super::access_list::{Access, ENTER, differ_only_in_mode, naming, withholds};
+use super::access_list::{Access, ENTER, naming, withholds};
 use super::beneath::{Dir, FILE_MODE};
 use super::file_io::create_shared_in;
 use super::unmapped::{has_usual_group, is_unmapped};
@@ -78,7 +78,7 @@ fn pass_on_group(from: &File, to: &File) -> io::Result<u32> {
 fn pass_on_list(from: &File, to: &File) -> Result<(), Errno> {
     let mut list = vec![0; LARGEST_LIST];
     let passed = match fgetxattr(from, ACCESS_LIST, &mut list[..]) {
-        Ok(length) => return set_list(to, &list[..length]),
+        Ok(length) => return fsetxattr(to, ACCESS_LIST, &list[..length], XattrFlags::empty()),
         // `to` may have inherited a list from its directory.
         Err(Errno::NODATA) => fremovexattr(to, ACCESS_LIST),
         Err(errno) => Err(errno),
@@ -86,17 +86,6 @@ fn pass_on_list(from: &File, to: &File) -> Result<(), Errno> {
     match passed {
         Err(Errno::NODATA | Errno::NOTSUP) => Ok(()),
         passed => passed,
-    }
-}
-
-/// A user namespace cannot set a list that names somebody whom it does not map. A team that shares
-/// by a default list must not be locked out by that, so a like list that `file` has inherited will do.
-fn set_list(file: &File, list: &[u8]) -> Result<(), Errno> {
-    match fsetxattr(file, ACCESS_LIST, list, XattrFlags::empty()) {
-        Err(Errno::INVAL) if list_of(file).is_some_and(|own| differ_only_in_mode(&own, list)) => {
-            Ok(())
-        }
-        set => set,
     }
 }
 
