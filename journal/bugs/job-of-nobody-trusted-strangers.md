@@ -11,3 +11,4 @@
 **Test.** `interfaces/stranger_passes_for_a_job_that_runs_as_nobody`, and `interfaces/job_that_runs_as_nobody_saves_in_its_own_sticky_folder` as its guard.
 
 **Cost.** Such a job opens a directory where others only look at it. Other jobs make no further call.
+It now gets `SHEAF_DENIED` in a folder that belongs to root and a team, with mode 0770 and no set-group-ID bit.

@@ -16,5 +16,5 @@ another mount. A folder that is emptied, made anew, mounted again, or replaced b
 **Then.** A mount point that had files of its own passed for another copy, and an empty one with the store's inode number for the store, mounted again. The first was so for `SHEAF_FROM` too.
 On another mount, a folder is now believed only if a name at its top ends in `.sheaf`, or if it has the same inode and time of birth and holds more than `lost+found`.
 The tests are in `folder/`: `mount_point_with_files_passes_for_an_empty_store`, `mount_point_with_the_same_inode_passes_for_an_empty_store` and `mount_point_with_files_passes_for_an_empty_from`.
-It costs this: if a copy on another mount takes the place of such a folder under a job, and has only subdirectories at its top, an absent name gives `SHEAF_UNAVAILABLE`.
+It costs this: if a copy on another mount takes the place of such a folder under a job, and has only subdirectories at its top, an absent name gives `SHEAF_UNAVAILABLE`. In `SHEAF_FROM`, so does a name that exists.
 A mount point in which Sheaf has itself been run is another store, for all that can be seen.
