@@ -221,9 +221,15 @@ It is as strict for the other three, and still shows its bug on 6562453. The cha
 `verify_of_a_sparse_flat_file_crawls` touch no assertion.
 
 `static_pnetcdf_close_hangs_if_one_ranks_handle_fails` asked only that both closes end. It now asks for an error on both, and also has the case of a rival. It shares
-`pnetcdf_closes` with the script for a shared PnetCDF, whose checks are the same as before.
+`pnetcdf_closes` with the script for a shared PnetCDF, whose checks are the same as before. That had raised its limit for a hang from 20 s to 60 s, which a second reader found. Its old case
+and control are back as they were, with 20 s from the launch. Only the added checks wait 60 s, as those of the other script do.
+
 `close_fails_after_a_repeated_write_beside_a_shared_one` has gained cases, and a previous file. What is left of its bug is in `close_fails_after_a_repeated_write_beside_a_nonblocking_collective`.
-`full_heap_aborts_the_job` showed its bug in 2 of 585 runs. It has gained a case that shows what is left of that every time.
+That change had also dropped its case of a new file and its control without the layer, and had raised its wait from 40 s to 120 s. All three are as before again.
+
+`full_heap_aborts_the_job` showed its bug in 2 of 585 runs. It now has a case that shows what is left of that every time. Its old case holds, but could not fail the run
+beside an open one. So that is now `full_heap_aborts_one_nonblocking_call`, unchanged, and must pass.
+
 ## Tests of claims and turns
 
 | test | change |
@@ -246,3 +252,12 @@ and its close then rightly succeeded: 4 of 28 runs failed so on a busy machine. 
 
 `folder/outrun_save_succeeds_beside_its_rival` came and went with [the attempt to take a save back](bugs/hidden-rivals-both-committed.md). It staged the race of
 `container_hides_the_outer_store`, which is open again, with a `mv` in the place of the hidden job.
+## Swaps after a hundred aggregators have died
+
+`dead-aggregators` allowed 50 swaps from the deaths to the end of the save. In seed 3100134 one task was done very early, so all the rest looked slow and were raced.
+The 83 races ended one by one over 2.7 s, and each loser needs a fence: 59 swaps in all, with one batch on its way at a time, as it should be.
+A swap that was applied, and fenced only grants that were made after the deaths, is now left out. For all others, defeated ones too, the limit has gone down from 50 to 25.
+
+## Frames of a node that has lost power
+
+They [no longer wait](bugs/simulated-node-spoke-after-losing-power.md) until its power is back. No assertion has changed.

@@ -32,6 +32,15 @@ pub enum Ending {
     WithOthers,
     /// It is closed, and removes the file.
     Delete,
+    /// Another handle is closed next, as by `ncmpi_close`, and answers for its changes. So this close
+    /// fails only if they are flawed.
+    HandOver,
+}
+
+impl Ending {
+    fn leaves_changes_to_others(self) -> bool {
+        matches!(self, Self::WithOthers | Self::HandOver)
+    }
 }
 
 /// Why a file is no longer protected once it has been committed.
@@ -154,15 +163,10 @@ impl Departure {
         draft.is_spoiled |= outcome.is_err();
         let outcome = if draft.stage == Stage::InPlace {
             let has_committed = matches!(outcome, Ok(true));
-            let has_written = changes != Changes::None && ending != Ending::WithOthers;
+            let has_written = changes != Changes::None && !ending.leaves_changes_to_others();
             let updated = original::update(place, draft, has_committed, has_written);
             outcome.and(updated.map(|notice| ended.notice = notice)).map(|()| has_committed)
         } else {
-            if writes && original::has_nothing_new(draft) && fill_for_handles(place, draft).is_ok()
-            {
-                place.note_in_place(id);
-                original::rest(place, draft);
-            }
             outcome
         };
         if draft.handles == 0 && draft.original.is_some() {
@@ -223,6 +227,7 @@ fn settle(
         // The bytes are where they would be without Sheaf, and MPI has reported any failure.
         (Stage::InPlace, _) if ending == Ending::WithOthers => Ok(false),
         (_, Changes::Flawed(kind, why)) => Err(kind.because(why)),
+        (Stage::InPlace, _) if ending == Ending::HandOver => Ok(false),
         // Whatever has the name now is another file. The copy back decides this close.
         (Stage::InPlace, _) if draft.is_nameless && draft.original.is_some() => Ok(false),
         (Stage::InPlace, Changes::Synced) => {
@@ -236,7 +241,7 @@ fn settle(
             rivals::confirm(place, draft.inode, own)?.clear(place, own);
             Ok(false)
         }
-        (Stage::Apart, _) if ending == Ending::WithOthers && draft.handles > 0 => {
+        (Stage::Apart, _) if ending.leaves_changes_to_others() && draft.handles > 0 => {
             draft.has_orphaned_changes = has_changes;
             Ok(false)
         }
@@ -384,7 +389,7 @@ fn take_back(place: &Place, draft: &Draft, has_previous: bool) -> Result<()> {
     Ok(())
 }
 
-/// The handles of a hollow `draft` can still read, and soon the file is gone, or is free to change.
+/// The handles of a hollow `draft` can still read, and soon there is no file to copy.
 fn fill_for_handles(place: &Place, draft: &mut Draft) -> Result<()> {
     if draft.stage == Stage::Hollow && draft.handles > 0 {
         let copy = Copy::begin(place, draft, Access::Read)?;

@@ -145,17 +145,9 @@ pub fn update(
     Ok(Some(format!("{place} is saved, but may have lost its owner or its hard links: {why}")))
 }
 
-/// Whether a `draft` has only readers left, and no bytes that its original lacks.
-pub fn has_nothing_new(draft: &Draft) -> bool {
-    let has_only_readers = draft.writers == 0 && draft.handles > 0;
-    let is_unchanged = !(draft.has_orphaned_changes || draft.is_spoiled);
-    let is_uncommitted = matches!(draft.stage, Stage::Hollow | Stage::Apart);
-    is_uncommitted && draft.original.is_some() && has_only_readers && is_unchanged
-}
-
 /// Makes a draft whose original has the name again into one that can be committed once more. The job's
 /// readers still have it open, and must see what the job's next writer writes.
-pub fn rest(place: &Place, draft: &mut Draft) {
+fn rest(place: &Place, draft: &mut Draft) {
     draft.is_resting = true;
     // A commit would bring the name back. The original keeps waiting, for a writer by another name.
     if draft.has_no_name(place) {
@@ -186,9 +178,22 @@ fn copy_back(
         Ok((source.ok_or_else(conflict)?, target))
     })?;
     let committed = Status::of(&source)?.version;
+    let version = || insist(|| Status::of(&target)).map(|found| found.version);
+    let mut left = expected;
     outlast_faults(|| {
         let is_repeated = std::mem::replace(is_torn, true);
-        Ok(make_equal(place, &source, &target, is_repeated)?)
+        if is_repeated {
+            // A client of NFS asks its server for the version only at an open.
+            waiting.open_inode(expected.inode, OFlags::RDONLY).ok();
+            // A save by one of its other names may have fitted into the pause.
+            if version()? != left {
+                return Err(conflict());
+            }
+        }
+        let copied = make_equal(place, &source, &target, is_repeated);
+        // If this try's own change cannot be seen now, the next must take it for a rival's.
+        left = version().unwrap_or(left);
+        Ok(copied?)
     })?;
     *is_torn = false;
     draft.original = Some(Status::of(&target)?.version);

@@ -3,7 +3,8 @@
 #![allow(unsafe_code)]
 
 use std::fs::File;
-use std::os::fd::{AsRawFd, RawFd};
+use std::mem::{self, MaybeUninit};
+use std::os::fd::AsRawFd;
 use std::{io, ptr};
 
 use libc::{c_int, c_void};
@@ -79,21 +80,6 @@ pub fn stripe_widely(file: &File, size: u32) {
     unsafe { libc::ioctl(file.as_raw_fd(), set_stripe, &raw mut layout) };
 }
 
-/// Makes `descriptor`, which another library has open, one of the file `to`, at the same position.
-///
-/// # Errors
-/// If it is not open, or has no position.
-pub fn redirect_descriptor(descriptor: RawFd, to: &File) -> io::Result<()> {
-    // SAFETY: The calls take no pointer. The number stays open throughout, and stays its owner's.
-    let is_redirected = unsafe {
-        let position = libc::lseek(descriptor, 0, libc::SEEK_CUR);
-        position >= 0
-            && libc::lseek(to.as_raw_fd(), position, libc::SEEK_SET) >= 0
-            && libc::dup3(to.as_raw_fd(), descriptor, libc::O_CLOEXEC) >= 0
-    };
-    if is_redirected { Ok(()) } else { Err(io::Error::last_os_error()) }
-}
-
 /// Whether the kernel grants a read lease on `file`. The lease ends when that is closed.
 pub fn take_read_lease(file: &File) -> bool {
     const F_SETSIG: c_int = 10;
@@ -103,6 +89,25 @@ pub fn take_read_lease(file: &File) -> bool {
     unsafe {
         libc::fcntl(descriptor, F_SETSIG, libc::SIGURG) == 0
             && libc::fcntl(descriptor, libc::F_SETLEASE, libc::F_RDLCK) == 0
+    }
+}
+
+/// The least stack that glibc accepts, which includes all the thread-local data that it keeps there.
+/// Other C libraries do not say.
+pub fn least_stack() -> Option<usize> {
+    type Query = unsafe extern "C" fn(*const libc::pthread_attr_t) -> usize;
+    let mut attributes = MaybeUninit::uninit();
+    // SAFETY: The function is private, but has had this type since glibc 2.15, and Rust's standard
+    // library calls it too. The attributes are initialized for as long as they are in use.
+    unsafe {
+        let symbol = libc::dlsym(libc::RTLD_DEFAULT, c"__pthread_get_minstack".as_ptr());
+        let query = mem::transmute::<*mut c_void, Option<Query>>(symbol)?;
+        if libc::pthread_attr_init(attributes.as_mut_ptr()) != 0 {
+            return None;
+        }
+        let size = query(attributes.as_ptr());
+        libc::pthread_attr_destroy(attributes.as_mut_ptr());
+        Some(size)
     }
 }
 
