@@ -10,7 +10,10 @@
 
 **Test.** `paths/repeated_copy_back_undoes_a_later_save`.
 
-**Cost.** After such a conflict the links are parted, and each name has its own job's save. The close also gives up if the fault hid the version just after a try that had changed the inode.
+**Cost.** After such a conflict the links are parted, and each name has its own job's save.
 
-**Still open.** A save by the other name that falls within one try, as during a write that stalls, is still overwritten (`paths/slow_copy_back_undoes_a_later_save`). The version cannot tell that change from the job's own,
+The fix first took a try's own change for a rival's if the fault had also failed `fstat`. An outage of 10 ms then tore the other name
+(`paths/short_outage_in_the_copy_back_tears_the_other_name`, by a tester). A version that could not be seen is now not compared.
+
+**Still open.** A save by the other name that falls within one try, as during a write that stalls, or in the pause after a try whose version was hidden, is still overwritten (`paths/slow_copy_back_undoes_a_later_save`). The version cannot tell that change from the job's own,
 and jobs that use different names share no notes. A lock on the inode might serve, and has not been tried: HDF5 and ROMIO take locks of their own there, and some file systems have none.

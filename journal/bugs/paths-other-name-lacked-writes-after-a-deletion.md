@@ -21,3 +21,6 @@ The others cannot tell a removal from a rival's save, and their error now names 
 
 The fix also lets a draft without a name rest. A writer that joined it took up its note for a commit that never came, and after a sync the next writer's open failed
 with `MPI_ERR_FILE_IN_USE` (`paths/deleted_files_third_writer_is_refused`, by a tester). Joining such a draft now changes no note.
+
+After a removal that failed, the record still said that the name had gone, and the last close parted the links in silence
+(`paths/failed_deletion_parts_the_links`, by a tester). That close now looks whether the draft has the name.

@@ -120,7 +120,8 @@ pub fn update(
         false => !place.holds(draft.inode).unwrap_or(false),
     };
     let mut is_torn = false;
-    let is_due = is_last && !draft.is_nameless;
+    // The record says that the name has gone even if the removal has failed.
+    let is_due = is_last && (!draft.is_nameless || place.holds(draft.inode).unwrap_or(false));
     let updated = copy_back(place, draft, expected, &mut is_torn).and_then(|committed| {
         if is_due { give_name_back(place, draft.id, committed, expected.inode) } else { Ok(()) }
     });
@@ -179,20 +180,21 @@ fn copy_back(
     })?;
     let committed = Status::of(&source)?.version;
     let version = || insist(|| Status::of(&target)).map(|found| found.version);
-    let mut left = expected;
+    let mut left = Some(expected);
     outlast_faults(|| {
         let is_repeated = std::mem::replace(is_torn, true);
         if is_repeated {
             // A client of NFS asks its server for the version only at an open.
             waiting.open_inode(expected.inode, OFlags::RDONLY).ok();
             // A save by one of its other names may have fitted into the pause.
-            if version()? != left {
+            let found = version()?;
+            if left.is_some_and(|left| left != found) {
                 return Err(conflict());
             }
         }
         let copied = make_equal(place, &source, &target, is_repeated);
-        // If this try's own change cannot be seen now, the next must take it for a rival's.
-        left = version().unwrap_or(left);
+        // An outage can hide this try's own change. To give up then would tear the other names.
+        left = version().ok();
         Ok(copied?)
     })?;
     *is_torn = false;
