@@ -13,3 +13,4 @@ etcd's own handover needs the entries to arrive, and ending the process would ma
 **Test.** `outages/etcd_leader_that_loses_large_packets_stops_all_calls`.
 
 **Cost.** Calls wait about 10 s for that. Each member asks its etcd for its status twice as often. Disks that stall both followers for 8 s cause a needless election.
+So does a follower that catches up over a slow link while the other is dead.

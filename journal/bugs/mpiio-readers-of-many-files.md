@@ -11,3 +11,4 @@
 **Test.** `stored/many_open_files_exceed_the_memory_limit`.
 
 **Cost.** A rank that reads more files than that by turns, which is 4 to 31, fetches a manifest and indexes at each turn.
+On a busy machine, 8,000 tiny reads by turns from 40 files took 2 to 9 s, and before 0.1 to 0.2 s.

@@ -13,3 +13,6 @@ A server that is started by hand on a backup's folder is still taken for that se
 **Test.** `servers/starting_a_backup_beside_its_original_ruins_it`.
 
 **Cost.** One probe for each dead process, all at once: up to 2 s if something silent has its port.
+
+**Still open.** A tester of the fix found that silence is taken for absence. If all of the original's living processes are paused, the backup's catalog fails to start, but its one server stays
+(`servers/starting_a_backup_beside_a_paused_original_ruins_it`). `sheaf up` could start nothing unless all the ports of its dead processes are free. There was no time to try that.

@@ -4,7 +4,7 @@ once more by itself, writes in independent mode, and closes that. The job is the
 In the controls the ranks have no other open, or the file is on an ordinary path."""
 from rig import *
 
-model = compiled(HERE / "pnetcdf_steps.c", "-lpnetcdf", cc="mpicc.openmpi")
+model = compiled(HERE / "pnetcdf_opens.c", "-lpnetcdf", cc="mpicc.openmpi")
 
 
 def outcome(path, first):
