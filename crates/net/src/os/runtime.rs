@@ -18,11 +18,10 @@ use sheaf_core::message::Identity;
 use sheaf_core::message::job::SharedName;
 use sheaf_core::{Cluster, timeouts};
 use tokio::runtime::{Builder, Handle, Runtime as Threads};
-use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::client_cache::ClientCache;
-use super::cluster_file::ClusterFile;
+use super::cluster_file::{ClusterFile, Look};
 use super::credentials::Credentials;
 use super::folder::OsFolder;
 use super::from_folder::FromFolder;
@@ -256,16 +255,23 @@ impl Machine for Os {
         if !has_room_for_thread() {
             return std::future::ready(None).boxed();
         }
-        let (shared, too_long) = (self.shared.clone(), self.sleep(timeouts::CLUSTER_FILE_READ));
-        let (sender, read) = oneshot::channel();
-        self.spawn_blocking(Box::new(move || {
-            _ = sender.send(shared.cluster_file.read(&shared.site))
-        }));
-        Box::pin(async {
-            tokio::select! {
-                biased;
-                cluster = read => cluster.ok(),
-                () = too_long => None,
+        let (os, asked) = (self.clone(), Instant::now());
+        Box::pin(async move {
+            loop {
+                let (Look { began, ended }, turn) = os.shared.cluster_file.look();
+                if let Some(turn) = turn {
+                    let shared = os.shared.clone();
+                    os.spawn_blocking(Box::new(move || {
+                        shared.cluster_file.read(&shared.site);
+                        drop(turn);
+                    }));
+                }
+                let left = timeouts::CLUSTER_FILE_READ.saturating_sub(began.min(asked).elapsed());
+                let has_ended = ended.run_until_cancelled(os.sleep(left)).await.is_none();
+                // A look that began before the call may have missed an edit.
+                if !has_ended || began >= asked {
+                    return Some(os.shared.cluster_file.last());
+                }
             }
         })
     }
