@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use sheaf_catalog::Ledger;
 use sheaf_core::image::Root;
 use sheaf_core::{Cluster, ServerId, timeouts};
@@ -24,18 +25,29 @@ pub struct Context {
     pub servers: Arc<Servers>,
     pub(crate) storage: Arc<dyn Storage>,
     pub(crate) backend: Arc<dyn Backend>,
+    /// The servers of the latest renewal, whose links all other renewals of this context share.
+    pub(crate) renewed_servers: Arc<Mutex<Option<Arc<Servers>>>>,
 }
 
 impl Context {
     /// The cluster, as seen from `host`.
     pub fn new(host: &Host, cluster: Arc<Cluster>, ledger: Ledger) -> Self {
-        let count = cluster.servers.len().max(1);
-        let servers = Servers::new(host, &cluster, host.random() as usize % count, count);
+        let servers = servers_of(host, &cluster);
+        Self::with_servers(host, cluster, ledger, servers)
+    }
+
+    fn with_servers(
+        host: &Host,
+        cluster: Arc<Cluster>,
+        ledger: Ledger,
+        servers: Arc<Servers>,
+    ) -> Self {
         let replicas = ServerReplicas::of(&servers);
         let ledger = ledger.replicated_to(replicas, timeouts::replication(&cluster));
         let storage = open_storage(host, &servers);
         let backend = backend::open(host, cluster.stripe);
-        Self { host: host.clone(), cluster, ledger, servers, storage, backend }
+        let renewed_servers = Arc::default();
+        Self { host: host.clone(), cluster, ledger, servers, storage, backend, renewed_servers }
     }
 
     /// The same context, with its tasks on another `host` of this machine.
@@ -52,7 +64,13 @@ impl Context {
     pub(crate) async fn renewed(&self) -> Option<Self> {
         let is_new = |latest: &Arc<Cluster>| **latest != *self.servers.cluster();
         let latest = self.host.latest_cluster().await.filter(is_new)?;
-        Some(Self::new(&self.host, latest, self.ledger.clone()))
+        let servers = {
+            let mut shared = self.renewed_servers.lock();
+            shared.take_if(|servers| *servers.cluster() != *latest);
+            shared.get_or_insert_with(|| servers_of(&self.host, &latest)).clone()
+        };
+        let renewed = Self::with_servers(&self.host, latest, self.ledger.clone(), servers);
+        Some(Self { renewed_servers: self.renewed_servers.clone(), ..renewed })
     }
 
     /// This context with the aggregators that `add` finds, if the cluster file lists none.
@@ -75,4 +93,9 @@ impl Context {
     pub(crate) fn server_reader(&self) -> Reader {
         Reader::new(&self.servers, Default::default())
     }
+}
+
+fn servers_of(host: &Host, cluster: &Arc<Cluster>) -> Arc<Servers> {
+    let count = cluster.servers.len().max(1);
+    Servers::new(host, cluster, host.random() as usize % count, count)
 }

@@ -15,6 +15,7 @@ pub fn context(cluster: Cluster) -> Context {
     let (host, cluster) = (Host::new(TestMachine::new(1)), Arc::new(cluster));
     let servers = Servers::new(&host, &cluster, 0, 1);
     Context {
+        renewed_servers: Default::default(),
         ledger: Ledger::new(&host, Arc::new(MemoryCatalog::default())),
         storage: sheaf_store::open_storage(&host, &servers),
         backend: crate::backend::open(&host, cluster.stripe),
