@@ -15,3 +15,5 @@ A change between that step and the swap is like one just after the commit: repai
 `old_cluster_file_commits_to_retired_servers`.
 
 **Cost.** One more read of the catalog in each save, close and repair. A close during a retirement moves the file's stripes itself, and a job with an old file writes some stripes twice. No time was measured.
+If the groups no longer fit on the servers that are left, the close writes the whole file again, and needs room for both copies. With 157 of 290 MiB used and two of six servers retired,
+it failed for lack of space after 12 s, where it used to commit in 0.1 s. That is open, and no repair has been tried: `stored/close_during_a_retirement_needs_room_for_a_second_copy` is expected to fail.

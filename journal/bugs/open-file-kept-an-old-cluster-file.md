@@ -11,3 +11,4 @@
 **Test.** `stored/open_file_cannot_write_after_racks_are_set` and `stored/open_file_does_not_follow_moved_servers`.
 
 **Cost.** While it moves bytes, each open of each rank reads the cluster file every 2 s.
+The fix caused two bugs: [descriptors ran out](edit-of-the-cluster-file-used-up-descriptors.md), and [reads stalled](hung-cluster-file-stalled-open-files.md).

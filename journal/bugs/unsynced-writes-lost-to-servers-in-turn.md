@@ -16,3 +16,5 @@ Adding them to the draft in the background was considered and not tried: a revis
 `stored/two_disks_lost_in_turn_lose_unsynced_writes` is expected to fail.
 
 **Cost.** A rank that writes less than 64 MiB in 3 s makes more objects, each with a sync and its parts in the manifest. A retired server is not drained while an open file has unsynced writes on it.
+16 ranks that each wrote 640 KiB every 3.2 s, 62 times, made 8,958 objects in place of 162. Then 300 independent reads of 1,000 bytes took 11.4 s, against 0.2 s for a file written without pauses.
+By the code, the manifest passes `MANIFEST_BYTES` at about 900 such writes, and each read then goes through an aggregator. With 320 writes reads were not slowed so. Larger jobs were not measured.

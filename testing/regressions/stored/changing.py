@@ -29,6 +29,13 @@ def retiring(*servers):
     return lambda text: re.sub(rf'dir = "data/server-({"|".join(map(str, servers))})"', r"\g<0>\nretired = true", text)
 
 
+def hang(file):
+    """Puts a FIFO in the place of a cluster file, and waits until every open file is due to look at it."""
+    os.mkfifo(file.with_suffix(".fifo"))
+    file.with_suffix(".fifo").rename(file)
+    time.sleep(3)
+
+
 def free_address():
     holder = socket.socket()
     holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
