@@ -19,4 +19,4 @@ with cluster, Steps(cluster, ["open a world new sheaf:f", f"write a 0+ {SIZE // 
     change_list(cluster, retiring(4, 5))
     job.go("written"), job.finish(150)
     is_kept = job.of("close") == [0, 0] and exported(cluster, "f") == f"o*{SIZE}"
-    verdict(is_kept, f"{used} of 290 MiB were used; the close gave {job.of('close')} after {job.of('close', 'seconds')} s {job.err()[-200:]}")
+    verdict(is_kept, f"{used} of 290 MiB were used; the close gave {job.of('close')} after {job.of('close', 'seconds')} s {job.err()[-300:]!r}")

@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-"""Promises 62 and 31, and docs/deploy.md: servers can be added under running jobs. One rank has 120 stored files open, under the usual
-`ulimit -n 1024`. The operator takes the first step of adding a server: it is listed, as retired. The rank writes on, and closes."""
+"""Promises 62 and 31, and docs/deploy.md: servers can be added under running jobs. One rank has 32 stored files open, under
+`ulimit -n 256`. The operator takes the first step of adding a server: it is listed, as retired. The rank writes on, and closes."""
 from changing import *
 
-COUNT = 120
+COUNT = 32
 with ClusterByHand(10, 0) as cluster:
     flag = SCRATCH / "edited"
     with Launch(cluster, [compiled(HERE / "many_files.c", cc="mpicc.openmpi"), COUNT, flag], 1) as job:

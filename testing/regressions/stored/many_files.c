@@ -7,7 +7,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-enum { LENGTH = 1 << 20, LIMIT = 1024 };
+enum { LENGTH = 1 << 20, LIMIT = 256 };
 static char bytes[LENGTH];
 
 static int descriptors(void) {
