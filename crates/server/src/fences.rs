@@ -3,7 +3,7 @@
 //! Fences live in the catalog, so they hold across a restart, an old disk and an empty one. This is
 //! a cache of them, under three rules.
 //!
-//! - Permission to write comes only from the catalog, and lapses one
+//! - Permission to write comes only from a catalog that has been verified, and lapses one
 //!   [fence lease](timeouts::fence_lease) after it was *asked* for.
 //! - What is known only grows, so a slow answer cannot undo a fence that overtook it.
 //! - When an attempt is evicted from the cache, any answer on its way is dropped too. The catalog
@@ -123,7 +123,7 @@ impl Fences {
         let (host, ledger, lease) = (self.host.clone(), self.ledger.clone(), self.lease);
         self.host.spawn(Box::pin(async move {
             let asked = host.now();
-            let answer = ledger.fences(id).await;
+            let answer = ledger.verified_fences(id).await;
             if let Err(error) = &answer {
                 tracing::debug!(attempt = %id, "cannot learn the fences: {error}");
                 host.sleep(lease / TRIES_PER_LEASE).await;

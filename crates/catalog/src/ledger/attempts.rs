@@ -158,6 +158,20 @@ impl Ledger {
         Ok(open.map(|open| open.fenced))
     }
 
+    /// As [`Self::fences`], for a server that lets all other epochs write. A catalog that has not
+    /// been verified may have lost a fence, so its word that an attempt is open does not count.
+    pub async fn verified_fences(
+        &self,
+        attempt: AttemptId,
+    ) -> Result<Option<BTreeSet<Epoch>>, CatalogError> {
+        let found = self.read_if_current(&[Key::open(attempt.run).into()]).await?;
+        let is_verified = found.head()?.verified == Some(found.incarnation);
+        match found.attempt(attempt)? {
+            Some(_) if !is_verified => Err(CatalogError::NoQuorum),
+            open => Ok(open.map(|open| open.fenced)),
+        }
+    }
+
     /// The attempts in progress. Cheap enough to ask for every second.
     pub async fn open_attempts(&self) -> Result<Vec<OpenAttempt>, CatalogError> {
         self.read_if_current(&[Key::all_open()]).await?.open()

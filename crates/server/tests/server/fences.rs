@@ -52,6 +52,35 @@ async fn a_server_that_was_not_told_finds_out_within_a_lease() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_catalog_that_has_lost_a_fence_permits_no_write() {
+    let rig = Rig::new().await;
+    let backup = rig.site.catalog.back_up().await;
+    rig.site.fence_in_catalog().await;
+    rig.copy_a_change().await.unwrap();
+    rig.site.catalog.restore(backup).await;
+    assert_eq!(rig.put(0, 0, 1).await, Err(ServerError::OutOfTouch));
+    assert_eq!(rig.inventory().await, []);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "known issue"]
+async fn a_fence_outlasts_a_catalog_that_goes_back_at_once() {
+    let rig = Rig::new().await;
+    let backup = rig.site.catalog.back_up().await;
+    rig.site.fence_in_catalog().await;
+    rig.site.catalog.restore(backup).await;
+    rig.site.host.sleep(timeouts::fence_lease(&rig.site.cluster)).await;
+    assert!(rig.put(0, 0, 1).await.is_err(), "known issue: the write was taken");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_waits_until_a_restarted_catalog_is_verified() {
+    let rig = Rig::new().await;
+    rig.site.catalog.restore(rig.site.catalog.back_up().await).await;
+    assert_eq!(rig.put(0, 0, 1).await, Ok(rig.boot));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slow_answer_does_not_undo_a_fence() {
     let rig = Rig::new().await;
     rig.site.catalog.delay_ms.store(200, Relaxed);

@@ -62,6 +62,7 @@ pub struct FlakyCatalog {
     pub reads: AtomicU64,
     pub delay_ms: AtomicU64,
     pub down: AtomicBool,
+    incarnation: AtomicU64,
 }
 
 #[async_trait]
@@ -76,6 +77,10 @@ impl Catalog for FlakyCatalog {
 
     async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
         self.memory.swap(swap).await
+    }
+
+    async fn incarnation(&self) -> Result<u64, CatalogError> {
+        Ok(self.incarnation.load(Relaxed))
     }
 }
 
@@ -100,6 +105,19 @@ impl FlakyCatalog {
     pub async fn latest(&self, host: &Host) -> Replicate {
         let position = self.ledger(host).snapshot().await.unwrap().head.position;
         Replicate { position, keys: Vec::new() }
+    }
+
+    /// All its records.
+    pub async fn back_up(&self) -> Vec<Item> {
+        self.memory.read(&[Selector::Prefix(String::new())]).await.unwrap()
+    }
+
+    /// Starts anew, with only the records of `backup`.
+    pub async fn restore(&self, backup: Vec<Item>) {
+        let removals = self.back_up().await.into_iter().map(|item| (item.key, None));
+        let write = removals.chain(backup.into_iter().map(|item| (item.key, Some(item.value))));
+        self.memory.swap(&Swap { expect: Vec::new(), write: write.collect() }).await.unwrap();
+        self.incarnation.fetch_add(1, Relaxed);
     }
 
     /// The coordinator's view, which is never late.
