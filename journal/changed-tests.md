@@ -262,3 +262,8 @@ Those that are left out must be fewer than the 100 tasks.
 ## Frames of a node that has lost power
 
 They [no longer wait](bugs/simulated-node-spoke-after-losing-power.md) until its power is back. No assertion has changed.
+
+## Tests of the chores, which were undone
+
+`paths/fault_in_a_close_leaves_a_ghost_handle` is unchanged, and [open again](bugs/paths-ghost-handle.md). The control of `paths/failed_close_of_a_cut_off_rank_is_committed_by_another`
+held only through the chores. It is now a second case of the verdict, so the script passes on the same condition as before.

@@ -12,13 +12,12 @@ use rustix::fs::OFlags;
 use sheaf_core::comm::Comm;
 use sheaf_core::timeouts;
 
-use crate::chores;
 use crate::copy::{Copy, copy_share};
 use crate::entry::{Status, Version};
 use crate::error::{Error, ErrorKind, Result, if_present, insist, may_pass};
 use crate::original;
 use crate::place::{Note, Place};
-use crate::record::{Access, Draft, Locked, Record, Stage, Wait};
+use crate::record::{Access, Draft, Locked, Record, Stage};
 use crate::rivals::{self, Overtaken, conflict, is_base};
 
 /// How a handle ends.
@@ -69,74 +68,27 @@ pub enum Changes {
     Flawed(ErrorKind, &'static str),
 }
 
-/// The end of a handle, which `writes` or only reads, on the `job`'s `draft`.
-#[derive(Clone)]
-pub struct Departure {
-    pub place: Place,
-    pub job: u64,
-    pub draft: u64,
-    pub writes: bool,
-    pub ending: Ending,
-    pub changes: Changes,
-}
-
-impl Departure {
-    /// Takes the handle out of the draft. If a fault keeps that from the record, it is done later.
-    pub fn leave(self) -> Result<Ended> {
-        let (outcome, is_counted_out) = match Locked::take(&self.place, self.job) {
-            Ok(locked) => self.leave_under(locked),
-            Err(error) => (Err(error.into()), false),
-        };
-        if !is_counted_out {
-            self.clone().leave_later(outcome.is_err());
-        }
-        outcome.map_err(|error| {
-            let draft = self.place.draft(self.draft);
-            let advice = draft
-                .is_file()
-                .then(|| format!(". What was written is in {}", draft.path().display()));
-            let advice = advice.unwrap_or_default();
-            error.explained(|why| format!("cannot commit {}: {why}{advice}", self.place))
-        })
-    }
-
-    /// The close will have returned by then, so this must neither commit its changes nor delete.
-    fn leave_later(mut self, has_failed: bool) {
-        self.ending = Ending::Commit;
-        self.changes = match has_failed && self.changes != Changes::None {
-            true => Changes::Flawed(ErrorKind::Io, "its close has failed"),
-            false => Changes::None,
-        };
-        let place = self.place.clone();
-        chores::add(&place, move || {
-            let mut wait = Wait::beside(&self.place);
-            let Some(mut locked) = Locked::try_take(&self.place, self.job, &mut wait)? else {
-                return Ok(false);
-            };
-            // While there is no room for the record, the work would only be done over and over.
-            if locked.record.drafts.iter().map(|draft| draft.handles).sum::<u32>() > 1 {
-                locked.save()?;
-            }
-            let (_, is_counted_out) = self.leave_under(locked);
-            if is_counted_out { Ok(true) } else { Err(io::ErrorKind::StorageFull.into()) }
-        });
-    }
-
-    /// Also says whether the record has lost the handle, or is going to before it is unlocked.
-    fn leave_under(&self, mut locked: Locked) -> (Result<Ended>, bool) {
-        let Self { ref place, job, draft: id, writes, ending, changes } = *self;
-        let mut ended = Ended::default();
+/// Takes a handle, which `writes` or only reads, out of the `job`'s draft `id`.
+pub fn leave(
+    place: &Place,
+    job: u64,
+    id: u64,
+    writes: bool,
+    ending: Ending,
+    changes: Changes,
+) -> Result<Ended> {
+    let mut ended = Ended::default();
+    let mut leave = || {
+        let mut locked = Locked::take(place, job)?;
+        let is_flawed = matches!(changes, Changes::Flawed(..));
         let own = [locked.record.ids(), vec![job]].concat();
         let Some(draft) = locked.record.draft(id) else {
             // Another job's commit has removed the record, and has spared a draft with no bytes.
-            let tidy = || {
-                if place.find_note(id, Note::Spent)?.is_some() {
-                    place.remove_draft(id);
-                }
-                place.remove_flaws(id)?;
-                if changes == Changes::None { Ok(Ended::default()) } else { Err(conflict()) }
-            };
-            return (tidy(), true);
+            if place.find_note(id, Note::Spent)?.is_some() {
+                place.remove_draft(id);
+            }
+            place.remove_flaws(id)?;
+            return if changes == Changes::None { Ok(false) } else { Err(conflict()) };
         };
         draft.handles -= 1;
         draft.writers -= u32::from(writes);
@@ -177,32 +129,30 @@ impl Departure {
             place.note(id, Note::StandIn).remove().ok();
             place.remove_draft(id);
         }
-        let is_left_to_others =
-            draft.stage == Stage::Apart && !draft.is_resting && changes != Changes::None;
+        let is_left_to_others = draft.stage == Stage::Apart && changes != Changes::None;
         let outcome = match (&place.link, ending) {
             (Some(link), Ending::Delete) => {
                 insist(|| if_present(fs::remove_file(link))).map_err(Error::from).and(outcome)
             }
             _ => outcome,
         };
-        let outcome = outcome.map(|has_committed| Ended { has_committed, ..ended });
-        let Err(error) = locked.save() else {
-            // The record says it now.
-            if matches!(changes, Changes::Flawed(..)) {
-                place.remove_flaws(id).ok();
-            }
-            return (outcome, true);
-        };
-        // A commit stands. Changes that are left to others depend on the record.
-        if is_left_to_others && let Some(draft) = locked.record.draft(id) {
-            draft.is_spoiled = true;
+        let saved = locked.save();
+        // The record says it now.
+        if is_flawed && saved.is_ok() {
+            place.remove_flaws(id).ok();
         }
-        let is_passing = may_pass(&error);
-        if is_passing {
-            locked.save_after_fault();
+        match saved {
+            Err(error) if is_left_to_others => outcome.and(Err(error.into())),
+            // The commit stands. A record that lacks it only makes the job's later calls fail.
+            _ => outcome,
         }
-        (if is_left_to_others { outcome.and(Err(error.into())) } else { outcome }, is_passing)
-    }
+    };
+    leave().map(|has_committed| Ended { has_committed, ..ended }).map_err(|error| {
+        let draft = place.draft(id);
+        let advice =
+            draft.is_file().then(|| format!(". What was written is in {}", draft.path().display()));
+        error.explained(|why| format!("cannot commit {place}: {why}{}", advice.unwrap_or_default()))
+    })
 }
 
 fn settle(

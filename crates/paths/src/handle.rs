@@ -10,7 +10,7 @@ use rustix::fs::OFlags;
 use sheaf_core::comm::Comm;
 use sheaf_core::timeouts;
 
-use crate::closing::{self, Changes, Departure, Ended, Ending, IN_PLACE};
+use crate::closing::{self, Changes, Ended, Ending, IN_PLACE};
 use crate::copy::{Copy, Work, copy_share};
 use crate::debts::{Debts, Span};
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
@@ -499,11 +499,10 @@ impl Handle {
         } else {
             Changes::None
         };
-        let Self { job, draft, writes, .. } = self;
-        let departure =
-            Departure { place: self.place.clone(), job, draft, writes, ending, changes };
+        let leave =
+            || closing::leave(&self.place, self.job, self.draft, self.writes, ending, changes);
         let mut ended = Ended::default();
-        comm.lead(|| departure.leave().map(|found| ended = found))?;
+        comm.lead(|| leave().map(|found| ended = found))?;
         ENDS.fetch_add(1, Ordering::Relaxed);
         Ok(ended)
     }

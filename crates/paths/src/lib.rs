@@ -5,7 +5,7 @@
 //!
 //! - [`Routes`] says which paths are protected.
 //! - [`open`] begins the job's draft of a file, or joins it. The job's opens of one file keep a
-//!   `record` of it, under a lock. What a fault keeps from that is made up for in `chores`.
+//!   `record` of it, under a lock.
 //! - A [`Handle`] is told of each access, sync and close. Before the first change to a file that is
 //!   not emptied it has to `copy` the file, so that the previous version stays whole.
 //! - `original` keeps the inode of a file that has a second hard link, or another owner.
@@ -17,7 +17,6 @@
 //! job ever takes another's draft for its own, and nobody has to decide whether a job is alive.
 
 mod beginning;
-mod chores;
 mod closing;
 mod copy;
 mod debts;

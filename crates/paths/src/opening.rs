@@ -8,7 +8,6 @@ use sheaf_core::comm::Comm;
 use sheaf_core::timeouts;
 
 use crate::beginning::{Clobber, Request, Survey, begin, find_obstacle};
-use crate::chores;
 use crate::closing::{Ending, discard, discard_if_unlinked};
 use crate::error::{Error, ErrorKind, Result, insist, may_pass};
 use crate::handle::Handle;
@@ -114,8 +113,6 @@ fn open_once(
     setbacks: &mut Setbacks,
     mpi: &mut dyn MpiFile,
 ) -> Result<Option<Opened>> {
-    // Any of the ranks may have led the close that has left one.
-    comm.agree(chores::finish(place).map_err(Error::from))?;
     let survey = Survey::take(comm, place, request);
     let mut opened = Opened::default();
     let mut plan = None;
@@ -358,7 +355,6 @@ impl Plan {
     fn conclude(self, place: &Place, is_open: bool, writes: bool) -> Result<Result<()>> {
         let Self { mut locked, mut draft, is_new } = self;
         let id = draft.id;
-        let before = locked.record.clone();
         let enter = || {
             if draft.is_unborn() {
                 if !place.change_note(id, Note::Blank, Note::Unsynced)? {
@@ -383,22 +379,16 @@ impl Plan {
             Ok(locked.save()?)
         };
         let entered = is_open.then(enter);
-        if matches!(entered, Some(Ok(()))) || (entered.is_none() && !is_new) {
-            return Ok(Ok(()));
-        }
-        if is_new {
+        if is_new && !matches!(entered, Some(Ok(()))) {
             place.remove_draft(id);
+            // A save that has failed may have been made all the same.
+            locked.record.drafts.retain(|other| other.id != id);
+            locked.save().ok();
+            if !locked.is_held()? {
+                return Err(conflict());
+            }
         }
-        let is_held = locked.is_held();
-        if matches!(is_held, Ok(false)) {
-            return Err(conflict());
-        }
-        // A save that has failed may have been made all the same.
-        locked.record = before;
-        if entered.is_some() && locked.save().is_err_and(|error| may_pass(&error)) {
-            locked.save_after_fault();
-        }
-        Ok(is_held.map(|_| entered.unwrap_or(Ok(())))?)
+        Ok(entered.unwrap_or(Ok(())))
     }
 }
 

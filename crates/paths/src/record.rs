@@ -16,10 +16,10 @@ use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::timeouts;
+use sheaf_net::os::{block_signals, thread_builder};
 
-use crate::chores;
 use crate::entry::{Status, Version};
-use crate::error::{if_present, insist, may_pass};
+use crate::error::{if_present, insist};
 use crate::flush::{self, Flusher};
 use crate::place::{Note, Place, random};
 
@@ -267,27 +267,12 @@ impl Locked {
         };
         insist(|| write().inspect_err(|_| _ = new.remove()))
     }
-
-    /// Follows a [`Self::save`] that has met a passing fault, and may or may not have been made. The
-    /// lock is kept until the record is stored, so that no process of the job acts on the old one.
-    pub fn save_after_fault(mut self) {
-        let place = self.place.clone();
-        chores::add(&place, move || {
-            // A record that a rival's commit has removed must not come back.
-            let saved =
-                self.is_held().and_then(|is_held| if is_held { self.save() } else { Ok(()) });
-            match saved {
-                Err(error) if may_pass(&error) => Err(error),
-                // The job may need the lock in order to make room.
-                _ => Ok(true),
-            }
-        });
-    }
 }
 
 impl Drop for Locked {
     fn drop(&mut self) {
-        let lock = self.place.note(self.job, Note::Lock);
+        let place = self.place.clone();
+        let lock = place.note(self.job, Note::Lock);
         let token = std::mem::take(&mut self.token);
         // After a removal that only seemed to fail, the lock may be another process's already.
         let unlock = move || match if_present(lock.read_link())? {
@@ -296,7 +281,12 @@ impl Drop for Locked {
         };
         if insist(&unlock).is_err() {
             // Nobody else may break the lock, and this call must not wait for a fault to end.
-            chores::add(&self.place, move || unlock().map(|()| true));
+            let keep_trying = move || {
+                block_signals();
+                let mut wait = Wait::beside(&place);
+                while wait.pause().is_ok() && unlock().is_err() {}
+            };
+            thread_builder().spawn(keep_trying).ok();
         }
         if self.record.drafts.is_empty() {
             self.place.remove_empty_dirs();

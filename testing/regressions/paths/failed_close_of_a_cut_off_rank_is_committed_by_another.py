@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Promise 49. Each of two ranks has its own handle on one file. Rank 0 can open nothing from just before its close, which fails.
-Rank 1's close must not commit rank 0's bytes. In the control rank 0 has its descriptors back, and opens the file, before that."""
+Rank 1's close must not commit rank 0's bytes. In one case rank 0 has its descriptors back, and opens the file, before that."""
 import sys
 
 sys.dont_write_bytecode = True
@@ -20,7 +20,6 @@ def case(*recovery):
     return (where / "rst").read_bytes()
 
 
-control = case("1/sh,touch back; while [ ! -e restored ]; do sleep 0.1; done", "barrier", "0/open,1,self,r,rst", "0/close,1", "barrier")
-require(b"a" not in control, f"the control left {control}")
-found = case()
-verdict(b"a" not in found, f"the file has {found}")
+recovery = ["1/sh,touch back; while [ ! -e restored ]; do sleep 0.1; done", "barrier", "0/open,1,self,r,rst", "0/close,1", "barrier"]
+found, recovered = case(), case(*recovery)
+verdict(b"a" not in found + recovered, f"the file has {found}, and {recovered} if rank 0 has recovered")
