@@ -14,10 +14,10 @@ A close that had no lock left the draft later. One that could not store the reco
 
 - The late departure of an idle handle committed half a save over the previous checkpoint (`paths/late_departure_commits_half_a_save`).
 - A rank that could not write kept the lock, so a healthy rank's close waited for ten minutes or more, and failed (`paths/sick_rank_keeps_the_jobs_lock`).
-- A clean exit cut off the thread's copy back, and tore the file's other hard link. Its script is not kept: it races a copy of 500 MiB.
+- A clean exit cut off the thread's copy back, and tore the file's other hard link (`paths/exit_cuts_a_late_copy_back`).
 - Each close in a removed directory left a thread, and a chore that could never be done (`paths/removed_directory_leaves_a_chore_for_ever`).
 
-Those three scripts now guard the next attempt.
+Those four scripts now guard the next attempt.
 
 **Left to try.** A late departure that only lowers the counts and spoils the draft: it never commits, copies or deletes, holds no lock between its tries, and ends when the directory has gone.
 A close that has committed and could not store that needs more, since others act on the old record meanwhile. They could learn of the commit from the inode that has the file's name.
