@@ -24,6 +24,24 @@ pub fn may_be_stale(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle)
 }
 
+/// How often directories are made in a row, if each time they are gone before they hold a file.
+pub const TRIES_AGAINST_TIDYING: usize = 4;
+
+/// Repeats a `step` that makes directories, for as long as it finds one of them gone.
+///
+/// The callers' retries are no substitute. They judge by time, and a process that is held up gives a
+/// tidier the best chance, so two such failures would look like a long outage.
+pub async fn despite_tidying<F: Future<Output = io::Result<()>>>(
+    step: impl Fn() -> F,
+) -> io::Result<()> {
+    for _ in 1..TRIES_AGAINST_TIDYING {
+        if unless_absent(step().await)?.is_some() {
+            return Ok(());
+        }
+    }
+    step().await
+}
+
 impl Folder {
     pub(super) async fn refresh(&self, dir: &str) -> Result<(), SheafError> {
         if self.host.has_bug(InjectedBug::StaleListing) {
@@ -99,18 +117,36 @@ impl Folder {
 
     /// Makes a directory of Sheaf's own, and its missing ancestors. None need survive a power cut.
     pub(super) async fn make_own_dir(&self, dir: &str) -> Result<(), SheafError> {
-        let make = async {
-            match self.files.ensure_dir(dir).await {
-                Err(error) if may_be_stale(&error) => {}
-                made => return made,
-            }
-            self.files.refresh(parent_dir(dir)).await?;
-            for (end, _) in dir.match_indices('/') {
-                self.files.ensure_dir(&dir[..end]).await?;
-            }
-            self.files.ensure_dir(dir).await
+        let made = match self.files.ensure_dir(dir).await {
+            Err(error) if may_be_stale(&error) => despite_tidying(|| self.make_way_to(dir)).await,
+            made => made,
         };
-        make.await.map_err(self.cannot("make", dir))
+        made.map_err(self.cannot("make", dir))
+    }
+
+    async fn make_way_to(&self, dir: &str) -> io::Result<()> {
+        self.files.refresh(parent_dir(dir)).await?;
+        for (end, _) in dir.match_indices('/') {
+            self.files.ensure_dir(&dir[..end]).await?;
+        }
+        self.files.ensure_dir(dir).await
+    }
+
+    /// Lets `write` put a file in `dir`, which is made again if it was tidied away while it was empty.
+    /// That is not for a directory whose absence tells anybody anything.
+    pub(super) async fn write_first<F: Future<Output = io::Result<()>>>(
+        &self,
+        dir: &str,
+        write: impl Fn() -> F,
+    ) -> io::Result<()> {
+        if unless_absent(write().await)?.is_some() {
+            return Ok(());
+        }
+        despite_tidying(|| async {
+            self.make_way_to(dir).await?;
+            write().await
+        })
+        .await
     }
 
     pub(super) async fn sync_dir(&self, dir: &str) -> Result<(), SheafError> {

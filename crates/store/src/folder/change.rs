@@ -16,7 +16,7 @@
 //! A turn ends only when all three are so. So a call that was delayed for however long can no longer
 //! land, and what the next holder sees of the file stays true for as long as it can itself act.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::{Arc, OnceLock};
 
 use futures::future::try_join;
@@ -25,7 +25,7 @@ use sheaf_core::folder::{Format, Stamp, Ticket, work_dir};
 use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
 use sheaf_net::{Backoff, InjectedBug, Step};
 
-use super::afresh::unless_absent;
+use super::afresh::{TRIES_AGAINST_TIDYING, unless_absent};
 use super::displace::is_displaced;
 use super::flat::{Commit, Staged, sort_for_deletion};
 use super::runs::{Proposal, Verdict};
@@ -86,10 +86,24 @@ impl Folder {
         file: &FileName,
         attempt: AttemptId,
     ) -> Result<Change, SheafError> {
-        let change = self.change(file, Ticket { attempt, nonce: self.host.random() })?;
-        match change.make_dirs().await {
-            Ok(()) => Ok(change),
-            Err(error) => Err(change.discard(error).await),
+        let mut tries = 0;
+        loop {
+            tries += 1;
+            // A rival may be what has removed the last one, so no ticket is used again.
+            let change = self.change(file, Ticket { attempt, nonce: self.host.random() })?;
+            if let Err(error) = self.make_own_dir(&change.dir()).await {
+                return Err(change.discard(error).await);
+            }
+            let Err(cause) = change.fill_dir().await else { return Ok(change) };
+            let error = match cause.kind() {
+                // The request was sent twice. Another try is simpler than finding out what it has left.
+                ErrorKind::AlreadyExists => Status::Unavailable.because(cause.to_string()),
+                _ => self.write_error("make", &change.dir_before_turn(), &cause),
+            };
+            let error = change.discard(error).await;
+            if cause.kind() != ErrorKind::NotFound || tries == TRIES_AGAINST_TIDYING {
+                return Err(error);
+            }
         }
     }
 
@@ -289,25 +303,16 @@ impl Change {
         format!("{}/{TURN}/{}", self.work, self.ticket)
     }
 
-    async fn make_dirs(&self) -> Result<(), SheafError> {
-        let Self { folder, .. } = self;
-        folder.make_own_dir(&self.dir()).await?;
-        let inner = self.dir_before_turn();
+    async fn fill_dir(&self) -> io::Result<()> {
+        let (files, inner) = (&self.folder.files, self.dir_before_turn());
+        files.ensure_dir(&format!("{}/{TURN}", self.dir())).await?;
+        files.ensure_dir(&inner).await?;
+        // Both will hold the file's bytes, outside the directories that may keep those private.
+        for dir in [&self.dir(), &inner] {
+            files.close_like(dir, &self.checkpoints.dir).await?;
+        }
         let name = self.checkpoints.file.as_str().into();
-        let make = async {
-            folder.files.ensure_dir(&format!("{}/{TURN}", self.dir())).await?;
-            folder.files.ensure_dir(&inner).await?;
-            // Both will hold the file's bytes, outside the directories that may keep those private.
-            for dir in [&self.dir(), &inner] {
-                folder.files.close_like(dir, &self.checkpoints.dir).await?;
-            }
-            folder.files.write_unsynced(&format!("{inner}/{MARKER}"), name).await
-        };
-        make.await.map_err(|error| match error.kind() {
-            // The request was sent twice. Another try is simpler than finding out what it has left.
-            ErrorKind::AlreadyExists => Status::Unavailable.because(error.to_string()),
-            _ => folder.write_error("make", &inner, &error),
-        })
+        files.write_unsynced(&format!("{inner}/{MARKER}"), name).await
     }
 
     /// Removes a change that nobody else knows of, and passes on the `error` that was the reason.

@@ -122,10 +122,8 @@ impl Folder {
             // Someone who tidies empty directories away would otherwise end the draft.
             let marker = format!("{records}/{}", marker_of(file));
             let mark = async || {
-                self.files
-                    .write_unsynced(&marker, Vec::new())
-                    .await
-                    .map_err(self.cannot("write", &marker))
+                let write = || self.files.write_unsynced(&marker, Vec::new());
+                self.write_first(&records, write).await.map_err(self.cannot("write", &marker))
             };
             self.with_room_to_start(&mark).await?;
             self.files.rename(&new, &home).await.map_err(self.cannot("make", &home))

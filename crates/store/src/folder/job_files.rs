@@ -17,6 +17,7 @@ use sheaf_core::{RunId, SheafError, Status};
 use sheaf_net::{Host, Secret, file_error, if_present, is_full};
 
 use super::Folder;
+use super::afresh::despite_tidying;
 
 /// A file whose date is this many seconds from now is taken to be from a job that was killed while
 /// it joined. If it is not, or a clock is wrong, its root writes another.
@@ -147,8 +148,11 @@ impl JobFiles {
             if if_present(self.folder.files.write_private(&private, contents.clone()).await)?
                 .is_none()
             {
-                self.folder.files.make_dirs(JOBS_DIR).await?;
-                self.folder.files.write_private(&private, contents).await?;
+                despite_tidying(|| async {
+                    self.folder.files.make_dirs(JOBS_DIR).await?;
+                    self.folder.files.write_private(&private, contents.clone()).await
+                })
+                .await?;
             }
             self.folder.files.link(&private, &path_of(&name)).await
         };

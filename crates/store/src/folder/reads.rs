@@ -84,7 +84,11 @@ impl Folder {
             draft.0, run.0, call.0
         );
         self.with_room(|| self.make_own_dir(READS_DIR)).await?;
-        self.leave_note(&path).await
+        let write = async || {
+            let written = self.write_first(READS_DIR, || self.write_note(&path)).await;
+            written.map_err(self.cannot("write", &path))
+        };
+        self.with_room(&write).await
     }
 
     /// The read that was noted last. Of several that were noted at once, it is the highest.

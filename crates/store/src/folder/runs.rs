@@ -133,7 +133,8 @@ impl Folder {
             // The first sign of life is linked, so that a file system without links is refused now.
             let private = format!("{dir}/0-{:016x}", self.host.random());
             let link = async {
-                match self.files.write_unsynced(&private, b"\n".into()).await {
+                let write = || self.files.write_unsynced(&private, b"\n".into());
+                match self.write_first(&dir, write).await {
                     // The request was sent twice, and the run must still get its sign of life.
                     Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
                     written => written?,

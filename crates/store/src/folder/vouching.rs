@@ -54,11 +54,15 @@ impl Folder {
 
     /// Makes an unsynced file whose name says all, unless it is there.
     pub(super) async fn leave_note(&self, path: &str) -> Result<(), SheafError> {
-        let write = async || match self.files.write_unsynced(path, Vec::new()).await {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-            written => written.map_err(self.cannot("write", path)),
-        };
+        let write = async || self.write_note(path).await.map_err(self.cannot("write", path));
         self.with_room(&write).await
+    }
+
+    pub(super) async fn write_note(&self, path: &str) -> std::io::Result<()> {
+        match self.files.write_unsynced(path, Vec::new()).await {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            written => written,
+        }
     }
 }
 

@@ -5,6 +5,7 @@ mod claims;
 mod objects;
 mod reserve;
 mod sweeping;
+mod tidying;
 
 use std::collections::BTreeSet;
 use std::fs;
