@@ -76,3 +76,30 @@ No fix was timed alone, so these causes are the likely ones:
 - A close on servers [reads the whole file](bugs/close-committed-its-own-rotted-writes.md). Here that was still in the page cache, so a file that has left it will cost more.
 - Every save on servers pays for [one malloc arena](bugs/recovery-of-a-large-catalog-breaks-server-memory.md) and [a mark](bugs/damaged-copy-passed-for-a-torn-one.md).
   Three runs cannot tell that from the noise: `segments`, which has no servers, was also slower in each pair.
+
+## All the fixes together
+
+f2a3dec and 93c5782 took turns on one idle machine of 32 cores, on ext4, three runs each. Times are in seconds, in the order of the runs, and no run is left out.
+Full saves grew slower as the runs went on, and f2a3dec went first in each pair.
+
+| | f2a3dec | 93c5782 | ratio of the medians |
+| --- | --- | --- | --- |
+| full save, on 10 servers | 0.89, 1.18, 1.11 | 0.95, 1.07, 1.31 | 0.96, within the noise |
+| full save, `segments` | 0.52, 0.78, 0.81 | 0.77, 0.82, 0.84 | 1.05, and slower in each pair, by 3 to 49% |
+| full save, `flat` | 0.80, 0.99, 1.02 | 1.00, 0.91, 0.98 | 0.99, but the first pair is 24% slower |
+| save of 2%, on servers | 0.079, 0.091, 0.073 | 0.67, 0.66, 0.67 | **8** |
+| save of 2%, `segments` | 0.045, 0.041, 0.041 | 0.81, 0.57, 0.70 | **17** |
+| stored file, one collective write of 64 MiB a rank | 0.21, 0.18, 0.21 | 0.24, 0.20, 0.22 | 1.09, and slower in each pair, by 7 to 19% |
+| stored file, 200 of 256 KiB | 0.14, 0.14, 0.15 | 1.99, 1.31, 1.72 | **12** |
+| stored file, 1,000 of 4 KiB | 0.058, 0.058, 0.048 | 0.33, 0.36, 0.33 | **6** |
+| ordinary path, one of 64 MiB | 0.23, 0.25, 0.26 | 0.28, 0.25, 0.26 | 1.04, and the ranges overlap |
+| ordinary path, 200 of 256 KiB | 0.20, 0.23, 0.22 | 0.25, 0.25, 0.22 | 1.11, and the ranges overlap |
+| ordinary path, 1,000 of 4 KiB | 0.075, 0.072, 0.075 | 0.075, 0.082, 0.078 | 1.04, within the noise |
+
+A save is the median of the last three of `sheaf bench --bytes 2GB -n 16 --nodes 4 --saves 4`, with `--update 2` for the partial ones.
+That median hides the fourth save in `flat`, which was slower in each pair: 1.00, 1.14, 1.18 against 1.34, 1.25, 1.30.
+MPI-IO is four ranks of Open MPI, from the open of a new file to the end of its close, with `segments` as the store. Every write is collective, and each rank writes
+one contiguous region. The program was written anew, so compare its rows only with each other.
+
+The large costs are in the same rows as at 47821ca: partial saves, and many small collective writes to a stored file. No fix was timed alone.
+Nothing was measured on several machines or with a fault, nor MPI-IO on servers, on a file that exists, or reading.
