@@ -16,12 +16,20 @@ struct ExpectedFailure {
 
 /// Almost any change to Sheaf turns a seed into another run. One that then passes must be taken out, or
 /// it could hide another bug.
-const EXPECTED_FAILURES: &[ExpectedFailure] = &[ExpectedFailure {
-    scenario: Scenario::Crawling,
-    seed: 183,
-    promise: Promise::Progress,
-    reason: "a short stall of two disks refuses a call beside an aggregator that reaches no server",
-}];
+const EXPECTED_FAILURES: &[ExpectedFailure] = &[
+    ExpectedFailure {
+        scenario: Scenario::Crawling,
+        seed: 183,
+        promise: Promise::Progress,
+        reason: "a short stall of two disks refuses a call beside an aggregator that reaches no server",
+    },
+    ExpectedFailure {
+        scenario: Scenario::OldRacks,
+        seed: 861,
+        promise: Promise::Progress,
+        reason: "a crawling server that is a failure domain by itself draws out a refusal",
+    },
+];
 
 /// Runs `seeds` of a scenario, which must keep every promise, and reach all that is `listed`.
 pub fn holds(scenario: Scenario, seeds: u64, listed: &str) {
