@@ -3,7 +3,7 @@
 **Showed.** One of three servers is dead, and each frame and disk call of another takes up to 1 to 3 s. In 78 of 400 seeds of `dead-and-crawling` a save ended late,
 mostly with `SHEAF_UNAVAILABLE`, after up to 444 s. Random faults seldom come to this: seed 230099 of `jobs` was one in about 35,000.
 In seed 3104195 of `drafts` a close needed such a server beside a full one and one without the catalog. Each of its two tries waited over 20 s for a round of reclaiming, and it was refused after 73 s.
-In seed 861 of `old-racks` at 0bc5dfbb no server was dead, but the slow one was the whole of one of the two failure domains. A save was refused after 75.6 s. That seed is listed as expected to fail.
+In seed 861 of `old-racks` at 47286a63 no server was dead, but the slow one was the whole of one of the two failure domains. A save was refused after 75.6 s. That seed is listed as expected to fail.
 
 **Found by.** The simulator.
 

@@ -1,6 +1,6 @@
 # A restored catalog permitted a fenced write
 
-**Showed.** In seed 1998 of `partition` at 0bc5dfbb, a server was cut off while an epoch was fenced and its save committed. The catalog then went back to before the fence,
+**Showed.** In seed 1998 of `partition` at 47286a63, a server was cut off while an epoch was fenced and its save committed. The catalog then went back to before the fence,
 just as the cut ended. A write that the cut had held up reached the disk 4.6 s after its fence. No reader could see it, since no checkpoint names that epoch's objects.
 
 **Found by.** The simulator.
