@@ -257,7 +257,7 @@ and its close then rightly succeeded: 4 of 28 runs failed so on a busy machine. 
 `dead-aggregators` allowed 50 swaps from the deaths to the end of the save. In seed 3100134 one task was done very early, so all the rest looked slow and were raced.
 The 83 races ended one by one over 2.7 s, and each loser needs a fence: 59 swaps in all, with one batch on its way at a time, as it should be.
 A swap that was applied, and fenced only grants that were made after the deaths, is now left out. For all others, defeated ones too, the limit has gone down from 50 to 25.
-Those that are left out must be fewer than the 100 tasks.
+Those that are left out must be fewer than the 100 tasks. So the total may now be 124, and only the limit of 25 guards the batching.
 
 ## Frames of a node that has lost power
 

@@ -28,6 +28,17 @@ so the check opens no such path while the disk is full.
 
 On 6562453 the widened check made 45,854 calls under 1,963 faults, with seeds 270202 and 270203, and found nothing.
 
+## Later runs
+
+| check | seed | commit | calls | faults | violations |
+| --- | --- | --- | --- | --- | --- |
+| saved | 270301 | d613a81f | 20,541 | 1,145 | none |
+| widened | 270302 | d613a81f | 18,052 | 1,003 | five, at a load of up to 380. One outcome came 36 s after a pause, which is the known late death. Four calls took 20 to 22 s of 20: probably starved, but that was not proved |
+| saved | 270321 | 32af93ef | 48,684 | 1,634 | none |
+
+At d613a81f the simulator also ran 95,100 seeds outside the suite's, from 3100000, over 43 scenarios. Five broke a time limit or a count, and none a promise about bytes.
+Three were faults of the simulator, one was a crawling server, and one was a second death, which is open.
+
 ## What the testers found in the fixes
 
 Testers who attacked each batch of fixes on the real system found more bugs than the check did, and many that the fixes had made.

@@ -12,6 +12,7 @@ just as the cut ended. A write that the cut had held up reached the disk 4.6 s a
 **Test.** `a_catalog_that_has_lost_a_fence_permits_no_write` in `crates/server/tests/server/fences.rs`.
 
 **Cost.** After a restart of the catalog, writes wait until it is verified, which usually takes up to 2 s. After 4 s they are refused, and their tasks are tried again.
+An independent write through MPI-IO [fails](independent-write-fails-while-the-catalog-is-away.md) if there is no quorum to verify it for 35 s.
 
 ## What remains
 

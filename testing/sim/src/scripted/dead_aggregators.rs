@@ -36,7 +36,7 @@ pub async fn play(world: &Arc<World>, host: &Host) {
     if swaps > u64::from(AGGREGATORS) / 4 {
         world.violate(Promise::Progress, format!("the catalog was asked for {swaps} swaps"));
     }
-    // Those are batched too, so there are fewer than there are tasks.
+    // This catches only a runaway. A loss of batching breaks the limit above.
     if for_later_grants >= u64::from(AGGREGATORS) {
         world.violate(Promise::Progress, format!("races took {for_later_grants} swaps to fence"));
     }
