@@ -36,7 +36,7 @@ On 6562453 the widened check made 45,854 calls under 1,963 faults, with seeds 27
 | widened | 270302 | d613a81f | 18,052 | 1,003 | five, at a load of up to 380. One outcome came 36 s after a pause, which is the known late death. Four calls took 20 to 22 s of 20: probably starved, but that was not proved |
 | saved | 270321 | 32af93ef | 48,684 | 1,634 | none |
 
-At d613a81f the simulator also ran 95,100 seeds outside the suite's, from 3100000, over 43 scenarios. Five broke a time limit or a count, and none a promise about bytes.
+At d613a81f the simulator also ran 98,600 seeds outside the suite's, from 3100000, over 43 scenarios. Five broke a time limit or a count, and none a promise about bytes.
 Three were faults of the simulator, one was a crawling server, and one was a second death, which is open.
 
 ## What the testers found in the fixes
