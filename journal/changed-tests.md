@@ -267,3 +267,8 @@ They [no longer wait](bugs/simulated-node-spoke-after-losing-power.md) until its
 
 `paths/fault_in_a_close_leaves_a_ghost_handle` is unchanged, and [open again](bugs/paths-ghost-handle.md). The control of `paths/failed_close_of_a_cut_off_rank_is_committed_by_another`
 held only through the chores. It is now a second case of the verdict, so the script passes on the same condition as before.
+
+## A save in the pause of a copy back
+
+`paths/repeated_copy_back_undoes_a_later_save` required that the rival's save succeeds. The copy back now [holds a lock](bugs/paths-copy-back-undid-a-save.md), which refuses it.
+The script makes its old demands with the locks taken away. With locks it also demands that the rival is refused, and that both names have the first job's save.

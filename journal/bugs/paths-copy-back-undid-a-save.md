@@ -15,5 +15,19 @@
 The fix first took a try's own change for a rival's if the fault had also failed `fstat`. An outage of 10 ms then tore the other name
 (`paths/short_outage_in_the_copy_back_tears_the_other_name`, by a tester). A version that could not be seen is now not compared.
 
-**Still open.** A save by the other name that falls within one try, as during a write that stalls, or in the pause after a try whose version was hidden, is still overwritten (`paths/slow_copy_back_undoes_a_later_save`). The version cannot tell that change from the job's own,
-and jobs that use different names share no notes. A lock on the inode might serve, and has not been tried: HDF5 and ROMIO take locks of their own there, and some file systems have none.
+## A save within one try
+
+That was still overwritten, as during a write that stalls. The version cannot tell that change from the job's own, and jobs that use different names share no notes.
+
+**Fix.** The copy back holds a lock on one byte far beyond the inode's end, through all its tries (`crates/net/src/os/change_lock.rs`). Nobody waits for it.
+A job that finds it as it copies the file, or commits, gets `MPI_ERR_FILE_IN_USE`. If two have committed already, the one without the lock keeps its own inode, with a notice.
+A job whose draft is that inode sets its time before its first change, and then looks for the lock. So either it is refused, or the copy back sees the time and does not begin.
+
+**Test.** In `paths/`: `slow_copy_back_undoes_a_later_save`, `copy_back_meets_a_save_by_the_other_name` and `two_copies_back_meet`.
+
+**Cost.** A few more calls for a file with two names. A handle whose draft is the file's own inode makes one more `fstat`, and one more exchange among its ranks in its first collective change.
+While a job is paused in its copy back, or until a shared file system has noticed its death, saves by the other names fail. So may an open for writing, or a read through such a handle.
+
+**Still open** where locks do not reach all nodes (`paths/slow_copy_back_undoes_a_save_without_locks`), or a program has locked the whole file. The copy then goes on without its lock: to refuse would part the links at every save.
+A mark on the inode, such as an extended attribute, has not been tried. It would outlast a dead job, which cannot be told from a paused one, so each crash would part the links for good.
+A write through a descriptor, or by a program without the layer, asks for no lock, and can be overwritten as it can without Sheaf.

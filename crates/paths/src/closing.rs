@@ -253,6 +253,14 @@ fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
     // A handle that has changed nothing has not synced, and may be committing for others.
     opened.sync_all()?;
     let committed = Status::of(&opened)?;
+    if draft.has_stand_in && committed.links > 1 {
+        original::check_no_copy_back(&opened)?;
+    }
+    if let Some(Version { inode, .. }) = draft.original
+        && let Ok(Some(file)) = place.file().open_inode(inode, OFlags::RDONLY | OFlags::NONBLOCK)
+    {
+        original::check_no_copy_back(&file)?;
+    }
     original::hold(place, draft, &committed)?;
     let previous = place.note(draft.id, Note::Previous);
     let kept =

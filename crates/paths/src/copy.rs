@@ -11,6 +11,7 @@ use sheaf_core::comm::Comm;
 
 use crate::entry::{Entry, Status, Version};
 use crate::error::{Result, if_present, insist};
+use crate::original;
 use crate::permissions::make_file_like;
 use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Stage};
@@ -44,7 +45,11 @@ pub struct Work {
 impl Copy {
     pub fn begin(place: &Place, draft: &Draft, access: Access) -> Result<Self> {
         let source = insist(|| if_present(place.file().open()))?.ok_or_else(conflict)?;
-        let found = Status::of(&source)?.version;
+        let Status { version: found, links, .. } = Status::of(&source)?;
+        // A linked draft is itself one of the file's names.
+        if links > 1 + u64::from(draft.stage == Stage::Linked) {
+            original::check_no_copy_back(&source)?;
+        }
         let kept = match access {
             Access::Resize(size) => size.min(found.size),
             _ => found.size,

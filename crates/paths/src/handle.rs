@@ -15,6 +15,7 @@ use crate::copy::{Copy, Work, copy_share};
 use crate::debts::{Debts, Span};
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::flush::Flusher;
+use crate::original;
 use crate::place::{Note, Place, random};
 use crate::record::{Access, Draft, Locked, Record, Stage, Wait};
 use crate::rivals::{self, conflict};
@@ -54,7 +55,11 @@ pub struct Handle {
     has_cut_early: bool,
     is_kept_for_user: bool,
     /// Whether the draft is the file's own inode, and this rank has changed nothing yet.
-    pub(crate) may_be_unlinked: bool,
+    may_be_unlinked: bool,
+    /// Whether it is that inode, and this rank has yet to announce a change of its own.
+    must_announce_alone: bool,
+    /// The same for a collective change. It decides whether the ranks communicate, so they must agree.
+    must_announce_together: bool,
     /// What [`ENDS`] was when this rank last looked whether the draft had been committed.
     ends_at_last_look: Option<u64>,
     /// Why the file has had to be left unprotected, until the caller takes it.
@@ -96,6 +101,8 @@ impl Handle {
             has_cut_early: false,
             is_kept_for_user: false,
             may_be_unlinked: false,
+            must_announce_alone: false,
+            must_announce_together: false,
             ends_at_last_look: None,
             obstacle: None,
         }
@@ -104,6 +111,13 @@ impl Handle {
     /// `number` stands in for the draft's, and is the same on all ranks.
     pub(crate) fn without_draft(place: &Place, job: u64, number: u64) -> Self {
         Self { has_draft: false, ..Self::new(place, job, number, false, Stage::Removed) }
+    }
+
+    /// Notes that the draft is the file's own inode.
+    pub(crate) fn note_own_inode(&mut self) {
+        self.may_be_unlinked = true;
+        self.must_announce_alone = true;
+        self.must_announce_together = true;
     }
 
     pub(crate) fn note_change(&mut self) {
@@ -174,6 +188,7 @@ impl Handle {
             None if !self.stage.allows(access) => self.separate(Comm::ALONE, access),
             _ => Ok(()),
         };
+        let ready = ready.and_then(|()| if changes { self.announce_change(comm) } else { Ok(()) });
         if changes && let Err(error) = &ready {
             self.note_loss(error.kind);
         }
@@ -184,6 +199,21 @@ impl Handle {
             self.look_for_commit().ok();
         }
         ready.map_err(|error| error.explained(|why| format!("cannot use {}: {why}", self.place)))
+    }
+
+    fn announce_change(&mut self, comm: Option<Comm>) -> Result<()> {
+        let is_due =
+            if comm.is_some() { self.must_announce_together } else { self.must_announce_alone };
+        if is_due {
+            let announce = || match &self.descriptor {
+                Some(kept) => original::announce_change(kept),
+                None => self.open_descriptor().map_or(Ok(()), |it| original::announce_change(&it)),
+            };
+            comm.unwrap_or(Comm::ALONE).lead(announce)?;
+            self.must_announce_alone = false;
+            self.must_announce_together &= comm.is_none();
+        }
+        Ok(())
     }
 
     /// A program may remove the name of a scratch file just after the open. It must then stay gone.

@@ -175,7 +175,9 @@ fn open_once(
         match entered {
             Ok(()) if is_open => {
                 let mut handle = Handle::new(place, request.job, id, request.writes, stage);
-                handle.may_be_unlinked = has_stand_in > 0 || stage == Stage::Linked;
+                if has_stand_in > 0 || stage == Stage::Linked {
+                    handle.note_own_inode();
+                }
                 if has_created > 0 {
                     handle.note_change();
                 }

@@ -8,6 +8,7 @@
 //!   those, or a commit that fails, changes nothing under any name.
 //! - It is changed only while it does not have the file's name, and only if nobody else has changed it.
 //! - It waits under the name `.copy`, which a rival's commit removes. So it never undoes that commit.
+//! - It is locked during the copy, since a job that uses another of its names sees none of these notes.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -16,8 +17,9 @@ use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 
-use rustix::fs::OFlags;
+use rustix::fs::{OFlags, Timespec, Timestamps, UTIME_NOW, futimens};
 use sheaf_core::timeouts;
+use sheaf_net::os::ChangeLock;
 
 use crate::copy::make_equal;
 use crate::entry::{Status, Version};
@@ -77,6 +79,29 @@ pub fn is_linked(place: &Place, draft: &Draft) -> Result<bool> {
     }
     let file = place.file().status()?;
     Ok(file.is_some_and(|file| file.version == original && !place.is_only_name_of(&file)))
+}
+
+/// Fails if another job is copying its committed version into `file`. That job was the first to close.
+pub fn check_no_copy_back(file: &File) -> Result<()> {
+    if ChangeLock::is_held_on(file) {
+        let why = "another job is saving it by another of its hard links";
+        return Err(ErrorKind::Conflict.because(why));
+    }
+    Ok(())
+}
+
+/// Comes before the first change to a `draft` that is the file's own inode. A copy back into that inode
+/// would write over the change, so either this fails, or that copy does not begin.
+pub fn announce_change(draft: &File) -> Result<()> {
+    if Status::of(draft).is_ok_and(|found| found.links == 1) {
+        return Ok(());
+    }
+    // A new time would stop a copy back that has met a fault, and leave the inode torn.
+    check_no_copy_back(draft)?;
+    // A copy back takes the lock and then looks at the time, so one of the two sees the other.
+    let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+    futimens(draft, &Timestamps { last_access: now, last_modification: now }).ok();
+    check_no_copy_back(draft)
 }
 
 /// Comes before the commit, which can still fail without harm. Gives the original its waiting name.
@@ -179,6 +204,14 @@ fn copy_back(
         }
         Ok((source.ok_or_else(conflict)?, target))
     })?;
+    let lock = ChangeLock::take(&target);
+    if lock.is_none() {
+        check_no_copy_back(&target)?;
+    }
+    // Such a save may have come just before the lock.
+    if outlast_faults(|| Ok(Status::of(&target)?))?.version != expected {
+        return Err(conflict());
+    }
     let committed = Status::of(&source)?.version;
     let version = || insist(|| Status::of(&target)).map(|found| found.version);
     let mut left = Some(expected);
@@ -187,7 +220,7 @@ fn copy_back(
         if is_repeated {
             // A client of NFS asks its server for the version only at an open.
             waiting.open_inode(expected.inode, OFlags::RDONLY).ok();
-            // A save by one of its other names may have fitted into the pause.
+            // A save by one of its other names may have fitted into the pause, if it heeds no lock.
             let found = version()?;
             if left.is_some_and(|left| left != found) {
                 return Err(conflict());

@@ -7,6 +7,7 @@ mod access_list;
 mod address;
 mod beneath;
 mod bind_mounts;
+mod change_lock;
 mod client_cache;
 mod cluster_file;
 mod credentials;
@@ -49,6 +50,7 @@ mod write_turn;
 mod writer;
 
 pub use address::{ip_for_job, listening_place};
+pub use change_lock::ChangeLock;
 pub use client_cache::{find_lost_names, is_coherent};
 pub use descriptors::{descriptor_limit, explain_shortage, raise_descriptor_limit};
 pub use frame::Protection;
