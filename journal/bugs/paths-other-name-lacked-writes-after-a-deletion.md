@@ -25,3 +25,4 @@ with `MPI_ERR_FILE_IN_USE` (`paths/deleted_files_third_writer_is_refused`, by a 
 After a removal that failed, the record still said that the name had gone, and the last close parted the links in silence
 (`paths/failed_deletion_parts_the_links`, by a tester). That close now looks whether the draft has the name, and corrects the record.
 At first it did not correct it, and a reader missed the job's next save (`paths/reader_misses_a_save_after_a_failed_deletion`, by another tester).
+The record now [changes only after the removal](paths-failed-deletion-dropped-writes.md), and needs no correction.

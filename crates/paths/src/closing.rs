@@ -170,8 +170,7 @@ fn settle(
         }
         (Stage::Removed, _) => Ok(false),
         _ if ending == Ending::Delete && place.link.is_none() => {
-            unname(place, draft)?;
-            place.file().remove()?;
+            remove_file(place, draft)?;
             Ok(false)
         }
         // The bytes are where they would be without Sheaf, and MPI has reported any failure.
@@ -358,15 +357,22 @@ fn fill_for_handles(place: &Place, draft: &mut Draft) -> Result<()> {
     Ok(())
 }
 
-/// As [`discard`], unless the file has other names. Those must still get what its handles write.
-fn unname(place: &Place, draft: &mut Draft) -> Result<()> {
+/// Removes the file, and its `draft` too unless the file has other names. Those must still get what its
+/// handles write. The draft changes last, so that it can still be committed if the file has to stay.
+fn remove_file(place: &Place, draft: &mut Draft) -> Result<()> {
     fill_for_handles(place, draft)?;
-    if draft.stage == Stage::Hollow || draft.is_spoiled || !original::is_linked(place, draft)? {
-        return discard(place, draft);
+    let is_linked = draft.stage != Stage::Hollow && original::is_linked(place, draft)?;
+    if draft.is_spoiled || !is_linked {
+        place.file().remove()?;
+        unname(place, draft, is_linked);
+        return Ok(());
     }
     if draft.stage == Stage::Apart {
         let status = place.draft(draft.id).status()?.ok_or_else(conflict)?;
         original::hold(place, draft, &status)?;
+    }
+    place.file().remove()?;
+    if draft.stage == Stage::Apart {
         draft.stage = Stage::InPlace;
         place.note_in_place(draft.id);
     }
@@ -377,11 +383,16 @@ fn unname(place: &Place, draft: &mut Draft) -> Result<()> {
 /// Takes its name away from a `draft`, whose file is about to be removed. The caller has the lock.
 pub fn discard(place: &Place, draft: &mut Draft) -> Result<()> {
     fill_for_handles(place, draft)?;
-    draft.has_lost_original = draft.handles > 0 && original::is_linked(place, draft)?;
+    let is_linked = draft.handles > 0 && original::is_linked(place, draft)?;
+    unname(place, draft, is_linked);
+    Ok(())
+}
+
+fn unname(place: &Place, draft: &mut Draft, is_linked: bool) {
+    draft.has_lost_original = is_linked && draft.handles > 0;
     draft.stage = Stage::Removed;
     place.note(draft.id, Note::StandIn).remove().ok();
     place.remove_draft(draft.id);
-    Ok(())
 }
 
 /// Discards a `draft` that is the file's own inode, if the copy that stands in for it has been unlinked
@@ -410,9 +421,8 @@ pub fn delete(place: &Place, job: u64) -> Result<bool> {
         }
         let mut locked = Locked::take(place, job)?;
         let Some(draft) = locked.record.current(place)? else { return Ok(false) };
-        unname(place, draft)?;
+        remove_file(place, draft)?;
         locked.save()?;
-        place.file().remove()?;
         Ok(true)
     };
     delete().map_err(|error| error.explained(|why| format!("cannot delete {place}: {why}")))

@@ -145,8 +145,6 @@ pub fn update(
         false => !place.holds(draft.inode).unwrap_or(false),
     };
     let mut is_torn = false;
-    // The record says that the name has gone even if the removal has failed.
-    draft.is_nameless = draft.is_nameless && !place.holds(draft.inode).unwrap_or(false);
     let is_due = is_last && !draft.is_nameless;
     let updated = copy_back(place, draft, expected, &mut is_torn).and_then(|committed| {
         if is_due { give_name_back(place, draft.id, committed, expected.inode) } else { Ok(()) }
