@@ -32,10 +32,16 @@ If a rival has put a copy in the file's place meanwhile, the save succeeds and p
 - **A crash between the commit and the return of the name** (`crash_in_the_copy_back_parts_links`). That time lasts until the job's last writer ends. No call changes an inode's bytes at one stroke, so another inode must have the name for a while.
   Nor can the next job finish the copy. The first may only be paused, with the old inode open, and would then write its older bytes into the file: no call takes a descriptor away from another process.
   And a torn inode cannot be told from one that has since been saved by its other name, which the copy would undo.
+  The [lock of the copy back](paths-copy-back-undid-a-save.md#a-save-within-one-try) could now show that the first job is dead, but does nothing about that second reason.
 - **A reader of such a file can see both versions** if it reads during or across a close (`reader_of_a_linked_file_sees_a_mix`). The inode that it has open is the one that the other names need changed.
-  So for a program such as `ncdump` no fix exists: the close must change that inode or part the links. A reader that has the layer could get an error instead, which has not been tried.
-  The file's time does not tell it whether its own job has made the change, which it must then read. So it would have to enter a record beside the file at each open, and check that after each read.
-  That would write in the folders of shared input files, under one lock for thousands of readers.
+  So for a program such as `ncdump` no fix exists: the close must change that inode or part the links.
+  For a reader that has the layer, two ways were tried, each as a prototype outside it. Both broke programs that have no rival:
+  - A read fails if the inode's time or size has changed since the open. That gave an error here and in `reader_sees_a_draft_of_some_ranks`. But it also failed a reader after another rank of its own job
+    had written, through MPI or a descriptor. Once that rank has closed the file, nothing on the disk says whose change it was.
+  - A reader locks a byte beyond the file's end, by which a writer could know of it. A write then hung where OMPIO locks the whole file (`fs_ufs_lock_algorithm=2`).
+
+  Not tried: a record beside the file for each reader, or a mark on the inode that names the job which has changed it. The first would write in the folders of shared input files, under one lock for thousands of readers.
+  Both need a look at the file after every read of every covered file, nonblocking ones too.
 - **A file of which the job may have a descriptor** is still its own draft: that descriptor writes to the inode, whatever Sheaf does. An open by only some ranks cannot rule one out on the others
   (`restart_by_some_ranks_leaves_links_parted`, `reader_sees_a_draft_of_some_ranks`, `idle_job_with_two_handles_parts_links`).
   The kernel can, by a lease, for the user's own file on a local disk. A new inode for such a draft was tried, and the first and the third script held. But a rank outside the open cannot find that draft by the file's other name.

@@ -19,6 +19,6 @@ That passed the three tests below. But a tester found five new bugs, all in prog
 - `crash_beside_a_reader_changes_the_owner`: an open by some ranks has to assume a descriptor, so it left a draft that it could have joined, and lost the protection against a crash.
 
 An error in place of the old bytes is no simple way out either. The descriptor may be another rank's, or closed again before the read. All that the reader can then see is that the original has changed,
-as it does after a rival's save, and that must not fail a reader.
+as it does after a rival's save, and that must not fail a reader: `reader_that_outlasts_a_save_sees_a_rivals` has one read on, with its own version whole. That is an argument, and such an error has not been built.
 
 **Test.** In `paths/`: `descriptor_beside_a_reader_fails_the_next_save`, `reader_misses_a_save_beside_a_descriptor` and `reader_misses_what_follows_its_jobs_save`.
