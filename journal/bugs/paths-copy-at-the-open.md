@@ -16,6 +16,7 @@ And one rank opened a file with two hard links for writing, and wrote nothing. A
 **The file that came back** still did if it was on a shared file system, was another user's, or was open for writing already. The copy now keeps a second name until the first change.
 If that is its only one by then, the draft is discarded, and a new open begins another (`paths/unlinked_file_comes_back`). An earlier try let that open share the discarded draft
 (`paths/file_made_after_an_unlink_is_lost`). It costs each rank up to three calls before its first change: on CephFS the test of several handles took 279 s in place of 235. A job that dies before then leaves the link until the next commit.
+In a collective change only the first rank makes those calls now. The ranks used to race to remove that name, so the number of its calls varied, and `UpdatesOfAFileThatIsOpen`, which counts them, failed now and then.
 
 **Still open** in those cases is the second job (`paths/idle_job_with_two_handles_parts_links`). It cannot take the inode back, since the first is alive and may write through a descriptor at any time.
 

@@ -55,8 +55,6 @@ pub struct Handle {
     has_cut_early: bool,
     is_kept_for_user: bool,
     /// Whether the draft is the file's own inode, and this rank has changed nothing yet.
-    may_be_unlinked: bool,
-    /// Whether it is that inode, and this rank has yet to announce a change of its own.
     must_announce_alone: bool,
     /// The same for a collective change. It decides whether the ranks communicate, so they must agree.
     must_announce_together: bool,
@@ -100,7 +98,6 @@ impl Handle {
             has_excused_loss: false,
             has_cut_early: false,
             is_kept_for_user: false,
-            may_be_unlinked: false,
             must_announce_alone: false,
             must_announce_together: false,
             ends_at_last_look: None,
@@ -115,7 +112,6 @@ impl Handle {
 
     /// Notes that the draft is the file's own inode.
     pub(crate) fn note_own_inode(&mut self) {
-        self.may_be_unlinked = true;
         self.must_announce_alone = true;
         self.must_announce_together = true;
     }
@@ -192,15 +188,13 @@ impl Handle {
         if changes && let Err(error) = &ready {
             self.note_loss(error.kind);
         }
-        if changes && ready.is_ok() && std::mem::take(&mut self.may_be_unlinked) {
-            self.follow_unlink().ok();
-        }
         if changes && ready.is_ok() && comm.is_none_or(|comm| comm.rank == 0) {
             self.look_for_commit().ok();
         }
         ready.map_err(|error| error.explained(|why| format!("cannot use {}: {why}", self.place)))
     }
 
+    /// Comes before each change, and acts before the first to a draft that is the file's own inode.
     fn announce_change(&mut self, comm: Option<Comm>) -> Result<()> {
         let is_due =
             if comm.is_some() { self.must_announce_together } else { self.must_announce_alone };
@@ -209,7 +203,7 @@ impl Handle {
                 Some(kept) => original::announce_change(kept),
                 None => self.open_descriptor().map_or(Ok(()), |it| original::announce_change(&it)),
             };
-            comm.unwrap_or(Comm::ALONE).lead(announce)?;
+            comm.unwrap_or(Comm::ALONE).lead(|| announce().map(|()| _ = self.follow_unlink()))?;
             self.must_announce_alone = false;
             self.must_announce_together &= comm.is_none();
         }
