@@ -51,3 +51,6 @@ If a rival has put a copy in the file's place meanwhile, the save succeeds and p
 Leaving such files to MPI would tear files that are protected today. Mending at the restart was tried, and undone. It cannot tell the dead job's bytes from a later save by the other name,
 except by a clock, and a tester found four ways in which it did more harm than the bug: `restart_undoes_a_save_by_the_other_name`, `fault_in_a_restart_empties_the_other_name`,
 `restart_changes_the_draft_that_it_reads` and `restart_undoes_a_change_of_rights`.
+
+A fault in the close and then a crash were tried together by hand, on a file with two names that one rank saves. Faults of 3 and of 9 calls began at each call after the last write,
+and faults of 30 calls and lasting ones at every third. The short ones left both names whole and linked. The long ones showed only the lasting fault above, and a failed close that leaves the new file.
