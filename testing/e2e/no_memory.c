@@ -99,6 +99,27 @@ static void report(const char *what, int status) {
     CHECK(write(STDOUT_FILENO, line, length) == length);
 }
 
+/* The saves that were refused. They are looked for once there is memory for that. */
+static struct {
+    const char *file;
+    uint64_t number;
+} refused[KINDS];
+static int refusals;
+
+static void report_save(const char *what, const char *file, uint64_t number, int status) {
+    report(what, status);
+    if (status == SHEAF_OK) return;
+    refused[refusals].file = file;
+    refused[refusals++].number = number;
+}
+
+static void check_that_no_refused_save_has_committed(void) {
+    for (int at = 0; at < refusals; at++) {
+        int status = sheaf_read_all(job, refused[at].file, &refused[at].number, NULL, 0, NULL);
+        CHECK(status == SHEAF_NOT_COMMITTED);
+    }
+}
+
 /* Whether the process listens on a local socket, as a node's leader does. */
 static int leads(int pid) {
     enum { LISTENING = 0x10000, DESCRIPTORS = 64 };
@@ -170,14 +191,17 @@ int main(int argc, char **argv) {
     for (int step = 0; step < KINDS; step++, number++) {
         /* Each kind comes first in some runs, when the library has yet to start its threads. */
         switch ((step + kib) % KINDS) {
-        case 0: report("save tiny", save(&tiny, number)); break;
+        case 0: report_save("save tiny", "tiny", number, save(&tiny, number)); break;
         case 1: report("read tiny", read_back(&tiny)); break;
-        case 2: report("save mixed", save(&mixed, number)); break;
+        case 2: report_save("save mixed", "mixed", number, save(&mixed, number)); break;
         case 3: report("read mixed", read_back(&mixed)); break;
-        case 4: report("save whole", save(&whole, number)); break;
+        case 4: report_save("save whole", "whole", number, save(&whole, number)); break;
         case 5: report("read whole", read_back(&whole)); break;
-        case 6: report("save blocks", sheaf_save(job, "blocks", number, blocks, block_count)); break;
-        case 7: report("save snapshot", save_snapshot(&mixed, number)); break;
+        case 6:
+            report_save("save blocks", "blocks", number,
+                        sheaf_save(job, "blocks", number, blocks, block_count));
+            break;
+        case 7: report_save("save snapshot", "mixed", number, save_snapshot(&mixed, number)); break;
         }
         CHECK(save(&small, number) == SHEAF_OK);
     }
@@ -188,5 +212,6 @@ int main(int argc, char **argv) {
     /* A collective call, so that no list reaches a leader that still has its limit. */
     next_number("small");
     CHECK(status == SHEAF_OK || read_back(&tiny) == SHEAF_OK);
+    check_that_no_refused_save_has_committed();
     return sheaf_leave(job);
 }
