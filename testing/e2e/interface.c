@@ -59,7 +59,10 @@ static void bytes(void) {
 static void manners(void) {
     for (int status = -1; status <= 10; status++)
         assert(strlen(sheaf_strerror(status)) > 0);
-    for (int number = 1; number < 32; number++) {
+    for (int number = 1; number <= SIGRTMAX; number++) {
+        /* The C library keeps those between the ordinary and the real-time signals for itself. */
+        if (number > SIGSYS && number < SIGRTMIN)
+            continue;
         struct sigaction action;
         assert(sigaction(number, NULL, &action) == 0);
         assert(action.sa_handler == SIG_DFL || action.sa_handler == SIG_IGN);
