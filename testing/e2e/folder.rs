@@ -11,7 +11,7 @@ use sheaf::{FolderOptions, Format, Job, Location};
 use sheaf_core::Status;
 use sheaf_local::{NodeRanks, Signal};
 
-use crate::c_program::link;
+use crate::c_program::{link, refusing_library};
 use crate::folder_tools::rot;
 use crate::image::{Image, piece, same_bytes, whole};
 use crate::rig::*;
@@ -95,6 +95,22 @@ fn the_arrays_of_a_flat_file_are_described_beside_it() {
     assert_eq!(arrays(), json!({}));
     succeeds(&mut rig.sheaf("rm sea"));
     assert!(!path.exists());
+}
+
+#[test]
+fn a_crash_just_after_a_flat_file_is_replaced_does_not_leave_the_old_arrays_beside_it() {
+    let rig = rig(Format::Flat);
+    link(&rig, "examples/arrays.c");
+    succeeds(&mut rig.sheaf("run -n 2 -- ./program"));
+    let list = || fs::read_to_string(rig.store().join("sea.sheaf.json")).unwrap_or_default();
+    mentions(&list(), &["height"]);
+
+    fs::write(rig.dir().join("plain"), "no arrays").unwrap();
+    let mut import = rig.sheaf("import plain sea");
+    import.env("LD_PRELOAD", refusing_library(&rig)).env("LAST_RENAME", "sea");
+    assert_eq!(import.output().unwrap().status.code(), None, "it was not killed");
+    assert_eq!(fs::read(rig.store().join("sea")).unwrap(), b"no arrays");
+    assert!(!list().contains("height"), "{}", list());
 }
 
 #[test]

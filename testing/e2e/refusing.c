@@ -3,6 +3,7 @@
  * QUOTA_AT_SYNC set, writes succeed, and the sync of a large file fails after so many seconds.
  * Opening a file whose name is in HUNG_NAME blocks for as long as the path in HUNG_WHILE exists.
  * With STALE_RENAMES set, so many renames onto the file "f" fail with ESTALE.
+ * A rename onto the name in LAST_RENAME is the last thing that the process does.
  * With FIRST_SYNC_LOSES_WRITES set, the first sync of a large file drops all of it, and fails.
  *
  * The kernel is also one without openat2, which has no function in the C library to replace. */
@@ -13,6 +14,7 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdarg.h>
 #include <stddef.h>
 #include <stdio.h>
@@ -95,7 +97,10 @@ int renameat2(int from_dir, const char *from, int to_dir, const char *to, unsign
     static _Atomic int tries;
     const char *stale = getenv("STALE_RENAMES");
     if (stale && strcmp(to, "f") == 0 && tries++ < atoi(stale)) return fail(ESTALE);
-    return syscall(SYS_renameat2, from_dir, from, to_dir, to, flags);
+    int result = syscall(SYS_renameat2, from_dir, from, to_dir, to, flags);
+    const char *last = getenv("LAST_RENAME");
+    if (result == 0 && last && strcmp(to, last) == 0) raise(SIGKILL);
+    return result;
 }
 
 int renameat(int from_dir, const char *from, int to_dir, const char *to) {
