@@ -54,3 +54,23 @@ class Endings(Rig):
         job = self.launch("openmpi", 2, client, "sheaf:out.nc", "clobber", "leave-open")
         self.assertIn(KEPT, job.communicate(timeout=TIMEOUT)[1])
         self.assertEqual(self.checkpoints(), {"out.nc": [1]})
+
+
+class OrdinaryEndings(Rig):
+    has_paths = True
+
+    def finalizing_leaves(self, **expected):
+        """Each keyword is a way for unclosed.c to end, and gives what must be in the file then."""
+        for mpi in MPIS:
+            client = self.compile(f"mpicc.{mpi}", "unclosed.c")
+            for how, contents in expected.items():
+                file = self.dir / f"{how}-{mpi}"
+                file.write_text("oooo")
+                self.job(mpi, 4, client, how.replace("_", "-"), file)
+                self.assertEqual(file.read_text(), contents, file.name)
+
+    def test_finalizing_commits_a_file_that_every_rank_has_synced(self):
+        self.finalizing_leaves(all_synced="abcd")
+
+    def test_finalizing_keeps_the_previous_file_if_any_change_was_not_synced(self):
+        self.finalizing_leaves(last_unsynced="oooo", unsynced_after_header="oooo")
