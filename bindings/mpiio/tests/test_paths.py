@@ -227,6 +227,15 @@ class Promises(Writers):
         self.assertEqual((self.file.read_text(), self.file.stat().st_mode & 0o777), ("aabb", 0o604))
         self.assertEqual(os.getxattr(self.file, "user.project"), b"ocean")
 
+    def test_the_owner_and_the_group_are_kept(self):
+        if os.getuid() != 0:
+            self.skipTest("only root can give a file away")
+        self.file.write_text("before")
+        os.chown(self.file, 1234, 5678)
+        self.assertEqual(self.write("state", "a", 0, 2), {"success"})
+        found = self.file.stat()
+        self.assertEqual((self.file.read_text(), found.st_uid, found.st_gid), ("aafore", 1234, 5678))
+
     def test_a_file_that_may_not_be_written_is_not_replaced(self):
         if self.mounts:
             self.skipTest("ceph-fuse lets root write any file")
@@ -412,6 +421,17 @@ class Settings(Writers):
         (self.dir / "sheaf-incomplete").unlink()
         for length in [228, 240]:
             self.assertIn("is left to MPI", self.lines(path="n" * length)[0])
+
+    def test_the_notice_is_not_repeated_when_the_file_is_opened_again(self):
+        script = """if True:
+            from mpi4py import MPI
+            for _ in range(3):
+                file = MPI.File.Open(MPI.COMM_WORLD, "state", MPI.MODE_RDWR | MPI.MODE_CREATE)
+                file.Write_at_all(MPI.COMM_WORLD.rank, b"a"), file.Close()"""
+        (self.dir / "sheaf-incomplete").touch()
+        _, said = self.said(self.launch("openmpi", 2, sys.executable, "-c", script))
+        self.assertEqual(len([line for line in said if "state is left to MPI" in line]), 1, said)
+        self.assertEqual(self.file.read_text(), "aa")
 
     def test_a_file_that_one_handle_has_left_to_mpi_is_not_made_a_draft_by_the_next(self):
         script = """if True:
