@@ -41,6 +41,13 @@ class InSegments(Named, Rig):
         self.assertEqual((outcomes, list(self.dir.glob("rst_2*"))), ({"other"}, []))
         self.assertIn("is not in", said)
 
+    def test_a_file_goes_the_first_way_that_fits(self):
+        self.env["SHEAF_PATHS"] = str(self.dir)
+        for path in ["sheaf:run/rst_1", "store/rst_2", "history"]:
+            self.assertEqual(self.write(path), ({"success"}, "sheaf: 1 file committed, 0 left to MPI\n"))
+        self.assertEqual(self.checkpoints(), {"run/rst_1": [1], "rst_2": [1]})
+        self.assertEqual((self.dir / "history").read_text(), "aaaa")
+
     def test_an_open_is_refused_while_an_ordinary_file_is_at_the_path(self):
         self.write("store/rst_1")
         for name in ["rst_1", "rst_2"]:
