@@ -122,3 +122,4 @@ Older entries use words that the code has since dropped:
 | [full-size](full-size.md) | 4 TB from 512 nodes, with 0.2 |
 | [cost-of-fixes](cost-of-fixes.md) | Full saves, partial saves and MPI-IO, before and after the fixes of bugs |
 | [recorded-checks](recorded-checks.md) | What the recorded check found, before and after those fixes |
+| [rows-outside-the-check](rows-outside-the-check.md) | The tests of the promises that it does not reach, other projects' tests, and chaos |
