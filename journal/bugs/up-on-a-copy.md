@@ -10,9 +10,11 @@ that one server running. It deleted the backup's objects, and the backup could n
 **Fix.** Before it starts anything, `sheaf up` asks who answers at the addresses of its dead processes. It refuses if one was started in another folder.
 A server that is started by hand on a backup's folder is still taken for that server with an old disk, as a restore needs.
 
-**Test.** `servers/starting_a_backup_beside_its_original_ruins_it`.
+A tester of that fix found that silence was taken for absence. With the original's living processes paused, the backup's catalog failed to start, but its one server stayed.
+So `sheaf up` now also starts nothing while something else listens at the address of one of its dead processes (`require_free_ports`). That covers an original that was started by hand, too.
 
-**Cost.** One probe for each dead process, all at once: up to 2 s if something silent has its port.
+**Test.** `servers/starting_a_backup_beside_its_original_ruins_it` and `servers/starting_a_backup_beside_a_paused_original_ruins_it`.
 
-**Still open.** A tester of the fix found that silence is taken for absence. If all of the original's living processes are paused, the backup's catalog fails to start, but its one server stays
-(`servers/starting_a_backup_beside_a_paused_original_ruins_it`). `sheaf up` could start nothing unless all the ports of its dead processes are free. There was no time to try that.
+**Cost.** One probe for each dead process, all at once: up to 2 s if something silent has its port, and 2 s more before a refusal.
+A stranger on one port, or a process of this folder that was started by hand, now keeps all dead processes from starting, and not only that one.
+The check is no lock: two copies that are started in the same instant can both pass it.

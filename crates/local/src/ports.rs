@@ -12,7 +12,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use sheaf_net::os::make_private_dir;
+use sheaf_net::os::{listening_place, make_private_dir};
 use socket2::{Domain, Socket, Type};
 
 const PORTS: Range<u16> = 10_240..32_768;
@@ -69,13 +69,21 @@ fn claim_in(claims: &Path, owner: &Path, count: usize) -> Result<Vec<u16>> {
     Ok(ports)
 }
 
-/// Binds without listening, which stands in nobody's way, even if a child inherits the socket.
 fn is_free(port: u16) -> bool {
-    let bind = |socket: Socket| {
-        socket.set_reuse_address(true)?;
-        socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into())
-    };
-    Socket::new(Domain::IPV4, Type::STREAM, None).and_then(bind).is_ok()
+    try_to_bind((Ipv4Addr::LOCALHOST, port).into()).is_ok()
+}
+
+/// Whether something on this machine listens at `address`, whether it answers or not.
+pub fn is_taken(address: &str) -> bool {
+    let bound = listening_place(address).and_then(try_to_bind);
+    bound.is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse)
+}
+
+/// Binds without listening, which stands in nobody's way, even if a child inherits the socket.
+fn try_to_bind(place: SocketAddr) -> io::Result<()> {
+    let socket = Socket::new(Domain::for_address(place), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&place.into())
 }
 
 #[cfg(test)]

@@ -6,15 +6,18 @@
 use std::fs::{self, File};
 use std::os::unix::fs::OpenOptionsExt;
 use std::process::Stdio;
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use sheaf_net::os::Runtime;
 use sheaf_net::{Backoff, Host};
 
 use crate::cluster::lock;
-use crate::{CommandClient, Instance, LocalCluster, Process, ProcessState, Role, own_folder, sys};
+use crate::{
+    CommandClient, Instance, LocalCluster, Process, ProcessState, Role, own_folder, ports, sys,
+};
 
 const START_LIMIT: Duration = Duration::from_secs(60);
 /// How long a process that was already there may be silent before it is left as it is.
@@ -26,9 +29,11 @@ const LOG_LINES_SHOWN: usize = 5;
 
 impl LocalCluster {
     /// Starts the processes that are dead or have lost their folder, and says which those were.
-    /// Returns once they answer. If one cannot start, the others are still left running.
+    /// Returns once they answer. If the port of one is taken, none is started. If one cannot start
+    /// for another reason, the others are still left running.
     pub fn up(&self) -> Result<Vec<Process>> {
         self.refuse_beside_a_copy()?;
+        self.require_free_ports()?;
         self.replace_lost_catalog()?;
         let started = self.revive(&self.processes())?;
         if !started.is_empty() {
@@ -44,14 +49,49 @@ impl LocalCluster {
     fn refuse_beside_a_copy(&self) -> Result<()> {
         let runtime = Runtime::new(self.site(), 1)?;
         let host = runtime.host();
-        let dead = self.processes().into_iter().filter(|&process| self.instance(process).is_none());
-        let copies = runtime.block_on(join_all(dead.map(|one| self.copy_that_runs(&host, one))));
+        let probes = self.dead().into_iter().map(|process| self.copy_that_runs(&host, process));
+        let copies = runtime.block_on(join_all(probes));
         let Some(copy) = copies.into_iter().flatten().next() else { return Ok(()) };
         bail!(
             "this cluster is already running from another copy of its folder, and the two must not \
              mix. To start this one, first run `sheaf down {}`",
             copy.dir().display()
         )
+    }
+
+    /// A copy that is paused, or that was started by hand or by another user, shows only by the
+    /// ports that it holds.
+    fn require_free_ports(&self) -> Result<()> {
+        // What has just been killed may hold its port a moment longer.
+        let deadline = Instant::now() + SILENCE_LIMIT;
+        loop {
+            let dead = self.dead();
+            // A lone process either gets its port or ends, and its log then says why.
+            if dead.len() < 2 {
+                return Ok(());
+            }
+            let taken = dead.into_iter().find_map(|one| Some((one, self.taken_address(one)?)));
+            let Some((process, address)) = taken else { return Ok(()) };
+            ensure!(
+                Instant::now() < deadline,
+                "nothing was started, because another process listens at {address}, which is the \
+                 address of {process}. It may belong to another copy of this cluster's folder, and \
+                 the two must not mix. First stop that process, or run `sheaf down` on its folder"
+            );
+            thread::sleep(LONGEST_PAUSE);
+        }
+    }
+
+    /// The address of `process`, if something listens there that was not started in this folder.
+    fn taken_address(&self, process: Process) -> Option<&str> {
+        let address = process.address(&self.site().cluster)?;
+        // In this order, because a rival may start it in this very folder at any moment.
+        let is_taken = ports::is_taken(address) && self.instance(process).is_none();
+        is_taken.then_some(address)
+    }
+
+    fn dead(&self) -> Vec<Process> {
+        self.processes().into_iter().filter(|&process| self.instance(process).is_none()).collect()
     }
 
     /// The other folder in which `process` was started, if that is what answers at its address.
