@@ -1,11 +1,14 @@
-# An independent write fails while the catalog is away (open)
+# An independent write failed while the catalog was away
 
 **Showed.** All servers were up, and the catalog was away for 40 s or more. An independent write to a stored file failed for lack of servers, though promise 24 has it wait. The close then failed, and committed nothing.
 
 **Found by.** A tester, who attacked [a fix of fences](restored-catalog-permitted-a-fenced-write.md). f2a3dec has it too.
 
-**Cause.** From reading: servers without the catalog answer `OutOfTouch`. `DraftAccess::retrying` counts that against them, and never watches the catalog.
+**Cause.** Servers without the catalog answer `OutOfTouch`. `DraftAccess::retrying` counted that against them, and never watched the catalog.
 
-**Fix.** Not tried, for lack of time. That time should not count, as it does not in a collective call.
+**Fix.** After a try in which a server has answered so, the rank waits until the catalog answers it, and that time does not count, as in a collective call.
+Reads and seals need no catalog, a close watches it through its lease, and a folder has none.
 
-**Test.** `stored/catalog_that_is_away_fails_an_independent_write`, which is expected to fail.
+**Test.** `stored/catalog_that_is_away_fails_an_independent_write`.
+
+**Cost.** Each window that waits asks the catalog twice a second. If the catalog answers the rank but not the servers, or no server answers at all, the write still fails within its usual time.

@@ -157,9 +157,11 @@ impl DraftAccess {
         mut step: impl FnMut() -> F,
     ) -> Result<T, SheafError> {
         let first = self.client.last();
-        let mut retries = self.attempt(&first).retry.start(1);
+        let policy = self.attempt(&first).retry;
+        let mut retries = policy.start(1);
         loop {
             let context = &self.client.recent().await.context;
+            let refusals = context.servers.out_of_touch_refusals();
             let error = match step().await {
                 Ok(done) => return Ok(done),
                 Err(error) => context.servers.explain(error),
@@ -169,6 +171,12 @@ impl DraftAccess {
             }
             if error.status == Status::NoSpace {
                 context.make_room(self.owner, &BTreeSet::new(), true).await.ok();
+            }
+            // Servers take no write while the catalog is away, and that must only delay a job.
+            let is_out_of_touch = context.servers.out_of_touch_refusals() > refusals;
+            if is_out_of_touch && self.may_retry && may_pass(&error) {
+                let ask = || context.ledger.fences(self.owner);
+                policy.watch(context.ledger.retry_forever(ask)).await;
             }
             retries.wait_or_fail(error).await?;
         }

@@ -10,6 +10,7 @@ mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -53,6 +54,7 @@ pub struct Servers {
     /// The servers that have said that their disks have failed, and have not been well since.
     failed_disks: Mutex<BTreeSet<ServerId>>,
     stalls: Arc<Mutex<Stalls>>,
+    out_of_touch_refusals: AtomicU64,
 }
 
 impl Servers {
@@ -75,6 +77,7 @@ impl Servers {
             peers: cluster.servers.iter().map(remote).collect(),
             failed_disks: Mutex::default(),
             stalls,
+            out_of_touch_refusals: AtomicU64::new(0),
         })
     }
 
@@ -102,6 +105,11 @@ impl Servers {
     /// If many disks were waited for, and have only just been given up, for how long they have hung.
     pub fn hung_for(&self) -> Duration {
         self.stalls.lock().hung_for(self.host.now())
+    }
+
+    /// How many stripes the servers have refused because they were out of touch with the catalog.
+    pub fn out_of_touch_refusals(&self) -> u64 {
+        self.out_of_touch_refusals.load(Relaxed)
     }
 
     /// Whether more failure domains than `parity` covers have a server that is down or stalled.

@@ -232,6 +232,9 @@ impl Writer {
                 Ok((Err(error), _)) => {
                     let (event, reason) = ("stripe_error", &error);
                     tracing::warn!(event, server = server.0, %reason, "a stripe was refused");
+                    if error == ServerError::OutOfTouch {
+                        self.servers.out_of_touch_refusals.fetch_add(1, Relaxed);
+                    }
                     self.note(server, |sent| sent.error = Some(error));
                 }
                 Err(error) => tracing::debug!("server {server} did not take a stripe: {error}"),
