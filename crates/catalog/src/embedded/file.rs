@@ -57,6 +57,8 @@ impl PreallocatedFile {
         if is_cut_short(&backend, length)? {
             return Err(redb::Error::Corrupted("the file has been cut short".into()));
         }
+        // The last process may have died before it had synced a new length. See `set_len`.
+        file.sync_data()?;
         let lengths = Mutex::new(Lengths { apparent: length, real: length, allocated: 0 });
         let opened = Self { backend, file, lengths };
         opened.allocate_ahead();
@@ -103,6 +105,9 @@ impl StorageBackend for PreallocatedFile {
         self.write_zeros(apparent, length.min(real))?;
         if length > real {
             wait_for_space(|| self.backend.set_len(length))?;
+            // redb's next header has this length, and may reach the disk first. A power cut would
+            // then leave a file that seems to have been cut short.
+            self.file.sync_data()?;
         }
         let mut lengths = self.lengths.lock();
         (lengths.apparent, lengths.real) = (length, length.max(real));
