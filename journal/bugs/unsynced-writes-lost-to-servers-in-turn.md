@@ -12,6 +12,14 @@ repeated, so an outage does an idle file no harm. The guide's test now also look
 **Open.** No manifest names these objects before a sync, so repair does not see them, and two lost disks still fail the close. Nothing that was confirmed is lost.
 Adding them to the draft in the background was considered and not tried: a revision that fails dooms the open, so any long outage would then fail files that are only idle.
 
+What follows is an argument, and no attempt. Which stripes form a group is known only to the rank, until it stores the segment's index, and it no longer has the bytes. So one of two things is needed:
+
+- Each early seal stores an index and names it in the catalog, apart from the draft's image, so that a failure dooms nothing. Repair must walk those records, and the rank's next sync must take the repaired index in place of its own.
+  That is a new kind of record, and a logged change for each writing rank every 3 s.
+- Or the rank repairs by itself, in the background. `sheaf status` would still not know of its groups, so an operator could not tell when the second disk may go. Nor would a paused rank repair.
+
+Neither is a small change. The close fails with an error, and the last checkpoint stays.
+
 **Test.** `stored/rolling_restart_loses_an_open_files_writes`, `stored/retiring_by_the_guide_loses_an_open_files_writes` and `stored/segment_outlasts_pauses_and_restarts`.
 `stored/two_disks_lost_in_turn_lose_unsynced_writes` is expected to fail.
 
