@@ -8,7 +8,7 @@ servers that had been retired and found drained, and another failed because it c
 **Cause.** An attempt kept the policy of its open, which for a stored file may be hours old. And only a repair moved parts off retired servers.
 
 **Fix.** The last step before a commit reads the policy again (`coordinator/src/roster.rs`). If the list has changed there is another round, which checks every segment for stripes in one rack.
-A part on a server that has left the list counts as lacking, unless a save only inherits it. A server that is joining is told from one that has left by its own cluster file.
+A part on a server that has left the list counts as lacking, [also if a save only inherits it](partial-saves-undid-a-retirement.md). A server that is joining is told from one that has left by its own cluster file.
 A change between that step and the swap is like one just after the commit: repair mends the file, and until then its servers have sealed objects.
 
 **Test.** In `stored/`: `close_ignores_racks_set_since_the_open`, `close_counts_the_quorum_in_the_list_of_its_open`, `close_commits_to_servers_that_seemed_drained` and

@@ -36,8 +36,6 @@ pub struct Attempt<'a> {
     pub has_new_roster: bool,
     /// The servers that had been retired when the last round of making durable began.
     pub retired: BTreeSet<ServerId>,
-    /// Whether it commits a draft, any part of which may be new to the file.
-    pub closes_draft: bool,
     /// The attempts that wrote what it may inherit. On servers, that is read before the commit.
     pub inherits_from: BTreeSet<AttemptId>,
     /// The policy of its file, once it has been opened in a folder.
@@ -82,7 +80,6 @@ impl<'a> Attempt<'a> {
             policy,
             has_new_roster: false,
             retired: BTreeSet::new(),
-            closes_draft: false,
             inherits_from: BTreeSet::new(),
             file_policy: None,
             source: String::new(),

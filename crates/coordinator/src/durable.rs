@@ -183,7 +183,7 @@ impl Attempt<'_> {
             let mut unconfirmed = confirm().await;
             if unconfirmed.is_empty() {
                 unconfirmed = self.crowded(machine, &parts).await;
-                unconfirmed.extend(self.on_retired_servers(&parts));
+                unconfirmed.extend(self.on_retired_servers(&parts, machine.is_repair()));
             }
             let is_inherited = |part: &Part| self.inherits_from.contains(&part.object.attempt);
             let mut unread = Vec::from_iter(parts.iter().map(|part| **part).filter(is_inherited));

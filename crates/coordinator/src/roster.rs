@@ -59,10 +59,11 @@ impl Attempt<'_> {
     }
 
     /// Those of the `parts` that must not be committed where they are, since their servers may have
-    /// been found drained. Those that a save inherits have counted as degraded all along.
-    pub(crate) fn on_retired_servers(&self, parts: &[&Part]) -> UnconfirmedParts {
-        let is_new = |part: &Part| self.closes_draft || part.object.attempt == self.id;
-        let found = parts.iter().filter(|part| is_new(part) && self.retired.contains(&part.server));
+    /// been found drained. That includes those that a save inherits, or it would undo a repair that
+    /// has moved them meanwhile. A repair has its own rule for the parts that it finds.
+    pub(crate) fn on_retired_servers(&self, parts: &[&Part], is_repair: bool) -> UnconfirmedParts {
+        let counts = |part: &Part| !is_repair || part.object.attempt == self.id;
+        let found = parts.iter().filter(|part| counts(part) && self.retired.contains(&part.server));
         let why = ServerError::Failed("it has been retired".into());
         found.map(|part| ((part.server, part.object), Some(why.clone()))).collect()
     }

@@ -26,7 +26,6 @@ async fn make_durable_copy(
     let manifest = attempt.manifest(&checkpoint.root).await?;
     // The draft's own writes are read too. A file may be open for hours, and they can rot meanwhile.
     attempt.inherits_from = checkpoint.root.attempts.clone();
-    attempt.closes_draft = true;
     // No rank has a draft's bytes any more, so a segment that cannot be rebuilt cannot be redone.
     attempt.make_durable(manifest, &[]).await
 }
