@@ -153,10 +153,12 @@ impl Ledger {
                 renewed_at = self.host.now();
             }
             let index = head.position.index;
-            if is_logged && contender.note_loss(index, self.host.now()) && claim.is_none() {
+            let wants_claim = is_logged && contender.note_loss(index, self.host.now());
+            let replaces = wants_claim && contender.may_replace(claim, index, self.host.now());
+            if replaces || (wants_claim && claim.is_none()) {
                 let own = Claim::new(self.host.random(), took);
                 contender.own_claim = Some(own);
-                if self.post_claim(own).await? {
+                if self.post_claim(own, replaces).await? {
                     continue;
                 }
             }
@@ -176,11 +178,12 @@ impl Ledger {
         Ok(())
     }
 
-    /// Fails if there is a claim already. Otherwise a crowd of losers would each cost a synced write.
-    async fn post_claim(&self, claim: Claim) -> Result<bool, CatalogError> {
+    /// Fails if there is a claim already, unless this one `replaces` it. Otherwise a crowd of losers
+    /// would each cost a synced write.
+    async fn post_claim(&self, claim: Claim, replaces: bool) -> Result<bool, CatalogError> {
         let key = Key::claim().0;
         let stored = checked::wrap(&key, &record_of(claim).encode());
-        let expect = vec![(key.clone(), Version::ABSENT)];
+        let expect = if replaces { Vec::new() } else { vec![(key.clone(), Version::ABSENT)] };
         self.catalog.swap(&Swap { expect, write: vec![(key, Some(stored))] }).await
     }
 
@@ -283,11 +286,11 @@ mod tests {
         }
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_very_distant_caller_gets_in_among_busy_ones() {
+    /// A distant caller makes a change within `limit`, beside a busy one whose ledger is `adapted`.
+    async fn get_in_from_afar(adapted: fn(Ledger) -> Ledger, limit: Duration) {
         let host = Host::new(TestMachine::new(1));
         let catalog = Arc::new(MemoryCatalog::default());
-        let near = Ledger::new(&host, catalog.clone());
+        let near = adapted(Ledger::new(&host, catalog.clone()));
         let distant = Ledger::new(&host, Arc::new(Distant(catalog)));
         let change = async |ledger: &Ledger, run, call| {
             let id = AttemptId { run: RunId(run), call: Call(call) };
@@ -302,8 +305,36 @@ mod tests {
         tokio::select! {
             biased;
             () = keep_changing => unreachable!(),
-            done = host.timeout(Duration::from_secs(10), change(&distant, 2, 0)) => done.unwrap(),
+            done = host.timeout(limit, change(&distant, 2, 0)) => done.unwrap(),
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_very_distant_caller_gets_in_among_busy_ones() {
+        get_in_from_afar(|near| near, Duration::from_secs(10)).await;
+    }
+
+    /// A catalog in which a near caller always posts a claim as soon as the last one is removed.
+    struct AlwaysClaimed(Ledger);
+
+    #[async_trait]
+    impl Catalog for AlwaysClaimed {
+        async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
+            self.0.catalog.read(selectors).await
+        }
+
+        async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
+            let is_swapped = self.0.catalog.swap(swap).await?;
+            // This claim asks for no wait, like one whose caller has had its turn.
+            self.0.post_claim(Claim(1 << 8), false).await?;
+            Ok(is_swapped)
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_very_distant_caller_gets_in_although_near_ones_take_every_claim() {
+        let claimed = |near: Ledger| Ledger::new(&near.host.clone(), Arc::new(AlwaysClaimed(near)));
+        get_in_from_afar(claimed, Duration::from_secs(30)).await;
     }
 
     #[tokio::test(start_paused = true)]

@@ -5,17 +5,23 @@
 //! others hold their changes back while they see it, for as long as it asks.
 //!
 //! The next logged change marks the claim as *spent*, and a later one removes it. Only then can there
-//! be another. No outcome rests on a claim. Nobody waits long for one, since its caller may have died.
+//! be another, and in a crowd a near caller is the first to post it. So a caller that has *starved*
+//! posts its claim in the place of a spent one.
+//!
+//! No outcome rests on a claim. Nobody waits long for one, since its caller may have died.
 
 use std::time::Duration;
 
-use sheaf_core::timeouts::{CLAIM_WAIT, LONGEST_CLAIM_WAIT};
+use sheaf_core::timeouts::{CLAIM_WAIT, LONGEST_CLAIM_WAIT, STARVED_CHANGE};
 
 /// A caller claims only once it has lost to this many changes, and more than once.
 const LOSSES: u64 = 4;
 /// A spent claim is removed by a change whose index is a multiple of this. In a crowd of jobs nearly
 /// all keep losing, and a claim for each change would have them all wait for the slowest.
 const CLAIM_EVERY: u64 = 13;
+/// A caller has starved only once it has lost to this many changes. Time alone would not do: on a
+/// slow machine all would starve, and their claims would make it slower.
+const STARVED_LOSSES: u64 = 256;
 /// The unit in which a claim says how long to wait for it.
 const WAIT_UNIT: Duration = Duration::from_millis(100);
 
@@ -69,6 +75,16 @@ impl Contender {
         let (first, since) = *self.first_loss.get_or_insert((index, now));
         index.saturating_sub(first) + 1 >= LOSSES && now >= since + CLAIM_WAIT
     }
+
+    /// Whether to replace the `claim` that the catalog had at `index`. The count then starts again,
+    /// so that a caller which is too distant ever to win seldom holds the others up.
+    pub fn may_replace(&mut self, claim: Option<Claim>, index: u64, now: Duration) -> bool {
+        let has_starved = |&mut (first, since): &mut (u64, Duration)| {
+            index.saturating_sub(first) >= STARVED_LOSSES && now >= since + STARVED_CHANGE
+        };
+        claim.is_none_or(|claim| claim == Claim::SPENT)
+            && self.first_loss.take_if(has_starved).is_some()
+    }
 }
 
 #[cfg(test)]
@@ -104,6 +120,19 @@ mod tests {
         assert!(contender.note_loss(10, CLAIM_WAIT));
         let mut contender = Contender::default();
         assert!((0..3).all(|count| !contender.note_loss(count.into(), CLAIM_WAIT * count)));
+    }
+
+    #[test]
+    fn a_caller_replaces_only_a_spent_claim_and_only_once_each_time_that_it_starves() {
+        let mut contender = Contender::default();
+        let spent = Some(Claim::SPENT);
+        contender.note_loss(0, Duration::ZERO);
+        assert!(!contender.may_replace(spent, STARVED_LOSSES - 1, STARVED_CHANGE));
+        assert!(!contender.may_replace(spent, STARVED_LOSSES, STARVED_CHANGE / 2));
+        assert!(!contender.may_replace(claim(1), STARVED_LOSSES, STARVED_CHANGE));
+        assert!(contender.may_replace(spent, STARVED_LOSSES, STARVED_CHANGE));
+        contender.note_loss(STARVED_LOSSES, STARVED_CHANGE);
+        assert!(!contender.may_replace(spent, STARVED_LOSSES + 1, STARVED_CHANGE * 10));
     }
 
     #[test]

@@ -16,6 +16,10 @@ pub const CLAIM_WAIT: Duration = Duration::from_secs(1);
 /// for so long, once.
 pub const LONGEST_CLAIM_WAIT: Duration = Duration::from_secs(3);
 
+/// A change that has lost to others for this long no longer waits until it may claim a turn. A save
+/// makes two changes, so in a crowd one from afar takes a little over twice as long.
+pub const STARVED_CHANGE: Duration = Duration::from_secs(5);
+
 /// While a call's outcome keeps losing to other changes, its lease is renewed this often.
 pub const LOSING_RENEWAL: Duration = Duration::from_secs(2);
 
