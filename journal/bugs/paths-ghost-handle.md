@@ -7,7 +7,14 @@ If the fault came after the commit, the job's later opens or its next close fail
 
 **Cause.** A close tries once to take the job's lock and to store the record, and nothing remembers a failure.
 
-**Still open.** `paths/fault_in_a_close_leaves_a_ghost_handle` and `paths/failed_close_of_a_cut_off_rank_is_committed_by_another` show it.
+**Fix.** The record lists its handles by number. Every rank of a failed close, and the leader of one that could not store the record, remembers the handle (`departures.rs`).
+Such a process takes the handle out of each record that it reads, spoils the draft if the failed close had changed it, and stores that when it next has the lock.
+There is no thread, and nothing is committed, copied or removed late. The close also leaves a `.flawed` note if it can, and tries the lock once more without waiting.
+
+**Test.** `paths/fault_in_a_close_leaves_a_ghost_handle` and `paths/ghost_handle_misleads_other_ranks`.
+
+**Cost.** A record takes about 10 bytes more for each handle, and an open one more broadcast. A process keeps under 1 kB for each close that fails.
+What a close without the lock leaves beside the file stays there as after a crash, so hard links that it should have joined again [stay parted](paths-crash-parts-links.md).
 
 **Tried, and undone** (9810c45e). What was left undone became a *chore*, which a thread repeated, and which each rank finished before its next open of the file.
 A close that had no lock left the draft later. One that could not store the record kept the lock until it had. That passed the first script, and caused four new bugs:
@@ -17,8 +24,11 @@ A close that had no lock left the draft later. One that could not store the reco
 - A clean exit cut off the thread's copy back, and tore the file's other hard link (`paths/exit_cuts_a_late_copy_back`).
 - Each close in a removed directory left a thread, and a chore that could never be done (`paths/removed_directory_leaves_a_chore_for_ever`).
 
-Those four scripts now guard the next attempt.
+Those four scripts guard the fix.
 
-**Left to try.** A late departure that only lowers the counts and spoils the draft: it never commits, copies or deletes, holds no lock between its tries, and ends when the directory has gone.
-A close that has committed and could not store that needs more, since others act on the old record meanwhile. They could learn of the commit from the inode that has the file's name.
-Neither helps while a rank is cut off. It has no way to tell the others: they are in no call with it, and a commit cannot wait for handles that may stay open for hours.
+**Still open.** Until a rank that knows has had the lock again, other processes act on the old record. They can commit the failed close's bytes
+(`paths/failed_close_of_a_cut_off_rank_is_committed_by_another`), or write in place. After a commit that was not recorded, their calls fail.
+
+This is an argument, and not an attempt. A rank that can change nothing in the file system, and is in no call with the others, looks to them just like one that still has its handle open.
+Beside such a handle their close must commit, and cannot wait, since it may stay open for hours. They share one inode with it, so they cannot leave its bytes out.
+Only a second channel between a job's separate opens would help, with a sign from each before every commit, as stored files have.

@@ -189,6 +189,7 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         is_nameless: false,
         handles: 0,
         writers: 0,
+        members: Vec::new(),
         has_stand_in: false,
         has_orphaned_changes: false,
         is_spoiled: false,

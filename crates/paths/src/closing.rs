@@ -13,11 +13,12 @@ use sheaf_core::comm::Comm;
 use sheaf_core::timeouts;
 
 use crate::copy::{Copy, copy_share};
+use crate::departures::{Departure, Unsaved};
 use crate::entry::{Status, Version};
 use crate::error::{Error, ErrorKind, Result, if_present, insist, may_pass};
 use crate::original;
 use crate::place::{Note, Place};
-use crate::record::{Access, Draft, Locked, Record, Stage};
+use crate::record::{Access, Draft, Locked, Member, Record, Stage, Wait};
 use crate::rivals::{self, Overtaken, conflict, is_base};
 
 /// How a handle ends.
@@ -68,18 +69,22 @@ pub enum Changes {
     Flawed(ErrorKind, &'static str),
 }
 
-/// Takes a handle, which `writes` or only reads, out of the `job`'s draft `id`.
+/// Takes a handle out of the `job`'s draft `id`.
 pub fn leave(
     place: &Place,
     job: u64,
     id: u64,
-    writes: bool,
+    member: Member,
     ending: Ending,
     changes: Changes,
 ) -> Result<Ended> {
     let mut ended = Ended::default();
     let mut leave = || {
-        let mut locked = Locked::take(place, job)?;
+        let mut locked = Locked::take(place, job).inspect_err(|_| {
+            let spoils = changes != Changes::None;
+            leave_unrecorded(place, id, Departure { member, spoils, unsaved: None });
+            try_to_record(place, job);
+        })?;
         let is_flawed = matches!(changes, Changes::Flawed(..));
         let own = [locked.record.ids(), vec![job]].concat();
         let Some(draft) = locked.record.draft(id) else {
@@ -90,8 +95,8 @@ pub fn leave(
             place.remove_flaws(id)?;
             return if changes == Changes::None { Ok(false) } else { Err(conflict()) };
         };
-        draft.handles -= 1;
-        draft.writers -= u32::from(writes);
+        let before = draft.clone();
+        draft.remove(member);
         if draft.has_stand_in {
             discard_if_unlinked(place, draft).ok();
             place.note(id, Note::Copy).remove().ok();
@@ -136,16 +141,22 @@ pub fn leave(
             }
             _ => outcome,
         };
-        let saved = locked.save();
-        // The record says it now.
-        if is_flawed && saved.is_ok() {
-            place.remove_flaws(id).ok();
-        }
-        match saved {
-            Err(error) if is_left_to_others => outcome.and(Err(error.into())),
-            // The commit stands. A record that lacks it only makes the job's later calls fail.
-            _ => outcome,
-        }
+        let after = draft.clone();
+        let Err(error) = locked.save() else {
+            // The record says it now.
+            if is_flawed {
+                place.remove_flaws(id).ok();
+            }
+            return outcome;
+        };
+        // A commit stands. A record that lacks it only makes the calls of other processes fail.
+        let outcome = if is_left_to_others { outcome.and(Err(error.into())) } else { outcome };
+        let spoils = after.is_spoiled || is_left_to_others;
+        let unsaved = Some(Box::new(Unsaved { before, after }));
+        leave_unrecorded(place, id, Departure { member, spoils, unsaved });
+        drop(locked);
+        try_to_record(place, job);
+        outcome
     };
     leave().map(|has_committed| Ended { has_committed, ..ended }).map_err(|error| {
         let draft = place.draft(id);
@@ -153,6 +164,20 @@ pub fn leave(
             draft.is_file().then(|| format!(". What was written is in {}", draft.path().display()));
         error.explained(|why| format!("cannot commit {place}: {why}{}", advice.unwrap_or_default()))
     })
+}
+
+/// Follows a close that could not change the record of the draft `id`.
+fn leave_unrecorded(place: &Place, id: u64, departure: Departure) {
+    if departure.spoils {
+        // The job's other processes have only this note to keep them from a commit.
+        place.make_note(id, Note::Flawed).ok();
+    }
+    departure.remember();
+}
+
+/// Taking the lock stores the departures. The fault may have passed, but a close must not wait for that.
+fn try_to_record(place: &Place, job: u64) {
+    Locked::try_take(place, job, &mut Wait::beside(place)).ok();
 }
 
 fn settle(

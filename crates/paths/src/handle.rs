@@ -13,11 +13,12 @@ use sheaf_core::timeouts;
 use crate::closing::{self, Changes, Ended, Ending, IN_PLACE};
 use crate::copy::{Copy, Work, copy_share};
 use crate::debts::{Debts, Span};
+use crate::departures::Departure;
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::flush::Flusher;
 use crate::original;
 use crate::place::{Note, Place, random};
-use crate::record::{Access, Draft, Locked, Record, Stage, Wait};
+use crate::record::{Access, Draft, Locked, Member, Record, Stage, Wait};
 use crate::rivals::{self, conflict};
 use crate::writers::Writer;
 
@@ -32,6 +33,8 @@ pub struct Handle {
     draft: u64,
     /// False for a reader of the file itself, which is here only to delete that at the close.
     has_draft: bool,
+    /// What the record knows this open by.
+    number: u64,
     writes: bool,
     listing: Option<Writer>,
     /// The draft has reached this stage, at least.
@@ -78,12 +81,14 @@ impl Alarm {
 }
 
 impl Handle {
-    pub(crate) fn new(place: &Place, job: u64, draft: u64, writes: bool, stage: Stage) -> Self {
+    pub(crate) fn new(place: &Place, job: u64, draft: u64, member: Member, stage: Stage) -> Self {
+        let Member { number, writes } = member;
         Self {
             place: place.clone(),
             job,
             draft,
             has_draft: true,
+            number,
             writes,
             listing: writes.then(|| Writer::list(place, job, draft)),
             stage,
@@ -107,7 +112,8 @@ impl Handle {
 
     /// `number` stands in for the draft's, and is the same on all ranks.
     pub(crate) fn without_draft(place: &Place, job: u64, number: u64) -> Self {
-        Self { has_draft: false, ..Self::new(place, job, number, false, Stage::Removed) }
+        let member = Member { number, writes: false };
+        Self { has_draft: false, ..Self::new(place, job, number, member, Stage::Removed) }
     }
 
     /// Notes that the draft is the file's own inode.
@@ -523,10 +529,12 @@ impl Handle {
         } else {
             Changes::None
         };
-        let leave =
-            || closing::leave(&self.place, self.job, self.draft, self.writes, ending, changes);
+        let member = Member { number: self.number, writes: self.writes };
+        let leave = || closing::leave(&self.place, self.job, self.draft, member, ending, changes);
         let mut ended = Ended::default();
-        comm.lead(|| leave().map(|found| ended = found))?;
+        // The fault may have kept the leader from the record, and any rank may lead the next open.
+        let departure = Departure { member, spoils: changes != Changes::None, unsaved: None };
+        comm.lead(|| leave().map(|found| ended = found)).inspect_err(|_| departure.remember())?;
         ENDS.fetch_add(1, Ordering::Relaxed);
         Ok(ended)
     }

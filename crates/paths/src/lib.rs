@@ -20,6 +20,7 @@ mod beginning;
 mod closing;
 mod copy;
 mod debts;
+mod departures;
 mod descriptors;
 mod entry;
 mod error;

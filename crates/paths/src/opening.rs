@@ -9,12 +9,13 @@ use sheaf_core::timeouts;
 
 use crate::beginning::{Clobber, Request, Survey, begin, find_obstacle};
 use crate::closing::{Ending, discard, discard_if_unlinked};
+use crate::departures::Departure;
 use crate::error::{Error, ErrorKind, Result, insist, may_pass};
 use crate::handle::Handle;
 use crate::original;
 use crate::place::{Note, Place, random};
 use crate::reading::Witness;
-use crate::record::{Draft, Locked, Record, Stage};
+use crate::record::{Draft, Locked, Member, Record, Stage};
 use crate::rivals::{self, conflict};
 use crate::writers;
 
@@ -167,14 +168,15 @@ fn open_once(
         let is_missing = has_created == 0 && matches!(place.draft(id).status(), Ok(None));
         let is_in_reach = !comm.any(is_missing);
         let is_open = is_in_reach && !comm.any(!mpi.open(Some(&place.draft_for_mpi(id)), true));
+        let member = Member { number: comm.broadcast(random()), writes: request.writes };
         let mut may_have_lost = false;
         let entered = comm.lead(|| {
             let plan = plan.take().expect("the leader has a plan");
-            plan.conclude(place, is_open, request.writes).inspect_err(|_| may_have_lost = true)?
+            plan.conclude(place, is_open, member).inspect_err(|_| may_have_lost = true)?
         });
         match entered {
             Ok(()) if is_open => {
-                let mut handle = Handle::new(place, request.job, id, request.writes, stage);
+                let mut handle = Handle::new(place, request.job, id, member, stage);
                 if has_stand_in > 0 || stage == Stage::Linked {
                     handle.note_own_inode();
                 }
@@ -282,7 +284,8 @@ fn decide(
     // Readers take no lock as a rule, since thousands may open one input file, each by itself.
     // A job without a name has no drafts, and would share the lock with other such jobs.
     let needs_lock = may_begin || (setbacks.has_raced && request.job != 0);
-    if !needs_lock && Record::read(place, request.job)?.drafts.is_empty() {
+    let is_blank = |record: Record| record.drafts.is_empty() && !record.is_amended;
+    if !needs_lock && is_blank(Record::read(place, request.job)?) {
         return Ok(Decision::LeaveToMpi(obstacle));
     }
     let mut locked = match Locked::take(place, request.job) {
@@ -354,7 +357,7 @@ impl Plan {
     /// # Errors
     /// The inner one if the open could not be counted. The outer one if, besides, a rival has won or a
     /// fault hides whether it has. The open must then not go on in place.
-    fn conclude(self, place: &Place, is_open: bool, writes: bool) -> Result<Result<()>> {
+    fn conclude(self, place: &Place, is_open: bool, member: Member) -> Result<Result<()>> {
         let Self { mut locked, mut draft, is_new } = self;
         let id = draft.id;
         let enter = || {
@@ -364,7 +367,7 @@ impl Plan {
                 }
                 draft.inode = place.draft(id).version()?.ok_or_else(conflict)?.inode;
             }
-            if draft.is_resting && writes {
+            if draft.is_resting && member.writes {
                 // A draft without a name has no commit ahead, which would make its note spent again.
                 let awaits_commit = draft.stage != Stage::InPlace;
                 if awaits_commit && !place.change_note(id, Note::Spent, Note::Unsynced)? {
@@ -372,18 +375,18 @@ impl Plan {
                 }
                 draft.is_resting = false;
             }
-            draft.handles += 1;
-            draft.writers += u32::from(writes);
+            draft.add(member);
             match locked.record.draft(id) {
                 Some(joined) => *joined = draft,
                 None => locked.record.drafts.push(draft),
             }
-            Ok(locked.save()?)
+            // A save that fails may have been made all the same.
+            let departure = Departure { member, spoils: false, unsaved: None };
+            Ok(locked.save().inspect_err(|_| departure.remember())?)
         };
         let entered = is_open.then(enter);
         if is_new && !matches!(entered, Some(Ok(()))) {
             place.remove_draft(id);
-            // A save that has failed may have been made all the same.
             locked.record.drafts.retain(|other| other.id != id);
             locked.save().ok();
             if !locked.is_held()? {

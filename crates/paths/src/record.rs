@@ -18,6 +18,7 @@ use sheaf_core::codec::{decode, encode};
 use sheaf_core::timeouts;
 use sheaf_net::os::{block_signals, thread_builder};
 
+use crate::departures;
 use crate::entry::{Status, Version};
 use crate::error::{if_present, insist};
 use crate::flush::{self, Flusher};
@@ -67,8 +68,16 @@ impl Stage {
     }
 }
 
+/// One open of a draft, by however many ranks.
+#[derive(Debug, Clone, Copy)]
+pub struct Member {
+    /// Drawn at random, and the same on all those ranks.
+    pub number: u64,
+    pub writes: bool,
+}
+
 /// One version of the file that the job is writing.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Draft {
     pub id: u64,
     pub inode: u64,
@@ -87,6 +96,8 @@ pub struct Draft {
     pub handles: u32,
     /// How many of those can write.
     pub writers: u32,
+    /// The numbers of those opens.
+    pub members: Vec<u64>,
     /// Whether it is the file's own inode, whose name a copy has taken.
     pub has_stand_in: bool,
     /// Whether a handle has ended, and has left its changes for another to commit.
@@ -98,6 +109,19 @@ pub struct Draft {
 }
 
 impl Draft {
+    pub fn add(&mut self, member: Member) {
+        self.members.push(member.number);
+        self.handles += 1;
+        self.writers += u32::from(member.writes);
+    }
+
+    /// The `member` must be one of the draft's.
+    pub fn remove(&mut self, member: Member) {
+        self.members.retain(|number| *number != member.number);
+        self.handles -= 1;
+        self.writers -= u32::from(member.writes);
+    }
+
     /// Whether MPI's open has yet to create it. That makes a new file, because hints such as
     /// `striping_factor` count only then.
     pub fn is_unborn(&self) -> bool {
@@ -114,6 +138,9 @@ impl Draft {
 #[derive(Debug, Default, Clone, Serialize, Deserialize)]
 pub struct Record {
     pub drafts: Vec<Draft>,
+    /// Whether the stored record still has a handle that this process knows to have ended.
+    #[serde(skip)]
+    pub is_amended: bool,
 }
 
 impl Record {
@@ -124,7 +151,9 @@ impl Record {
             read => read?,
         };
         let damaged = |_| io::Error::other("the job's record of the file is damaged");
-        bytes.map_or(Ok(Self::default()), |bytes| decode(&bytes).map_err(damaged))
+        let mut record = bytes.map_or(Ok(Self::default()), |it| decode(&it).map_err(damaged))?;
+        departures::amend(&mut record);
+        Ok(record)
     }
 
     /// False only if the job is known to have no draft of the file.
@@ -243,6 +272,10 @@ impl Locked {
         let record = Record::default();
         let mut locked = Self { record, place: place.clone(), job, token, _flushers: flushers };
         locked.record = Record::read(place, job)?;
+        if locked.record.is_amended {
+            // This is for the job's other processes. If it fails, the next lock brings another try.
+            locked.save().ok();
+        }
         Ok(Some(locked))
     }
 
