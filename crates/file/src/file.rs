@@ -5,12 +5,13 @@
 //! its ranks have, if [`Handles`](sheaf_core::open_file::Handles) admits it. Any other handle is an
 //! open of its own, and meets the job's other opens in their common [draft](sheaf_core::draft).
 
+use std::cell::Cell;
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, MutexGuard};
 use sheaf::Status;
 use sheaf::drafts::{FileName, RunId};
-use sheaf_core::open_file::HandleId;
+use sheaf_core::open_file::{Changes, HandleId};
 
 use crate::Result;
 use crate::draft::OpenOptions;
@@ -20,6 +21,11 @@ use sheaf_core::comm::Comm;
 
 /// The opens for writing that this process has, the oldest first.
 static WRITING: Mutex<Vec<(FileName, Weak<Mutex<FileState>>)>> = Mutex::new(Vec::new());
+
+thread_local! {
+    /// What this thread's last close has [handed over](Closing::HandOver), and in which open.
+    static HANDED_OVER: Cell<Option<(RunId, Changes)>> = const { Cell::new(None) };
+}
 
 /// One handle.
 pub struct OpenFile {
@@ -86,7 +92,14 @@ impl OpenFile {
     /// Collective. Says whether the close has committed a change. With [`Closing::Discard`] it also
     /// deletes the file.
     pub fn close(self, how: Closing) -> Result<bool> {
-        let has_committed = self.lock_for(self.comm).close(self.handle, self.comm, how)?;
+        self.take_over();
+        let mut state = self.lock_for(self.comm);
+        let left = (state.draft.id(), state.handles.changes(self.handle));
+        let has_committed = state.close(self.handle, self.comm, how)?;
+        drop(state);
+        if how == Closing::HandOver && !has_committed && left.1.has_ever_changed {
+            HANDED_OVER.set(Some(left));
+        }
         if how == Closing::Discard {
             self.comm.lead(|| match delete(&self.name, self.job) {
                 Err(never_committed) if never_committed.status == Status::NotCommitted => Ok(()),
@@ -94,6 +107,26 @@ impl OpenFile {
             })?;
         }
         Ok(has_committed)
+    }
+
+    /// PnetCDF closes its common handle right after its second one, on the same thread. That close must
+    /// commit the second one's changes, although its own handle may have made none.
+    fn take_over(&self) {
+        let Some((open, changes)) = HANDED_OVER.take() else { return };
+        let mut opens = opens_for_writing(&self.name);
+        if !opens.iter().any(|it| Arc::ptr_eq(it, &self.state)) {
+            return;
+        }
+        // The second handle has shared the newest open, which need not be the common handle's.
+        if self.lock().draft.id() != open {
+            opens.retain(|it| it.lock().draft.id() == open);
+            let Some(other) = opens.pop() else { return };
+            if changes.has_uncommitted {
+                let stored = other.lock().store_for_another();
+                self.lock().note_loss(stored).ok();
+            }
+        }
+        self.lock().handles.take_over(self.handle, changes);
     }
 
     /// The file's name in the store.

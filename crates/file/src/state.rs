@@ -44,8 +44,8 @@ pub fn lock_together(state: &SharedState, comm: Comm) -> MutexGuard<'_, FileStat
 pub enum Closing {
     /// Commit them.
     Commit,
-    /// Leave them to the close of a handle that has all the ranks of the open. If there is none
-    /// left, or some rank does not ask for this, commit them after all.
+    /// Leave them to this thread's next close, which is of the same file. If the open has no handle
+    /// with all its ranks left, or some rank does not ask for this, commit them after all.
     HandOver,
     /// The program is ending, and no handle will be used again. Only a sync shows that it meant the
     /// file to be complete, so fail unless every rank of every open of the file has synced since its
@@ -191,6 +191,12 @@ impl FileState {
         self.awaits_sync.clone()
     }
 
+    /// Puts this process's writes in the draft, for another of its opens to commit.
+    pub(crate) fn store_for_another(&mut self) -> Result<()> {
+        self.check()?;
+        self.move_writes(|draft| draft.store_all(Comm::ALONE))
+    }
+
     fn note_synced(&mut self) {
         self.is_unsynced = false;
         self.awaits_sync.store(false, Relaxed);
@@ -294,7 +300,7 @@ impl FileState {
     /// Closes a handle, and says whether that has committed a change.
     pub(crate) fn close(&mut self, handle: HandleId, comm: Comm, how: Closing) -> Result<bool> {
         let own = self.handles.vote(handle, how == Closing::HandOver);
-        let has_ever_changed = self.handles.has_ever_changed(handle);
+        let has_ever_changed = self.handles.changes(handle).has_ever_changed;
         let flags = [own.keeps_open, own.has_changes, own.wants_commit, has_ever_changed];
         let [keeps_open, has_changes, wants_commit, has_ever_changed] = comm.any_each(flags);
         let commits = CloseVote { keeps_open, has_changes, wants_commit }.commits()
@@ -323,9 +329,6 @@ impl FileState {
             self.note_synced();
         }
         self.handles.remove(handle);
-        if how == Closing::HandOver && keeps_open && has_ever_changed {
-            self.handles.note_hand_over();
-        }
         self.release(comm);
         self.note_loss(outcome).map(|()| commits)
     }

@@ -4,7 +4,8 @@
 //! second handle does. Invariants:
 //!
 //! - A close commits if its handle has changed the file since the last commit that covered it.
-//! - A close that *hands over* commits nothing. The next close of a whole handle does so instead.
+//! - A close that *hands over* commits nothing. The handle that [takes over](Handles::take_over) does
+//!   so instead, or else the next whole one to be closed.
 //! - The last whole handle ends the open. Its close cannot hand over, and commits the changes of
 //!   all handles, since nothing could publish them afterwards.
 //! - The handles that are left then have one rank each, and go on in an open of that rank alone.
@@ -16,8 +17,17 @@ pub struct HandleId(u64);
 struct Handle {
     id: HandleId,
     ranks: u32,
-    has_uncommitted: bool,
-    has_ever_changed: bool,
+    changes: Changes,
+}
+
+/// What a handle has done to the file.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Changes {
+    /// Whether it has changed the file since the last commit that covered it.
+    pub has_uncommitted: bool,
+    /// Whether it has changed the file at all. If another handle's close has committed that, its own
+    /// close commits nothing, but must fail if that checkpoint has been removed since.
+    pub has_ever_changed: bool,
 }
 
 /// One process's handles on one open.
@@ -28,8 +38,6 @@ pub struct Handles {
     next_id: u64,
     /// Whether a handle has been closed whose changes are not committed.
     is_commit_owed: bool,
-    /// Whether a handle that has changed the file has handed over since a whole one was last closed.
-    has_changer_handed_over: bool,
 }
 
 /// What a rank knows when a handle is closed. The ranks of the handle combine their votes: a flag
@@ -54,13 +62,7 @@ impl CloseVote {
 impl Handles {
     /// For an open of that many `ranks`. Its first handle must be whole.
     pub fn new(ranks: u32) -> Self {
-        Self {
-            ranks,
-            open: Vec::new(),
-            next_id: 0,
-            is_commit_owed: false,
-            has_changer_handed_over: false,
-        }
+        Self { ranks, open: Vec::new(), next_id: 0, is_commit_owed: false }
     }
 
     /// Whether a handle of that many `ranks`, which all have this open, may share it.
@@ -72,7 +74,7 @@ impl Handles {
     pub fn add(&mut self, ranks: u32) -> HandleId {
         let id = HandleId(self.next_id);
         self.next_id += 1;
-        self.open.push(Handle { id, ranks, has_uncommitted: false, has_ever_changed: false });
+        self.open.push(Handle { id, ranks, changes: Changes::default() });
         id
     }
 
@@ -83,36 +85,32 @@ impl Handles {
 
     /// Notes a write or a change of size, whether or not it succeeds.
     pub fn note_change(&mut self, id: HandleId) {
-        for handle in self.open.iter_mut().filter(|handle| handle.id == id) {
-            handle.has_uncommitted = true;
-            handle.has_ever_changed = true;
-        }
+        self.take_over(id, Changes { has_uncommitted: true, has_ever_changed: true });
     }
 
     /// Whether any change is not committed.
     pub fn has_uncommitted(&self) -> bool {
-        self.is_commit_owed || self.open.iter().any(|handle| handle.has_uncommitted)
+        self.is_commit_owed || self.open.iter().any(|handle| handle.changes.has_uncommitted)
     }
 
-    /// Whether `id` has changed the file. If another handle's close has committed that, its own
-    /// close commits nothing, but must fail if that checkpoint has been removed since. So must the next
-    /// whole one's, if it hands over.
-    pub fn has_ever_changed(&self, id: HandleId) -> bool {
-        let has_taken_over = self.has_changer_handed_over && self.is_whole(id);
-        has_taken_over || self.open.iter().any(|handle| handle.id == id && handle.has_ever_changed)
+    /// What the close of `id` answers for.
+    pub fn changes(&self, id: HandleId) -> Changes {
+        let handle = self.open.iter().find(|handle| handle.id == id);
+        handle.map(|handle| handle.changes).unwrap_or_default()
     }
 
-    /// Notes that a handle which has changed the file has just been removed, and has handed over.
-    pub fn note_hand_over(&mut self) {
-        self.has_changer_handed_over = true;
+    /// Makes the close of `id` answer for the `changes` of a handle that has handed over.
+    pub fn take_over(&mut self, id: HandleId, changes: Changes) {
+        for handle in self.open.iter_mut().filter(|handle| handle.id == id) {
+            handle.changes.has_uncommitted |= changes.has_uncommitted;
+            handle.changes.has_ever_changed |= changes.has_ever_changed;
+        }
     }
 
     /// Notes that the open has ended and its file is to be deleted, so no close answers for a change.
     pub fn note_discard(&mut self) {
-        self.has_changer_handed_over = false;
         for handle in &mut self.open {
-            handle.has_uncommitted = false;
-            handle.has_ever_changed = false;
+            handle.changes = Changes::default();
         }
     }
 
@@ -120,7 +118,7 @@ impl Handles {
     pub fn vote(&self, id: HandleId, hands_over: bool) -> CloseVote {
         let keeps_open = self.open.iter().any(|other| other.id != id && other.ranks == self.ranks);
         let is_covered = |handle: &&Handle| handle.id == id || !keeps_open;
-        let has_written = self.open.iter().filter(is_covered).any(|it| it.has_uncommitted);
+        let has_written = self.open.iter().filter(is_covered).any(|it| it.changes.has_uncommitted);
         let is_owed = self.is_commit_owed && self.is_whole(id);
         CloseVote { keeps_open, has_changes: has_written || is_owed, wants_commit: !hands_over }
     }
@@ -131,16 +129,15 @@ impl Handles {
         // ranks together can publish all of those.
         let is_whole = self.is_whole(id);
         for handle in self.open.iter_mut().filter(|handle| is_whole || handle.id == id) {
-            handle.has_uncommitted = false;
+            handle.changes.has_uncommitted = false;
         }
         self.is_commit_owed &= !is_whole;
     }
 
     /// Removes a handle, whatever the outcome of its close.
     pub fn remove(&mut self, id: HandleId) {
-        self.has_changer_handed_over &= !self.is_whole(id);
         for handle in self.open.extract_if(.., |handle| handle.id == id) {
-            self.is_commit_owed |= handle.has_uncommitted;
+            self.is_commit_owed |= handle.changes.has_uncommitted;
         }
         if !self.open.iter().any(|handle| handle.ranks == self.ranks) {
             // The close that ended the open has paid what was owed, or has reported its failure.

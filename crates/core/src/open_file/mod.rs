@@ -23,6 +23,6 @@ mod pending;
 #[cfg(test)]
 mod tests;
 
-pub use self::handles::{CloseVote, HandleId, Handles};
+pub use self::handles::{Changes, CloseVote, HandleId, Handles};
 pub use self::overlay::Overlay;
 pub use self::pending::{ByteBuffer, PendingWrites, RUN_BYTES};
