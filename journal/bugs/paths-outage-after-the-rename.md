@@ -14,3 +14,11 @@
 
 **Still open.** If the file system goes on refusing both syncs and renames, the close can neither succeed nor take its rename back. It could only wait for ever. It fails, and says
 that either file may be left (`paths/outage_after_the_rename_leaves_the_new_file`).
+
+The fix above was the attempt, and covers a second. For an outage that lasts, this is the argument that no close which returns can be right:
+
+- The change that shows the new file must come before the sync that makes it durable, so an outage can always begin between the two.
+- Success would then be a guess. A log that was synced earlier does not help, since programs without Sheaf read the file after a loss of power.
+- A failure needs the previous file back, which takes a rename or a link. To unlink the new file, or to write the old bytes over it, leaves no whole version.
+
+A longer wait only moves the limit. One without a limit was not tried: it would hang the job for good on a file system that has turned read-only.
