@@ -89,6 +89,8 @@ int core_open(struct comm comm, const char *path, struct mode mode, struct core_
  * say, on every rank of the handle, whether they have committed a change. */
 int core_close(struct core_file *file, bool leaves_commit_to_another, bool *has_committed);
 int core_finalize(struct core_file *file, bool *has_committed);
+/* Makes the close fail on all ranks, if it has anything to commit. It is not collective. */
+void core_abandon(struct core_file *file);
 /* MPI_Finalize calls the first for all files, and then closes each once the second gives false. */
 void core_announce_end(struct core_file *file);
 bool core_must_wait_to_end(struct core_file *file);

@@ -40,6 +40,8 @@ struct file {
     struct core_file *core;
     struct path_handle *path;
     bool is_left_to_mpi;
+    /* If HDF5 writes it, the flag that HDF5 sets while it shuts down and closes what is left open. */
+    const bool *is_hdf5_ending;
     int final_class;
     /* Whether MPI_Finalize has told the job's other opens of the file that it has begun. */
     bool has_announced_end;

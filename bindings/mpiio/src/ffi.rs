@@ -101,6 +101,15 @@ extern "C" fn core_close(
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn core_abandon(file: &Handle) {
+    guarded(|| {
+        let why = sheaf::Status::Unavailable.because("the program has left its save unfinished");
+        file.state.lock().note_loss(Err(why)).ok();
+        Ok(())
+    });
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn core_announce_end(file: &Handle) {
     guarded(|| {
         let mut handle = file.lock();
