@@ -62,7 +62,7 @@ fn check_owner(list: &Path, image: &Path) -> Result<()> {
     let list = std::path::absolute(list)?;
     let dir = list.parent().context("it has no folder")?.metadata()?;
     let trusted = [0, geteuid().as_raw(), dir.uid(), image.metadata()?.uid()];
-    let is_known = owner == geteuid().as_raw() || !sheaf_net::os::is_unmapped(owner);
+    let is_known = !sheaf_net::os::is_unmapped(owner) || sheaf_net::os::is_own_path(&list, owner)?;
     let is_trusted = dir.mode() & STICKY == 0 || is_known && trusted.contains(&owner);
     ensure!(is_trusted, "it belongs to user {owner}, and the file does not");
     Ok(())

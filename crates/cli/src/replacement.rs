@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::stat::Mode;
-use nix::unistd::geteuid;
 use sheaf_net::os::pass_on_rights;
 use tempfile::NamedTempFile;
 
@@ -31,7 +30,7 @@ impl Replacement {
         let identity = |found: Metadata| (found.dev(), found.ino());
         let is_same = identity(resolved.symlink_metadata()?) == identity(old.metadata()?);
         ensure!(is_same, "it was replaced meanwhile");
-        check_not_planted(&old, folder_of(&resolved)?)?;
+        check_not_planted(&old, &resolved)?;
         Self::new(resolved, Some(&old))
     }
 
@@ -76,11 +75,12 @@ fn folder_of(path: &Path) -> Result<&Path> {
 
 /// In a directory such as `/tmp`, a stranger can make the `old` file, and would own its replacement.
 /// This is the rule of `fs.protected_regular`, which the kernel applies only to an open that may create.
-fn check_not_planted(old: &File, folder: &Path) -> Result<()> {
-    let (owner, folder) = (old.metadata()?.uid(), folder.metadata()?);
+fn check_not_planted(old: &File, path: &Path) -> Result<()> {
+    let owner = old.metadata()?.uid();
+    let folder = folder_of(path)?.metadata()?;
     let is_sticky = Mode::from_bits_truncate(folder.mode()).contains(Mode::S_ISVTX);
     let owns_folder = owner == folder.uid() && !sheaf_net::os::is_unmapped(owner);
-    let is_trusted = !is_sticky || owner == geteuid().as_raw() || owns_folder;
+    let is_trusted = !is_sticky || owns_folder || sheaf_net::os::is_own_path(path, owner)?;
     ensure!(is_trusted, "it belongs to user {owner}, in a sticky directory. Choose another name");
     Ok(())
 }

@@ -8,7 +8,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use nix::unistd::geteuid;
+use sheaf_net::os::is_own_path;
 
 const WRITABLE_BY_ALL: u32 = 0o002;
 /// The directories whose entries Sheaf writes to.
@@ -49,7 +49,7 @@ fn check_owner(path: &Path) -> Result<()> {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         found => found?.uid(),
     };
-    let is_trusted = [0, geteuid().as_raw()].contains(&owner);
+    let is_trusted = owner == 0 || is_own_path(path, owner)?;
     ensure!(is_trusted, "{} belongs to user {owner}. Choose another folder", path.display());
     Ok(())
 }

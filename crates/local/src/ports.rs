@@ -38,7 +38,7 @@ fn is_own(claims: &Path) -> io::Result<bool> {
         _ => {}
     }
     let found = claims.symlink_metadata()?;
-    let is_own = found.is_dir() && found.uid() == nix::unistd::geteuid().as_raw();
+    let is_own = found.is_dir() && sheaf_net::os::is_own_path(claims, found.uid())?;
     if is_own {
         make_private_dir(claims)?;
     }

@@ -13,14 +13,12 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use nix::sys::socket::{getsockopt, sockopt};
-use nix::unistd::geteuid;
 use sheaf_core::timeouts;
 use socket2::{SockAddr, Socket, TcpKeepalive, Type};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, ReadBuf};
 
-use super::{address, descriptors, sys};
+use super::{address, descriptors, sys, unmapped};
 use crate::Address;
 
 /// Room for all the parcels that a rank may have on their way.
@@ -134,8 +132,10 @@ impl Stream {
 
     /// Whether the other end is a process of this user, on a local socket.
     pub fn is_own_user(&self) -> io::Result<bool> {
-        let peer = || getsockopt(self.socket.get_ref(), sockopt::PeerCredentials);
-        Ok(!self.is_tcp && peer().map_err(io::Error::other)?.uid() == geteuid().as_raw())
+        if self.is_tcp {
+            return Ok(false);
+        }
+        unmapped::is_own_peer(self.socket.get_ref()).map_err(io::Error::other)
     }
 
     /// Sets the options that a connection should have.

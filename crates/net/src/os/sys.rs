@@ -4,7 +4,7 @@
 
 use std::fs::File;
 use std::mem::{self, MaybeUninit};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::{io, ptr};
 
 use libc::{c_int, c_void};
@@ -34,6 +34,15 @@ pub fn discard_pending(signals: &SigSet) {
     let at_once = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: The call only reads the set and the time.
     unsafe { libc::sigtimedwait(signals.as_ref(), ptr::null_mut(), &at_once) };
+}
+
+/// Whether the kernel would let this process signal the one whose pidfd is `process`.
+pub fn may_signal(process: &OwnedFd) -> bool {
+    let no_details = ptr::null::<libc::siginfo_t>();
+    // SAFETY: The only pointer may be null, and signal 0 is checked but never sent.
+    unsafe {
+        libc::syscall(libc::SYS_pidfd_send_signal, process.as_raw_fd(), 0, no_details, 0) == 0
+    }
 }
 
 /// Has the kernel start writing the dirty pages in `range` of `file`, and does not wait for them.

@@ -5,12 +5,18 @@
 
 use std::fs::read_to_string;
 use std::io;
+use std::os::fd::AsFd;
+use std::path::Path;
 
-use nix::unistd::geteuid;
-use rustix::fs::{Mode, OFlags, openat};
+use nix::sys::signal::kill;
+use nix::sys::socket::{getsockopt, sockopt};
+use nix::unistd::{Pid, geteuid};
+use rustix::fs::{CWD, Mode, OFlags, openat};
 use rustix::io::Errno;
+use socket2::Socket;
 
 use super::beneath::Dir;
+use super::sys;
 
 const OVERFLOW_ID: u32 = 65534;
 
@@ -26,13 +32,46 @@ pub fn is_own(root: &Dir, path: &str, owner: u32) -> io::Result<bool> {
     if !has_own_number || !is_unmapped(owner) {
         return Ok(has_own_number);
     }
-    // This user shows as everybody else does. But only a file's owner may use `O_NOATIME`.
-    let flags = OFlags::NOATIME | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
     let (dir, name) = root.parent_of(path)?;
+    opens_as_owner(dir, Path::new(name))
+}
+
+/// As [`is_own`], for whatever has the name `path`.
+pub fn is_own_path(path: &Path, owner: u32) -> io::Result<bool> {
+    let has_own_number = owner == geteuid().as_raw();
+    if !has_own_number || !is_unmapped(owner) {
+        return Ok(has_own_number);
+    }
+    opens_as_owner(CWD, path)
+}
+
+/// For a user who shows as everybody else does. Only a file's owner may use `O_NOATIME`.
+fn opens_as_owner(dir: impl AsFd, name: &Path) -> io::Result<bool> {
+    let flags = OFlags::NOATIME | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
     match openat(dir, name, flags, Mode::empty()) {
         Ok(_) => Ok(true),
         Err(Errno::PERM | Errno::ACCESS | Errno::LOOP | Errno::NXIO) => Ok(false),
         Err(errno) => Err(errno.into()),
+    }
+}
+
+/// Whether the other end of the local `socket` is a process of this process's user.
+pub fn is_own_peer(socket: &Socket) -> nix::Result<bool> {
+    use nix::errno::Errno::{EINVAL, ENOPROTOOPT, ESRCH};
+    let peer = getsockopt(socket, sockopt::PeerCredentials)?;
+    let has_own_number = peer.uid() == geteuid().as_raw();
+    if !has_own_number || !is_unmapped(peer.uid()) {
+        return Ok(has_own_number);
+    }
+    // This user shows as everybody else does. But only a process's own user may signal it.
+    match getsockopt(socket, sockopt::PeerPidfd) {
+        // Unlike its number, this cannot have passed to another process.
+        Ok(process) => Ok(sys::may_signal(&process)),
+        // The kernel is older than 6.5. A process that is out of sight has the number 0.
+        Err(ENOPROTOOPT) => Ok(peer.pid() > 0 && kill(Pid::from_raw(peer.pid()), None).is_ok()),
+        // The process has ended. A stranger can arrange that, and keep the socket.
+        Err(ESRCH | EINVAL) => Ok(false),
+        Err(errno) => Err(errno),
     }
 }
 
