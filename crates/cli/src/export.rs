@@ -4,8 +4,8 @@
 //! when it is complete and synced, and is known to have come from a single checkpoint.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, mem};
 
@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use serde::Serialize;
 use sheaf::{Job, Piece};
+use sheaf_core::folder::Format;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::{ByteRange, Checkpoint, FileName, SheafError, Status};
 use sheaf_local::CommandClient;
@@ -98,6 +99,7 @@ impl Args {
     /// Writes the ordinary file and its list of arrays, and returns how many bytes of data it has.
     fn write(&self, client: &CommandClient, kept: &KeptCheckpoint) -> Result<u64> {
         let image = Replacement::of(&self.out)?;
+        self.refuse_flat_name(client, image.path())?;
         let too_large = || format!("its file system cannot have a file of {}", Size(kept.size));
         image.file().set_len(kept.size).with_context(too_large)?;
         let bytes = self.copy(client, kept, image.file())?;
@@ -106,6 +108,24 @@ impl Args {
         ensure!(now.attempt == kept.attempt, "{} was replaced while it was read", self.file);
         array_list::publish(image, &kept.arrays)?;
         Ok(bytes)
+    }
+
+    /// A copy at the path of the flat file would pass for Sheaf's own, and go with the checkpoints.
+    fn refuse_flat_name(&self, client: &CommandClient, out: &Path) -> Result<()> {
+        let flat = client.site.path.join(self.file.as_str());
+        let place = |path: &Path| {
+            let dir = path.parent()?.metadata().ok()?;
+            Some((dir.dev(), dir.ino(), path.file_name()?.to_owned()))
+        };
+        if place(&flat).is_none_or(|flat| place(out) != Some(flat)) {
+            return Ok(());
+        }
+        let policy = client.file(&self.file)?.policy;
+        ensure!(
+            policy.is_none_or(|policy| policy.format != Format::Flat),
+            "that is the flat file itself, which saves replace and `sheaf rm` removes. Choose another name"
+        );
+        Ok(())
     }
 
     fn find(&self, client: &CommandClient, wanted: Option<Checkpoint>) -> Result<KeptCheckpoint> {
