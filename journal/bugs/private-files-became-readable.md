@@ -23,5 +23,6 @@ colleagues from settling its saves of other files, so each record needs rights o
 a flat file (`publish_again`), and a denial fails both. So a record needs the rights of the way to its file, which one group and one list cannot always express: `interfaces/two_groups_and_a_crash_lock_the_owner_out`.
 A digest in the name's place would change what older builds read when they settle a save, and an outcome's message can have the name too. Either risks a team's saves to hide a name.
 Left to try: give a call's slot mode 0600, and take a denial there for an announced save of an unknown file. The message of a failed save would still have the name.
+That has not been tried. It also needs a new call in the folder's interface, since the one for private files refuses a file system without modes. And `.sheaf/files` would still confirm a name that is guessed, by its digest.
 
 **Attacked.** An image that is copied before its commit is as private as the first. But [access control lists were not kept](access-lists-not-kept.md).
