@@ -20,6 +20,7 @@
 //! | `files/HASH/trash-*/` | what is being deleted |
 //! | `drafts/DRAFT/TICKET/` | a file that is open through MPI-IO: its objects and its records |
 //! | `reads/` | which checkpoints in `SHEAF_FROM` a job has read through MPI-IO |
+//! | `damaged/` | the checkpoints in which jobs have met rot |
 //! | `reserve/` | room for recording outcomes when the file system is full |
 
 use std::fmt;
@@ -39,6 +40,8 @@ pub const FILES_DIR: &str = ".sheaf/files";
 pub const DRAFTS_DIR: &str = ".sheaf/drafts";
 /// The directory of the notes of what jobs have read in `SHEAF_FROM`.
 pub const READS_DIR: &str = ".sheaf/reads";
+/// The directory of the notes of rot that jobs have met.
+pub const DAMAGED_DIR: &str = ".sheaf/damaged";
 /// The directory of the files that only take up room.
 pub const RESERVE_DIR: &str = ".sheaf/reserve";
 /// No real directory. Paths under it stand for the folder that `SHEAF_FROM` names.
@@ -81,6 +84,19 @@ pub fn file_path(file: &FileName) -> Result<&str, SheafError> {
 /// The directory in which changes to `file` are prepared.
 pub fn work_dir(file: &FileName) -> String {
     format!("{FILES_DIR}/{}", Digest::of_bytes(file.as_str().as_bytes()))
+}
+
+/// The note that a job has met rot in the checkpoint of `file` that `attempt` has saved as `number`.
+pub fn damage_note(file: &FileName, number: Checkpoint, attempt: AttemptId) -> String {
+    let file = Digest::of_bytes(file.as_str().as_bytes());
+    format!("{DAMAGED_DIR}/{file}@{number}@{:016x}-{}", attempt.run.0, attempt.call.0)
+}
+
+/// The checkpoint that a `name` in [`DAMAGED_DIR`] is about, if that is one of `file`.
+pub fn parse_damage_note(file: &FileName, name: &str) -> Option<(Checkpoint, AttemptId)> {
+    let (number, attempt) = name.split_once('@')?.1.split_once('@')?;
+    let (number, attempt) = (parse_checkpoint(number)?, parse_attempt(attempt)?);
+    damage_note(file, number, attempt).ends_with(&format!("/{name}")).then_some((number, attempt))
 }
 
 /// The directory that holds the change which has the turn of `file`.

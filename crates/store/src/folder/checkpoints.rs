@@ -18,7 +18,7 @@ use super::objects::{AT_ONCE, for_all};
 /// The directory `FILE.sheaf`, which need not exist.
 #[derive(Clone)]
 pub struct Checkpoints {
-    folder: Folder,
+    pub(super) folder: Folder,
     pub(super) file: FileName,
     pub(super) dir: String,
 }
@@ -48,7 +48,7 @@ async fn twice_if_denied<T, F: Future<Output = Result<T, SheafError>>>(
     }
 }
 
-fn objects_named_in(error: &SheafError) -> impl Iterator<Item = ObjectId> {
+pub(super) fn objects_named_in(error: &SheafError) -> impl Iterator<Item = ObjectId> {
     error.message.split(['/', ' ', ':']).filter_map(parse_object)
 }
 

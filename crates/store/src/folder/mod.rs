@@ -8,6 +8,7 @@
 //! | checkpoints are found, without writing | [`checkpoints`] |
 //! | a checkpoint is built, and committed by one rename | [`save`] |
 //! | what it inherits is checked | [`inherited`] |
+//! | one that has rotted does not count towards `keep` | [`rot`] |
 //! | one process at a time changes a file, although any may die or pause | [`change`], [`nested`] |
 //! | all ranks get one outcome | [`runs`], [`spare`], [`refusal`] |
 //! | a flat image is written, and then never again | [`image`] |
@@ -47,6 +48,7 @@ mod reads;
 mod refusal;
 mod remove;
 mod reserve;
+mod rot;
 mod runs;
 mod save;
 mod spare;

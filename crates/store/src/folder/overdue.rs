@@ -176,7 +176,9 @@ impl Change {
     /// Whether the `newest` checkpoint is as its commit has left it: whole, and published if it is flat.
     async fn is_in_order(&self, newest: &Description) -> Result<bool, SheafError> {
         let kept = &newest.checkpoint;
-        if !matches!(self.checkpoints.condition(kept.number).await?, Condition::Whole(_)) {
+        let rotten = self.checkpoints.rotten().await?;
+        let condition = self.checkpoints.condition_given(kept.number, &rotten).await?;
+        if !matches!(condition, Condition::Whole(_)) {
             return Ok(false);
         }
         if newest.policy.format != Format::Flat {

@@ -334,17 +334,19 @@ impl Save {
         numbers: Vec<Checkpoint>,
     ) -> Result<Vec<Checkpoint>, SheafError> {
         let checkpoints = &self.change.checkpoints;
-        let mut older = numbers;
+        let mut older = numbers.clone();
         older.retain(|number| *number < description.checkpoint.number);
         let keep = description.policy.keep.get() as usize;
         if older.len() < keep && description.checkpoint.replaces == 0 {
             return Ok(Vec::new());
         }
+        let rotten = checkpoints.rotten().await?;
+        checkpoints.forget_rot(&rotten, &numbers).await;
         let inspect = async |(age, &number): (usize, &Checkpoint)| match age {
             age if older.len() < keep && age >= MOST_INSPECTED => {
                 Ok((number, Condition::Whole(number)))
             }
-            _ => match checkpoints.condition(number).await {
+            _ => match checkpoints.condition_given(number, &rotten).await {
                 // What cannot be read neither expires, nor counts as one of those that are kept.
                 Err(why) => {
                     self.warn_cannot_expire(number, &why);

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_core::folder::{
-    ARRAYS_SUFFIX, CHECKPOINTS_SUFFIX, DESCRIPTION, DRAFTS_DIR, FILES_DIR, JOBS_DIR, OWN_DIR,
-    RESERVE_DIR, RUNS_DIR, flat_image, object_path, parse_object,
+    ARRAYS_SUFFIX, CHECKPOINTS_SUFFIX, DAMAGED_DIR, DESCRIPTION, DRAFTS_DIR, FILES_DIR, JOBS_DIR,
+    OWN_DIR, RESERVE_DIR, RUNS_DIR, damage_note, flat_image, object_path, parse_object,
 };
 use sheaf_core::{Checkpoint, ObjectId};
 use sheaf_net::{Host, parent_dir};
@@ -108,16 +108,21 @@ pub fn check_kept(world: &World, file: &File) {
     let history = &world.history;
     let kept = history.kept(&file.name);
     let whole = kept.iter().filter(|image| history.damage(image.attempt) < Damage::Object);
-    if whole.count() > world.cluster.keep as usize {
+    let is_known_rotten = |image: &Image| {
+        let note = damage_note(&file.key(), image.number, image.attempt);
+        world.folder.tree.lock().find(&note).is_some()
+    };
+    if whole.filter(|image| !is_known_rotten(image)).count() > world.cluster.keep as usize {
         world.violate(Promise::Healing, format!("{} keeps too many checkpoints", file.name));
     }
 }
 
-/// The folder holds its checkpoints, its reserve and the directories of runs, and nothing else.
+/// The folder holds its checkpoints, its reserve, the directories of runs and the notes of rot, and
+/// nothing else.
 async fn examine_data(world: &World, host: &Host, files: &[File]) -> Result<(), Box<dyn Error>> {
     let folder = Folder::of(host, world.cluster.stripe).ok_or("there is no folder")?;
     let mut needed = BTreeSet::from([OWN_DIR, JOBS_DIR, FILES_DIR, DRAFTS_DIR].map(str::to_owned));
-    let mut unexamined = vec![RESERVE_DIR.to_owned(), RUNS_DIR.to_owned()];
+    let mut unexamined = Vec::from([RESERVE_DIR, RUNS_DIR, DAMAGED_DIR].map(str::to_owned));
     for file in files {
         let name = &file.name;
         let checkpoints = format!("{name}{CHECKPOINTS_SUFFIX}");

@@ -174,6 +174,14 @@ impl InFolder {
             let identity = (held.number, Some(held.attempt));
             let error = checkpoints.cause_of_lasting(held, error).await;
             let explained = retrying(context, || checkpoints.explain(identity, &error)).await?;
+            let may_write =
+                self.why_unrecorded(holder.run).is_none() && within_from(&held.root.dir).is_none();
+            if explained.status == Status::Corrupt
+                && may_write
+                && let Err(why) = checkpoints.note_rot(held.number, &error).await
+            {
+                tracing::warn!("a damaged checkpoint of {file} may still count as kept: {why}");
+            }
             // A save whose base has gone has a conflict. This look comes last, since the base may
             // have gone only just now.
             if let Ok((_, save)) = self.begun(holder) {

@@ -1,0 +1,83 @@
+//! Remembering the rot that a job has met, so that it does not push out an older checkpoint.
+//!
+//! A commit can see that a file is missing or cut short, but only reading shows rot. So a job that has
+//! met some leaves an empty file `.sheaf/damaged/FILE@NUMBER@ATTEMPT`, with a digest for `FILE`.
+//! No read depends on such a note. If it is wrong, an older checkpoint is kept for longer.
+
+use sheaf_core::folder::{Condition, DAMAGED_DIR, Found, damage_note, parse_damage_note};
+use sheaf_core::{AttemptId, Checkpoint, SheafError, Status};
+
+use super::Checkpoints;
+use super::checkpoints::objects_named_in;
+use super::objects::for_all;
+
+/// The checkpoints of one file in which jobs have met rot.
+pub(super) type Rotten = [(Checkpoint, AttemptId)];
+
+impl Checkpoints {
+    /// Notes the `damage` that a job has met in checkpoint `number`, and in all the others that hold
+    /// the file which it names.
+    pub async fn note_rot(
+        &self,
+        number: Checkpoint,
+        damage: &SheafError,
+    ) -> Result<(), SheafError> {
+        // A commit sees any other damage for itself, and sees when it has been mended.
+        if !matches!(self.condition(number).await?, Condition::Whole(_)) {
+            return Ok(());
+        }
+        let note_if_damaged = async |other: Checkpoint| {
+            let Some(Found { description: Ok(description), .. }) = self.get(other).await? else {
+                return Ok(());
+            };
+            let is_held = |object| description.objects.contains_key(&object);
+            if other != number && !objects_named_in(damage).any(is_held) {
+                return Ok(());
+            }
+            let path = damage_note(&self.file, other, description.checkpoint.attempt);
+            let write = || self.folder.write_note(&path);
+            let written = self.folder.write_first(DAMAGED_DIR, write).await;
+            written.map_err(self.folder.cannot("write", &path))
+        };
+        // One that is closed to this user must not keep the rest from being noted.
+        let try_each = async |other| Ok(note_if_damaged(other).await);
+        for_all(self.numbers().await?, try_each).await?.into_iter().collect()
+    }
+
+    /// What [`Self::note_rot`] has noted. Some of them may have gone since.
+    pub(super) async fn rotten(&self) -> Result<Vec<(Checkpoint, AttemptId)>, SheafError> {
+        let names = match self.folder.list(DAMAGED_DIR).await {
+            // What another user has closed or planted would stop all expiry for good.
+            Err(why)
+                if matches!(why.status, Status::Denied | Status::Corrupt | Status::Invalid) =>
+            {
+                Vec::new()
+            }
+            names => names?,
+        };
+        Ok(Vec::from_iter(names.iter().filter_map(|name| parse_damage_note(&self.file, name))))
+    }
+
+    /// As [`Self::condition`], but one of the `rotten` is not whole.
+    pub(super) async fn condition_given(
+        &self,
+        number: Checkpoint,
+        rotten: &Rotten,
+    ) -> Result<Condition, SheafError> {
+        // Its number may have been used again.
+        if rotten.iter().any(|(noted, _)| *noted == number)
+            && let Some(Found { description: Ok(description), .. }) = self.get(number).await?
+            && rotten.contains(&(number, description.checkpoint.attempt))
+        {
+            return Ok(Condition::Incomplete);
+        }
+        self.condition(number).await
+    }
+
+    /// Removes the notes for those of the `rotten` that are not among the `numbers` any more.
+    pub(super) async fn forget_rot(&self, rotten: &Rotten, numbers: &[Checkpoint]) {
+        for &(number, attempt) in rotten.iter().filter(|(noted, _)| !numbers.contains(noted)) {
+            self.folder.files.remove(&damage_note(&self.file, number, attempt)).await.ok();
+        }
+    }
+}
