@@ -11,6 +11,6 @@ Such a user's `sheaf export`, `import` and `up` also took a stranger's file or f
 
 **Test.** `interfaces/stranger_passes_at_the_socket_of_a_job_that_runs_as_nobody` and `interfaces/stranger_passes_for_a_command_that_runs_as_nobody`.
 
-**Cost.** Such a user's processes take each other for strangers unless they share a namespace of process ids, and `sheaf up` refuses him a folder that is root's or a symbolic link. Other users make no further call.
+**Cost.** Such a user's processes take each other for strangers unless they share a namespace of process ids. Two such ranks on one node still joined and saved. `sheaf up` refuses him a folder that is root's or a symbolic link. Other users make no further call.
 
 **Not tested.** Kernels before 6.5 have no pidfd for a socket. There the peer's number is used, which could have passed to a process of this user's after the stranger's has ended.
