@@ -276,3 +276,12 @@ The script makes its old demands with the locks taken away. With locks it also d
 
 `check_kept` leaves out a checkpoint for which a job has [noted rot](bugs/rotten-checkpoint-counts-towards-keep.md), as it does one that has lost a file. Rot without a note counts as before.
 `.sheaf/damaged` is among what a folder may hold. `folder/rotten_checkpoint_counts_towards_keep` is unchanged, and holds.
+
+## Reads after going back, in the recorded check
+
+The judge allows a read to be refused once more than `parity` servers have been lost since its checkpoint's save began. It took the last confirmed save for that checkpoint, even if `rm --after` had removed it.
+In seed 270401 on `etcd-in-job`, a disk failed 2.1 s before checkpoint 1 was confirmed to its ranks, 2 was saved and removed, and a second server was killed. Three refused reads of 1 were judged as reads of 2, with one loss.
+A server that is lost after it has confirmed its parts counts as the one loss. The record does not show when this one confirmed, but it noticed its disk within 0.1 s and confirms nothing after that.
+
+`History.oldest_readable` now passes over a save only if some order of the recorded calls has removed it before the read ends. `judges_going_back`, in the self-test, has that case,
+and three that must still be blamed: the disk fails before save 1, nothing is removed, or the removal comes after the read. In the twelve records of that day, only those three reads' verdicts change.

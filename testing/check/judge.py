@@ -56,7 +56,7 @@ class Judge:
 
     def save_read_by(self, call):
         history = self.histories.get(call.file)
-        return history and call.verb in ("read", "export", "mounted", "cat") and history.last_confirmed(call, call.number)
+        return history and call.verb in ("read", "export", "mounted", "cat") and history.oldest_readable(call)
 
     def survived(self, call):
         """The promises that a read puts to the test, by what its checkpoint has been through."""
