@@ -16,7 +16,7 @@ use crate::permissions::{
 };
 use crate::place::{Note, Place, random};
 use crate::record::{Draft, Stage};
-use crate::rivals;
+use crate::{rivals, stranded};
 
 /// What a library was about to do to the file before this open, and has been kept from doing.
 #[repr(C)]
@@ -63,6 +63,8 @@ pub struct Survey {
     is_whole_job: bool,
     /// Whether all ranks reach the file through one mount on one machine.
     has_one_client: bool,
+    /// A draft whose close has failed, and on which the job may still have descriptors, or zero.
+    pub failed_draft: u64,
 }
 
 impl Survey {
@@ -73,6 +75,7 @@ impl Survey {
                 has_writing_descriptor: true,
                 is_whole_job: false,
                 has_one_client: false,
+                failed_draft: 0,
             };
         }
         let machine = fs::read("/proc/sys/kernel/random/boot_id").ok();
@@ -82,13 +85,15 @@ impl Survey {
         let own = descriptors_of(place);
         let has_any = own.as_ref().is_none_or(|own| !own.is_empty());
         let may_write = own.is_none_or(|own| own.iter().any(Descriptor::may_write));
-        let [has_any, may_write, highest, not_lowest] =
-            comm.max_each([has_any.into(), may_write.into(), client, !client]);
+        let failed_draft = stranded::failed_draft(place);
+        let [has_any, may_write, highest, not_lowest, failed_draft] =
+            comm.max_each([has_any.into(), may_write.into(), client, !client, failed_draft]);
         Self {
             has_descriptor: has_any > 0,
             has_writing_descriptor: may_write > 0,
             is_whole_job: true,
             has_one_client: highest == !not_lowest,
+            failed_draft,
         }
     }
 

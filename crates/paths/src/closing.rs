@@ -16,10 +16,10 @@ use crate::copy::{Copy, copy_share};
 use crate::departures::{Departure, Unsaved};
 use crate::entry::{Status, Version};
 use crate::error::{Error, ErrorKind, Result, if_present, insist, may_pass};
-use crate::original;
 use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Locked, Member, Record, Stage, Wait};
 use crate::rivals::{self, Overtaken, conflict, is_base};
+use crate::{original, stranded};
 
 /// How a handle ends.
 #[repr(C)]
@@ -130,6 +130,9 @@ pub fn leave(
             place.note(id, Note::Copy).remove().ok();
         }
         let is_worth_keeping = is_displaced || (draft.stage == Stage::Apart && draft.is_spoiled);
+        if draft.handles == 0 && draft.has_stand_in && is_worth_keeping {
+            stranded::note_failure(place, draft);
+        }
         if draft.handles == 0 && !is_worth_keeping {
             place.note(id, Note::StandIn).remove().ok();
             place.remove_draft(id);

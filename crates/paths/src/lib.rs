@@ -9,6 +9,7 @@
 //! - A [`Handle`] is told of each access, sync and close. Before the first change to a file that is
 //!   not emptied it has to `copy` the file, so that the previous version stays whole.
 //! - `original` keeps the inode of a file that has a second hard link, or another owner.
+//! - `stranded` brings back the descriptors that a failed close has left on its draft.
 //! - `rivals` decides between jobs, and deals with what dead ones have left.
 //!
 //! Rank zero of an open is its *leader*, which alone changes directories.
@@ -34,6 +35,7 @@ mod reading;
 mod record;
 mod rivals;
 mod routes;
+mod stranded;
 #[cfg(test)]
 mod tests;
 mod writers;

@@ -17,7 +17,7 @@ use crate::place::{Note, Place, random};
 use crate::reading::Witness;
 use crate::record::{Draft, Locked, Member, Record, Stage};
 use crate::rivals::{self, conflict};
-use crate::writers;
+use crate::{stranded, writers};
 
 const OUT_OF_REACH: &str = "some ranks do not find its draft. They should all give the same path";
 
@@ -114,7 +114,11 @@ fn open_once(
     setbacks: &mut Setbacks,
     mpi: &mut dyn MpiFile,
 ) -> Result<Option<Opened>> {
-    let survey = Survey::take(comm, place, request);
+    let mut survey = Survey::take(comm, place, request);
+    if survey.failed_draft != 0 {
+        stranded::bring_back(comm, place, request.job, survey.failed_draft)?;
+        survey = Survey::take(comm, place, request);
+    }
     let mut opened = Opened::default();
     let mut plan = None;
     let mut readers_lock = None;
