@@ -8,6 +8,7 @@
 **Cause.** Each handle notes by itself whether it has been synced, and a sync clears only the note of the handle that it is given.
 
 **Fix.** None has been tried. A sync could also sync the process's other handles on that draft, but must pass over one with a write under way, as on another thread.
+That is not enough: MPI may hold a handle's writes back until its own sync or close, as OMPIO can with the shared pointer, and that sync is collective over other ranks. A mistake would commit a file that lacks a write, where now the previous one stays.
 
 **Test.** `testing/regressions/paths/finalize_drops_a_file_synced_through_a_later_handle`, which is expected to fail.
 
