@@ -1,7 +1,6 @@
 /* What can be done with an open file, besides reading and writing it. */
 #include "shim.h"
 
-#include <dlfcn.h>
 #include <inttypes.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -129,13 +128,6 @@ TAKE_OVER(get_byte_offset, (MPI_File handle, MPI_Offset offset, MPI_Offset *byte
           (handle, offset, byte), mpi_class(core_byte_offset(file->core, offset, (int64_t *)byte)))
 
 /* Sizes, and what else there is to ask. */
-
-static bool is_hdf5(void *caller) {
-    Dl_info found;
-    if (!dladdr(caller, &found) || !found.dli_fname) return false;
-    const char *slash = strrchr(found.dli_fname, '/');
-    return slash && strncmp(slash, "/libhdf5", strlen("/libhdf5")) == 0;
-}
 
 /* A checkpoint that has lost its description has no size, and a program gets an error. But HDF5 asks
  * only whether there is anything to truncate. If it goes on to read instead, that fails. */

@@ -276,6 +276,7 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
         return code;
     }
 
+    if (opened.core) look_for_hdf5(&opened, comm, __builtin_return_address(0));
     opened.is_left_to_mpi = !is_open(&opened);
     if (!opened.is_left_to_mpi && !(mode & MPI_MODE_RDONLY))
         opened.is_hdf5_ending = watch_hdf5(__builtin_return_address(0));
@@ -390,6 +391,17 @@ static void publish_at_barrier(MPI_Comm comm, bool is_over) {
         if (!(together && is_over)) core_publish(file->core, together);
     }
     pthread_rwlock_unlock(&files_lock);
+}
+
+void publish_for_hdf5(uintptr_t number, bool is_over) {
+    pthread_rwlock_rdlock(&files_lock);
+    struct file *file = files;
+    while (file && !(file->core && file->hdf5_number == number)) file = file->next;
+    bool together = file && file->publishes_together_for_hdf5;
+    if (file && !together) core_publish(file->core, false);
+    pthread_rwlock_unlock(&files_lock);
+    /* Without the lock, since another rank may be waiting for a thread that opens or closes a file. */
+    if (together && !is_over) core_publish(file->core, true);
 }
 
 /* MPI promises that one rank sees another's writes only after a sync. HDF5 makes do with a

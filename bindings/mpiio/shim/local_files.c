@@ -73,10 +73,7 @@ static bool is_constant(const ElfW(Phdr) *segment) {
     return segment->p_type == PT_LOAD && (segment->p_flags & (PF_R | PF_W)) == PF_R;
 }
 
-/* Whether a program or library has PnetCDF linked into it. This looks for the name of one of
- * PnetCDF's settings, which is there even if the symbols have been stripped. */
-static bool contains_pnetcdf(const struct dl_phdr_info *object) {
-    static const char setting[] = "PNETCDF_SAFE_MODE";
+static bool contains_setting(const struct dl_phdr_info *object, const char *setting) {
     for (int index = 0; index < object->dlpi_phnum; index++) {
         const ElfW(Phdr) *segment = &object->dlpi_phdr[index];
         void *start = (void *)(object->dlpi_addr + segment->p_vaddr);
@@ -86,15 +83,29 @@ static bool contains_pnetcdf(const struct dl_phdr_info *object) {
     return false;
 }
 
-/* Nonzero if this program or library holds the code at `caller`, and has PnetCDF in it. */
-static int is_pnetcdf(struct dl_phdr_info *object, size_t size __attribute__((unused)),
-                      void *caller) {
+struct search {
+    void *caller;
+    const char *setting;
+};
+
+/* Nonzero if this program or library holds both the caller's code and the setting's name. */
+static int holds_both(struct dl_phdr_info *object, size_t size __attribute__((unused)), void *wanted) {
+    const struct search *search = wanted;
     for (int index = 0; index < object->dlpi_phnum; index++) {
         const ElfW(Phdr) *segment = &object->dlpi_phdr[index];
-        uintptr_t offset = (uintptr_t)caller - (object->dlpi_addr + segment->p_vaddr);
-        if (is_constant(segment) && offset < segment->p_filesz) return contains_pnetcdf(object);
+        uintptr_t offset = (uintptr_t)search->caller - (object->dlpi_addr + segment->p_vaddr);
+        if (is_constant(segment) && offset < segment->p_filesz)
+            return contains_setting(object, search->setting);
     }
     return false;
+}
+
+bool is_linked_with(void *caller, const char *setting) {
+    return dl_iterate_phdr(holds_both, &(struct search){caller, setting});
+}
+
+static bool is_pnetcdf(void *caller) {
+    return is_linked_with(caller, "PNETCDF_SAFE_MODE");
 }
 
 /* The path as the program gave it to PnetCDF. */
@@ -148,7 +159,7 @@ static int or_nothing(int descriptor, const char *path, int flags) {
         int mode = va_arg(rest, int), descriptor;                                                  \
         va_end(rest);                                                                              \
         bool is_query = flags == O_RDONLY && mode == MODE_OF_FORMAT_QUERY && path &&               \
-                        dl_iterate_phdr(is_pnetcdf, __builtin_return_address(0));                  \
+                        is_pnetcdf(__builtin_return_address(0));                                   \
         if (is_query && open_for_format(with_prefix(path), &descriptor)) return descriptor;        \
         return or_nothing(NEXT(function)(path, flags, mode), path, flags);                         \
     }
@@ -160,7 +171,7 @@ OPEN(open64)
  * so, `result` is the answer. */
 static bool is_answered_by_sheaf(const char *path, void *caller, int *result) {
     asked_about = NULL;
-    if (!has_read_hints || !path || !dl_iterate_phdr(is_pnetcdf, caller)) return false;
+    if (!has_read_hints || !path || !is_pnetcdf(caller)) return false;
     /* This library's own questions are not PnetCDF's. */
     has_read_hints = false;
     struct route route;
@@ -216,7 +227,7 @@ static bool is_spared(const char *path, enum clobber clobber, void *caller, int 
     /* This may be a static PnetCDF's ncmpi_delete. The prefix before the path is the only sign of
      * that, and can be wrong, since a linker may store one string constant as the end of another.
      * So the call fails and says why, instead of pretending to succeed. */
-    if (!follows_prefix(path) || !dl_iterate_phdr(is_pnetcdf, caller)) return false;
+    if (!follows_prefix(path) || !is_pnetcdf(caller)) return false;
     *result = -1;
     if (NEXT(access)(path, F_OK) != 0) return true;
     fprintf(stderr,

@@ -83,6 +83,9 @@ struct file {
     /* Whether the file's ranks may publish together at a barrier. That is so if none has
      * MPI_THREAD_MULTIPLE, since no other call on the file can then race with the barrier. */
     bool has_collective_barriers;
+    /* Above zero if HDF5 writes it from several ranks: see hdf5.c. */
+    uintptr_t hdf5_number;
+    bool publishes_together_for_hdf5;
     MPI_Offset displacement;
     MPI_Datatype elementary, tile;
     const char *representation;
@@ -111,6 +114,8 @@ bool is_written_by_mpi(const char *path);
 bool pass_failure_on(uint64_t draft);
 /* Before these hints are freed. MPI may give their handle to the program's next ones. */
 void forget_hints(MPI_Info info);
+/* Around a collective that orders the writes to the file with this `hdf5_number`, if that is still open. */
+void publish_for_hdf5(uintptr_t number, bool is_over);
 /* Closes the files that are still open, and commits those whose writes were all synced. */
 void finalize_files(void);
 /* A duplicate, on which an error ends the job. */
@@ -251,8 +256,18 @@ MPI_Datatype keep_type(MPI_Datatype datatype);
 MPI_Datatype copy_kept_type(MPI_Datatype kept);
 void drop_type(MPI_Datatype datatype);
 
+/* hdf5.c */
+
+/* Whether `caller` is in HDF5's shared library. */
+bool is_hdf5(void *caller);
+/* Collective. Follows the open of a stored file, which `caller` has made with `comm`. */
+void look_for_hdf5(struct file *file, MPI_Comm comm, void *caller);
+
 /* pnetcdf.c and local_files.c */
 
+/* Whether the program or library of `caller` has the library linked into it that has this `setting`. The
+ * name of a setting is there even if the symbols have been stripped. */
+bool is_linked_with(void *caller, const char *setting);
 /* Set by ncmpi_create: whether the next stored file that this thread opens must be emptied, or must
  * not exist yet, besides what its mode says. */
 enum creation { AS_THE_MODE_SAYS, EMPTIED, NEW };
