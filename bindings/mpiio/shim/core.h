@@ -91,6 +91,8 @@ int core_close(struct core_file *file, bool leaves_commit_to_another, bool *has_
 int core_finalize(struct core_file *file, bool *has_committed);
 /* Makes the close fail on all ranks, if it has anything to commit. It is not collective. */
 void core_abandon(struct core_file *file);
+/* A close that succeeds and commits nothing. Nor can the job's other handles commit the draft afterwards. */
+int core_abort(struct core_file *file);
 /* MPI_Finalize calls the first for all files, and then closes each once the second gives false. */
 void core_announce_end(struct core_file *file);
 bool core_must_wait_to_end(struct core_file *file);

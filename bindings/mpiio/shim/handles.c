@@ -211,7 +211,11 @@ static int open_by_route(struct file *file, MPI_Comm comm, const char *path, MPI
     bool needs_name = file->route.kind == STORED || !(file->mode & MPI_MODE_RDONLY);
     file->is_nameless = !file->job && needs_name;
     if (!file->is_nameless) count_nameless_open(-1);
-    PMPI_Allreduce(MPI_IN_PLACE, &clobber, 1, MPI_INT, MPI_MAX, comm);
+    enum { CLOBBER, CREATES, COUNT };
+    int most[COUNT] = {[CLOBBER] = clobber, [CREATES] = file->is_main_handle && file->mode & MPI_MODE_CREATE};
+    PMPI_Allreduce(MPI_IN_PLACE, most, COUNT, MPI_INT, MPI_MAX, comm);
+    clobber = most[CLOBBER];
+    file->is_created_by_pnetcdf = most[CREATES] || clobber != NO_CLOBBER;
     /* With the prefix each rank gives its own name, so that a difference is noticed. */
     if (file->route.kind == STORED)
         return open_stored(file, comm, sheaf_name(path) ?: file->route.name, info, clobber);
@@ -308,6 +312,15 @@ bool pass_failure_on(uint64_t draft) {
     return is_passed;
 }
 
+/* A PnetCDF that has written through its second handle only has not aborted. It closes that one first. */
+static void pass_writes_on(const struct file *closed) {
+    if (!closed->has_tried_to_write || closed->is_main_handle) return;
+    pthread_rwlock_rdlock(&files_lock);
+    for (struct file *it = files; it; it = it->next)
+        if (it->tally == closed->tally) it->has_tried_to_write = true;
+    pthread_rwlock_unlock(&files_lock);
+}
+
 /* Nothing can be deleted any more, and success would say that it has been. */
 static int close_after_finalize(const struct file *file) {
     if (!(file->mode & MPI_MODE_DELETE_ON_CLOSE)) return file->final_class;
@@ -322,6 +335,8 @@ EXPORT(File_close, (MPI_File *handle)) {
     if (!file) return NATIVE(File_close)(handle);
     set_link(file->handle, &file->next);
     bool is_abandoned = abandon_if_exiting(file);
+    pass_writes_on(file);
+    file->is_aborted = is_open(file) && is_aborted_by_pnetcdf(file);
     /* PnetCDF closes each rank's own handle, and then the one that the ranks share. Only a rank that
      * is alone may decide by itself to leave the commit to that. */
     bool is_second_handle = !file->is_main_handle && file->ranks.size == 1;
@@ -333,6 +348,7 @@ EXPORT(File_close, (MPI_File *handle)) {
                 : file->is_left_to_mpi ? close_left_to_mpi(file)
                                        : close_after_finalize(file);
     if (file->is_nameless) count_nameless_open(-1);
+    just_aborted = file->is_aborted ? file->tally : 0;
     free(file);
     *handle = MPI_FILE_NULL;
     /* The program never gets this result. After an error HDF5 1.10 would crash, and hide the exit status. */
@@ -365,6 +381,8 @@ void finalize_files(void) {
 }
 
 EXPORT(File_delete, (const char *path, MPI_Info info)) {
+    /* The new file has been dropped, and what has its name is an earlier save. */
+    if (just_aborted && path && just_aborted == tally_of(path)) return MPI_SUCCESS;
     struct route route = route_together(MPI_COMM_SELF, path);
     if (route.kind == LEFT_TO_MPI) return NATIVE(File_delete)(path, info);
     if (route.kind == REFUSED) return fail_without_file(MPI_ERR_BAD_FILE);

@@ -134,6 +134,7 @@ int MPI_Info_free(MPI_Info *info) {
         take_deferred_clobber("");
     }
     if (info) forget_hints(*info);
+    just_aborted = 0;
     return NEXT(MPI_Info_free)(info);
 }
 

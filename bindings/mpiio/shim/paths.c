@@ -216,6 +216,7 @@ int sync_path(struct file *file) {
 
 static enum ending ending_of(const struct file *file, bool is_one_of_several) {
     if (file->mode & MPI_MODE_DELETE_ON_CLOSE) return DELETE;
+    if (file->is_aborted) return ABORT;
     return is_one_of_several ? HAND_OVER : COMMIT;
 }
 

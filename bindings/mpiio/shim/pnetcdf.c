@@ -98,6 +98,20 @@ int ncmpi_close(int id) {
     return status;
 }
 
+_Thread_local uint64_t just_aborted;
+
+/* To abort a new file PnetCDF closes it, and then deletes its name, which would take all earlier saves
+ * too. However PnetCDF is linked, that close shows by the lack of a header. So does an ncmpi_close that
+ * has refused the file's definitions. */
+bool is_aborted_by_pnetcdf(struct file *file) {
+    if (!file->is_created_by_pnetcdf) return false;
+    int is_blank = file->is_main_handle && !file->has_tried_to_write;
+    begin_collective(file);
+    PMPI_Allreduce(MPI_IN_PLACE, &is_blank, 1, MPI_INT, MPI_LAND, file->comm);
+    end_collective(file);
+    return is_blank;
+}
+
 /* A classic file starts with "CDF" and the number of its format. A netCDF-4 file has HDF5's
  * signature at byte 0, 512, 1024, or a higher power of two. */
 static int read_format(MPI_File handle, int *format) {

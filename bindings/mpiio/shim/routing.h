@@ -34,7 +34,7 @@ struct span {
     uint64_t view, start, end;
 };
 
-enum ending { COMMIT, WITH_OTHERS, DELETE, HAND_OVER };
+enum ending { COMMIT, WITH_OTHERS, DELETE, HAND_OVER, ABORT };
 
 /* The functions that return an int give a number for mpi_class(). Those that take ranks are
  * collective. */

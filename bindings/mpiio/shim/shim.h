@@ -77,6 +77,12 @@ struct file {
     bool is_for_independent_mode;
     /* Whether PnetCDF has been kept from emptying the ordinary file before this open. */
     bool is_to_be_emptied;
+    /* Whether PnetCDF has created or clobbered it, as all ranks know, and whether this one has since
+     * tried to write through the handle. */
+    bool is_created_by_pnetcdf;
+    _Atomic bool has_tried_to_write;
+    /* Whether its close is to commit nothing, and succeed. */
+    bool is_aborted;
 
     /* The rest is only for a stored file. */
 
@@ -277,6 +283,10 @@ extern _Thread_local enum pnetcdf_call { NO_CALL, OPENING, CLOSING } pnetcdf_cal
 #define MARKING_HINT "sheaf_mark"
 /* Whether an open with these hints is that of ncmpi_create or ncmpi_open, however that is linked. */
 bool is_pnetcdf_opening(MPI_Info info);
+/* The tally of the file that PnetCDF has just aborted on this thread, until it frees that file's hints. */
+extern _Thread_local uint64_t just_aborted;
+/* Collective, before a close. Whether PnetCDF is giving up a file that it has just created. */
+bool is_aborted_by_pnetcdf(struct file *file);
 /* The path of Sheaf's that this thread is having PnetCDF create, or null. */
 extern _Thread_local const char *being_created;
 /* If PnetCDF is about to create this path, leaves `clobber` to its open, and returns true. */

@@ -100,7 +100,8 @@ static void free_handles(struct file *file, bool has_committed) {
 
 int close_stored(struct file *file, bool is_one_of_several) {
     bool has_committed = false;
-    int class = mpi_class(core_close(file->core, is_one_of_several, &has_committed));
+    int class = mpi_class(file->is_aborted ? core_abort(file->core)
+                                           : core_close(file->core, is_one_of_several, &has_committed));
     class = conclude_and_close(file->handle, class);
     free_handles(file, has_committed);
     return class;

@@ -72,6 +72,11 @@ static int end_split(struct file *file, MPI_Status *status) {
 #define CALL(writes, together, offset, is_shared)                                                  \
     ((struct call){{writes, together}, offset, is_shared, {buffer, count, MPI_Type_c2f(type)}})
 
+/* Begins every transfer, to a stored file or an ordinary path. */
+static void note_transfer(struct file *file, bool writes) {
+    if (writes) file->has_tried_to_write = true;
+}
+
 /* Whether the ranks of an ordinary path may wait for each other in a call of this form. */
 #define MAY_WAIT_blocking true
 #define MAY_WAIT_nonblocking false
@@ -101,7 +106,8 @@ static int refuse_later(MPI_File handle, int code, const MPI_Request *request, i
 
 #define TAKE_OVER_TRANSFER(name, parameters, arguments, action, writes, together, is_shared, form, \
                            has_offset, offset)                                                     \
-    TAKE_OVER_BOTH(name, parameters, arguments, action, ({                                         \
+    TAKE_OVER_BOTH(name, parameters, arguments, (note_transfer(file, writes), action), ({          \
+        note_transfer(file, writes);                                                               \
         if (writes && !MAY_WAIT_##form) note_nonblocking_write(file, together);                    \
         struct own_write call = {together, has_offset, offset, count, type};                       \
         bool is_own = writes && (MAY_WAIT_##form || !together) && !is_shared;                      \
@@ -135,7 +141,9 @@ static int after_split_write(struct file *file, int code) {
 }
 
 #define TAKE_OVER_BEGIN(name, parameters, arguments, call, writes)                                 \
-    TAKE_OVER_BOTH(name, parameters, arguments, begin_split(file, call), ({                        \
+    TAKE_OVER_BOTH(name, parameters, arguments,                                                    \
+                   (note_transfer(file, writes), begin_split(file, call)), ({                      \
+        note_transfer(file, writes);                                                               \
         if (writes) file->watch.is_in_split_write = true;                                          \
         ACCESS_PATH(name, arguments, writes, true, NULL);                                          \
     }))

@@ -110,6 +110,16 @@ extern "C" fn core_abandon(file: &Handle) {
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn core_abort(file: Box<Handle>) -> c_int {
+    core_abandon(&file);
+    guarded(|| {
+        // A close that fails leaves nothing behind, which is what was asked for.
+        file.handle.into_inner().close(Closing::Commit).ok();
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn core_announce_end(file: &Handle) {
     guarded(|| {
         let mut handle = file.lock();

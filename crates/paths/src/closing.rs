@@ -35,6 +35,9 @@ pub enum Ending {
     /// Another handle is closed next, as by `ncmpi_close`, and answers for its changes. So this close
     /// fails only if they are flawed.
     HandOver,
+    /// It has emptied the draft and written nothing, and the file is to stay as it was. No other handle
+    /// can then commit that draft.
+    Abort,
 }
 
 impl Ending {
@@ -129,7 +132,8 @@ pub fn leave(
         if draft.handles == 0 && draft.original.is_some() {
             place.note(id, Note::Copy).remove().ok();
         }
-        let is_worth_keeping = is_displaced || (draft.stage == Stage::Apart && draft.is_spoiled);
+        let is_failed_save = draft.is_spoiled && ending != Ending::Abort;
+        let is_worth_keeping = is_displaced || (draft.stage == Stage::Apart && is_failed_save);
         if draft.handles == 0 && !is_worth_keeping {
             place.note(id, Note::StandIn).remove().ok();
             place.remove_draft(id);
@@ -196,6 +200,10 @@ fn settle(
         (Stage::Removed, _) => Ok(false),
         _ if ending == Ending::Delete && place.link.is_none() => {
             remove_file(place, draft)?;
+            Ok(false)
+        }
+        (Stage::Apart, _) if ending == Ending::Abort => {
+            draft.is_spoiled = true;
             Ok(false)
         }
         // The bytes are where they would be without Sheaf, and MPI has reported any failure.

@@ -1,0 +1,16 @@
+# `ncmpi_abort` of a new file removed every earlier save
+
+**Showed.** After `ncmpi_create` and `ncmpi_abort`, a stored file had no checkpoints, and under `SHEAF_PATHS` the previous file was gone.
+An `ncmpi_close` that refused the definitions, as with `NC_EVARSIZE`, committed an empty file.
+
+**Found by.** A tester of the clients.
+
+**Cause.** PnetCDF closes the file, which committed it empty, and then calls `MPI_File_delete`.
+
+**Fix.** If PnetCDF has created a file and no rank has tried to write to it, it has no header, and its close drops the draft and succeeds.
+The deletion that follows, before PnetCDF frees the file's hints, is skipped. That needs no call of PnetCDF's to be taken over, so it holds for a static one too.
+
+**Test.** `stored/pnetcdf_abort_removes_every_checkpoint`.
+
+**Cost.** One `MPI_Allreduce` in the close of a file that PnetCDF has created. A program that counts on `ncmpi_abort` to remove the previous file must delete it.
+The job's other handles on the dropped draft cannot commit it.
