@@ -110,6 +110,11 @@ pub trait FileSystem: Send + Sync {
     async fn write_unsynced(&self, path: &str, contents: Vec<u8>) -> io::Result<()>;
     /// All the bytes of a small file. One of more than 64 MiB is `InvalidData`.
     async fn read_whole(&self, path: &str) -> io::Result<Vec<u8>>;
+    /// Makes this machine forget what it has cached of a file, so that the next reads show what is
+    /// stored. Pages that have yet to be written stay, and so do those that a program has mapped.
+    async fn drop_cached(&self, _path: &str) -> io::Result<()> {
+        Ok(())
+    }
     /// As [`Self::write_new`], for a file that no other user can read.
     async fn write_private(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
         self.write_new(path, contents).await

@@ -329,6 +329,9 @@ impl Checkpoints {
 
     /// Fails unless the directory of `checkpoint` is still there, with all its files at full length.
     pub async fn check_files(&self, checkpoint: &KeptCheckpoint) -> Result<(), SheafError> {
+        // The description may have rotted beneath the page cache. If it cannot be opened, the read says why.
+        let description = format!("{}/{DESCRIPTION}", self.dir_of(checkpoint.number));
+        self.folder.files.drop_cached(&description).await.ok();
         let found =
             self.get(checkpoint.number).await?.map(|found| found.description).transpose()?;
         let Some(found) = found.filter(|it| it.checkpoint.attempt == checkpoint.attempt) else {

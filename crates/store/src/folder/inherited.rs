@@ -32,7 +32,7 @@ pub(super) struct Inherited {
 impl Save {
     /// Fails unless the `segments`, which it has [gathered](Self::gather), are whole and durable.
     pub async fn check_inherited(&self, segments: &[Arc<Segment>]) -> Result<(), SheafError> {
-        let reader = self.change.folder.reader(&self.dir());
+        let reader = self.change.folder.uncached_reader(&self.dir());
         let checks = Vec::from_iter(segments.iter().map(|it| self.check_segment(&*reader, it)));
         // All run to their end, or one error would hide the failure of another's sync.
         let results: Vec<_> =

@@ -18,6 +18,7 @@
 //! A job that only reads replaces the file only to bring it forward.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 
 use futures::future::try_join;
 use sheaf_core::extents::Extents;
@@ -31,7 +32,7 @@ use sheaf_net::{Budget, Buffer, FileKind, OpenFile, OpenMode, parent_dir};
 use super::afresh::unless_absent;
 use super::change::Change;
 use super::{Folder, Save};
-use crate::Image;
+use crate::{Image, SegmentReader};
 
 /// In a checkpoint's directory, a file with the mark of an image that cannot carry one itself.
 const MARK_BESIDE: &str = "image-mark";
@@ -107,16 +108,20 @@ impl Folder {
         unless_absent(self.files.stamp(path).await).map_err(self.files.error("look at", path))
     }
 
-    /// Whether the file at `path` has every byte of `kept`. Comparing it with the image would show
-    /// nothing, since an edit in place changes both.
-    async fn has_bytes_of(&self, path: &str, kept: &KeptCheckpoint) -> Result<bool, SheafError> {
+    /// Whether the file at `path` has every byte of `kept`, which `reader` reads. Comparing it with the
+    /// image would show nothing, since an edit in place changes both.
+    async fn has_bytes_of(
+        &self,
+        path: &str,
+        kept: &KeptCheckpoint,
+        reader: Arc<dyn SegmentReader>,
+    ) -> Result<bool, SheafError> {
         const FIRST_STEP: u64 = 64 << 10;
         let failed = || self.files.error("read", path);
         if self.files.kind(path).await.map_err(failed())? != FileKind::File(kept.size) {
             return Ok(false);
         }
         tracing::info!("comparing {} with checkpoint {}", self.files.show(path), kept.number);
-        let reader = self.reader(&kept.root.dir);
         let image = Image::new(reader.clone(), reader.manifest(&kept.root).await?);
         let file = self.files.open(path, OpenMode::Read).await.map_err(failed())?;
         let (mut compared, mut step) = (0, FIRST_STEP);
@@ -412,7 +417,8 @@ impl Change {
     /// Fails unless the image of `kept` has all its bytes. This reads it, since no mark shows rot.
     pub(super) async fn check_image(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {
         let image = self.image_of(kept.number, kept.attempt);
-        let error = match self.folder.has_bytes_of(&image, kept).await {
+        let reader = self.folder.uncached_reader(&kept.root.dir);
+        let error = match self.folder.has_bytes_of(&image, kept, reader).await {
             Ok(true) => return Ok(()),
             Ok(false) => Status::Corrupt
                 .because(format!("{} has been edited", self.folder.files.show(&image))),
@@ -577,8 +583,9 @@ impl Change {
         kept: &[KeptCheckpoint],
     ) -> Result<bool, SheafError> {
         for kept in kept.iter().rev().filter(|kept| kept.size == stamp.length) {
+            let reader = self.folder.reader(&kept.root.dir);
             if self.may_speak_for(&kept.root.dir, stamp).await?
-                && unless_unreadable(self.folder.has_bytes_of(self.target(), kept).await)?
+                && unless_unreadable(self.folder.has_bytes_of(self.target(), kept, reader).await)?
             {
                 return Ok(true);
             }

@@ -32,6 +32,7 @@ const OPEN_FILES: usize = 16;
 struct FolderReader {
     folder: Folder,
     dir: String,
+    is_uncached: bool,
     open: RecentlyUsed<Arc<dyn OpenFile>>,
     /// The files that stay open for as long as the reader lives, and so outlive their names.
     kept: Mutex<BTreeMap<ObjectId, KeptFile>>,
@@ -55,9 +56,20 @@ fn blocks_around(stored: &FileSpan, span: ByteRange) -> ByteRange {
 impl Folder {
     /// A reader of the objects in `dir`, in either format.
     pub fn reader(&self, dir: &str) -> Arc<dyn SegmentReader> {
+        self.new_reader(dir, false)
+    }
+
+    /// As [`Self::reader`], for reads that are to show what is stored. The page cache may have good
+    /// bytes for a file that has rotted beneath it.
+    pub fn uncached_reader(&self, dir: &str) -> Arc<dyn SegmentReader> {
+        self.new_reader(dir, true)
+    }
+
+    fn new_reader(&self, dir: &str, is_uncached: bool) -> Arc<dyn SegmentReader> {
         Arc::new(FolderReader {
             folder: self.clone(),
             dir: dir.into(),
+            is_uncached,
             open: RecentlyUsed::new(OPEN_FILES),
             kept: Mutex::default(),
             is_long_lived: AtomicBool::new(false),
@@ -117,12 +129,18 @@ impl FolderReader {
 
     async fn open_file(&self, path: &str) -> io::Result<Arc<dyn OpenFile>> {
         let files = &self.folder.files;
-        match files.open(path, OpenMode::Read).await {
+        let open = async || {
+            if self.is_uncached {
+                files.drop_cached(path).await?;
+            }
+            files.open(path, OpenMode::Read).await
+        };
+        match open().await {
             // This client may remember an earlier checkpoint that had the same number.
             Err(error) if may_be_stale(&error) => files.refresh(parent_dir(path)).await?,
             opened => return opened,
         }
-        files.open(path, OpenMode::Read).await
+        open().await
     }
 
     /// Keeps all the `objects` open, or none if that is more than this process can spare.

@@ -292,7 +292,7 @@ impl Change {
 
     /// Reads all of `kept` against its checksums, since the newer checkpoints may be the only whole ones.
     async fn check_segments(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {
-        let reader = self.folder.reader(&kept.root.dir);
+        let reader = self.folder.uncached_reader(&kept.root.dir);
         let read_all = async {
             for segment in reader.manifest(&kept.root).await?.segments().values() {
                 read_through(&*reader, segment).await?;

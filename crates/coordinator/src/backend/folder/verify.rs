@@ -80,7 +80,7 @@ impl InFolder {
         checkpoint: &KeptCheckpoint,
         progress: Progress<'_>,
     ) -> VerifyReport {
-        let reader = self.folder.reader(&checkpoint.root.dir);
+        let reader = self.folder.uncached_reader(&checkpoint.root.dir);
         let mut report = VerifyReport { checkpoint: checkpoint.number, ..VerifyReport::default() };
         let manifest = retrying(context, || reader.manifest(&checkpoint.root)).await;
         let segments = manifest.as_ref().map(Manifest::segments).unwrap_or_default();

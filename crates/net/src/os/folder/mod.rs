@@ -9,7 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustix::fs::{self, AtFlags, FileType, OFlags, RenameFlags, StatxFlags};
+use rustix::fs::{self, Advice, AtFlags, FileType, OFlags, RenameFlags, StatxFlags};
 use rustix::io::Errno;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::{FromSight, Stamp};
@@ -225,6 +225,17 @@ impl FileSystem for OsFolder {
 
     async fn read_whole(&self, path: &str) -> io::Result<Vec<u8>> {
         self.look(path, read_whole).await
+    }
+
+    async fn drop_cached(&self, path: &str) -> io::Result<()> {
+        let drop_cached = |root: &Dir, path: &str| {
+            let (file, _) = root.open_file(path, OFlags::RDONLY)?;
+            // No sync comes first: it would take the error of a lost write from the sync that needs it.
+            // A system that takes no advice can still be read.
+            fs::fadvise(&file, 0, None, Advice::DontNeed).ok();
+            Ok(())
+        };
+        self.look(path, drop_cached).await
     }
 
     async fn write_private(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
