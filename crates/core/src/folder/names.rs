@@ -6,6 +6,7 @@
 //! | --- | --- |
 //! | `FILE.sheaf/N/description` | what checkpoint N is, and which files it needs |
 //! | `FILE.sheaf/N/OBJECT` | a segment, a manifest or a flat image. An inherited one is a hard link |
+//! | `FILE.sheaf/keep-N` | an empty file: checkpoints that going back has removed had raised `keep` to N |
 //! | `FILE` | the newest checkpoint of a flat file: a hard link to its image |
 //! | `FILE.sheaf.json` | where its named arrays are, if it has had any |
 //!
@@ -24,6 +25,7 @@
 //! | `reserve/` | room for recording outcomes when the file system is full |
 
 use std::fmt;
+use std::num::NonZero;
 
 use crate::digest::Digest;
 use crate::{AttemptId, Call, Checkpoint, Epoch, FileName, ObjectId, RunId, SheafError, Status};
@@ -118,6 +120,17 @@ pub fn parse_run(name: &str) -> Option<RunId> {
 pub fn parse_checkpoint(name: &str) -> Option<Checkpoint> {
     let number: u64 = name.parse().ok()?;
     (number > 0 && number.to_string() == name).then_some(Checkpoint(number))
+}
+
+/// The name of the note, beside a file's checkpoints, that it keeps at least so many.
+pub fn keep_note(keep: NonZero<u32>) -> String {
+    format!("keep-{keep}")
+}
+
+/// The number in a [`keep_note`], if `name` is one.
+pub fn parse_keep_note(name: &str) -> Option<NonZero<u32>> {
+    let keep = name.rsplit_once('-')?.1.parse().ok()?;
+    (keep_note(keep) == name).then_some(keep)
 }
 
 /// The subdirectory of a checkpoint that holds `object`, unless it is in the directory itself.

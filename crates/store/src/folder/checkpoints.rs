@@ -4,7 +4,7 @@ use futures::future::try_join;
 use sheaf_core::folder::{
     CHECKPOINTS_SUFFIX, Condition, DESCRIPTION, Description, FROM_DIR, FilePolicy, FolderOptions,
     Format, Found, error_for_absent, file_path, flat_image, object_path, parse_checkpoint,
-    parse_object, record_of, work_dir,
+    parse_keep_note, parse_object, record_of, work_dir,
 };
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{AttemptId, Checkpoint, FileName, ObjectId, SheafError, Status};
@@ -30,6 +30,13 @@ pub struct FileNames {
     pub names: Vec<FileName>,
     /// For each directory that is closed, and may hold more, why it could not be searched.
     pub closed: Vec<SheafError>,
+}
+
+/// The checkpoints among the `names` in `FILE.sheaf`, the oldest first.
+pub(super) fn numbers_in(names: &[String]) -> Vec<Checkpoint> {
+    let mut numbers = Vec::from_iter(names.iter().filter_map(|name| parse_checkpoint(name)));
+    numbers.sort_unstable();
+    numbers
 }
 
 /// Whether `error`, met in a checkpoint's directory, is due to what that directory holds.
@@ -144,10 +151,7 @@ impl Checkpoints {
 
     /// The numbers that have a directory, the oldest first.
     pub(super) async fn numbers(&self) -> Result<Vec<Checkpoint>, SheafError> {
-        let names = self.folder.list(&self.dir).await?;
-        let mut numbers = Vec::from_iter(names.iter().filter_map(|name| parse_checkpoint(name)));
-        numbers.sort_unstable();
-        Ok(numbers)
+        Ok(numbers_in(&self.folder.list(&self.dir).await?))
     }
 
     /// The directory of this `number`, if there is one.
@@ -255,7 +259,8 @@ impl Checkpoints {
     pub async fn policy(&self, options: FolderOptions) -> Result<Option<FilePolicy>, SheafError> {
         /// As many as are read at once. A file may keep thousands.
         const CONSULTED: usize = AT_ONCE;
-        let numbers = self.numbers().await?;
+        let mut names = self.folder.list(&self.dir).await?;
+        let numbers = numbers_in(&names);
         let read = async |number: Checkpoint| match self.description(number).await {
             Ok(description) => Ok(Some(description.policy)),
             Err(error) if is_damage(&error) || error.status == Status::Denied => Ok(None),
@@ -264,6 +269,10 @@ impl Checkpoints {
         let mut policy: Option<FilePolicy> = None;
         for batch in numbers.rchunks(CONSULTED) {
             let found = for_all(batch.to_vec(), &read).await?;
+            // Going back may have removed it since the listing, and has then left its note first.
+            if found.contains(&None) {
+                names.extend(self.folder.list(&self.dir).await?);
+            }
             policy = found.into_iter().flatten().fold(policy, |all, one| Some(one.after(all)));
             // The rest matter only if this policy would make several of them expire.
             if policy.is_some_and(|policy| policy.keep.get() as usize >= numbers.len()) {
@@ -271,9 +280,10 @@ impl Checkpoints {
             }
         }
         if policy.is_none() && !numbers.is_empty() && self.is_flat().await? {
-            return Ok(Some(options.new_policy(Format::Flat)));
+            policy = Some(options.new_policy(Format::Flat));
         }
-        Ok(policy)
+        let noted = names.iter().filter_map(|name| parse_keep_note(name));
+        Ok(policy.map(|policy| FilePolicy { keep: noted.fold(policy.keep, Ord::max), ..policy }))
     }
 
     /// Whether the file is flat. If no description says, an image in one of its directories does.

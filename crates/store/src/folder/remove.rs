@@ -5,14 +5,17 @@
 //! crash leaves a state that the file has had or was meant to have.
 
 use std::future::ready;
+use std::io::ErrorKind;
+use std::num::NonZero;
 
-use sheaf_core::folder::{DESCRIPTION, Description, Format, Found};
+use sheaf_core::folder::{DESCRIPTION, Description, Format, Found, keep_note, parse_keep_note};
 use sheaf_core::records::{File, KeptCheckpoint, changed_during_removal};
 use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status};
 use sheaf_net::Step;
 
 use super::Folder;
 use super::change::{Change, prepared_tickets};
+use super::checkpoints::numbers_in;
 use super::flat::Commit;
 use super::inherited::read_through;
 use super::objects::for_all;
@@ -164,8 +167,13 @@ impl Change {
             self.unpublish().await?;
             self.folder.host.step(Step::Unpublished).await;
         }
+        let names = self.folder.list(&self.checkpoints.dir).await?;
+        // If these went last, a crash would leave them to a new file of the same name.
+        for note in names.iter().filter(|name| parse_keep_note(name).is_some()) {
+            self.remove(&format!("{}/{note}", self.checkpoints.dir), note).await?;
+        }
         // The oldest first, or a crash would make an older checkpoint the newest.
-        self.remove_in_order(self.checkpoints.numbers().await?).await?;
+        self.remove_in_order(numbers_in(&names)).await?;
         // If another has ended the turn, what has gone may have expired under a save that inherits it.
         self.check_turn().await?;
         self.folder.files.remove_dir(&self.checkpoints.dir).await.ok();
@@ -196,6 +204,9 @@ impl Change {
         // It may have been damaged while this waited, and then nothing whole might be left.
         self.description_of(number, kept.attempt).await?;
         self.check_staged_lists().await?;
+        if let Some(policy) = seen.policy.filter(|it| it.keep > description.policy.keep) {
+            self.note_keep(policy.keep).await?;
+        }
         if format == Format::Flat && !self.publish(number, kept.attempt, Commit::Own).await? {
             return Err(self.foreign_target());
         }
@@ -213,6 +224,18 @@ impl Change {
         self.remove_in_order(newer.into_iter().rev().collect()).await?;
         // If another has ended the turn, what was staged has been deleted and not renamed.
         self.check_turn().await
+    }
+
+    /// Makes the file remember `keep` durably, before the descriptions go that have raised it.
+    async fn note_keep(&self, keep: NonZero<u32>) -> Result<(), SheafError> {
+        let Self { folder, checkpoints, .. } = self;
+        let path = format!("{}/{}", checkpoints.dir, keep_note(keep));
+        let write = async || match folder.files.write_new(&path, Vec::new()).await {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            written => written.map_err(folder.cannot("write", &path)),
+        };
+        folder.with_room_to_remove(&write).await?;
+        folder.sync_dir(&checkpoints.dir).await
     }
 
     /// Why a flat file cannot go back to checkpoint `number`, which has been copied in.
