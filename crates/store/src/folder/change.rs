@@ -315,6 +315,14 @@ impl Change {
         files.write_unsynced(&format!("{inner}/{MARKER}"), name).await
     }
 
+    /// Keeps the directory of a change that prepares nothing from being empty once it has the turn.
+    /// Someone who tidies empty directories away would otherwise abort it. An error discards it.
+    pub(super) async fn pin_dir(&self) -> Result<(), SheafError> {
+        let path = format!("{}/{MARKER}", self.dir());
+        let Err(cause) = self.folder.write_note(&path).await else { return Ok(()) };
+        Err(self.discard(self.folder.write_error("write", &path, &cause)).await)
+    }
+
     /// Removes a change that nobody else knows of, and passes on the `error` that was the reason.
     pub(super) async fn discard(&self, error: SheafError) -> SheafError {
         self.folder.remove_tree(&self.dir()).await.ok();

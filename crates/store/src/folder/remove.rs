@@ -108,7 +108,9 @@ impl Folder {
         // A run of its own keeps other jobs from taking the change for a dead one's.
         let begin = async || {
             self.start_run(attempt.run, true).await.ok();
-            self.begin_change(file, attempt).await
+            let change = self.begin_change(file, attempt).await?;
+            change.pin_dir().await?;
+            Ok(change)
         };
         let carry_out = async {
             let change = self.with_room(&begin).await?;
