@@ -5,14 +5,17 @@
 //! crash leaves a state that the file has had or was meant to have.
 
 use std::future::ready;
+use std::io::ErrorKind;
+use std::num::NonZero;
 
-use sheaf_core::folder::{DESCRIPTION, Description, Format, Found};
+use sheaf_core::folder::{DESCRIPTION, Description, Format, Found, keep_note, parse_keep_note};
 use sheaf_core::records::{File, KeptCheckpoint, changed_during_removal};
 use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status};
 use sheaf_net::Step;
 
 use super::Folder;
 use super::change::{Change, prepared_tickets};
+use super::checkpoints::numbers_in;
 use super::flat::Commit;
 use super::inherited::read_through;
 use super::objects::for_all;
@@ -105,7 +108,9 @@ impl Folder {
         // A run of its own keeps other jobs from taking the change for a dead one's.
         let begin = async || {
             self.start_run(attempt.run, true).await.ok();
-            self.begin_change(file, attempt).await
+            let change = self.begin_change(file, attempt).await?;
+            change.pin_dir().await?;
+            Ok(change)
         };
         let carry_out = async {
             let change = self.with_room(&begin).await?;
@@ -164,8 +169,13 @@ impl Change {
             self.unpublish().await?;
             self.folder.host.step(Step::Unpublished).await;
         }
+        let names = self.folder.list(&self.checkpoints.dir).await?;
+        // If these went last, a crash would leave them to a new file of the same name.
+        for note in names.iter().filter(|name| parse_keep_note(name).is_some()) {
+            self.remove(&format!("{}/{note}", self.checkpoints.dir), note).await?;
+        }
         // The oldest first, or a crash would make an older checkpoint the newest.
-        self.remove_in_order(self.checkpoints.numbers().await?).await?;
+        self.remove_in_order(numbers_in(&names)).await?;
         // If another has ended the turn, what has gone may have expired under a save that inherits it.
         self.check_turn().await?;
         self.folder.files.remove_dir(&self.checkpoints.dir).await.ok();
@@ -196,6 +206,9 @@ impl Change {
         // It may have been damaged while this waited, and then nothing whole might be left.
         self.description_of(number, kept.attempt).await?;
         self.check_staged_lists().await?;
+        if let Some(policy) = seen.policy.filter(|it| it.keep > description.policy.keep) {
+            self.note_keep(policy.keep).await?;
+        }
         if format == Format::Flat && !self.publish(number, kept.attempt, Commit::Own).await? {
             return Err(self.foreign_target());
         }
@@ -213,6 +226,18 @@ impl Change {
         self.remove_in_order(newer.into_iter().rev().collect()).await?;
         // If another has ended the turn, what was staged has been deleted and not renamed.
         self.check_turn().await
+    }
+
+    /// Makes the file remember `keep` durably, before the descriptions go that have raised it.
+    async fn note_keep(&self, keep: NonZero<u32>) -> Result<(), SheafError> {
+        let Self { folder, checkpoints, .. } = self;
+        let path = format!("{}/{}", checkpoints.dir, keep_note(keep));
+        let write = async || match folder.files.write_new(&path, Vec::new()).await {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            written => written.map_err(folder.cannot("write", &path)),
+        };
+        folder.with_room_to_remove(&write).await?;
+        folder.sync_dir(&checkpoints.dir).await
     }
 
     /// Why a flat file cannot go back to checkpoint `number`, which has been copied in.
@@ -292,7 +317,7 @@ impl Change {
 
     /// Reads all of `kept` against its checksums, since the newer checkpoints may be the only whole ones.
     async fn check_segments(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {
-        let reader = self.folder.reader(&kept.root.dir);
+        let reader = self.folder.uncached_reader(&kept.root.dir);
         let read_all = async {
             for segment in reader.manifest(&kept.root).await?.segments().values() {
                 read_through(&*reader, segment).await?;
