@@ -50,7 +50,7 @@ pub async fn run_member(host: &Host, site: &Site, member: u16) -> Result<Infalli
     let member = find(site, member)?;
     let folder = MemberFolder::of(site, member);
     match site.cluster.catalog.kind {
-        CatalogKind::Embedded => run_embedded(host, member, &folder).await,
+        CatalogKind::Embedded => run_embedded(host, site, member, &folder).await,
         CatalogKind::Etcd => etcd::run(host, site, member, &folder).await,
     }
 }
@@ -77,6 +77,7 @@ fn find(site: &Site, id: u16) -> Result<&CatalogMember, SheafError> {
 
 async fn run_embedded(
     host: &Host,
+    site: &Site,
     member: &CatalogMember,
     folder: &MemberFolder,
 ) -> Result<Infallible, SheafError> {
@@ -98,6 +99,7 @@ async fn run_embedded(
     let serve = embedded::serve(host, &member.address, Arc::new(disk));
     tokio::select! {
         biased;
+        error = folder.until_lost(host, &site.cluster) => Err(error),
         error = writer.run() => Err(folder.disk_error(error)),
         Err(error) = serve => Err(cannot_listen(&member.address, &error)),
     }

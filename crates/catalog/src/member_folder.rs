@@ -4,11 +4,14 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use sheaf_core::cluster::CatalogMember;
-use sheaf_core::{SheafError, Status};
+use sheaf_core::{Cluster, SheafError, Status, timeouts};
 use sheaf_format::HOW_TO_UPGRADE;
+use sheaf_net::Host;
 use sheaf_net::os::{Site, make_private_dir};
 
 /// Raised whenever the contents of a folder change their meaning.
@@ -55,6 +58,26 @@ impl MemberFolder {
         path.ancestors().skip(1).take(missing).try_for_each(sync)
     }
 
+    /// Completes when the path no longer leads to the stamp that it has now. A member that went on
+    /// from deleted files would lead the servers of a backup that is put in their place.
+    ///
+    /// The stamp is watched, because a folder that is a mount point can only be emptied.
+    pub(crate) async fn until_lost(&self, host: &Host, cluster: &Cluster) -> SheafError {
+        let path = self.path.join(STAMP);
+        // While this is open, no other file can have its inode number.
+        let stamp = match File::open(&path) {
+            Ok(stamp) => Arc::new(stamp),
+            Err(error) => return self.disk_error(error),
+        };
+        loop {
+            host.sleep(timeouts::data_folder_check(cluster)).await;
+            let (stamp, path) = (stamp.clone(), path.clone());
+            if host.blocking(move || has_lost_its_name(&stamp, &path)).await {
+                return self.disk_error("it has been removed or replaced");
+            }
+        }
+    }
+
     /// Declares the folder complete.
     pub(crate) fn stamp(&self) -> io::Result<()> {
         replace_file(&self.path, STAMP, format!("{}\n", self.stamp).as_bytes())
@@ -68,6 +91,15 @@ impl MemberFolder {
     /// The folder's disk has failed.
     pub(crate) fn disk_error(&self, error: impl std::fmt::Display) -> SheafError {
         Status::Unavailable.because(format!("catalog folder {}: {error}", self.path.display()))
+    }
+}
+
+/// Whether `path` is known not to lead to `file`. A disk's error does not show that.
+fn has_lost_its_name(file: &File, path: &Path) -> bool {
+    let inode = |found: fs::Metadata| (found.dev(), found.ino());
+    match fs::metadata(path) {
+        Ok(found) => file.metadata().is_ok_and(|own| inode(own) != inode(found)),
+        Err(error) => error.kind() == io::ErrorKind::NotFound,
     }
 }
 

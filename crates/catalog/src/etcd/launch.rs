@@ -70,10 +70,19 @@ pub async fn run(
     let members = site.cluster.catalog.members.iter().filter(|other| other.id != member.id);
     let others = Others { host, site, members: members.collect() };
     let launch = Launch { host, site, member, others, folder, data: EtcdData::new(folder) };
+    tokio::select! {
+        biased;
+        // Its etcd ends with this process.
+        error = folder.until_lost(host, &site.cluster) => Err(error),
+        ended = run_again_and_again(&launch, &lock) => ended,
+    }
+}
+
+async fn run_again_and_again(launch: &Launch<'_>, lock: &File) -> Result<Infallible, SheafError> {
     let mut patience = timeouts::ETCD_FIRST_LEADER;
     loop {
         let start = launch.prepare().await?;
-        patience = match launch.run_etcd(start, &lock, patience).await? {
+        patience = match launch.run_etcd(start, lock, patience).await? {
             Ending::Stranded { has_served: true } => timeouts::ETCD_FIRST_LEADER,
             Ending::Stranded { has_served: false } => patience.saturating_mul(2),
             Ending::Astray => {
