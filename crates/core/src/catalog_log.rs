@@ -16,6 +16,7 @@
 //! - A server that has objects and no copy is never new. No empty catalog is verified against it.
 //!   If more servers are like it than parity covers, nothing shows that a catalog is the newest, so
 //!   they set their objects aside before they follow one.
+//! - So do servers that lack a durable change, if too few others have it. Their disks are a backup.
 
 use std::collections::{BTreeMap, VecDeque};
 

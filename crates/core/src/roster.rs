@@ -126,6 +126,12 @@ impl JointQuorums {
         self.0.iter().map(|quorums| quorums.copies(holders)).min().unwrap_or(Copies::Few)
     }
 
+    /// See [`Quorums::may_be_left_of_durable`]. One list will do, since the change may be older
+    /// than the other.
+    pub fn may_be_left_of_durable(&self, holders: &BTreeSet<ServerId>) -> bool {
+        self.0.iter().any(|quorums| quorums.may_be_left_of_durable(holders))
+    }
+
     /// The servers that are in any of the lists.
     pub fn servers(&self) -> BTreeSet<ServerId> {
         self.0.iter().flat_map(Quorums::servers).collect()

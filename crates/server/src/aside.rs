@@ -94,7 +94,7 @@ impl Server {
     }
 
     /// Keeps the copy `ours` and every object, since the cluster has gone on without `what`. Blocks.
-    fn set_all_aside(&self, ours: Changes, what: &str) -> io::Result<()> {
+    pub(crate) fn set_all_aside(&self, ours: Changes, what: &str) -> io::Result<()> {
         let disk = &*self.disk;
         let LogPosition { generation, index, .. } = ours.history.position();
         let name = format!("{PREFIX}{generation}-{index}{CATALOG}");

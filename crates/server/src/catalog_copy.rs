@@ -141,7 +141,7 @@ impl Server {
             ledger.change_policy(|policy| policy.or(Some(ours.clone()))).await.ok();
             update = read().await?;
         }
-        let CopyUpdate { changes, ended, is_verified } = update;
+        let CopyUpdate { changes, ended, copied, is_verified } = update;
         if let Some(policy) = changes.policy.as_ref().filter(|p| p.cluster != self.cluster.id) {
             return Err(ServerError::Failed(format!(
                 "the catalog is cluster {}'s",
@@ -153,6 +153,7 @@ impl Server {
         }
         if let Some(policy) = &changes.policy {
             self.guard_unlisted_objects(policy).await?;
+            self.guard_restored_objects(policy, copied).await?;
         }
         ended.into_iter().for_each(|attempt| self.fences.close(attempt));
         Ok(Some(changes))

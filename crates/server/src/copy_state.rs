@@ -13,6 +13,7 @@ use sheaf_core::message::server::ServerError;
 
 use crate::copy_files::CopyFiles;
 use crate::disk::Disk;
+use crate::restored::Missed;
 use crate::{aside, folder};
 
 pub struct CatalogCopy {
@@ -35,6 +36,8 @@ pub struct CatalogCopy {
     pub had_lost_changes: bool,
     /// Whether it has set those objects aside since.
     pub has_guarded_objects: AtomicBool,
+    /// What shows whether its disk is one of many that were [restored](crate::restored).
+    pub missed: Mutex<Missed>,
     /// While too few servers answer to verify the catalog, when the log is next to say so.
     pub next_explanation: Mutex<Option<Duration>>,
     /// Held by the one verification that waits for slow servers.
@@ -72,6 +75,7 @@ impl CatalogCopy {
             has_lost_copy: AtomicBool::new(has_lost_copy),
             had_lost_changes,
             has_guarded_objects: AtomicBool::new(false),
+            missed: Mutex::default(),
             next_explanation: Mutex::default(),
             patient_verification: Arc::default(),
             late_outdated: Mutex::default(),

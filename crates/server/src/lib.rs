@@ -27,6 +27,7 @@ mod model;
 mod objects;
 mod read;
 mod recent;
+mod restored;
 mod scrub;
 mod seal;
 mod server;

@@ -41,6 +41,7 @@ impl Server {
             error = self.folder_lost() => cannot_use_folder(self.id, error.into()),
             never = answer => match never {},
             never = self.follow_catalog() => match never {},
+            never = self.await_witnesses() => match never {},
             never = self.scrub_while_disk_works() => match never {},
             never = self.watch_disk() => match never {},
             never = self.stall_timer.run(self.id) => match never {},

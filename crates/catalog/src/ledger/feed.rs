@@ -27,6 +27,8 @@ pub struct CopyUpdate {
     pub changes: Changes,
     /// The attempts that have ended meanwhile.
     pub ended: Vec<AttemptId>,
+    /// See [`Head::copied`].
+    pub copied: u64,
     /// Whether the incarnation that was read had been verified. If not, it must not be followed.
     pub is_verified: bool,
 }
@@ -71,7 +73,8 @@ impl ChangedRecords {
         let (since, history) =
             ((!is_whole).then_some(since), History { generation, index, nonces });
         let changes = Changes { since, history, policy: head.policy, records };
-        CopyUpdate { changes, ended, is_verified: head.verified == Some(found.incarnation) }
+        let is_verified = head.verified == Some(found.incarnation);
+        CopyUpdate { changes, ended, copied: head.copied, is_verified }
     }
 }
 

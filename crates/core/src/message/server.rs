@@ -5,6 +5,7 @@
 //! memory seals objects unasked, beginning with those that were written longest ago.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -194,6 +195,8 @@ pub struct Health {
     pub position: LogPosition,
     /// See [`CopyPosition::has_caught_up`].
     pub has_caught_up: bool,
+    /// The durable changes that it lacked when it started, unless enough other servers had them.
+    pub unwitnessed: Range<u64>,
     /// How many times it has found an object damaged or gone since it started.
     pub damage_found: u64,
     /// How long its disk has failed to finish the oldest operation in progress.

@@ -123,6 +123,11 @@ impl Quorums {
         self.suffice(votes, domains)
     }
 
+    /// Whether these `holders` may be what the losses that parity covers have left of a durable change.
+    pub fn may_be_left_of_durable(&self, holders: &BTreeSet<ServerId>) -> bool {
+        self.can_have_been_durable(|server| holders.contains(&server), |_| true)
+    }
+
     /// How safe a position is that these `holders` have copied.
     pub fn copies(&self, holders: &BTreeSet<ServerId>) -> Copies {
         // This is asked after every reply, so the common answer is kept cheap.

@@ -178,6 +178,11 @@ impl Servers {
         healths
     }
 
+    /// Asks each server how it is, until an answer `is_enough` or all that can have answered.
+    pub async fn probe_until(&self, is_enough: impl FnMut(ServerId, Health) -> bool) {
+        self.ask_all(Probe, is_enough).await;
+    }
+
     fn note_disk(&self, server: ServerId, has_failed: bool) {
         let mut failed = self.failed_disks.lock();
         match has_failed {
