@@ -11,9 +11,12 @@ If the fault came after the commit, the job's later opens or its next close fail
 Such a process takes the handle out of each record that it reads, spoils the draft if the failed close had changed it, and stores that when it next has the lock.
 There is no thread, and nothing is committed, copied or removed late. The close also leaves a `.flawed` note if it can, and tries the lock once more without waiting.
 
-**Test.** `paths/fault_in_a_close_leaves_a_ghost_handle` and `paths/ghost_handle_misleads_other_ranks`.
+A tester found two gaps. Only an open's leader stored what it knew, so opens by all ranks never learned of another rank's own close. Every rank that knows now stores that before such an open for writing.
+And a close that had left a resting draft, and could not store that, failed although it had committed. It spoiled the draft too, so a reader missed the job's next save. It now succeeds.
 
-**Cost.** A record takes about 10 bytes more for each handle, and an open one more broadcast. A process keeps under 1 kB for each close that fails.
+**Test.** `paths/fault_in_a_close_leaves_a_ghost_handle`, `paths/ghost_handle_misleads_other_ranks` and `paths/fault_around_the_record_misleads_the_next_save`.
+
+**Cost.** A record takes about 10 bytes more for each handle, and an open one more broadcast. A process keeps under 1 kB for each close that fails, and from then on reads the record before each open for writing by all ranks.
 What a close without the lock leaves beside the file stays there as after a crash, so hard links that it should have joined again [stay parted](paths-crash-parts-links.md).
 
 **Tried, and undone** (9810c45e). What was left undone became a *chore*, which a thread repeated, and which each rank finished before its next open of the file.

@@ -134,7 +134,8 @@ pub fn leave(
             place.note(id, Note::StandIn).remove().ok();
             place.remove_draft(id);
         }
-        let is_left_to_others = draft.stage == Stage::Apart && changes != Changes::None;
+        let awaits_commit = draft.stage == Stage::Apart && !draft.is_resting;
+        let is_left_to_others = awaits_commit && changes != Changes::None;
         let outcome = match (&place.link, ending) {
             (Some(link), Ending::Delete) => {
                 insist(|| if_present(fs::remove_file(link))).map_err(Error::from).and(outcome)
@@ -447,7 +448,8 @@ pub fn delete(place: &Place, job: u64) -> Result<bool> {
         let mut locked = Locked::take(place, job)?;
         let Some(draft) = locked.record.current(place)? else { return Ok(false) };
         remove_file(place, draft)?;
-        locked.save()?;
+        // If the record lacks this, a close brings the file back, and its other names get no write.
+        original::outlast_faults(|| Ok(locked.save()?))?;
         Ok(true)
     };
     delete().map_err(|error| error.explained(|why| format!("cannot delete {place}: {why}")))

@@ -12,7 +12,8 @@
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use crate::record::{Draft, Member, Record};
+use crate::place::Place;
+use crate::record::{Draft, Locked, Member, Record, Wait};
 
 /// What the record must say once a handle has ended.
 pub struct Departure {
@@ -52,6 +53,19 @@ impl Departure {
         }
         draft.is_spoiled |= self.spoils;
     }
+}
+
+/// Takes the lock for a moment if the `job`'s stored record has a handle that this process knows to
+/// have ended. Of many ranks that know, the first is enough.
+pub fn store(place: &Place, job: u64) {
+    if departures().is_empty() {
+        return;
+    }
+    let mut wait = Wait::beside(place);
+    while Record::read(place, job).is_ok_and(|record| record.is_amended)
+        && matches!(Locked::try_take(place, job, &mut wait), Ok(None))
+        && wait.pause().is_ok()
+    {}
 }
 
 /// Takes the handles that are known to have ended out of a `record` that has just been read.

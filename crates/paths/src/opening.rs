@@ -9,7 +9,7 @@ use sheaf_core::timeouts;
 
 use crate::beginning::{Clobber, Request, Survey, begin, find_obstacle};
 use crate::closing::{Ending, discard, discard_if_unlinked};
-use crate::departures::Departure;
+use crate::departures::{self, Departure};
 use crate::error::{Error, ErrorKind, Result, insist, may_pass};
 use crate::handle::Handle;
 use crate::original;
@@ -114,6 +114,11 @@ fn open_once(
     setbacks: &mut Setbacks,
     mpi: &mut dyn MpiFile,
 ) -> Result<Option<Opened>> {
+    // The leader may have had no part in a close that met a fault. In an open of this kind, the
+    // survey keeps it from the lock until the others are done.
+    if request.writes && request.is_whole_job && comm.rank != 0 {
+        departures::store(place, request.job);
+    }
     let survey = Survey::take(comm, place, request);
     let mut opened = Opened::default();
     let mut plan = None;

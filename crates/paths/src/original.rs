@@ -247,7 +247,7 @@ fn give_name_back(place: &Place, id: u64, committed: Version, original: u64) -> 
 }
 
 /// Makes a call that is safe to repeat until it succeeds, or a fault has lasted for 20 s.
-fn outlast_faults<T>(mut call: impl FnMut() -> Result<T>) -> Result<T> {
+pub fn outlast_faults<T>(mut call: impl FnMut() -> Result<T>) -> Result<T> {
     for pause in timeouts::PATH_COPY_BACK_PAUSES {
         match call() {
             Err(Error { kind: ErrorKind::Io | ErrorKind::NoSpace, .. }) => thread::sleep(pause),
