@@ -19,6 +19,7 @@ In a crowd the claim was itself a race. Its key is absent only from a 13th chang
 On a loaded machine, a save from 300 ms away took 14 s beside 16 busy jobs and 47 s beside 32, and had no outcome after 100 s beside 64.
 At 75 ms beside 64, the median was 38 s, against 23 s with the second version. So a caller that has lost for 5 s, and to 256 changes, now replaces a spent claim, whatever its version.
 Its count then starts again. The bound in changes keeps a slow machine, on which all callers wait for long, from having a claim for each change.
+Several distant jobs get in one at a time: of twelve beside 48 busy ones, ten had saved after 100 s, against none before. Without the busy jobs the last took 34 s.
 
 **Test.** `servers/busy_jobs_starve_a_distant_one`, whose save took 2 to 10 s in nine runs; the tests in `claim.rs`. `servers/busy_jobs_starve_a_very_distant_one` and `a_very_distant_caller_gets_in_among_busy_ones` have 300 ms each way.
 `servers/crowd_keeps_the_claim_from_a_distant_job` has the crowd, and showed the bug only on a loaded machine. `a_very_distant_caller_gets_in_although_near_ones_take_every_claim` always does.

@@ -14,3 +14,4 @@ Their folders still had sealed objects, so an operator who followed the whole gu
 
 **Cost.** A partial save that begins before a retired server is drained moves what it inherits there, which may repeat the work of a repair. No time was measured.
 If the groups no longer fit on the servers that are left, it needs room for another copy of what it inherits, and without that gets `SHEAF_NO_SPACE`.
+That room comes [on top of the repair's](partial-save-and-repair-fill-the-disks.md).
