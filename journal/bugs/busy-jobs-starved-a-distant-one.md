@@ -25,3 +25,4 @@ Several distant jobs get in one at a time: of twelve beside 48 busy ones, ten ha
 `servers/crowd_keeps_the_claim_from_a_distant_job` has the crowd, and showed the bug only on a loaded machine. `a_very_distant_caller_gets_in_although_near_ones_take_every_claim` always does.
 
 **Cost.** A new key in the catalog, which each change reads. If a claimant dies, the next change waits for up to 3 s. While a distant job makes a change, the others wait for two of its round trips.
+A crowd of 200 near jobs on four cores makes about 30% fewer saves since starved callers replace claims (409, 483 and 393, against 566, 701 and 535). A crowd of 32 makes as many as before.
