@@ -13,7 +13,7 @@ def drains(keeps_saving):
         sealed = lambda: found_in(cluster.dir / "data/server-5", "*.sealed")
         require(sealed(), "the server holds nothing")
         edit(cluster, retiring(5))
-        number, deadline = 2, time.time() + 120
+        number, deadline = 2, time.time() + 60
         while sealed() and time.time() < deadline:
             number += 1
             require(job.call("write", "f", number).status == OK, "a save failed") if keeps_saving else time.sleep(0.1)
