@@ -83,9 +83,10 @@ struct description {
 
 /* The functions that return an int give zero for success, or else a number that mpi_class() turns
  * into MPI's error class. */
-int core_open(struct comm comm, const char *path, struct mode mode, struct core_file **file);
+int core_open(struct comm comm, const char *path, struct mode mode, struct core_file *common,
+              struct core_file **file);
 /* A close that `leaves_commit_to_another` commits nothing if another handle of all the open's ranks
- * shares its writes: that handle's close then commits them, or reports their loss. Both functions
+ * shares its writes: the thread's next close then commits them, or reports their loss. Both functions
  * say, on every rank of the handle, whether they have committed a change. */
 int core_close(struct core_file *file, bool leaves_commit_to_another, bool *has_committed);
 int core_finalize(struct core_file *file, bool *has_committed);

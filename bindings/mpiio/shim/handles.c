@@ -156,13 +156,14 @@ bool is_written_by_mpi(const char *path) {
 }
 
 /* This is how a static PnetCDF's second handle differs from one of the program's own. */
-static bool are_hints_of_main_handle(MPI_Info info, uint64_t tally) {
-    bool are_given = false;
+static void find_main_handle(struct file *second, MPI_Info info) {
     pthread_rwlock_rdlock(&files_lock);
     for (struct file *it = files; it && info && info != MPI_INFO_NULL; it = it->next)
-        are_given |= it->given_hints == info && it->tally == tally;
+        if (it->given_hints == info && it->tally == second->tally) {
+            second->is_for_independent_mode = true;
+            second->common = it->core;
+        }
     pthread_rwlock_unlock(&files_lock);
-    return are_given;
 }
 
 void forget_hints(MPI_Info info) {
@@ -272,7 +273,7 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
     struct file opened = {.handle = MPI_FILE_NULL, .mode = mode, .tally = tally_of(path)};
     opened.ranks = (struct comm){.rank = rank, .size = size};
     opened.is_main_handle = is_pnetcdf_opening(info);
-    opened.is_for_independent_mode = are_hints_of_main_handle(info, opened.tally);
+    find_main_handle(&opened, info);
     int code = open_by_route(&opened, comm, path, info);
     *handle = opened.handle;
     if (code != MPI_SUCCESS) {

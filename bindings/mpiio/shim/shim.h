@@ -75,6 +75,8 @@ struct file {
     _Atomic MPI_Info given_hints;
     /* Whether it was opened with those very hints, which only PnetCDF has. */
     bool is_for_independent_mode;
+    /* If so, and the file is stored, that main handle. It is valid only during the open. */
+    struct core_file *common;
     /* Whether PnetCDF has been kept from emptying the ordinary file before this open. */
     bool is_to_be_emptied;
     /* Whether PnetCDF has created or clobbered it, as all ranks know, and whether this one has since

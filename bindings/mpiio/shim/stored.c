@@ -64,7 +64,7 @@ static int open_core(struct file *file, const char *name, enum clobber clobber) 
     struct comm comm = {MPI_Comm_c2f(file->comm), rank, size};
     struct mode mode = read_mode(file->mode, clobber);
     mode.job = file->job;
-    return mpi_class(core_open(comm, name, mode, &file->core));
+    return mpi_class(core_open(comm, name, mode, size == 1 ? file->common : NULL, &file->core));
 }
 
 int open_stored(struct file *file, MPI_Comm comm, const char *name, MPI_Info info,

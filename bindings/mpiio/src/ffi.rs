@@ -78,11 +78,13 @@ unsafe extern "C" fn core_open(
     comm: MpiComm,
     name: *const c_char,
     mode: Mode,
+    common: Option<&Handle>,
     place: &mut Option<Box<Handle>>,
 ) -> c_int {
     guarded(|| {
+        let common = common.map(|handle| &handle.state);
         // SAFETY: MPI requires a terminated string.
-        let file = File::open(comm.into(), unsafe { file_name(name) }, mode)?;
+        let file = File::open(comm.into(), unsafe { file_name(name) }, mode, common)?;
         let state = file.open.state().clone();
         *place = Some(Box::new(Handle { handle: handle::Handle::new(file)?.into(), state }));
         Ok(())

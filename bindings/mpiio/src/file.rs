@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use sheaf::drafts::{FileName, MAX_FILE_SIZE, OpenFlags};
 use sheaf::{RankMemory, Status};
-use sheaf_file::{Closing, Comm, FileState, HandleId, OpenFile, OpenOptions};
+use sheaf_file::{Closing, Comm, FileState, HandleId, OpenFile, OpenOptions, SharedState};
 
 use crate::error::{Class, Error, Result};
 use crate::view::ViewAccess;
@@ -42,7 +42,12 @@ pub struct File {
 }
 
 impl File {
-    pub fn open(comm: Comm, name: Result<FileName>, mode: Mode) -> Result<Self> {
+    pub fn open(
+        comm: Comm,
+        name: Result<FileName>,
+        mode: Mode,
+        common: Option<&SharedState>,
+    ) -> Result<Self> {
         let valid = Class::MODE.unless(mode.is_valid, "the mode is contradictory");
         let name = comm.agree(valid.and(name))?;
         let is_same =
@@ -57,7 +62,7 @@ impl File {
         let by_path = crate::routes::is_stored_by_name(&name);
         let flags = OpenFlags { create, exclusive, truncate, by_path };
         let options = OpenOptions { writes, flags, job };
-        match OpenFile::open(comm, name, options) {
+        match OpenFile::open(comm, name, options, common) {
             Ok(open) => Ok(Self { mode, comm, open }),
             Err(error) if exclusive && error.status == Status::Conflict => {
                 Err(Class::FILE_EXISTS.quietly())

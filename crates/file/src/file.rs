@@ -2,8 +2,9 @@
 //!
 //! A process sees its own writes at once only through handles that share an open, which PnetCDF's
 //! independent mode relies on. So a handle for writing shares the newest open for writing that all
-//! its ranks have, if [`Handles`](sheaf_core::open_file::Handles) admits it. Any other handle is an
-//! open of its own, and meets the job's other opens in their common [draft](sheaf_core::draft).
+//! its ranks have, if [`Handles`](sheaf_core::open_file::Handles) admits it. PnetCDF's second handle
+//! prefers that of its common one. Any other handle is an open of its own, and meets the job's other
+//! opens in their common [draft](sheaf_core::draft).
 
 use std::cell::Cell;
 use std::sync::{Arc, Weak};
@@ -38,13 +39,20 @@ pub struct OpenFile {
 }
 
 impl OpenFile {
-    /// Collective. All ranks give the same name and options.
+    /// Collective. All ranks give the same name and options. For PnetCDF's second handle, `common` is
+    /// the open of its first, since only one open keeps the order of their writes.
     ///
     /// # Errors
     /// [`Status::Conflict`] if the open is exclusive and the file exists, and
     /// [`Status::NotCommitted`] if it is missing and may not be created.
-    pub fn open(comm: Comm, name: FileName, options: OpenOptions) -> Result<Self> {
-        let earlier = if options.writes { opens_for_writing(&name) } else { Vec::new() };
+    pub fn open(
+        comm: Comm,
+        name: FileName,
+        options: OpenOptions,
+        common: Option<&SharedState>,
+    ) -> Result<Self> {
+        let mut earlier = if options.writes { opens_for_writing(&name) } else { Vec::new() };
+        earlier.sort_by_key(|open| common.is_some_and(|common| Arc::ptr_eq(open, common)));
         let (state, handle) = match share_an_open(comm, &name, &earlier, options)? {
             Some(shared) => shared,
             None => {
@@ -117,7 +125,7 @@ impl OpenFile {
         if !opens.iter().any(|it| Arc::ptr_eq(it, &self.state)) {
             return;
         }
-        // The second handle has shared the newest open, which need not be the common handle's.
+        // A second handle that was not known as one when it was opened has shared the newest open.
         if self.lock().draft.id() != open {
             opens.retain(|it| it.lock().draft.id() == open);
             let Some(other) = opens.pop() else { return };

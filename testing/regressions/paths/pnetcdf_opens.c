@@ -1,5 +1,6 @@
 /* pnetcdf_steps PATH GATE STEP...   A step is [RANK/]VERBn, and n is the digit of an open.
- *   make   worldn, selfn (open for writing)   readn (all ranks, read only)   indepn   putn   closen   barrier   pause */
+ *   make   worldn, selfn (open for writing)   readn (all ranks, read only)   indepn   putn   closen   barrier   pause
+ *   collectiven (ends independent mode)   filln (a collective write of x to every cell) */
 #include <pnetcdf.h>
 #include <stdio.h>
 #include <string.h>
@@ -25,6 +26,8 @@ static int take(const char *step, int n) {
     if (IS("read")) return ncmpi_open(MPI_COMM_WORLD, path, NC_NOWRITE, MPI_INFO_NULL, &files[n]);
     if (IS("self")) return ncmpi_open(MPI_COMM_SELF, path, NC_WRITE, MPI_INFO_NULL, &files[n]);
     if (IS("indep")) return ncmpi_begin_indep_data(files[n]);
+    if (IS("collective")) return ncmpi_end_indep_data(files[n]);
+    if (IS("fill")) return ncmpi_put_var_text_all(files[n], 0, "xxxxxxxx");
     if (IS("put")) return ncmpi_put_var1_text(files[n], 0, &(MPI_Offset){2 * n + rank}, &"ABCDEFGH"[2 * n + rank]);
     if (IS("show")) {
         char cells[9] = "";
