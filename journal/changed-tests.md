@@ -285,3 +285,6 @@ A server that is lost after it has confirmed its parts counts as the one loss. T
 
 `History.oldest_readable` now passes over a save only if some order of the recorded calls has removed it before the read ends. `judges_going_back`, in the self-test, has that case,
 and three that must still be blamed: the disk fails before save 1, nothing is removed, or the removal comes after the read. In the twelve records of that day, only those three reads' verdicts change.
+## HDF5's endings
+
+The steps of `stored/hdf5_job_that_exits_with_an_error_commits_half_a_save` have moved to `hdf5_endings.py`, which three more scripts share. Its cases, control and verdict are the same.

@@ -224,35 +224,10 @@ static int open_by_route(struct file *file, MPI_Comm comm, const char *path, MPI
     return open_path(file, comm, path, info, clobber);
 }
 
-static _Atomic bool is_exiting_with_error;
-
-static void note_exit(int status, void *unused __attribute__((unused))) {
-    is_exiting_with_error = status != 0;
-}
-
-/* Exit handlers run in reverse order, so this must come after HDF5 has registered its own. */
-static void watch_for_exit(void) {
-    on_exit(note_exit, NULL);
-}
-
-/* Gives a file's `is_hdf5_ending`, or null unless the `caller` of its open is HDF5. */
-static const bool *watch_hdf5(void *caller) {
-    static pthread_once_t once = PTHREAD_ONCE_INIT;
-    Dl_info place;
-    if (!dladdr(caller, &place) || !place.dli_fname || !strstr(place.dli_fname, "libhdf5")) return NULL;
-    void *library = dlopen(place.dli_fname, RTLD_LAZY | RTLD_NOLOAD);
-    if (!library) return NULL;
-    const bool *is_ending = dlsym(library, "H5_libterm_g");
-    dlclose(library);
-    pthread_once(&once, watch_for_exit);
-    return is_ending;
-}
-
 /* HDF5 closes whatever is open when the program exits. After an error that is half a save, so this
  * makes such a close fail, and says whether it has. */
-static bool abandon_if_exiting(struct file *file) {
-    bool is_cleanup = is_open(file) && file->is_hdf5_ending && *file->is_hdf5_ending;
-    if (!is_cleanup || !is_exiting_with_error) return false;
+static bool abandon_if_exiting(struct file *file, void *caller) {
+    if (!is_open(file) || file->mode & MPI_MODE_RDONLY || !is_hdf5_ending_after_error(caller)) return false;
     if (file->ranks.rank == 0)
         fprintf(stderr, "sheaf: the program has exited with an error, so an HDF5 file that it had not "
                         "closed is not committed\n");
@@ -283,8 +258,7 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
 
     if (opened.core) look_for_hdf5(&opened, comm, __builtin_return_address(0));
     opened.is_left_to_mpi = !is_open(&opened);
-    if (!opened.is_left_to_mpi && !(mode & MPI_MODE_RDONLY))
-        opened.is_hdf5_ending = watch_hdf5(__builtin_return_address(0));
+    if (!opened.is_left_to_mpi && !(mode & MPI_MODE_RDONLY)) watch_for_exit();
     if (!opened.is_left_to_mpi || opened.is_nameless || opened.watch.inode) {
         struct file *file = allocate(sizeof *file);
         *file = opened;
@@ -335,7 +309,7 @@ EXPORT(File_close, (MPI_File *handle)) {
     struct file *file = handle ? find_open_or_finalized(*handle) : NULL;
     if (!file) return NATIVE(File_close)(handle);
     set_link(file->handle, &file->next);
-    bool is_abandoned = abandon_if_exiting(file);
+    bool is_abandoned = abandon_if_exiting(file, __builtin_return_address(0));
     pass_writes_on(file);
     file->is_aborted = is_open(file) && is_aborted_by_pnetcdf(file);
     /* PnetCDF closes each rank's own handle, and then the one that the ranks share. Only a rank that

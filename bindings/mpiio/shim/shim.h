@@ -40,8 +40,6 @@ struct file {
     struct core_file *core;
     struct path_handle *path;
     bool is_left_to_mpi;
-    /* If HDF5 writes it, the flag that HDF5 sets while it shuts down and closes what is left open. */
-    const bool *is_hdf5_ending;
     int final_class;
     /* Whether MPI_Finalize has told the job's other opens of the file that it has begun. */
     bool has_announced_end;
@@ -193,6 +191,13 @@ extern _Thread_local uint64_t bytes_written;
 extern _Thread_local bool is_in_read;
 void start_watch(struct watch *watch);
 void end_watch(struct watch *watch);
+
+/* exits.c */
+
+/* Called at each open for writing. */
+void watch_for_exit(void);
+/* Whether the program is exiting with an error, and HDF5 is closing what it has left open. */
+bool is_hdf5_ending_after_error(void *caller);
 
 /* job.c */
 

@@ -1,5 +1,6 @@
 /* hdf5_ending FILE VALUE HOW   Saves the datasets a and b, with VALUE in each cell. With VALUE 0 it prints the first cell of each.
- * Between the two, all ranks end as HOW says: exit (with status 2), abort (MPI_Abort), kill, or not at all. */
+ * Between the two, all ranks end as HOW says: exit (with status 2), finalize (and then that), stop (exit with status 0),
+ * abort (MPI_Abort), kill, or not at all. */
 #include <hdf5.h>
 #include <signal.h>
 #include <stdio.h>
@@ -25,6 +26,8 @@ int main(int count, char **words) {
         else H5Dread(sets[i], H5T_NATIVE_INT, cell, space, H5P_DEFAULT, &found);
         if (!value && rank == 0) printf("%d ", found);
         if (strcmp(words[3], "exit") == 0) exit(2);
+        if (strcmp(words[3], "finalize") == 0) MPI_Finalize(), exit(2);
+        if (strcmp(words[3], "stop") == 0) exit(0);
         if (strcmp(words[3], "abort") == 0) MPI_Abort(MPI_COMM_WORLD, 2);
         if (strcmp(words[3], "kill") == 0) raise(SIGKILL);
     }

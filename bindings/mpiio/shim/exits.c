@@ -1,0 +1,70 @@
+/* HDF5 closes whatever is open when the program exits. This tells such a close, after an error, from the
+ * program's own. HDF5 has a flag that is set only while it shuts down. */
+#include "shim.h"
+
+#include <link.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+static const char FLAG[] = "H5_libterm_g";
+
+static _Atomic bool is_exiting_with_error;
+
+static void note_exit(int status, void *unused __attribute__((unused))) {
+    is_exiting_with_error = status != 0;
+}
+
+/* Exit handlers run in reverse order, and HDF5 may have registered its own since the last call. */
+void watch_for_exit(void) {
+    on_exit(note_exit, NULL);
+}
+
+/* Where the flag is in a program that has this `image`, or zero. */
+static uintptr_t find_in_symbols(const char *image, size_t size) {
+    const ElfW(Ehdr) *header = (const void *)image;
+    if (header->e_shoff + header->e_shnum * sizeof(ElfW(Shdr)) > size) return 0;
+    const ElfW(Shdr) *sections = (const void *)(image + header->e_shoff);
+    for (const ElfW(Shdr) *table = sections; table < sections + header->e_shnum; table++) {
+        if (table->sh_type != SHT_SYMTAB) continue;
+        const ElfW(Sym) *symbols = (const void *)(image + table->sh_offset);
+        const char *names = image + sections[table->sh_link].sh_offset;
+        for (size_t i = 0; i < table->sh_size / sizeof *symbols; i++)
+            if (symbols[i].st_shndx != SHN_UNDEF && strcmp(names + symbols[i].st_name, FLAG) == 0)
+                return symbols[i].st_value;
+    }
+    return 0;
+}
+
+/* A program does not export the flag of a static HDF5, but lists it unless it has been stripped. */
+static const bool *flag_in_program(void) {
+    FILE *program = fopen("/proc/self/exe", "re");
+    if (!program) return NULL;
+    struct stat found;
+    char *image = MAP_FAILED;
+    if (fstat(fileno(program), &found) == 0)
+        image = mmap(NULL, found.st_size, PROT_READ, MAP_PRIVATE, fileno(program), 0);
+    fclose(program);
+    if (image == MAP_FAILED) return NULL;
+    uintptr_t place = find_in_symbols(image, found.st_size);
+    munmap(image, found.st_size);
+    struct link_map *loaded;
+    if (!place || dlinfo(dlopen(NULL, RTLD_LAZY), RTLD_DI_LINKMAP, &loaded) != 0) return NULL;
+    return (const bool *)(loaded->l_addr + place);
+}
+
+/* A plug-in's HDF5 is found only among the caller's libraries. Behind a profiler, that is the caller. */
+static const bool *find_flag(void *caller) {
+    Dl_info place;
+    void *library = dladdr(caller, &place) ? dlopen(place.dli_fname, RTLD_LAZY | RTLD_NOLOAD) : NULL;
+    const bool *flag = library ? dlsym(library, FLAG) : NULL;
+    if (library) dlclose(library);
+    return flag ?: dlsym(RTLD_DEFAULT, FLAG) ?: flag_in_program();
+}
+
+bool is_hdf5_ending_after_error(void *caller) {
+    const bool *flag = is_exiting_with_error ? find_flag(caller) : NULL;
+    return flag && *flag;
+}
