@@ -218,7 +218,8 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         // What is written to a file that the close deletes must still reach its other names.
         // The kernel may refuse a link to another user's file, which the commit would need.
         let can_link = || place.file().link_to(&entry).and_then(|()| entry.remove()).is_ok();
-        let can_copy_back = || !request.deletes && can_replace(old, &place.dir) && can_link();
+        let can_copy_back =
+            || !request.deletes && can_replace(&place.file(), old, &place.dir) && can_link();
         let may_be_new = !survey.has_descriptor && has_room && (!keeps_original || can_copy_back());
         let make_hollow = || {
             let model = place.file().open_inode(old.version.inode, OFlags::RDONLY).ok()??;

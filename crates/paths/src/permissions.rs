@@ -5,7 +5,7 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 
-use rustix::fs::{XattrFlags, fgetxattr, flistxattr, fremovexattr, fsetxattr};
+use rustix::fs::{OFlags, XattrFlags, fcntl_setfl, fgetxattr, flistxattr, fremovexattr, fsetxattr};
 use rustix::io::Errno;
 use rustix::process::{getegid, geteuid, getgroups};
 use sheaf_net::os::is_unmapped;
@@ -38,9 +38,8 @@ pub fn make_dir_like(dir: &Entry, model: &Entry) -> io::Result<()> {
         };
         // If nobody else may replace the file, nobody else may own this one.
         let rules_model = [0, wanted.owner].contains(&found.owner) && !is_unmapped(found.owner);
-        let is_trusted =
-            rights_of_others(&wanted) != 0 || rules_model || found.owner == geteuid().as_raw();
-        if !(found.is_dir() && is_trusted) {
+        let is_trusted = rights_of_others(&wanted) != 0 || rules_model;
+        if !(found.is_dir() && (is_trusted || is_own(dir, &found)?)) {
             let why = format!("{} is another user's, or is no directory", dir.path().display());
             return Err(io::Error::new(ErrorKind::PermissionDenied, why));
         }
@@ -56,6 +55,24 @@ pub fn make_dir_like(dir: &Entry, model: &Entry) -> io::Result<()> {
         share(dir, model).ok();
     }
     Ok(())
+}
+
+/// Whether `entry`, where this has been `found`, is this user's.
+fn is_own(entry: &Entry, found: &Status) -> io::Result<bool> {
+    let has_own_number = found.owner == geteuid().as_raw();
+    if !has_own_number || !is_unmapped(found.owner) {
+        return Ok(has_own_number);
+    }
+    // A directory that has been tidied away meanwhile must not be taken for a stranger's.
+    Ok(!only_seems_own(&entry.open_as(OFlags::RDONLY | OFlags::NONBLOCK)?, found))
+}
+
+/// Whether `file` is another's, although this user and its owner show as one number, as all do who
+/// are not mapped. Only a file's owner may use `O_NOATIME`.
+pub fn only_seems_own(file: &File, found: &Status) -> bool {
+    found.owner == geteuid().as_raw()
+        && is_unmapped(found.owner)
+        && fcntl_setfl(file, OFlags::NOATIME) == Err(Errno::PERM)
 }
 
 /// The bits of a directory's mode that let others replace its owner's files.
@@ -210,7 +227,9 @@ pub fn can_pass_for(model: &Status) -> bool {
 }
 
 /// Whether this process is sure to be allowed to rename another file over `file`, which is in `dir`.
-pub fn can_replace(file: &Status, dir: &Entry) -> bool {
-    let is_open = |dir: Status| dir.mode & STICKY == 0 || can_take_owner(&dir);
-    can_take_owner(file) || dir.status().is_ok_and(|dir| dir.is_some_and(is_open))
+pub fn can_replace(file: &Entry, found: &Status, dir: &Entry) -> bool {
+    let rules =
+        |entry, found: &Status| is_root_over(found.owner) || is_own(entry, found).unwrap_or(false);
+    let is_open = |found: Status| found.mode & STICKY == 0 || rules(dir, &found);
+    rules(file, found) || dir.status().is_ok_and(|dir| dir.is_some_and(is_open))
 }

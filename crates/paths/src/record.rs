@@ -6,6 +6,7 @@
 //!   never broken, and no other job ever waits for it.
 //! - A draft is in the record for as long as any handle is open on it.
 
+use std::fs::File;
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -22,6 +23,7 @@ use crate::departures;
 use crate::entry::{Status, Version};
 use crate::error::{if_present, insist};
 use crate::flush::{self, Flusher};
+use crate::permissions::only_seems_own;
 use crate::place::{Note, Place, random};
 
 /// A record says which inodes may be copied and written, so only the job's user may change it.
@@ -194,7 +196,7 @@ impl Record {
 
 fn read_own_record(place: &Place, job: u64) -> io::Result<Vec<u8>> {
     let mut file = place.note(job, Note::Record).open()?;
-    if !is_own(place, Status::of(&file)?)? {
+    if !is_own(place, &file)? {
         return Err(io::Error::other("another user has replaced the job's record of the file"));
     }
     let mut bytes = Vec::new();
@@ -203,15 +205,18 @@ fn read_own_record(place: &Place, job: u64) -> io::Result<Vec<u8>> {
 }
 
 /// Whether a `record` is this user's, and nobody else can have written it.
-fn is_own(place: &Place, record: Status) -> io::Result<bool> {
-    if record.owner == geteuid().as_raw() && record.mode & 0o777 & !RECORD_MODE == 0 {
+fn is_own(place: &Place, record: &File) -> io::Result<bool> {
+    let look =
+        |file: &File| Status::of(file).map(|it| (it.owner, it.mode, only_seems_own(file, &it)));
+    let found @ (owner, mode, is_anothers) = look(record)?;
+    if owner == geteuid().as_raw() && !is_anothers && mode & 0o777 & !RECORD_MODE == 0 {
         return Ok(true);
     }
     // Some file systems give all new files another owner or mode, as NFS does to root's.
     let sample = place.note(random(), Note::NewRecord);
-    let made = sample.create(RECORD_MODE).and_then(Status::of);
+    let made = sample.create(RECORD_MODE).and_then(|file| look(&file));
     sample.remove().ok();
-    made.map(|made| (made.owner, made.mode) == (record.owner, record.mode))
+    made.map(|made| made == found)
 }
 
 fn is_unusable_place(error: &io::Error) -> bool {
