@@ -272,6 +272,7 @@ held only through the chores. It is now a second case of the verdict, so the scr
 
 `paths/repeated_copy_back_undoes_a_later_save` required that the rival's save succeeds. The copy back now [holds a lock](bugs/paths-copy-back-undid-a-save.md), which refuses it.
 The script makes its old demands with the locks taken away. With locks it also demands that the rival is refused, and that both names have the first job's save.
+
 ## The simulator's count of kept checkpoints
 
 `check_kept` leaves out a checkpoint for which a job has [noted rot](bugs/rotten-checkpoint-counts-towards-keep.md), as it does one that has lost a file. Rot without a note counts as before.

@@ -12,10 +12,12 @@ The note is not in the checkpoint's directory, which a reader must leave alone.
 **Test.** `folder/rotten_checkpoint_counts_towards_keep` and `folder/rot_that_a_job_has_met_pushes_out_a_good_checkpoint`.
 
 **Cost.** A commit under which something may expire lists one more directory. Not measured. A checkpoint that is mended by hand still does not count, so one more is kept until it expires.
+A folder that has room for just `keep` + 1 checkpoints takes one more save, and then gives `SHEAF_NO_SPACE` until the rotten directory is removed by hand, as it does for one that is cut short.
 The note of a removed checkpoint stays until a later save of its file.
 
 **Still open.** Rot that no job has met: `folder/unread_rot_counts_towards_keep`. No attempt was made, for this reason. Only reading shows rot, and an earlier reading says nothing about later rot.
 So before anything expires, each save would have to read all of the `keep` - 1 older checkpoints that stay, and we have decided that a full save reads nothing. `sheaf verify`, `export` and `mount` may write nothing
 in the folder (promise 42), and so cannot pass on what they find. The checkpoint just saved is not at risk, since a save [reads what it inherits](inherited-files-unchecked-in-a-folder.md).
 
-The readers that share their code with those commands leave no note either, such as Python's. Nor does a read through a draft. Those could, and that was not tried. A note goes with `.sheaf`, and is not synced.
+Python's readers are jobs, and leave a note. No read through MPI-IO does, collective or not: `stored/rot_that_mpi_io_has_met_counts_towards_keep`. A read-only open shares its code with those commands,
+and any other reads through a draft. Those could leave one, and that was not tried. A note goes with `.sheaf`, and is not synced. In a sticky folder, another user's job can make `.sheaf/damaged` first, and so close it to the owner's.
