@@ -275,7 +275,7 @@ The script makes its old demands with the locks taken away. With locks it also d
 
 ## The simulator's count of kept checkpoints
 
-`check_kept` leaves out a checkpoint for which a job has [noted rot](bugs/rotten-checkpoint-counts-towards-keep.md), as it does one that has lost a file. Rot without a note counts as before.
+`check_kept` leaves out a checkpoint for which a job has [noted rot](bugs/rotten-checkpoint-counts-towards-keep.md), as it does one that has lost a file. Rot without a note counts as before, and so does a note without rot.
 `.sheaf/damaged` is among what a folder may hold. `folder/rotten_checkpoint_counts_towards_keep` is unchanged, and holds.
 
 ## Reads after going back, in the recorded check

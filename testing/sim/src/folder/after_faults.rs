@@ -110,7 +110,8 @@ pub fn check_kept(world: &World, file: &File) {
     let whole = kept.iter().filter(|image| history.damage(image.attempt) < Damage::Object);
     let is_known_rotten = |image: &Image| {
         let note = damage_note(&file.key(), image.number, image.attempt);
-        world.folder.tree.lock().find(&note).is_some()
+        let is_noted = world.folder.tree.lock().find(&note).is_some();
+        is_noted && history.damage(image.attempt) == Damage::Bytes
     };
     if whole.filter(|image| !is_known_rotten(image)).count() > world.cluster.keep as usize {
         world.violate(Promise::Healing, format!("{} keeps too many checkpoints", file.name));
