@@ -6,7 +6,7 @@
 //! | --- | --- |
 //! | `FILE.sheaf/N/description` | what checkpoint N is, and which files it needs |
 //! | `FILE.sheaf/N/OBJECT` | a segment, a manifest or a flat image. An inherited one is a hard link |
-//! | `FILE.sheaf/keep-N` | an empty file: checkpoints that going back has removed had raised `keep` to N |
+//! | `FILE.sheaf/sheaf-keep-N` | an empty file: what going back has removed had raised `keep` to N |
 //! | `FILE` | the newest checkpoint of a flat file: a hard link to its image |
 //! | `FILE.sheaf.json` | where its named arrays are, if it has had any |
 //!
@@ -123,8 +123,9 @@ pub fn parse_checkpoint(name: &str) -> Option<Checkpoint> {
 }
 
 /// The name of the note, beside a file's checkpoints, that it keeps at least so many.
+/// It must be none that a user would give to his own copy of a checkpoint.
 pub fn keep_note(keep: NonZero<u32>) -> String {
-    format!("keep-{keep}")
+    format!("sheaf-keep-{keep}")
 }
 
 /// The number in a [`keep_note`], if `name` is one.
