@@ -14,5 +14,6 @@ copy and its objects aside. One that has only followed the catalog sooner is no 
 **Cost.** `Health` has a new field (protocol 18). A server that starts behind probes the others before it catches up, for up to a quarter of `suspect_after` if too few answer.
 While too few do, it frees no space, and holds its former copy in memory.
 
-**What it cannot see.** A server that is restarted while it still waits for witnesses forgets its doubt, and counts as one. Old disks that may only have been
-outside the last quorum, such as two of four, pass for that. Such a part of a backup could not be read by itself in so small a cluster, but may in a large one.
+**What it cannot see.** A server that is restarted while it still waits for witnesses forgets its doubt, and counts as one, so the whole backup can still be deleted. That is open
+(`servers/restored_servers_forget_their_doubt_in_a_restart`). The doubt would have to be stored with the copy, which has not been tried. Old disks that may only have been
+outside the last quorum, such as two of four, pass for that. Such a part of a backup may be readable by itself, as two of three are, and is deleted all the same.
