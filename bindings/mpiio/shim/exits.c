@@ -55,10 +55,12 @@ static const bool *flag_in_program(void) {
     return (const bool *)(loaded->l_addr + place);
 }
 
-/* A plug-in's HDF5 is found only among the caller's libraries. Behind a profiler, that is the caller. */
+/* A plug-in's HDF5 is found only as the caller. No other library may be opened: if its destructor is
+ * the caller, glibc would run its constructors again. */
 static const bool *find_flag(void *caller) {
     Dl_info place;
-    void *library = dladdr(caller, &place) ? dlopen(place.dli_fname, RTLD_LAZY | RTLD_NOLOAD) : NULL;
+    bool is_hdf5 = dladdr(caller, &place) && place.dli_fname && strstr(place.dli_fname, "/libhdf5");
+    void *library = is_hdf5 ? dlopen(place.dli_fname, RTLD_LAZY | RTLD_NOLOAD) : NULL;
     const bool *flag = library ? dlsym(library, FLAG) : NULL;
     if (library) dlclose(library);
     return flag ?: dlsym(RTLD_DEFAULT, FLAG) ?: flag_in_program();
