@@ -357,7 +357,9 @@ void finalize_files(void) {
 
 EXPORT(File_delete, (const char *path, MPI_Info info)) {
     /* The new file has been dropped, and what has its name is an earlier save. */
-    if (just_aborted && path && just_aborted == tally_of(path)) return MPI_SUCCESS;
+    bool ends_abort = just_aborted && path && just_aborted == tally_of(path);
+    just_aborted = 0;
+    if (ends_abort) return MPI_SUCCESS;
     struct route route = route_together(MPI_COMM_SELF, path);
     if (route.kind == LEFT_TO_MPI) return NATIVE(File_delete)(path, info);
     if (route.kind == REFUSED) return fail_without_file(MPI_ERR_BAD_FILE);

@@ -95,6 +95,8 @@ int ncmpi_close(int id) {
     pnetcdf_call = CLOSING;
     int status = close(id);
     pnetcdf_call = NO_CALL;
+    /* A profiler may have hidden that PnetCDF has freed its hints. The next deletion is the program's. */
+    just_aborted = 0;
     return status;
 }
 

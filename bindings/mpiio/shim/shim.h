@@ -290,7 +290,7 @@ extern _Thread_local enum pnetcdf_call { NO_CALL, OPENING, CLOSING } pnetcdf_cal
 #define MARKING_HINT "sheaf_mark"
 /* Whether an open with these hints is that of ncmpi_create or ncmpi_open, however that is linked. */
 bool is_pnetcdf_opening(MPI_Info info);
-/* The tally of the file that PnetCDF has just aborted on this thread, until it frees that file's hints. */
+/* The tally of the file that PnetCDF has just aborted on this thread, until it deletes it or frees its hints. */
 extern _Thread_local uint64_t just_aborted;
 /* Collective, before a close. Whether PnetCDF is giving up a file that it has just created. */
 bool is_aborted_by_pnetcdf(struct file *file);

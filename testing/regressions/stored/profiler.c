@@ -1,4 +1,4 @@
-/* LD_PRELOAD: counts opens and closes, as a profiler does. */
+/* LD_PRELOAD: counts opens, closes and freed hints, as a profiler does. */
 #include <mpi.h>
 
 int calls;
@@ -10,5 +10,10 @@ int MPI_File_open(MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI_
 
 int MPI_File_close(MPI_File *file) {
     int code = PMPI_File_close(file);
+    return calls++, code;
+}
+
+int MPI_Info_free(MPI_Info *info) {
+    int code = PMPI_Info_free(info);
     return calls++, code;
 }
