@@ -19,4 +19,6 @@ A static HDF5 under `MPI_THREAD_MULTIPLE` publishes as a barrier then does, with
 On a crowded machine, 3 ranks saved ten datasets of 24 MB in a folder in a median of 1.3 s, against 1.1 s before, and 500 tiny ones in 2.4 s against 1.7 s.
 Runs of one build differed by a factor of 2 to 8, so these are rough.
 Other programs pay one test in each of the two calls, and one `MPI_Allreduce` in each open of a stored file for writing.
-HDF5 is not recognised behind a profiler that is loaded first and takes over `MPI_File_open`, nor is a static 1.8.
+
+**Still open.** HDF5 is not recognised behind a profiler that is loaded first and takes over `MPI_File_open`, nor is a static 1.8
+(`stored/hdf5_behind_a_profiler_commits_an_older_write` shows the first). A search of the stack for HDF5 might mend the first, and has not been tried.

@@ -14,3 +14,7 @@ The deletion that follows, before PnetCDF frees the file's hints, is skipped. Th
 
 **Cost.** One `MPI_Allreduce` in the close of a file that PnetCDF has created. A program that counts on `ncmpi_abort` to remove the previous file must delete it.
 The job's other handles on the dropped draft cannot commit it.
+
+**Still open.** Under `SHEAF_PATHS`, a job that has committed while another of its handles stays open for writing writes in place from then on. A further `ncmpi_create`
+then empties the file itself, and an abort has nothing to go back to (`stored/pnetcdf_abort_beside_a_writer_empties_the_file`). No fix has been tried.
+An abort also leaves readers, descriptors and hard links as a failed close does.

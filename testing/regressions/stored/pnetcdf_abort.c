@@ -2,7 +2,8 @@
  *   closeN   closes it                      abortN   aborts it in define mode
  *   lateN    aborts it in data mode         refusedN closes it with variables too large for its format
  *   show     prints the attribute, or the error of the open
- *   delete   deletes it */
+ *   delete   deletes it
+ *   hold     opens it for writing           release  closes that */
 #include <pnetcdf.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -37,12 +38,19 @@ static int show(const char *path) {
     return 0;
 }
 
+static int take(const char *path, const char *step) {
+    static int held;
+    if (is(step, "hold")) return ncmpi_open(MPI_COMM_WORLD, path, NC_WRITE, MPI_INFO_NULL, &held);
+    if (is(step, "release")) return ncmpi_close(held);
+    return is(step, "show") ? show(path) : is(step, "delete") ? !rank && ncmpi_delete(path, MPI_INFO_NULL) : save(path, step);
+}
+
 int main(int count, char **words) {
     MPI_Init(&count, &words);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     for (int at = 2; at < count; at++) {
         const char *path = words[1], *step = words[at];
-        int status = is(step, "show") ? show(path) : is(step, "delete") ? !rank && ncmpi_delete(path, MPI_INFO_NULL) : save(path, step);
+        int status = take(path, step);
         if (status) fprintf(stderr, "%s has given %d\n", step, status), MPI_Abort(MPI_COMM_WORLD, 1);
         MPI_Barrier(MPI_COMM_WORLD);
     }
