@@ -18,3 +18,6 @@ The job's other handles on the dropped draft cannot commit it.
 **Still open.** Under `SHEAF_PATHS`, a job that has committed while another of its handles stays open for writing writes in place from then on. A further `ncmpi_create`
 then empties the file itself, and an abort has nothing to go back to (`stored/pnetcdf_abort_beside_a_writer_empties_the_file`). No fix has been tried.
 An abort also leaves readers, descriptors and hard links as a failed close does.
+
+A static PnetCDF is known by its call of `MPI_Info_set`, which a profiler that is loaded first can hide. Its abort then still removes every save
+(`stored/static_pnetcdf_behind_a_profiler_aborts_earlier_saves`). Taking over `PMPI_Info_set` and `PMPI_Info_free` too might mend that, and has not been tried.

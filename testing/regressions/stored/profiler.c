@@ -1,4 +1,4 @@
-/* LD_PRELOAD: counts opens, closes and freed hints, as a profiler does. */
+/* LD_PRELOAD: counts opens, closes and calls for hints, as a profiler does. */
 #include <mpi.h>
 
 int calls;
@@ -10,6 +10,11 @@ int MPI_File_open(MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI_
 
 int MPI_File_close(MPI_File *file) {
     int code = PMPI_File_close(file);
+    return calls++, code;
+}
+
+int MPI_Info_set(MPI_Info info, const char *key, const char *value) {
+    int code = PMPI_Info_set(info, key, value);
     return calls++, code;
 }
 
