@@ -13,7 +13,7 @@ If a descriptor has written since the failure, as the draft's size or time shows
 
 **Test.** `paths/reader_keeps_a_failed_save_after_the_retry`. By hand, one error or a kill at each call of that open left the file whole, and after an error a later save reached the descriptor.
 
-**Cost.** One more word in a reduction of each open. After such a failure, two more copies of the file. While those cannot be made, as for lack of room, the open fails and says why.
+**Cost.** One more word in a reduction of each open. After such a failure, two more copies of the file. If those cannot be made, as for lack of room, [one open fails](paths-retry-beside-a-reader.md) and says why.
 
 ## What remains
 
@@ -22,5 +22,6 @@ If a descriptor has written since the failure, as the draft's size or time shows
 - The reader was opened during the failed save, or another of the job's handles is still on that draft at the next open. A draft with handles cannot be changed under them.
 - The next save is by only some ranks, which cannot ask the others for their descriptors. Or there is none.
 - A rank has opened another descriptor since the failure. That one is on the copy, and only one of the two inodes can have the name.
-- The file has a second hard link or another owner, its rights have changed, or the draft has been removed.
+- The file has a second hard link or another owner, its rights or attributes have changed, or the draft has been moved or removed.
+- Another job has saved the file meanwhile, or the next save reaches its directory by another path.
 - The close failed before it could take the job's lock.

@@ -1,5 +1,6 @@
 //! Giving what Sheaf makes the rights of what it stands in for, and no more.
 
+use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
@@ -200,20 +201,37 @@ pub fn make_file_like(entry: &Entry, model: &File) -> io::Result<File> {
     Ok(made)
 }
 
-/// Copies the user's own attributes, and the access control lists of NFS 4 and GPFS.
+/// The user's own attributes, and the access control lists of NFS 4 and GPFS.
+fn is_copied(name: &[u8]) -> bool {
+    name.starts_with(b"user.") || name == b"system.nfs4_acl"
+}
+
 fn copy_attributes(from: &File, to: &File) -> io::Result<()> {
+    for (name, value) in attributes(from, is_copied)? {
+        fsetxattr(to, &name[..], &value, XattrFlags::empty())?;
+    }
+    Ok(())
+}
+
+/// Whether two files agree in the attributes and access control lists that a close keeps.
+pub fn have_same_attributes(one: &File, other: &File) -> io::Result<bool> {
+    let is_kept = |name: &[u8]| is_copied(name) || name == ACCESS_LIST.to_bytes();
+    Ok(attributes(one, is_kept)? == attributes(other, is_kept)?)
+}
+
+fn attributes(file: &File, is_wanted: fn(&[u8]) -> bool) -> io::Result<BTreeMap<Vec<u8>, Vec<u8>>> {
     let mut names = vec![0; LARGEST_ATTRIBUTE];
-    let listed = match flistxattr(from, &mut names[..]) {
+    let listed = match flistxattr(file, &mut names[..]) {
         Err(Errno::NOTSUP) => 0,
         listed => listed?,
     };
-    let is_copied = |name: &&[u8]| name.starts_with(b"user.") || *name == b"system.nfs4_acl";
+    let mut found = BTreeMap::new();
     let mut value = vec![0; LARGEST_ATTRIBUTE];
-    for name in names[..listed].split(|byte| *byte == 0).filter(is_copied) {
-        let length = fgetxattr(from, name, &mut value[..])?;
-        fsetxattr(to, name, &value[..length], XattrFlags::empty())?;
+    for name in names[..listed].split(|byte| *byte == 0).filter(|name| is_wanted(name)) {
+        let length = fgetxattr(file, name, &mut value[..])?;
+        found.insert(name.to_vec(), value[..length].to_vec());
     }
-    Ok(())
+    Ok(found)
 }
 
 /// Whether a file that this process makes can have the owner of `model`.

@@ -21,7 +21,7 @@ use crate::copy::make_equal;
 use crate::descriptors::{self, Descriptor};
 use crate::entry::{Status, Version};
 use crate::error::{ErrorKind, Result, if_present};
-use crate::permissions::make_file_like;
+use crate::permissions::{have_same_attributes, make_file_like};
 use crate::place::{Note, Place};
 use crate::record::{Draft, Locked};
 use crate::rivals::{self, conflict};
@@ -34,6 +34,8 @@ struct Failure {
     inodes: [u64; 2],
     /// The draft as that close has left it, unless the fault has hidden that.
     left: Option<Version>,
+    /// Whether an open has failed to bring its descriptors back, and has said so.
+    is_reported: bool,
 }
 
 /// By the file's path.
@@ -46,7 +48,8 @@ fn failures() -> MutexGuard<'static, BTreeMap<PathBuf, Failure>> {
 pub fn note_failure(place: &Place, draft: &Draft) {
     let Some(stand_in) = draft.base else { return };
     let left = place.draft(draft.id).version().ok().flatten();
-    let failure = Failure { draft: draft.id, inodes: [stand_in.inode, draft.inode], left };
+    let inodes = [stand_in.inode, draft.inode];
+    let failure = Failure { draft: draft.id, inodes, left, is_reported: false };
     failures().insert(place.path.clone(), failure);
 }
 
@@ -58,8 +61,9 @@ pub fn failed_draft(place: &Place) -> u64 {
 /// Brings the descriptors of the failed `draft` back to the file, if any rank has one. `comm` is the whole `job`.
 ///
 /// # Errors
-/// If the file system fails, and the next open then tries again. Or once, if a descriptor has written
-/// since the failure: those bytes cannot be told from the failed save's, and the next save would lack them.
+/// Once, if the file system fails. The next open tries again, but goes on anyway, since the job must be
+/// able to save without room for the copies. And once, if a descriptor has written since the failure:
+/// those bytes cannot be told from the failed save's, and the next save would lack them.
 pub fn bring_back(comm: Comm, place: &Place, job: u64, draft: u64) -> Result<()> {
     let failure = failures().get(&place.path).copied().filter(|failure| failure.draft == draft);
     let [stand_in, original] = comm.max_each(failure.map_or([0; 2], |failure| failure.inodes));
@@ -68,22 +72,29 @@ pub fn bring_back(comm: Comm, place: &Place, job: u64, draft: u64) -> Result<()>
         let found = place.draft(draft).version().ok().flatten();
         found.is_some_and(|found| !found.looks_like(left))
     });
-    let [is_stranded, may_write, uses_stand_in, has_changed] = comm.any_each([
+    let [is_stranded, may_write, uses_stand_in, has_changed, is_reported] = comm.any_each([
         own.iter().any(|it| it.inode == original),
         own.iter().any(|it| it.inode == original && it.may_write()),
         own.iter().any(|it| it.inode == stand_in),
         has_changed,
+        failure.is_some_and(|failure| failure.is_reported),
     ]);
     // A descriptor that was opened after the failure is on the copy, and would be stranded in its turn.
     if is_stranded && !uses_stand_in {
-        comm.lead(|| match restore(place, job, draft, stand_in, original) {
+        let is_other = |found: Version| ![stand_in, original].contains(&found.inode);
+        let is_replaced = || place.version().is_ok_and(|found| found.is_none_or(is_other));
+        let restored = comm.lead(|| match restore(place, job, draft, stand_in, original) {
             // Another job has saved the file meanwhile, and no descriptor follows that.
-            Err(error) if error.kind == ErrorKind::Conflict => Ok(()),
+            Err(error) if error.kind == ErrorKind::Conflict || is_replaced() => Ok(()),
             restored => restored.map_err(|error| {
                 let what = "a reader or a descriptor is still on the draft of a failed close";
-                error.explained(|why| format!("{what}, and cannot be brought back: {why}"))
+                error.explained(|why| format!("{what}, and must be opened again: {why}"))
             }),
-        })?;
+        });
+        if restored.is_err() && !is_reported {
+            failures().entry(place.path.clone()).and_modify(|failure| failure.is_reported = true);
+            return restored;
+        }
     }
     failures().remove(&place.path);
     if may_write && has_changed {
@@ -122,10 +133,17 @@ fn restore(place: &Place, job: u64, id: u64, stand_in: u64, original: u64) -> Re
         return Ok(());
     }
     let target = name.open_inode(original, OFlags::RDWR)?.ok_or_else(conflict)?;
+    if !have_same_attributes(&source, &target)? {
+        return Ok(());
+    }
     if holds_draft {
         // A rival's commit removes this name, so the rename below never undoes that commit.
         if_present(draft.link_to(&waiting))?.ok_or_else(conflict)?;
         replace_draft_by_copy(place, id, &target)?;
+        // The user may have moved or linked the draft during that copy, to keep its bytes.
+        if Status::of(&target)?.links > 1 {
+            return Ok(waiting.remove()?);
+        }
     }
     // After a failed sync the page cache shows bytes that the disk lacks, so all are written.
     copy_with_time(place, &source, &target, true)?;
