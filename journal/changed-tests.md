@@ -289,3 +289,8 @@ and three that must still be blamed: the disk fails before save 1, nothing is re
 ## HDF5's endings
 
 The steps of `stored/hdf5_job_that_exits_with_an_error_commits_half_a_save` have moved to `hdf5_endings.py`, which three more scripts share. Its cases, control and verdict are the same.
+
+Checked by someone who did not write it: it is as strict as the promises. The twelve records, judged both ways, differ only in calls 391, 404 and 424, and the logs show that those read checkpoint 1.
+The read is still blamed if 2 or later numbers are saved after going back, if going back removes nothing or is refused, and if the read names a number that was saved anew.
+The account of the three calls fits the record, but the record does not prove it: the disk failed 4.5 s into a save of 6.6 s, and that the server had confirmed by then rests on the code, and on that job's log showing no refusal.
+The judge has always counted a server that fails at any time during a save as that save's loss, so it would miss one that confirms with a disk that has just failed.
