@@ -1,6 +1,5 @@
 //! Giving what Sheaf makes the rights of what it stands in for, and no more.
 
-use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
@@ -216,20 +215,22 @@ fn copy_attributes(from: &File, to: &File) -> io::Result<()> {
 /// Whether two files agree in the attributes and access control lists that a close keeps.
 pub fn have_same_attributes(one: &File, other: &File) -> io::Result<bool> {
     let is_kept = |name: &[u8]| is_copied(name) || name == ACCESS_LIST.to_bytes();
-    Ok(attributes(one, is_kept)? == attributes(other, is_kept)?)
+    let (one, other) = (attributes(one, is_kept)?, attributes(other, is_kept)?);
+    Ok(one.len() == other.len() && one.iter().all(|it| other.contains(it)))
 }
 
-fn attributes(file: &File, is_wanted: fn(&[u8]) -> bool) -> io::Result<BTreeMap<Vec<u8>, Vec<u8>>> {
+/// Names and values, as listed. In another order they may not fit into an inode of ext4.
+fn attributes(file: &File, is_wanted: fn(&[u8]) -> bool) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
     let mut names = vec![0; LARGEST_ATTRIBUTE];
     let listed = match flistxattr(file, &mut names[..]) {
         Err(Errno::NOTSUP) => 0,
         listed => listed?,
     };
-    let mut found = BTreeMap::new();
+    let mut found = Vec::new();
     let mut value = vec![0; LARGEST_ATTRIBUTE];
     for name in names[..listed].split(|byte| *byte == 0).filter(|name| is_wanted(name)) {
         let length = fgetxattr(file, name, &mut value[..])?;
-        found.insert(name.to_vec(), value[..length].to_vec());
+        found.push((name.to_vec(), value[..length].to_vec()));
     }
     Ok(found)
 }
