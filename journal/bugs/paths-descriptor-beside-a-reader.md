@@ -22,3 +22,5 @@ An error in place of the old bytes is no simple way out either. The descriptor m
 as it does after a rival's save, and that must not fail a reader: `reader_that_outlasts_a_save_sees_a_rivals` has one read on, with its own version whole. That is an argument, and such an error has not been built.
 
 **Test.** In `paths/`: `descriptor_beside_a_reader_fails_the_next_save`, `reader_misses_a_save_beside_a_descriptor` and `reader_misses_what_follows_its_jobs_save`.
+
+**Cost.** None, since no fix is in place.

@@ -10,3 +10,5 @@ Two recorded checks on an overloaded machine also had a member out for over 150 
 **Fix.** None yet, for lack of time. The tries could keep their connection, or their limits could grow.
 
 **Test.** `servers/slow_etcd_member_never_rejoins`, which is expected to fail.
+
+**Cost.** None, since no fix is in place.
