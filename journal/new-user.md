@@ -49,3 +49,8 @@ only the packages that they name. With 12 jobs the demo took 95 s to build. C, F
 
 Not tried: a user who is not root, another distribution, Rust 1.89, and a real Prometheus. As root, Open MPI
 needs `OMPI_ALLOW_RUN_AS_ROOT` and its confirmation, as it says itself.
+
+## The demo again, at eecc4356
+
+In a fresh clone, `cargo run --release -- demo` built in 4 min 12 s and ran in 7 s. Every byte came back.
+That was one run, at low priority on a busy machine that had the tools already, without debug information. `make test` was not run in that clone.
