@@ -103,3 +103,32 @@ one contiguous region. The program was written anew, so compare its rows only wi
 
 The large costs are in the same rows as at 47821ca: partial saves, and many small collective writes to a stored file. No fix was timed alone.
 Nothing was measured on several machines or with a fault, nor MPI-IO on servers, on a file that exists, or reading.
+
+## At the end
+
+f2a3dec and eecc435, with the machine's size, the rows and the method of the last section. No run is left out, and there was none to warm up.
+f2a3dec went first in each pair. The host was busiest during its third run. The MPI-IO program was written anew again.
+
+| | f2a3dec | eecc435 | ratio of the medians |
+| --- | --- | --- | --- |
+| full save, on 10 servers | 0.98, 1.10, 1.20 | 1.17, 1.10, 1.11 | 1.01, but the first pair is 20% slower |
+| full save, `segments` | 0.64, 0.78, 0.93 | 0.72, 0.74, 0.82 | 0.94, but the first pair is 13% slower |
+| full save, `flat` | 0.97, 1.06, 1.03 | 1.02, 0.91, 1.06 | 0.99, within the noise |
+| save of 2%, on servers | 0.097, 0.090, 0.098 | 0.72, 0.70, 0.70 | **7** |
+| save of 2%, `segments` | 0.047, 0.044, 0.049 | 0.85, 0.84, 0.77 | **18** |
+| stored file, one collective write of 64 MiB a rank | 0.23, 0.22, 0.20 | 0.24, 0.23, 0.23 | 1.07, and slower in each pair, by 6 to 14% |
+| stored file, 200 of 256 KiB | 0.19, 0.14, 0.13 | 1.76, 1.66, 1.54 | **12** |
+| stored file, 1,000 of 4 KiB | 0.068, 0.131, 0.065 | 0.39, 0.31, 0.31 | **4.6** |
+| ordinary path, one of 64 MiB | 0.23, 0.26, 0.26 | 0.32, 0.25, 0.27 | 1.04, but the first pair is 38% slower |
+| ordinary path, 200 of 256 KiB | 0.28, 0.19, 0.21 | 0.26, 0.23, 0.24 | 1.14, and the ranges overlap |
+| ordinary path, 1,000 of 4 KiB | 0.087, 0.122, 0.115 | 0.066, 0.087, 0.087 | 0.76, and the ranges touch |
+| HDF5, 500 datasets of 512 bytes, collective | 0.120, 0.110, 0.106 | 0.136, 0.125, 0.119 | 1.14, and slower in each pair, by 12 to 14% |
+| the same, independent | 0.081, 0.075, 0.062 | 0.085, 0.158, 0.083 | 1.13, and slower in each pair, by 5 to 111% |
+| HDF5, 4 datasets of 64 MiB, collective | 0.57, 0.51, 0.46 | 0.50, 0.48, 0.47 | 0.95, within the noise |
+
+The median of a run hides the fourth full save on servers: 0.99, 1.37, 1.52 against 1.43, 2.14, 1.41.
+HDF5 is four ranks that save a new stored file in `segments`, from `H5Fcreate` to the end of `H5Fclose`. Each writes a quarter of every dataset.
+The datasets are contiguous and hold doubles, and no type is converted.
+
+The large costs are where they were at 93c5782. In `segments`, a save of 2% now takes about as long as a full one, and took longer in two runs of three.
+No fix was timed alone. Nothing was measured on several machines or with a fault, nor MPI-IO on servers, on a file that exists, or reading.
