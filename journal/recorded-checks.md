@@ -35,6 +35,11 @@ On 6562453 the widened check made 45,854 calls under 1,963 faults, with seeds 27
 | saved | 270301 | d613a81f | 20,541 | 1,145 | none |
 | widened | 270302 | d613a81f | 18,052 | 1,003 | five, at a load of up to 380. One outcome came 36 s after a pause, which is the known late death. Four calls took 20 to 22 s of 20: probably starved, but that was not proved |
 | saved | 270321 | 32af93ef | 48,684 | 1,634 | none |
+| saved | 270401 | e1a029f6 | 8,740 | 709 | 110, at a load of about 500 |
+| widened | 270402 | e1a029f6 | 7,408 | 626 | 111, at a load of about 500 |
+
+None of those last 221 was a wrong byte or a lost checkpoint. Five were a false alarm of the judge, which the project's copy no longer gives. The others were late calls and
+refusals: probably starved, but that was not proved. In one run a restarted etcd member stayed out, which is open.
 
 At d613a81f the simulator also ran 98,600 seeds outside the suite's, from 3100000, over 43 scenarios. Five broke a time limit or a count, and none a promise about bytes.
 Three were faults of the simulator, one was a crawling server, and one was a second death, which is open.
