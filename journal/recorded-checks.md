@@ -37,8 +37,13 @@ On 6562453 the widened check made 45,854 calls under 1,963 faults, with seeds 27
 | saved | 270321 | 32af93ef | 48,684 | 1,634 | none |
 | saved | 270401 | e1a029f6 | 8,740 | 709 | 110, at a load of about 500 |
 | widened | 270402 | e1a029f6 | 7,408 | 626 | 111, at a load of about 500 |
+| saved | 270411 | 29e95771 | 32,700 | 1,471 | none, at a load of 157 to 305 |
+| widened | 270412 | 29e95771 | 30,815 | 1,300 | none, at a load of 101 to 190 |
 
-None of those last 221 was a wrong byte or a lost checkpoint. Five were a false alarm of the judge, which the project's copy no longer gives. The others were late calls and
+The last two came after the last fix that is applied. Each was started twice, because the build at first lacked the MPI-IO libraries. MPI jobs then ran without Sheaf:
+the saved check gave 2,782 violations, all in those jobs or in reads of their files, and the widened one was stopped.
+
+None of the 221 at e1a029f6 was a wrong byte or a lost checkpoint. Five were a false alarm of the judge, which the project's copy no longer gives. The others were late calls and
 refusals: probably starved, but that was not proved. In one run a restarted etcd member stayed out, which is open.
 
 At d613a81f the simulator also ran 98,600 seeds outside the suite's, from 3100000, over 43 scenarios. Five broke a time limit or a count, and none a promise about bytes.

@@ -22,3 +22,5 @@ Other programs pay one test in each of the two calls, and one `MPI_Allreduce` in
 
 **Still open.** HDF5 is not recognised behind a profiler that is loaded first and takes over `MPI_File_open`, nor is a static 1.8
 (`stored/hdf5_behind_a_profiler_commits_an_older_write` shows the first). A search of the stack for HDF5 might mend the first, and has not been tried.
+
+**Later.** What is open here has since had an attempt, which is [not applied](../unapplied-fixes.md).

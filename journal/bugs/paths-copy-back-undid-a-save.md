@@ -31,3 +31,5 @@ While a job is paused in its copy back, or until a shared file system has notice
 **Still open** where locks do not reach all nodes (`paths/slow_copy_back_undoes_a_save_without_locks`), or a program has locked the whole file. The copy then goes on without its lock: to refuse would part the links at every save.
 A mark on the inode, such as an extended attribute, has not been tried. It would outlast a dead job, which cannot be told from a paused one, so each crash would part the links for good.
 A write through a descriptor, or by a program without the layer, asks for no lock, and can be overwritten as it can without Sheaf.
+
+**Later.** What is open here has since had an attempt, which is [not applied](../unapplied-fixes.md).

@@ -25,3 +25,5 @@ If a descriptor has written since the failure, as the draft's size or time shows
 - The file has a second hard link or another owner, its rights or attributes have changed, or the draft has been moved or removed.
 - Another job has saved the file meanwhile, or the next save reaches its directory by another path.
 - The close failed before it could take the job's lock.
+
+**Later.** What is open here has since had an attempt, which is [not applied](../unapplied-fixes.md).

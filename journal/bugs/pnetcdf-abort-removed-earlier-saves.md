@@ -21,3 +21,5 @@ An abort also leaves readers, descriptors and hard links as a failed close does.
 
 A static PnetCDF is known by its call of `MPI_Info_set`, which a profiler that is loaded first can hide. Its abort then still removes every save
 (`stored/static_pnetcdf_behind_a_profiler_aborts_earlier_saves`). Taking over `PMPI_Info_set` and `PMPI_Info_free` too might mend that, and has not been tried.
+
+**Later.** What is open here has since had an attempt, which is [not applied](../unapplied-fixes.md).

@@ -26,3 +26,5 @@ Left to try: give a call's slot mode 0600, and take a denial there for an announ
 That has not been tried. It also needs a new call in the folder's interface, since the one for private files refuses a file system without modes. And `.sheaf/files` would still confirm a name that is guessed, by its digest.
 
 **Attacked.** An image that is copied before its commit is as private as the first. But [access control lists were not kept](access-lists-not-kept.md).
+
+**Later.** What is open here has since had an attempt, which is [not applied](../unapplied-fixes.md).

@@ -17,3 +17,5 @@ While too few do, it frees no space, and holds its former copy in memory.
 **What it cannot see.** A server that is restarted while it still waits for witnesses forgets its doubt, and counts as one, so the whole backup can still be deleted. That is open
 (`servers/restored_servers_forget_their_doubt_in_a_restart`). The doubt would have to be stored with the copy, which has not been tried. Old disks that may only have been
 outside the last quorum, such as two of four, pass for that. Such a part of a backup may be readable by itself, as two of three are, and is deleted all the same.
+
+**Later.** What is open here has since had an attempt, which is [not applied](../unapplied-fixes.md).

@@ -21,3 +21,5 @@ in the folder (promise 42), and so cannot pass on what they find. The checkpoint
 
 Python's readers are jobs, and leave a note. No read through MPI-IO does, collective or not: `stored/rot_that_mpi_io_has_met_counts_towards_keep`. A read-only open shares its code with those commands,
 and any other reads through a draft. Those could leave one, and that was not tried. A note goes with `.sheaf`, and is not synced. In a sticky folder, another user's job can make `.sheaf/damaged` first, and so close it to the owner's.
+
+**Later.** What is open here has since had an attempt, which is [not applied](../unapplied-fixes.md).

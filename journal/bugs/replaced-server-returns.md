@@ -1,0 +1,11 @@
+# A replaced server that returns takes stripes
+
+**Shows.** A replaced server that starts again with its old cluster file takes stripes from a job that has that file too. Until they are repaired, one lost server makes those checkpoints unreadable. Keep the old host off.
+
+**Found by.** A tester.
+
+**Cause.** Nothing in the catalog says which folder or address has a server's number now.
+
+**Open.** No fix has been tried, for lack of time.
+
+**Test.** `servers/replaced_server_returns_with_its_old_file`, expected to fail.
