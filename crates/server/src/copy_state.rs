@@ -13,7 +13,7 @@ use sheaf_core::message::server::ServerError;
 
 use crate::copy_files::CopyFiles;
 use crate::disk::Disk;
-use crate::restored::Missed;
+use crate::gaps::Missed;
 use crate::{aside, folder};
 
 pub struct CatalogCopy {
@@ -63,6 +63,7 @@ impl CatalogCopy {
         let had_lost_changes = files.has_lost_changes();
         let is_incomplete = catalog.history.index == 0 || had_lost_changes;
         let has_lost_copy = is_incomplete && folder::has_sealed_objects(disk)?;
+        let missed = Missed::recall(disk, catalog.history.index)?;
         let files = Files { files, is_damaged: false, reads: 0 };
         Ok(Self {
             ledger,
@@ -75,7 +76,7 @@ impl CatalogCopy {
             has_lost_copy: AtomicBool::new(has_lost_copy),
             had_lost_changes,
             has_guarded_objects: AtomicBool::new(false),
-            missed: Mutex::default(),
+            missed: Mutex::new(missed),
             next_explanation: Mutex::default(),
             patient_verification: Arc::default(),
             late_outdated: Mutex::default(),

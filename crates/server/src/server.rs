@@ -137,7 +137,7 @@ impl Server {
             position: self.copy.position(),
             has_caught_up: self.copy.has_caught_up(),
             // After the position, which moves only once this is set.
-            unwitnessed: self.copy.missed.lock().unwitnessed.clone(),
+            unwitnessed: self.copy.missed.lock().unwitnessed(),
             damage_found: self.damage_found.load(SeqCst),
             disk_stall: self.stall_timer.stall(),
             disk_failure: self.disk_health.read(|health| health.failure().map(str::to_owned)),

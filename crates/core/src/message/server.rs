@@ -21,6 +21,9 @@ use crate::{AttemptId, Boot, Epoch, ObjectId, ServerId, requests, timeouts};
 /// The most objects or parts that one message names.
 pub const MAX_BATCH: usize = 16_384;
 
+/// The most gaps in [`Health::unwitnessed`]. A server may store a copy of the catalog for each.
+pub const MAX_GAPS: usize = 8;
+
 /// Writes the bulk data, at most a stripe's worth, into an open object.
 ///
 /// The library writes each stripe once, from its start. Anything else is allowed, and counted.
@@ -195,8 +198,9 @@ pub struct Health {
     pub position: LogPosition,
     /// See [`CopyPosition::has_caught_up`].
     pub has_caught_up: bool,
-    /// The durable changes that it lacked when it started, unless enough other servers had them.
-    pub unwitnessed: Range<u64>,
+    /// The durable changes that it lacked at each start, unless enough other servers had them.
+    #[serde(deserialize_with = "at_most::<MAX_GAPS, _, _>")]
+    pub unwitnessed: Vec<Range<u64>>,
     /// How many times it has found an object damaged or gone since it started.
     pub damage_found: u64,
     /// How long its disk has failed to finish the oldest operation in progress.
