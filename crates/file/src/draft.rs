@@ -86,7 +86,7 @@ impl OpenDraft {
         })?;
         let ticket: DraftTicket = decode(&ticket).expect("rank zero encoded it");
         let source = ticket.begun_from;
-        let stored = StoredBytes::new(session, comm, ticket);
+        let stored = StoredBytes::new(session, comm, name, ticket);
         let mut open = Self { source, ..Self::new(name.clone(), options, owned, stored) };
         open.check_same_store(comm).inspect_err(|_| open.end(comm, false))?;
         Ok(open)
@@ -466,7 +466,7 @@ impl OpenDraft {
     /// Another open of the same draft, by this process alone.
     pub fn reopen_alone(&mut self) -> Result<Self> {
         let (draft, ticket) = self.join_again()?;
-        let stored = StoredBytes::new(self.stored.session, Comm::ALONE, ticket);
+        let stored = StoredBytes::new(self.stored.session, Comm::ALONE, &self.name, ticket);
         let mut reopened = Self::new(self.name.clone(), self.options, Some(draft), stored);
         reopened.buffer.capacity = self.buffer.capacity;
         Ok(reopened)

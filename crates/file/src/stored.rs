@@ -7,7 +7,7 @@ use sheaf::drafts::{
     Appender, DirectReader, DraftAccess, DraftChange, DraftTicket, FileName, Revision,
 };
 use sheaf::drafts::{RunId, Segment, Session, Vouching, decode, encode};
-use sheaf::{Rank, RankMemory, Status};
+use sheaf::{Rank, RankMemory, SheafError, Status};
 use sheaf_core::draft::{DraftRecord, Stage};
 use sheaf_core::retry::may_pass;
 
@@ -44,6 +44,7 @@ pub struct PublishStatus {
 
 pub struct StoredBytes {
     pub session: &'static Session,
+    name: FileName,
     id: RunId,
     /// Whether this is the open's rank zero.
     pub is_first_rank: bool,
@@ -63,10 +64,16 @@ pub struct StoredBytes {
 }
 
 impl StoredBytes {
-    pub fn new(session: &'static Session, comm: Comm, ticket: DraftTicket) -> Self {
+    pub fn new(
+        session: &'static Session,
+        comm: Comm,
+        name: &FileName,
+        ticket: DraftTicket,
+    ) -> Self {
         let access = session.store().access(&ticket, Rank(comm.rank));
         Self {
             session,
+            name: name.clone(),
             id: ticket.owner.run,
             is_first_rank: comm.rank == 0,
             ranks: comm.size,
@@ -135,6 +142,13 @@ impl StoredBytes {
 
     pub fn vouch(&self) -> Result<Option<Vouching>> {
         self.session.wait(self.access.vouch())
+    }
+
+    /// A checkpoint that shares rot with the draft must not push out an older one.
+    fn note_rot(&self, error: &SheafError) {
+        if error.status == Status::Corrupt {
+            self.session.wait(self.access.note_rot(&self.name, error));
+        }
     }
 
     /// Moves on to the newest revision, if this rank must.
@@ -293,7 +307,8 @@ impl StoredBytes {
         let mut revision = self.revision.clone();
         loop {
             let mut excess;
-            (revision, excess) = self.session.wait(self.access.revise(revision, &mut change))?;
+            let revised = self.session.wait(self.access.revise(revision, &mut change));
+            (revision, excess) = revised.inspect_err(|error| self.note_rot(error))?;
             while excess > 0 {
                 self.with_team(Comm::ALONE, Team::compact)?;
                 revision = self.newest()?;
@@ -317,7 +332,7 @@ impl StoredBytes {
         self.with_team(comm, |team| team.write(runs.spans(), memory))
     }
 
-    fn with_team<T>(&mut self, comm: Comm, work: impl FnOnce(&mut Team) -> T) -> T {
+    fn with_team<T>(&mut self, comm: Comm, work: impl FnOnce(&mut Team) -> Result<T>) -> Result<T> {
         let index =
             self.teams.iter().position(|team| team.comm.id == comm.id).unwrap_or_else(|| {
                 self.teams.push(Team::new(
@@ -331,7 +346,7 @@ impl StoredBytes {
         self.session.release_memory();
         let result = work(&mut self.teams[index]);
         self.teams[index].rest();
-        result
+        result.inspect_err(|error| self.note_rot(error))
     }
 
     pub fn release(&mut self, comm: Comm) {
@@ -362,6 +377,7 @@ impl StoredBytes {
                 Ok(done) => return Ok(done),
                 Err(error) => error,
             };
+            self.note_rot(&error);
             let newest = self.newest()?;
             if newest.checkpoint == self.revision.checkpoint {
                 return Err(error);

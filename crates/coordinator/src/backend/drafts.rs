@@ -79,6 +79,10 @@ pub trait Drafts: Send + Sync {
         stage: Stage,
     ) -> Result<(), SheafError>;
 
+    /// Keeps the checkpoints of `file` from counting as kept if they share rot with its draft in `dir`.
+    /// Only some errors show rot. This tries once, and logs a failure.
+    async fn note_rot(&self, file: &FileName, dir: &str, error: &SheafError);
+
     /// The record of a draft, if `owner` can still commit it to `file`.
     async fn current_draft(
         &self,

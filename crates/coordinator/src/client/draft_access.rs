@@ -255,6 +255,11 @@ impl DraftAccess {
         client.context.backend.note_stage(&self.attempt(&client), self.draft, stage).await
     }
 
+    /// Tells the store of an `error` in using this draft of `file`. It may show that checkpoints have rotted.
+    pub async fn note_rot(&self, file: &FileName, error: &SheafError) {
+        self.client.last().context.backend.note_rot(file, &self.dir, error).await;
+    }
+
     /// For a process that can close a handle without the open's rank zero, which would not know of
     /// a failure. Gives nothing if the store needs no such thing.
     pub async fn vouch(&self) -> Result<Option<Vouching>, SheafError> {

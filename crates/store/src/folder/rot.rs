@@ -4,7 +4,8 @@
 //! met some leaves an empty file `.sheaf/damaged/FILE@NUMBER@ATTEMPT`, with a digest for `FILE`.
 //! No read depends on such a note. If it is wrong, an older checkpoint is kept for longer.
 
-use sheaf_core::folder::{Condition, DAMAGED_DIR, Found, damage_note, parse_damage_note};
+use sheaf_core::folder::{Condition, DAMAGED_DIR, Description, Found};
+use sheaf_core::folder::{damage_note, parse_damage_note};
 use sheaf_core::{AttemptId, Checkpoint, SheafError, Status};
 
 use super::Checkpoints;
@@ -26,21 +27,48 @@ impl Checkpoints {
         if !matches!(self.condition(number).await?, Condition::Whole(_)) {
             return Ok(());
         }
-        let note_if_damaged = async |other: Checkpoint| {
-            let Some(Found { description: Ok(description), .. }) = self.get(other).await? else {
+        let is_damaged = async |description: Description| {
+            let is_held = |object| description.objects.contains_key(&object);
+            description.checkpoint.number == number || objects_named_in(damage).any(is_held)
+        };
+        self.note_each(is_damaged).await
+    }
+
+    /// Notes the `damage` that a job has met through its draft in `dir`, in all the checkpoints that
+    /// hold the file which it names.
+    pub async fn note_rot_in_draft(
+        &self,
+        dir: &str,
+        damage: &SheafError,
+    ) -> Result<(), SheafError> {
+        let Some(object) = objects_named_in(damage).next() else { return Ok(()) };
+        let is_damaged = async |description: Description| {
+            let Some(held) = description.objects.get_key_value(&object) else { return false };
+            // If only the draft's link has gone, no checkpoint is damaged. And a commit sees for itself
+            // that a file is missing or cut short.
+            self.folder.check_lengths(dir, [held]).await.is_ok()
+        };
+        self.note_each(is_damaged).await
+    }
+
+    async fn note_each<F: Future<Output = bool>>(
+        &self,
+        is_damaged: impl Fn(Description) -> F,
+    ) -> Result<(), SheafError> {
+        let note_if_damaged = async |number: Checkpoint| {
+            let Some(Found { description: Ok(description), .. }) = self.get(number).await? else {
                 return Ok(());
             };
-            let is_held = |object| description.objects.contains_key(&object);
-            if other != number && !objects_named_in(damage).any(is_held) {
+            let path = damage_note(&self.file, number, description.checkpoint.attempt);
+            if !is_damaged(description).await {
                 return Ok(());
             }
-            let path = damage_note(&self.file, other, description.checkpoint.attempt);
             let write = || self.folder.write_note(&path);
             let written = self.folder.write_first(DAMAGED_DIR, write).await;
             written.map_err(self.folder.cannot("write", &path))
         };
         // One that is closed to this user must not keep the rest from being noted.
-        let try_each = async |other| Ok(note_if_damaged(other).await);
+        let try_each = async |number| Ok(note_if_damaged(number).await);
         for_all(self.numbers().await?, try_each).await?.into_iter().collect()
     }
 

@@ -19,8 +19,8 @@ use super::drafts::Newest;
 use super::saving::{objects_of, unless_overtaken};
 use super::{InFolder, OpenSave};
 use crate::attempt::Attempt;
-use crate::backend::SaveIntent;
 use crate::backend::drafts::replaced_by_close;
+use crate::backend::{Drafts, SaveIntent};
 
 impl InFolder {
     pub(super) async fn close(
@@ -222,7 +222,10 @@ impl InFolder {
             Ok(root) => {
                 owner.commit_checkpoint(file, base.attempt, root, revision.arrays.clone()).await
             }
-            Err(error) => owner.decide(Err(error)).await,
+            Err(error) => {
+                self.note_rot(file, &revision.root.dir, &error).await;
+                owner.decide(Err(error)).await
+            }
         }
     }
 

@@ -16,6 +16,7 @@ use sheaf_core::{AttemptId, Checkpoint, FileName, RunId, SheafError, Status, tim
 use sheaf_net::{Backoff, within_from};
 use sheaf_store::{Folder, SegmentWriter, StoredDraft, Voucher};
 
+use super::opening::warn_of_unnoted_rot;
 use super::{InFolder, retrying};
 use crate::Context;
 use crate::attempt::Attempt;
@@ -263,8 +264,11 @@ impl InFolder {
         draft: &StoredDraft,
     ) -> Result<(), SheafError> {
         let link = async {
-            let objects = self.folder.objects_of(root).await?;
-            self.folder.link_objects(&root.dir, draft.dir(), objects.into_iter()).await
+            let objects = self.folder.objects_of(root).await;
+            if let Err(error) = &objects {
+                self.note_rot(file, &root.dir, error).await;
+            }
+            self.folder.link_objects(&root.dir, draft.dir(), objects?.into_iter()).await
         };
         let linked = link.await;
         let checkpoints = self.folder.checkpoints(file)?;
@@ -468,6 +472,15 @@ impl Drafts for InFolder {
             Ok(())
         };
         revision_of(owner, draft, owner.retrying(|| stored.update(rule)).await?.as_ref()).map(drop)
+    }
+
+    async fn note_rot(&self, file: &FileName, dir: &str, error: &SheafError) {
+        let note = async { self.folder.checkpoints(file)?.note_rot_in_draft(dir, error).await };
+        if error.status == Status::Corrupt
+            && let Err(why) = note.await
+        {
+            warn_of_unnoted_rot(file, &why);
+        }
     }
 
     async fn current_draft(

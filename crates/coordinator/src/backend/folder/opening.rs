@@ -11,6 +11,10 @@ use crate::Context;
 use crate::attempt::Attempt;
 use crate::backend::Backend;
 
+pub(super) fn warn_of_unnoted_rot(file: &FileName, why: &SheafError) {
+    tracing::warn!("a damaged checkpoint of {file} may still count as kept: {why}");
+}
+
 impl InFolder {
     /// Renews the run's lease if it has been idle. A save that began under an old date could be
     /// taken for a dead job's.
@@ -180,7 +184,7 @@ impl InFolder {
                 && may_write
                 && let Err(why) = checkpoints.note_rot(held.number, &error).await
             {
-                tracing::warn!("a damaged checkpoint of {file} may still count as kept: {why}");
+                warn_of_unnoted_rot(file, &why);
             }
             // A save whose base has gone has a conflict. This look comes last, since the base may
             // have gone only just now.

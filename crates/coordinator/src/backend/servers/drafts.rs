@@ -176,6 +176,9 @@ impl Drafts for OnServers {
         context.retry_catalog(leave).await
     }
 
+    /// A server notes its own rot, and maintenance repairs that.
+    async fn note_rot(&self, _: &FileName, _: &str, _: &SheafError) {}
+
     /// A close that fails waits until the catalog has ended its draft.
     fn voucher(&self, _: &str, _: RunId) -> Option<Voucher> {
         None
