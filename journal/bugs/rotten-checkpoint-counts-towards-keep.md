@@ -18,9 +18,13 @@ the file which the error names. It does so only if the draft has that file at it
 A folder that has room for just `keep` + 1 checkpoints takes one more save, and then gives `SHEAF_NO_SPACE` until the rotten directory is removed by hand, as it does for one that is cut short.
 The note of a removed checkpoint stays until a later save of its file. Each call of MPI-IO that fails on rot reads the descriptions of the file's checkpoints, on each rank that meets it.
 
-**Still open.** Rot that no job has met: `folder/unread_rot_counts_towards_keep`. No attempt was made, for this reason. Only reading shows rot, and an earlier reading says nothing about later rot.
-So before anything expires, each save would have to read all of the `keep` - 1 older checkpoints that stay, and we have decided that a full save reads nothing. `sheaf verify`, `export` and `mount` may write nothing
-in the folder (promise 42), and so cannot pass on what they find. The checkpoint just saved is not at risk, since a save [reads what it inherits](inherited-files-unchecked-in-a-folder.md).
+**Still open.** Rot that no job has met: `folder/unread_rot_counts_towards_keep`. No code was tried, since no fix exists while a full save reads nothing, as we have decided.
+Take two folders that differ in one stored bit of checkpoint 2. Rot changes no name, length or time, so a save that reads none of those bytes does the same in both. Yet it must let checkpoint 1
+expire in one, and keep it in the other. To tell them apart, each save would have to read all of the `keep` - 1 older checkpoints that stay, since an earlier reading says nothing about later rot.
+The checkpoint just saved is not at risk, since a save [reads what it inherits](inherited-files-unchecked-in-a-folder.md).
+
+Nor can `sheaf verify`, `export` or `mount` pass on what they find. They may write nothing in the folder (promise 42), which `folder/rot_that_a_job_has_met_pushes_out_a_good_checkpoint` checks after
+they have met rot. And all that Sheaf keeps must be in the folder. A note in the user's home would not reach another user's job, or a copy of the folder.
 
 
 **Later.** What is open here has since had an attempt, which is [not applied](../unapplied-fixes.md).
