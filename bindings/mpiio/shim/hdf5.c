@@ -26,20 +26,21 @@ bool is_hdf5(void *caller) {
     return slash && strncmp(slash, "/libhdf5", strlen("/libhdf5")) == 0;
 }
 
-/* A program that has HDF5 linked into it may also open files by itself. Few do so on a communicator of
- * their own that returns errors, as HDF5 does. For those the only harm is that they publish more often. */
-static bool may_be_static_hdf5(void *caller, MPI_Comm comm) {
-    MPI_Errhandler handler;
-    PMPI_Comm_get_errhandler(comm, &handler);
-    bool returns_errors = handler == MPI_ERRORS_RETURN;
-    PMPI_Errhandler_free(&handler);
-    return returns_errors && comm != MPI_COMM_WORLD && is_linked_with(caller, "HDF5_MPI_OPT_TYPES");
+static bool contains_hdf5(void *place) {
+    return is_hdf5(place) || is_linked_with(place, "HDF5_MPI_OPT_TYPES");
+}
+
+/* HDF5 may be behind a profiler, or be linked into a program that also opens files by itself. If such an
+ * open is taken for HDF5's, the only harm is that the program publishes more often. */
+static bool may_be_hdf5(void *caller, MPI_Comm comm) {
+    if (comm == MPI_COMM_WORLD) return false;
+    return find_caller(caller, contains_hdf5);
 }
 
 void look_for_hdf5(struct file *file, MPI_Comm comm, void *caller) {
     if (file->mode & MPI_MODE_RDONLY || file->ranks.size == 1) return;
     enum { OTHER, LIKELY, CERTAIN };
-    int opener = is_hdf5(caller) ? CERTAIN : may_be_static_hdf5(caller, comm) ? LIKELY : OTHER;
+    int opener = is_hdf5(caller) ? CERTAIN : may_be_hdf5(caller, comm) ? LIKELY : OTHER;
     /* If only some ranks published together, they would wait for ever. */
     PMPI_Allreduce(MPI_IN_PLACE, &opener, 1, MPI_INT, MPI_MIN, file->comm);
     if (opener == OTHER) return;

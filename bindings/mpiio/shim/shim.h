@@ -269,6 +269,12 @@ MPI_Datatype keep_type(MPI_Datatype datatype);
 MPI_Datatype copy_kept_type(MPI_Datatype kept);
 void drop_type(MPI_Datatype datatype);
 
+/* callers.c */
+
+/* The innermost place on the stack, from the return address `caller` on, that `is_wanted`, or null. That
+ * is asked only where the stack passes into another program or library. */
+void *find_caller(void *caller, bool is_wanted(void *place));
+
 /* hdf5.c */
 
 /* Whether `caller` is in HDF5's shared library. */
