@@ -10,4 +10,4 @@
 
 **Test.** `stored/deletion_after_pnetcdf_abort_is_skipped`.
 
-**Cost.** None. A static PnetCDF's refused close still depends on `MPI_Info_free`, as all that the layer knows of a static one depends on the calls for hints.
+**Cost.** None. A static PnetCDF's refused close still depends on `MPI_Info_free`, which the layer now sees under both its names.

@@ -19,7 +19,10 @@ The job's other handles on the dropped draft cannot commit it.
 then empties the file itself, and an abort has nothing to go back to (`stored/pnetcdf_abort_beside_a_writer_empties_the_file`). No fix has been tried.
 An abort also leaves readers, descriptors and hard links as a failed close does.
 
-A static PnetCDF is known by its call of `MPI_Info_set`, which a profiler that is loaded first can hide. Its abort then still removes every save
-(`stored/static_pnetcdf_behind_a_profiler_aborts_earlier_saves`). Taking over `PMPI_Info_set` and `PMPI_Info_free` too might mend that, and has not been tried.
 
 **Later.** What is open here has since had an attempt, which is [not applied](../unapplied-fixes.md).
+## A static PnetCDF behind a profiler
+**Cause.** A static PnetCDF is known by its call of `MPI_Info_set`, and as the caller of `access`. A profiler that was loaded first hid either, and an abort again took the earlier saves.
+**Fix.** The layer takes over `PMPI_Info_set` and `PMPI_Info_free` too. If a caller is a library that was loaded before the layer, it looks further up the stack.
+**Test.** `stored/static_pnetcdf_behind_a_profiler_aborts_earlier_saves`, `stored/static_pnetcdf_behind_a_posix_profiler_empties_the_file`.
+**Cost.** MPI's own calls for hints, and Fortran's, pass through the layer too.

@@ -1,6 +1,7 @@
 /* Who has made a call. A profiler that takes over the same function hides that from the return address. */
 #include "shim.h"
 
+#include <link.h>
 #include <unwind.h>
 
 struct walk {
@@ -30,4 +31,17 @@ void *find_caller(void *caller, bool is_wanted(void *place)) {
     struct walk walk = {caller, is_wanted, NULL, NULL};
     _Unwind_Backtrace(visit, &walk);
     return walk.found;
+}
+
+static struct link_map *object_at(void *place) {
+    struct link_map *object;
+    return dladdr1(place, &(Dl_info){0}, (void **)&object, RTLD_DL_LINKMAP) ? object : NULL;
+}
+
+bool may_be_profiler(void *place) {
+    struct link_map *object = object_at(place);
+    /* The list begins with the program itself. */
+    for (struct link_map *it = object_at(may_be_profiler); it && it->l_prev; it = it->l_prev)
+        if (it->l_prev == object) return object->l_prev;
+    return false;
 }

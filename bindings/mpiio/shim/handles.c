@@ -324,6 +324,7 @@ EXPORT(File_close, (MPI_File *handle)) {
                                        : close_after_finalize(file);
     if (file->is_nameless) count_nameless_open(-1);
     just_aborted = file->is_aborted ? file->tally : 0;
+    hints_of_aborted = file->given_hints;
     free(file);
     *handle = MPI_FILE_NULL;
     /* The program never gets this result. After an error HDF5 1.10 would crash, and hide the exit status. */

@@ -104,8 +104,18 @@ bool is_linked_with(void *caller, const char *setting) {
     return dl_iterate_phdr(holds_both, &(struct search){caller, setting});
 }
 
+static bool contains_pnetcdf(void *place) {
+    return is_linked_with(place, "PNETCDF_SAFE_MODE");
+}
+
+static bool ends_search(void *place) {
+    return !may_be_profiler(place) || contains_pnetcdf(place);
+}
+
+/* Only profilers are passed over: MPI makes such calls too, with PnetCDF further up the stack. */
 static bool is_pnetcdf(void *caller) {
-    return is_linked_with(caller, "PNETCDF_SAFE_MODE");
+    void *place = find_caller(caller, ends_search);
+    return place && contains_pnetcdf(place);
 }
 
 /* The path as the program gave it to PnetCDF. */
@@ -113,14 +123,16 @@ static const char *with_prefix(const char *path) {
     return follows_prefix(path) ? path - PREFIX_LENGTH : path;
 }
 
-int MPI_Info_set(MPI_Info info, const char *key, const char *value) {
-    if (key && strcmp(key, MARKING_HINT) == 0) {
-        has_read_hints = pnetcdf_call == NO_CALL;
-        if (has_read_hints) marked_hints = info;
-        return MPI_SUCCESS;
+/* A profiler that is loaded first passes the calls for hints on by their second names. */
+#define SET_HINT(function, parameters)                                                             \
+    int function parameters {                                                                      \
+        if (!key || strcmp(key, MARKING_HINT) != 0) return NEXT(function)(info, key, value);       \
+        has_read_hints = pnetcdf_call == NO_CALL;                                                  \
+        if (has_read_hints) marked_hints = info;                                                   \
+        return MPI_SUCCESS;                                                                        \
     }
-    return NEXT(MPI_Info_set)(info, key, value);
-}
+
+BOTH_NAMES(SET_HINT, Info_set, (MPI_Info info, const char *key, const char *value))
 
 bool is_pnetcdf_opening(MPI_Info info) {
     return pnetcdf_call == OPENING || (marked_hints && info == marked_hints);
@@ -128,14 +140,26 @@ bool is_pnetcdf_opening(MPI_Info info) {
 
 /* PnetCDF frees its hints as its call ends. If that has failed, the steps that follow are the
  * program's own. */
-int MPI_Info_free(MPI_Info *info) {
-    if (marked_hints && info && *info == marked_hints) {
+static void note_freed(MPI_Info info) {
+    if (marked_hints && info == marked_hints) {
         marked_hints = 0;
         take_deferred_clobber("");
     }
-    if (info) forget_hints(*info);
+    forget_hints(info);
+    if (info == hints_of_aborted) just_aborted = 0;
+}
+
+int MPI_Info_free(MPI_Info *info) {
+    if (info) note_freed(*info);
     just_aborted = 0;
     return NEXT(MPI_Info_free)(info);
+}
+
+/* A profiler may free hints of its own between an abort's close and its deletion. So here only the
+ * file's own hints end the abort. */
+int PMPI_Info_free(MPI_Info *info) {
+    if (info) note_freed(*info);
+    return NATIVE(Info_free)(info);
 }
 
 /* A static ncmpi_open first reads the format from the local file. Its open can be told from the

@@ -95,12 +95,13 @@ int ncmpi_close(int id) {
     pnetcdf_call = CLOSING;
     int status = close(id);
     pnetcdf_call = NO_CALL;
-    /* A profiler may have hidden that PnetCDF has freed its hints. The next deletion is the program's. */
+    /* Whether or not PnetCDF has freed any hints, the next deletion is the program's. */
     just_aborted = 0;
     return status;
 }
 
 _Thread_local uint64_t just_aborted;
+_Thread_local MPI_Info hints_of_aborted;
 
 /* To abort a new file PnetCDF closes it, and then deletes its name, which would take all earlier saves
  * too. However PnetCDF is linked, that close shows by the lack of a header. So does an ncmpi_close that

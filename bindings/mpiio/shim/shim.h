@@ -274,6 +274,8 @@ void drop_type(MPI_Datatype datatype);
 /* The innermost place on the stack, from the return address `caller` on, that `is_wanted`, or null. That
  * is asked only where the stack passes into another program or library. */
 void *find_caller(void *caller, bool is_wanted(void *place));
+/* Whether `place` is in a library that was loaded before this one. */
+bool may_be_profiler(void *place);
 
 /* hdf5.c */
 
@@ -298,6 +300,7 @@ extern _Thread_local enum pnetcdf_call { NO_CALL, OPENING, CLOSING } pnetcdf_cal
 bool is_pnetcdf_opening(MPI_Info info);
 /* The tally of the file that PnetCDF has just aborted on this thread, until it deletes it or frees its hints. */
 extern _Thread_local uint64_t just_aborted;
+extern _Thread_local MPI_Info hints_of_aborted;
 /* Collective, before a close. Whether PnetCDF is giving up a file that it has just created. */
 bool is_aborted_by_pnetcdf(struct file *file);
 /* The path of Sheaf's that this thread is having PnetCDF create, or null. */
