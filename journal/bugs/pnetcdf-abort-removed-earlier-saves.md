@@ -15,9 +15,20 @@ The deletion that follows, before PnetCDF frees the file's hints, is skipped. Th
 **Cost.** One `MPI_Allreduce` in the close of a file that PnetCDF has created. A program that counts on `ncmpi_abort` to remove the previous file must delete it.
 The job's other handles on the dropped draft cannot commit it.
 
-**Still open.** Under `SHEAF_PATHS`, a job that has committed while another of its handles stays open for writing writes in place from then on. A further `ncmpi_create`
-then empties the file itself, and an abort has nothing to go back to (`stored/pnetcdf_abort_beside_a_writer_empties_the_file`). No fix has been tried.
-An abort also leaves readers, descriptors and hard links as a failed close does.
+**Still open.** An abort leaves readers, descriptors and hard links as [a failed close](paths-failed-close-strands-a-reader.md#what-remains) does.
+
+## Beside another writer
+
+**Cause.** Under `SHEAF_PATHS`, a job that has committed while another of its handles stays open for writing writes in place from then on. A further `ncmpi_create`
+emptied the file itself, and an abort had nothing to go back to.
+
+**Fix.** The leader of such an open first copies the file to one without a name, which it drops at its first write. An abort puts the bytes back, unless another handle has written meanwhile (`crates/paths/src/undo.rs`).
+A new inode would part the other handle from the file, and to put off the emptying would let that remove the other handle's writes.
+
+**Test.** `stored/pnetcdf_abort_beside_a_writer_empties_the_file`, and a unit test with hard links.
+
+**Cost.** One rank copies the whole file at each such `ncmpi_create`, which fails if a fault stops that. The file is still written in place, with the notice.
+So a crash before the abort has ended loses it, and so does an abort where there is no room for it twice, as for any file that is left to MPI.
 
 
 **Later.** What is open here has since had an attempt, which is [not applied](../unapplied-fixes.md).

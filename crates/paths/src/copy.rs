@@ -161,6 +161,16 @@ pub fn make_equal(
     target.sync_all()
 }
 
+/// Gives an empty `target` the bytes of `source`, and syncs it. It may be repeated after a failure.
+pub fn fill_empty(place: &Place, source: &File, target: &File) -> io::Result<()> {
+    bypass_stale_cache(place, source, target);
+    let size = source.metadata()?.len();
+    target.set_len(size)?;
+    // The first byte comes last, so that what a crash leaves lacks the signature of its format.
+    copy_range(source, target, 1..size)?;
+    copy_range(source, target, 0..size.min(1))
+}
+
 /// A name that no longer leads to the `inode` has been taken by a rival's commit, or by a stranger.
 fn open(entry: &Entry, inode: u64, access: OFlags) -> Result<File> {
     entry.open_inode(inode, access)?.ok_or_else(conflict)

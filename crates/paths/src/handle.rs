@@ -20,6 +20,7 @@ use crate::original;
 use crate::place::{Note, Place, random};
 use crate::record::{Access, Draft, Locked, Member, Record, Stage, Wait};
 use crate::rivals::{self, conflict};
+use crate::undo::Undo;
 use crate::writers::Writer;
 
 /// How many handles this process has ended. Any of those may have committed a draft that others share.
@@ -63,6 +64,8 @@ pub struct Handle {
     must_announce_together: bool,
     /// What [`ENDS`] was when this rank last looked whether the draft had been committed.
     ends_at_last_look: Option<u64>,
+    /// On the leader, what an abort has to put back.
+    undo: Option<Undo>,
     /// Why the file has had to be left unprotected, until the caller takes it.
     pub obstacle: Option<String>,
 }
@@ -106,6 +109,7 @@ impl Handle {
             must_announce_alone: false,
             must_announce_together: false,
             ends_at_last_look: None,
+            undo: None,
             obstacle: None,
         }
     }
@@ -120,6 +124,12 @@ impl Handle {
     pub(crate) fn note_own_inode(&mut self) {
         self.must_announce_alone = true;
         self.must_announce_together = true;
+    }
+
+    /// Comes before a library's emptying of a draft that is in place.
+    pub(crate) fn prepare_undo(&mut self) -> Result<()> {
+        self.undo = Undo::prepare(&self.place, self.job, self.draft)?;
+        Ok(())
     }
 
     pub(crate) fn note_change(&mut self) {
@@ -178,6 +188,10 @@ impl Handle {
                 }
                 _ => {}
             }
+        }
+        if access == Access::Write {
+            // No abort can follow, and the new version may need the room.
+            self.undo = None;
         }
         let changes = access != Access::Read;
         if changes {
@@ -518,7 +532,11 @@ impl Handle {
         }
         let [has_changed, is_unsynced] = comm.any_each([self.has_changed, self.is_unsynced]);
         let loss = comm.agree(self.loss().map_or(Ok(()), |kind| Err(kind.because(""))));
-        let changes = if let Err(Error { kind, .. }) = loss {
+        let undo = self.undo.take().filter(|_| ending == Ending::Abort);
+        let undone = undo.map_or(Ok(()), |undo| undo.apply(&self.place));
+        let changes = if let Err(Error { kind, .. }) = undone {
+            Changes::Flawed(kind, "it was emptied in place, and its bytes could not be put back")
+        } else if let Err(Error { kind, .. }) = loss {
             Changes::Flawed(kind, "a write or a sync has failed")
         } else if comm.rank == 0 && self.is_given_up() {
             Changes::Flawed(ErrorKind::Io, "a write has failed, and it was then left empty")

@@ -38,6 +38,7 @@ mod routes;
 mod stranded;
 #[cfg(test)]
 mod tests;
+mod undo;
 mod writers;
 
 pub use self::beginning::{Clobber, Request};

@@ -192,6 +192,15 @@ fn open_once(
                 if has_created > 0 {
                     handle.note_change();
                 }
+                let is_emptied = request.clobber == Clobber::Truncate;
+                if stage == Stage::InPlace
+                    && let Err(error) =
+                        comm.lead(|| if is_emptied { handle.prepare_undo() } else { Ok(()) })
+                {
+                    mpi.close();
+                    handle.end(comm, Ending::Commit).ok();
+                    return Err(error);
+                }
                 if copies_at_once > 0 {
                     if let Err(error) = handle.separate_at_once(comm) {
                         mpi.close();

@@ -477,3 +477,40 @@ fn a_reader_that_outlasts_the_save_of_a_linked_file_sees_the_jobs_next_one() {
     assert!(are_one_file(&path, &twin));
     assert_eq!(fs::metadata(&path).unwrap().nlink(), 2);
 }
+
+/// Opens and empties a file as `ncmpi_create` does.
+fn clobbered(path: &Path) -> Open {
+    let place = Place::of(path.as_os_str().as_bytes()).unwrap();
+    let request = Request { clobber: Clobber::Truncate, ..request(1, true) };
+    let mut mpi = Descriptor { path: path.into(), file: None };
+    let mut handle = crate::open(Comm::ALONE, &place, request, &mut mpi).unwrap().handle.unwrap();
+    handle.before(Some(Comm::ALONE), Access::Resize(0)).unwrap();
+    let file = mpi.file.unwrap();
+    file.set_len(0).unwrap();
+    Open { file, handle }
+}
+
+#[test]
+fn an_abort_in_place_puts_back_the_bytes_under_all_names_unless_another_handle_has_written() {
+    for is_linked in [false, true] {
+        let (dir, path) = file_with("first");
+        let other_name = if is_linked { dir.path().join("other") } else { path.clone() };
+        if is_linked {
+            fs::hard_link(&path, &other_name).unwrap();
+        }
+        let mut held = Open::new(&path, 1, true).unwrap();
+        let mut save = clobbered(&path);
+        save.write(0, b"second").unwrap();
+        save.end(Ending::Commit).unwrap();
+
+        clobbered(&path).end(Ending::Abort).unwrap();
+        assert_eq!([text(&path), text(&other_name)], ["second"; 2]);
+
+        let aborted = clobbered(&path);
+        held.write(0, b"own").unwrap();
+        aborted.end(Ending::Abort).unwrap();
+        held.end(Ending::Commit).unwrap();
+        assert_eq!([text(&path), text(&other_name)], ["own"; 2]);
+        assert!(!dir.path().join("sheaf-incomplete").exists());
+    }
+}
