@@ -13,6 +13,20 @@ static const char FLAG[] = "H5_libterm_g";
 
 static _Atomic bool is_exiting_with_error;
 
+_Atomic bool is_aborting;
+
+/* For a communicator of one rank MPICH calls exit, with a code that may be 0. It returns only if it
+ * refuses the call. */
+#define ABORT(function, parameters)                                                                \
+    int function parameters {                                                                      \
+        is_aborting = true;                                                                        \
+        int refusal = NEXT(function)(comm, code);                                                  \
+        is_aborting = false;                                                                       \
+        return refusal;                                                                            \
+    }
+
+BOTH_NAMES(ABORT, Abort, (MPI_Comm comm, int code))
+
 static void note_exit(int status, void *unused __attribute__((unused))) {
     is_exiting_with_error = status != 0;
 }
@@ -67,6 +81,6 @@ static const bool *find_flag(void *caller) {
 }
 
 bool is_hdf5_ending_after_error(void *caller) {
-    const bool *flag = is_exiting_with_error ? find_flag(caller) : NULL;
+    const bool *flag = is_exiting_with_error || is_aborting ? find_flag(caller) : NULL;
     return flag && *flag;
 }

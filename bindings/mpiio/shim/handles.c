@@ -224,6 +224,17 @@ static int open_by_route(struct file *file, MPI_Comm comm, const char *path, MPI
     return open_path(file, comm, path, info, clobber);
 }
 
+static void abandon(struct file *file) {
+    if (file->core) core_abandon(file->core);
+    else file->watch.has_failed = true;
+}
+
+/* MPI_Abort gives up the saves that are under way, whatever the exit handlers then do. */
+static void abandon_if_aborting(struct file *file) {
+    bool writes = is_open(file) && !(file->mode & MPI_MODE_RDONLY);
+    if (is_aborting && writes && !file->is_opened_after_abort) abandon(file);
+}
+
 /* HDF5 closes whatever is open when the program exits. After an error that is half a save, so this
  * makes such a close fail, and says whether it has. */
 static bool abandon_if_exiting(struct file *file, void *caller) {
@@ -231,8 +242,7 @@ static bool abandon_if_exiting(struct file *file, void *caller) {
     if (file->ranks.rank == 0)
         fprintf(stderr, "sheaf: the program has exited with an error, so an HDF5 file that it had not "
                         "closed is not committed\n");
-    if (file->core) core_abandon(file->core);
-    else file->watch.has_failed = true;
+    abandon(file);
     return true;
 }
 
@@ -247,6 +257,7 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
     PMPI_Comm_size(comm, &size);
     struct file opened = {.handle = MPI_FILE_NULL, .mode = mode, .tally = tally_of(path)};
     opened.ranks = (struct comm){.rank = rank, .size = size};
+    opened.is_opened_after_abort = is_aborting;
     opened.is_main_handle = is_pnetcdf_opening(info);
     find_main_handle(&opened, info);
     int code = open_by_route(&opened, comm, path, info);
@@ -309,6 +320,7 @@ EXPORT(File_close, (MPI_File *handle)) {
     struct file *file = handle ? find_open_or_finalized(*handle) : NULL;
     if (!file) return NATIVE(File_close)(handle);
     set_link(file->handle, &file->next);
+    abandon_if_aborting(file);
     bool is_abandoned = abandon_if_exiting(file, __builtin_return_address(0));
     pass_writes_on(file);
     file->is_aborted = is_open(file) && is_aborted_by_pnetcdf(file);
@@ -346,6 +358,7 @@ static struct file *lowest_file(bool is_due(const struct file *)) {
 
 /* No other thread may be using MPI by now. */
 void finalize_files(void) {
+    for (struct file *file = files; file; file = file->next) abandon_if_aborting(file);
     /* All are announced before any is waited for, or two processes could wait for each other. */
     for (struct file *file; (file = lowest_file(is_unannounced));) {
         core_announce_end(file->core);

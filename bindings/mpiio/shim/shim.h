@@ -83,6 +83,8 @@ struct file {
     _Atomic bool has_tried_to_write;
     /* Whether its close is to commit nothing, and succeed. */
     bool is_aborted;
+    /* Whether an exit handler has opened it during MPI_Abort. */
+    bool is_opened_after_abort;
 
     /* The rest is only for a stored file. */
 
@@ -194,6 +196,8 @@ void end_watch(struct watch *watch);
 
 /* exits.c */
 
+/* Whether the process is in MPI_Abort, which may run exit handlers. */
+extern _Atomic bool is_aborting;
 /* Called at each open for writing. */
 void watch_for_exit(void);
 /* Whether the program is exiting with an error, and HDF5 is closing what it has left open. */
