@@ -11,7 +11,7 @@
 
 static const char FLAG[] = "H5_libterm_g";
 
-static _Atomic bool is_exiting_with_error;
+static _Atomic bool is_watching, is_exiting_with_error;
 
 _Atomic bool is_aborting;
 
@@ -33,7 +33,23 @@ static void note_exit(int status, void *unused __attribute__((unused))) {
 
 /* Exit handlers run in reverse order, and HDF5 may have registered its own since the last call. */
 void watch_for_exit(void) {
-    on_exit(note_exit, NULL);
+    is_watching = true;
+    NEXT(on_exit)(note_exit, NULL);
+}
+
+/* A handler that the program registers later may call H5close, so note_exit must stay the last. */
+static int after_registration(int result) {
+    if (is_watching) watch_for_exit();
+    return result;
+}
+
+int on_exit(void handler(int, void *), void *argument) {
+    return after_registration(NEXT(on_exit)(handler, argument));
+}
+
+/* This is what atexit calls, and C++ for a static object. */
+int __cxa_atexit(void handler(void *), void *argument, void *library) {
+    return after_registration(NEXT(__cxa_atexit)(handler, argument, library));
 }
 
 /* Where the flag is in a program that has this `image`, or zero. */

@@ -1,0 +1,13 @@
+# An exit handler that was registered after the open committed half an HDF5 save
+
+**Showed.** `H5Fcreate`, `atexit` of a handler that calls `H5close`, and `exit(2)`. The restart could not read the last save.
+
+**Found by.** A tester of the clients.
+
+**Cause.** The layer [learns the status](hdf5-exit-committed-half-a-save.md) in a handler that it registers at the open. A later one ran before that.
+
+**Fix.** It takes over `__cxa_atexit` and `on_exit`. Once a file has been opened for writing, it registers its handler again after each. To take over `exit` would miss a return from `main`.
+
+**Test.** `stored/late_exit_handler_commits_half_an_hdf5_save`.
+
+**Cost.** From then on each registration keeps 32 bytes more, or 64 if its library is unloaded, until the process ends.
