@@ -2,6 +2,10 @@
 #include "shim.h"
 
 #include <link.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
 #include <unwind.h>
 
 struct walk {
@@ -44,4 +48,61 @@ bool may_be_profiler(void *place) {
     for (struct link_map *it = object_at(may_be_profiler); it && it->l_prev; it = it->l_prev)
         if (it->l_prev == object) return object->l_prev;
     return false;
+}
+
+/* Where `name` is in a program that has this `image`, or zero. */
+static uintptr_t find_in_symbols(const char *image, size_t size, const char *name) {
+    const ElfW(Ehdr) *header = (const void *)image;
+    if (header->e_shoff + header->e_shnum * sizeof(ElfW(Shdr)) > size) return 0;
+    const ElfW(Shdr) *sections = (const void *)(image + header->e_shoff);
+    for (const ElfW(Shdr) *table = sections; table < sections + header->e_shnum; table++) {
+        if (table->sh_type != SHT_SYMTAB) continue;
+        const ElfW(Sym) *symbols = (const void *)(image + table->sh_offset);
+        const char *names = image + sections[table->sh_link].sh_offset;
+        for (size_t i = 0; i < table->sh_size / sizeof *symbols; i++)
+            if (symbols[i].st_shndx != SHN_UNDEF && strcmp(names + symbols[i].st_name, name) == 0)
+                return symbols[i].st_value;
+    }
+    return 0;
+}
+
+void *find_in_program(const char *name) {
+    FILE *program = fopen("/proc/self/exe", "re");
+    if (!program) return NULL;
+    struct stat found;
+    char *image = MAP_FAILED;
+    if (fstat(fileno(program), &found) == 0)
+        image = mmap(NULL, found.st_size, PROT_READ, MAP_PRIVATE, fileno(program), 0);
+    fclose(program);
+    if (image == MAP_FAILED) return NULL;
+    uintptr_t place = find_in_symbols(image, found.st_size, name);
+    munmap(image, found.st_size);
+    struct link_map *loaded;
+    if (!place || dlinfo(dlopen(NULL, RTLD_LAZY), RTLD_DI_LINKMAP, &loaded) != 0) return NULL;
+    return (void *)(loaded->l_addr + place);
+}
+
+struct search {
+    const struct function *wanted;
+    bool is_found;
+};
+
+static _Unwind_Reason_Code compare(struct _Unwind_Context *frame, void *state) {
+    struct search *search = state;
+    void *start = (void *)_Unwind_GetRegionStart(frame);
+    Dl_info found;
+    if (!start || !dladdr(start, &found)) return _URC_NO_REASON;
+    search->is_found = start == search->wanted->in_program ||
+                       (found.dli_sname && strcmp(found.dli_sname, search->wanted->name) == 0);
+    return search->is_found ? _URC_END_OF_STACK : _URC_NO_REASON;
+}
+
+bool is_within(struct function *function) {
+    if (!function->is_looked_up) {
+        function->in_program = find_in_program(function->name);
+        function->is_looked_up = true;
+    }
+    struct search search = {function, false};
+    _Unwind_Backtrace(compare, &search);
+    return search.is_found;
 }

@@ -2,12 +2,8 @@
  * program's own. HDF5 has a flag that is set only while it shuts down. */
 #include "shim.h"
 
-#include <link.h>
-#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/mman.h>
-#include <sys/stat.h>
 
 static const char FLAG[] = "H5_libterm_g";
 
@@ -52,39 +48,6 @@ int __cxa_atexit(void handler(void *), void *argument, void *library) {
     return after_registration(NEXT(__cxa_atexit)(handler, argument, library));
 }
 
-/* Where the flag is in a program that has this `image`, or zero. */
-static uintptr_t find_in_symbols(const char *image, size_t size) {
-    const ElfW(Ehdr) *header = (const void *)image;
-    if (header->e_shoff + header->e_shnum * sizeof(ElfW(Shdr)) > size) return 0;
-    const ElfW(Shdr) *sections = (const void *)(image + header->e_shoff);
-    for (const ElfW(Shdr) *table = sections; table < sections + header->e_shnum; table++) {
-        if (table->sh_type != SHT_SYMTAB) continue;
-        const ElfW(Sym) *symbols = (const void *)(image + table->sh_offset);
-        const char *names = image + sections[table->sh_link].sh_offset;
-        for (size_t i = 0; i < table->sh_size / sizeof *symbols; i++)
-            if (symbols[i].st_shndx != SHN_UNDEF && strcmp(names + symbols[i].st_name, FLAG) == 0)
-                return symbols[i].st_value;
-    }
-    return 0;
-}
-
-/* A program does not export the flag of a static HDF5, but lists it unless it has been stripped. */
-static const bool *flag_in_program(void) {
-    FILE *program = fopen("/proc/self/exe", "re");
-    if (!program) return NULL;
-    struct stat found;
-    char *image = MAP_FAILED;
-    if (fstat(fileno(program), &found) == 0)
-        image = mmap(NULL, found.st_size, PROT_READ, MAP_PRIVATE, fileno(program), 0);
-    fclose(program);
-    if (image == MAP_FAILED) return NULL;
-    uintptr_t place = find_in_symbols(image, found.st_size);
-    munmap(image, found.st_size);
-    struct link_map *loaded;
-    if (!place || dlinfo(dlopen(NULL, RTLD_LAZY), RTLD_DI_LINKMAP, &loaded) != 0) return NULL;
-    return (const bool *)(loaded->l_addr + place);
-}
-
 /* A plug-in's HDF5 is found only as the caller. No other library may be opened: if its destructor is
  * the caller, glibc would run its constructors again. */
 static const bool *find_flag(void *caller) {
@@ -93,7 +56,7 @@ static const bool *find_flag(void *caller) {
     void *library = is_hdf5 ? dlopen(place.dli_fname, RTLD_LAZY | RTLD_NOLOAD) : NULL;
     const bool *flag = library ? dlsym(library, FLAG) : NULL;
     if (library) dlclose(library);
-    return flag ?: dlsym(RTLD_DEFAULT, FLAG) ?: flag_in_program();
+    return flag ?: dlsym(RTLD_DEFAULT, FLAG) ?: find_in_program(FLAG);
 }
 
 bool is_hdf5_ending_after_error(void *caller) {

@@ -268,6 +268,7 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
     }
 
     if (opened.core) look_for_hdf5(&opened, comm, __builtin_return_address(0));
+    opened.may_be_new_hdf5 = is_open(&opened) && mode & MPI_MODE_CREATE && comm != MPI_COMM_WORLD;
     opened.is_left_to_mpi = !is_open(&opened);
     if (!opened.is_left_to_mpi && !(mode & MPI_MODE_RDONLY)) watch_for_exit();
     if (!opened.is_left_to_mpi || opened.is_nameless || opened.watch.inode) {
@@ -323,7 +324,8 @@ EXPORT(File_close, (MPI_File *handle)) {
     abandon_if_aborting(file);
     bool is_abandoned = abandon_if_exiting(file, __builtin_return_address(0));
     pass_writes_on(file);
-    file->is_aborted = is_open(file) && is_aborted_by_pnetcdf(file);
+    bool is_by_pnetcdf_abort = is_open(file) && is_aborted_by_pnetcdf(file);
+    file->is_aborted = is_by_pnetcdf_abort || is_refused_by_hdf5(file);
     /* PnetCDF closes each rank's own handle, and then the one that the ranks share. Only a rank that
      * is alone may decide by itself to leave the commit to that. */
     bool is_second_handle = !file->is_main_handle && file->ranks.size == 1;
@@ -335,7 +337,7 @@ EXPORT(File_close, (MPI_File *handle)) {
                 : file->is_left_to_mpi ? close_left_to_mpi(file)
                                        : close_after_finalize(file);
     if (file->is_nameless) count_nameless_open(-1);
-    just_aborted = file->is_aborted ? file->tally : 0;
+    just_aborted = is_by_pnetcdf_abort ? file->tally : 0;
     hints_of_aborted = file->given_hints;
     free(file);
     *handle = MPI_FILE_NULL;

@@ -54,6 +54,13 @@ void look_for_hdf5(struct file *file, MPI_Comm comm, void *caller) {
     PMPI_Comm_set_attr(comm, number_key, (void *)file->hdf5_number);
 }
 
+/* H5Fcreate opens and empties the file before it has checked all its settings. Only the stack tells its
+ * close from that of a file which is meant to be empty, as one of HDF5's split driver may be. */
+bool is_refused_by_hdf5(const struct file *file) {
+    static struct function create = {.name = "H5Fcreate"};
+    return file->may_be_new_hdf5 && !file->has_tried_to_write && is_within(&create);
+}
+
 /* Zero unless HDF5 has opened a stored file for writing with `comm`. */
 static uintptr_t hdf5_number_of(MPI_Comm comm) {
     void *number;

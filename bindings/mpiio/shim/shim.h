@@ -81,6 +81,8 @@ struct file {
      * tried to write through the handle. */
     bool is_created_by_pnetcdf;
     _Atomic bool has_tried_to_write;
+    /* Whether it was opened as HDF5 creates a file: with MPI_MODE_CREATE, and not on MPI_COMM_WORLD. */
+    bool may_be_new_hdf5;
     /* Whether its close is to commit nothing, and succeed. */
     bool is_aborted;
     /* Whether an exit handler has opened it during MPI_Abort. */
@@ -280,6 +282,16 @@ void drop_type(MPI_Datatype datatype);
 void *find_caller(void *caller, bool is_wanted(void *place));
 /* Whether `place` is in a library that was loaded before this one. */
 bool may_be_profiler(void *place);
+/* A program does not export the symbols of a static library, but lists them unless it has been stripped. */
+void *find_in_program(const char *name);
+/* A function of a library, which may be shared or static. */
+struct function {
+    const char *name;
+    _Atomic bool is_looked_up;
+    void *_Atomic in_program;
+};
+/* Whether this thread is in a call of it. */
+bool is_within(struct function *function);
 
 /* hdf5.c */
 
@@ -287,6 +299,8 @@ bool may_be_profiler(void *place);
 bool is_hdf5(void *caller);
 /* Collective. Follows the open of a stored file, which `caller` has made with `comm`. */
 void look_for_hdf5(struct file *file, MPI_Comm comm, void *caller);
+/* Before a close. Whether it is that of an H5Fcreate which is failing. */
+bool is_refused_by_hdf5(const struct file *file);
 
 /* pnetcdf.c and local_files.c */
 
