@@ -12,7 +12,12 @@
  * memory to spare. See journal/mpiio.md. */
 static const char BUFFER_HINT[] = "sheaf_buffer_size";
 
-TAKE_OVER_BOTH(sync, (MPI_File handle), (handle), mpi_class(core_sync(file->core)), sync_path(file))
+static int sync_file(struct file *file) {
+    file->has_tried_to_sync = true;
+    return file->core ? mpi_class(core_sync(file->core)) : sync_path(file);
+}
+
+TAKE_OVER_BOTH(sync, (MPI_File handle), (handle), sync_file(file), sync_file(file))
 
 /* Hints. */
 

@@ -325,7 +325,7 @@ EXPORT(File_close, (MPI_File *handle)) {
     bool is_abandoned = abandon_if_exiting(file, __builtin_return_address(0));
     pass_writes_on(file);
     bool is_by_pnetcdf_abort = is_open(file) && is_aborted_by_pnetcdf(file);
-    file->is_aborted = is_by_pnetcdf_abort || is_refused_by_hdf5(file);
+    file->is_aborted = is_aborted_by_netcdf(file) || is_by_pnetcdf_abort || is_refused_by_hdf5(file);
     /* PnetCDF closes each rank's own handle, and then the one that the ranks share. Only a rank that
      * is alone may decide by itself to leave the commit to that. */
     bool is_second_handle = !file->is_main_handle && file->ranks.size == 1;

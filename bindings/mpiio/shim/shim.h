@@ -83,6 +83,7 @@ struct file {
     _Atomic bool has_tried_to_write;
     /* Whether it was opened as HDF5 creates a file: with MPI_MODE_CREATE, and not on MPI_COMM_WORLD. */
     bool may_be_new_hdf5;
+    _Atomic bool has_tried_to_sync;
     /* Whether its close is to commit nothing, and succeed. */
     bool is_aborted;
     /* Whether an exit handler has opened it during MPI_Abort. */
@@ -301,6 +302,11 @@ bool is_hdf5(void *caller);
 void look_for_hdf5(struct file *file, MPI_Comm comm, void *caller);
 /* Before a close. Whether it is that of an H5Fcreate which is failing. */
 bool is_refused_by_hdf5(const struct file *file);
+
+/* netcdf.c */
+
+/* Before a close. Whether netCDF is giving up a netCDF-4 file that it has just created. */
+bool is_aborted_by_netcdf(const struct file *file);
 
 /* pnetcdf.c and local_files.c */
 
