@@ -11,3 +11,8 @@
 **Test.** `stored/late_exit_handler_commits_half_an_hdf5_save`.
 
 **Cost.** From then on each registration keeps 32 bytes more, or 64 if its library is unloaded, until the process ends.
+
+## What remains
+
+The destructors of thread-local objects run before any exit handler, and are not told the status (`stored/thread_local_destructor_commits_half_an_hdf5_save`, expected to fail).
+Not tried: it would need `exit` and `__libc_start_main` to be taken over in every program, and would still miss the C library's own calls of `exit`.
