@@ -10,12 +10,13 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::descriptors::{self, Descriptor};
 use crate::entry::{Entry, Status};
-use crate::error::insist;
+use crate::error::{insist, may_pass};
 use crate::permissions::{
     Heritage, can_pass_for, can_replace, can_take_owner, make_file_like, mode_of_new_file,
 };
 use crate::place::{Note, Place, random};
 use crate::record::{Draft, Stage};
+use crate::rights::Rights;
 use crate::{rivals, stranded};
 
 /// What a library was about to do to the file before this open, and has been kept from doing.
@@ -189,6 +190,7 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         stage: Stage::Apart,
         base: old.map(|old| old.version),
         original: None,
+        rights: None,
         has_lost_original: false,
         is_resting: false,
         is_nameless: false,
@@ -209,6 +211,11 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
             place.note(draft.id, Note::Blank).link_to(&entry)?;
             entry.remove()?;
         }
+        // This comes before they are copied, so that no change falls in between.
+        draft.rights = match old.map(|_| Rights::at(&place.file())).transpose() {
+            Err(error) if !may_pass(&error) || error.kind() == io::ErrorKind::NotFound => None,
+            read => read?,
+        };
         let Some(old) = kept else { return make_new_if_rights_differ(place, draft.id) };
         // A new inode is cheaper if the file is emptied, and leaves other programs the version that
         // they have open. But it must not be possible for the job to tell.

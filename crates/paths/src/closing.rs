@@ -19,7 +19,7 @@ use crate::error::{Error, ErrorKind, Result, if_present, insist, may_pass};
 use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Locked, Member, Record, Stage, Wait};
 use crate::rivals::{self, Overtaken, conflict, is_base};
-use crate::{original, stranded};
+use crate::{original, rights, stranded};
 
 /// How a handle ends.
 #[repr(C)]
@@ -248,6 +248,9 @@ fn give_back(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<bool> {
         // A descriptor has written.
         return commit(place, draft, own).map(|()| true);
     }
+    if let Ok(Some(opened)) = entry.open_inode(draft.inode, OFlags::RDONLY) {
+        rights::before_rename(place, draft, &opened)?;
+    }
     // A rival's commit over the original must not part its links, or change its owner.
     if let (Ok(Some(original)), Ok(Some(found))) = (entry.status(), place.file().status())
         && (original.links, original.owner) == (1, found.owner)
@@ -297,6 +300,7 @@ fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
     {
         original::check_no_copy_back(&file)?;
     }
+    rights::before_rename(place, draft, &opened)?;
     original::hold(place, draft, &committed)?;
     let previous = place.note(draft.id, Note::Previous);
     let kept =
@@ -308,6 +312,7 @@ fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
     };
     // ceph-fuse loses sight of the other names of a file that is renamed over.
     place.hidden_dir().find_lost_names();
+    rights::after_rename(place, draft, &previous, &opened);
     previous.remove().ok();
     published?.clear(place, own);
     draft.base = Some(committed.version);

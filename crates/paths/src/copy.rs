@@ -15,6 +15,7 @@ use crate::original;
 use crate::permissions::make_file_like;
 use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Stage};
+use crate::rights::Rights;
 use crate::rivals::{self, conflict};
 
 /// How much goes through memory at a time. With the test for zeros, this is the smallest hole that
@@ -88,6 +89,11 @@ impl Copy {
             let is_whole = self.kept == 0 || place.version()? == Some(self.found);
             return if is_whole { Ok(()) } else { Err(conflict()) };
         }
+        // The file has had the name all the while, and a crash would leave the copy for good.
+        if let Some(mut rights) = draft.rights.clone() {
+            rights.pass_changes(&self.source, &self.target).ok();
+        }
+        let rights = Rights::of(&self.target).ok().or_else(|| draft.rights.clone());
         self.target
             .set_times(FileTimes::new().set_modified(self.source.metadata()?.modified()?))?;
         self.target.sync_all()?;
@@ -98,6 +104,7 @@ impl Copy {
         rivals::replace(place, draft.id, &copy, self.work.target_inode, is_expected)
             .inspect_err(|_| _ = place.note(draft.id, Note::StandIn).remove())?;
         draft.has_stand_in = true;
+        draft.rights = rights;
         place.incomplete_dir().find_lost_names();
         // Otherwise a loss of power could give the name back to the inode that is about to change.
         Ok(place.dir.sync_dir()?)

@@ -33,6 +33,7 @@ mod permissions;
 mod place;
 mod reading;
 mod record;
+mod rights;
 mod rivals;
 mod routes;
 mod stranded;

@@ -26,6 +26,7 @@ use crate::entry::{Status, Version};
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
 use crate::place::{Note, Place};
 use crate::record::{Draft, Record, Stage};
+use crate::rights;
 use crate::rivals::{self, conflict};
 
 /// By an original's device and inode, the path under which this job last began a draft of it.
@@ -147,7 +148,11 @@ pub fn update(
     let mut is_torn = false;
     let is_due = is_last && !draft.is_nameless;
     let updated = copy_back(place, draft, expected, &mut is_torn).and_then(|committed| {
-        if is_due { give_name_back(place, draft.id, committed, expected.inode) } else { Ok(()) }
+        if !is_due {
+            return Ok(());
+        }
+        rights::before_return(place, draft, &waiting);
+        give_name_back(place, draft.id, committed, expected.inode)
     });
     let Err(error) = updated else {
         if is_last && draft.handles > 0 {

@@ -13,8 +13,8 @@ use sheaf_net::os::is_unmapped;
 use crate::entry::{Entry, Status};
 
 /// The most that Linux allows for the value of an extended attribute, or for a list of their names.
-const LARGEST_ATTRIBUTE: usize = 64 << 10;
-const ACCESS_LIST: &CStr = c"system.posix_acl_access";
+pub const LARGEST_ATTRIBUTE: usize = 64 << 10;
+pub const ACCESS_LIST: &CStr = c"system.posix_acl_access";
 const DEFAULT_LIST: &CStr = c"system.posix_acl_default";
 const STICKY: u32 = 0o1000;
 const SET_GROUP: u32 = 0o2000;
@@ -212,9 +212,13 @@ fn copy_attributes(from: &File, to: &File) -> io::Result<()> {
     Ok(())
 }
 
+/// Whether a close keeps the attribute of this name.
+pub fn is_kept(name: &[u8]) -> bool {
+    is_copied(name) || name == ACCESS_LIST.to_bytes()
+}
+
 /// Whether two files agree in the attributes and access control lists that a close keeps.
 pub fn have_same_attributes(one: &File, other: &File) -> io::Result<bool> {
-    let is_kept = |name: &[u8]| is_copied(name) || name == ACCESS_LIST.to_bytes();
     let (one, other) = (attributes(one, is_kept)?, attributes(other, is_kept)?);
     Ok(one.len() == other.len() && one.iter().all(|it| other.contains(it)))
 }

@@ -25,9 +25,12 @@ use crate::error::{if_present, insist};
 use crate::flush::{self, Flusher};
 use crate::permissions::only_seems_own;
 use crate::place::{Note, Place, random};
+use crate::rights::Rights;
 
 /// A record says which inodes may be copied and written, so only the job's user may change it.
 const RECORD_MODE: u32 = 0o644;
+/// For one that has the attributes of a file, which may be private.
+const PRIVATE_RECORD_MODE: u32 = 0o600;
 
 /// What MPI is about to do.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -88,6 +91,8 @@ pub struct Draft {
     pub base: Option<Version>,
     /// The file's own inode, if that must get the committed bytes, as the job has last seen it.
     pub original: Option<Version>,
+    /// Those of the inode that has the file's name, as of when the other last had them all.
+    pub rights: Option<Rights>,
     /// Whether the original must not get its bytes, as when something else had its name at the commit.
     pub has_lost_original: bool,
     /// Whether it has only readers, and its original has all its bytes, and the name unless that is gone.
@@ -214,7 +219,8 @@ fn is_own(place: &Place, record: &File) -> io::Result<bool> {
     }
     // Some file systems give all new files another owner or mode, as NFS does to root's.
     let sample = place.note(random(), Note::NewRecord);
-    let made = sample.create(RECORD_MODE).and_then(|file| look(&file));
+    let made =
+        sample.create(RECORD_MODE & (mode | PRIVATE_RECORD_MODE)).and_then(|file| look(&file));
     sample.remove().ok();
     made.map(|made| made == found)
 }
@@ -298,8 +304,10 @@ impl Locked {
             return stored.remove();
         }
         let new = self.place.note(self.job, Note::NewRecord);
+        let mut rights = self.record.drafts.iter().flat_map(|draft| &draft.rights);
+        let is_private = rights.any(Rights::has_attributes);
         let write = || {
-            let file = new.create(RECORD_MODE)?;
+            let file = new.create(if is_private { PRIVATE_RECORD_MODE } else { RECORD_MODE })?;
             file.write_all_at(&encode(&self.record), 0)?;
             flush::close_and_rename(file, &new, &stored)
         };
