@@ -181,14 +181,18 @@ fn copy_rights(from: &File, to: &File) -> io::Result<()> {
     match fgetxattr(from, ACCESS_LIST, &mut list[..]) {
         Ok(length) => fsetxattr(to, ACCESS_LIST, &list[..length], XattrFlags::empty())?,
         // `to` may have inherited a list from its directory.
-        Err(Errno::NODATA) => match fremovexattr(to, ACCESS_LIST) {
-            Ok(()) | Err(Errno::NODATA | Errno::NOTSUP) => {}
-            Err(error) => return Err(error.into()),
-        },
+        Err(Errno::NODATA) => remove_list(to)?,
         Err(Errno::NOTSUP) => {}
         Err(error) => return Err(error.into()),
     }
     to.set_permissions(Permissions::from_mode(wanted.mode()))
+}
+
+fn remove_list(file: &File) -> io::Result<()> {
+    match fremovexattr(file, ACCESS_LIST) {
+        Ok(()) | Err(Errno::NODATA | Errno::NOTSUP) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// Makes a file at `entry` that is one hole, with the size, rights and attributes of `model`.
@@ -206,10 +210,26 @@ fn is_copied(name: &[u8]) -> bool {
 }
 
 fn copy_attributes(from: &File, to: &File) -> io::Result<()> {
-    for (name, value) in attributes(from, is_copied)? {
+    // A list that `to` has inherited would take the room that the attributes need.
+    remove_list(to)?;
+    for (name, mut value) in attributes(from, is_kept)? {
+        if name == ACCESS_LIST.to_bytes() {
+            // This only keeps the list's place in the order, until `to` has the right group.
+            close_list(&mut value);
+        }
         fsetxattr(to, &name[..], &value, XattrFlags::empty())?;
     }
     Ok(())
+}
+
+/// Makes an access control list say what mode 0600 does, with the same length.
+fn close_list(list: &mut [u8]) {
+    const HEAD: usize = 4;
+    const OWNER: [u8; 2] = 1u16.to_le_bytes();
+    // An entry has two bytes for its kind, two for its rights, and four for a user or a group.
+    for entry in list.get_mut(HEAD..).unwrap_or_default().chunks_exact_mut(8) {
+        entry[2] = if entry[..2] == OWNER { 6 } else { 0 };
+    }
 }
 
 /// Whether a close keeps the attribute of this name.
