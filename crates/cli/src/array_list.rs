@@ -84,10 +84,11 @@ fn parse(text: &[u8], size: u64) -> Result<Option<Contents>> {
 }
 
 /// Gives `image` its name, with the list of its `arrays` beside it.
-pub fn publish(image: Replacement, arrays: &Contents) -> Result<()> {
+pub fn publish(mut image: Replacement, arrays: &Contents) -> Result<()> {
     // This may take long, and rivals wait only so long for the turn.
     image.file().sync_all()?;
     let turn = Turn::take(image.path())?;
+    image.renew_rights()?;
     let path = beside(image.path());
     let old = read(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let is_own = |text: &Vec<u8>| text == UNFINISHED || read_array_list(text).is_ok();

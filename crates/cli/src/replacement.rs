@@ -16,6 +16,8 @@ use crate::export_turn::{PREFIX, Turn};
 pub struct Replacement {
     draft: NamedTempFile,
     path: PathBuf,
+    /// The file that it replaces, and that as it was before its rights were passed on.
+    old: Option<(File, Metadata)>,
 }
 
 impl Replacement {
@@ -31,7 +33,24 @@ impl Replacement {
         let is_same = identity(resolved.symlink_metadata()?) == identity(old.metadata()?);
         ensure!(is_same, "it was replaced meanwhile");
         check_not_planted(&old, &resolved)?;
-        Self::new(resolved, Some(&old))
+        let before = old.metadata()?;
+        let new = Self::new(resolved, Some(&old))?;
+        Ok(Self { old: Some((old, before)), ..new })
+    }
+
+    /// Takes the old file's rights again, if they may have changed while this one was written.
+    pub fn renew_rights(&mut self) -> Result<()> {
+        let Some((old, before)) = self.old.take() else { return Ok(()) };
+        let state = |it: Metadata| (it.mode(), it.uid(), it.gid(), it.ctime(), it.ctime_nsec());
+        let now = match old.metadata() {
+            // Another node has replaced it.
+            Err(error) if error.kind() == ErrorKind::StaleNetworkFileHandle => return Ok(()),
+            now => now?,
+        };
+        if now.nlink() > 0 && state(now) != state(before) {
+            pass_on_rights(&old, self.file())?;
+        }
+        Ok(())
     }
 
     /// An empty file with the rights of this one. It is to take the place of whatever is at `path`.
@@ -49,7 +68,7 @@ impl Replacement {
         if let Some(model) = model {
             pass_on_rights(model, draft.as_file())?;
         }
-        Ok(Self { draft, path })
+        Ok(Self { draft, path, old: None })
     }
 
     pub fn file(&self) -> &File {
