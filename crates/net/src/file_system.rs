@@ -87,6 +87,10 @@ pub trait FileSystem: Send + Sync {
     async fn create_like(&self, path: &str, _model: &str) -> io::Result<Arc<dyn OpenFile>> {
         self.open(path, OpenMode::CreateShared).await
     }
+    /// The rights of the file at `path`, as bytes to compare. `None` if everybody may read it, or there is none.
+    async fn private_rights(&self, _path: &str) -> io::Result<Option<Vec<u8>>> {
+        Ok(None)
+    }
     /// Closes the new directory `dir` to whoever cannot enter the directory `goal`.
     async fn close_like(&self, _dir: &str, _goal: &str) -> io::Result<()> {
         Ok(())

@@ -126,6 +126,18 @@ fn readers_of(root: &Dir, path: &str) -> io::Result<Readers> {
     }
 }
 
+/// All that a file which replaces `path` would take from it, unless that is nothing.
+pub fn private_rights(root: &Dir, path: &str) -> io::Result<Option<Vec<u8>>> {
+    let file = match readers_of(root, path)? {
+        Readers::All => return Ok(None),
+        Readers::Unknown => return Ok(Some(Vec::new())),
+        Readers::Like(file) => file,
+    };
+    let found = file.metadata()?;
+    let numbers = [found.uid(), found.gid(), found.mode()].map(u32::to_le_bytes);
+    Ok(Some([numbers.concat(), list_of(&file).unwrap_or_default()].concat()))
+}
+
 fn list_of(file: &File) -> Option<Vec<u8>> {
     let mut list = vec![0; LARGEST_LIST];
     let length = fgetxattr(file, ACCESS_LIST, &mut list[..]).ok()?;

@@ -10,6 +10,7 @@
 //!
 //! An archiver stores a file's second name as a link to what it has read under the first. So an image
 //! gets no second name before it is sealed, and a copy is also made if it has been read before then.
+//! So it is if `DIR/FILE` has been closed to others meanwhile, who may have the image open.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -66,6 +67,8 @@ impl Save {
             self.progress.lock().readers = readers;
             let image = self.unsealed_image();
             let write = async {
+                let rights = folder.files.private_rights(self.change.target()).await?;
+                self.progress.lock().rights = rights;
                 let file = folder.files.create_like(&image, self.change.target()).await?;
                 // This comes first, since what is read from now on is not what will be committed.
                 let stamp = folder.files.stamp(&image).await?;
@@ -123,7 +126,11 @@ impl Save {
             self.progress.lock().sealing = Sealing::Made { made, size, is_read };
             // The copy checks every byte, so it also decides about a file that somebody has swapped in.
             let is_private = now.is_same_file(made) && now.accessed <= made.accessed && !is_read;
-            let next = match may_be_written || !is_private {
+            let target = self.change.target();
+            let rights = folder.files.private_rights(target).await;
+            let rights = rights.map_err(folder.cannot("replace", target))?;
+            let has_old_rights = rights.is_some() && rights != self.progress.lock().rights;
+            let next = match may_be_written || !is_private || has_old_rights {
                 true => Sealing::Copied(self.copy_image(manifest, size).await?),
                 false => Sealing::Sealed,
             };

@@ -51,6 +51,8 @@ pub(super) struct Progress {
     pub sealing: Sealing,
     /// Those who read in its directory, from before a flat image is made until it is sealed.
     pub readers: Option<Box<dyn Readers>>,
+    /// Those of the private file that a flat image is to replace, from just before that image was made.
+    pub rights: Option<Vec<u8>>,
     /// The record of success, written ahead so that nothing is synced for it after the commit.
     success: Option<Proposal<Verdict>>,
     /// The other saves of the file that had begun before this one committed.

@@ -174,6 +174,10 @@ impl FileSystem for OsFolder {
         self.open(path, if is_created { OpenMode::Write } else { OpenMode::CreateShared }).await
     }
 
+    async fn private_rights(&self, path: &str) -> io::Result<Option<Vec<u8>>> {
+        self.look(path, rights::private_rights).await
+    }
+
     async fn close_like(&self, dir: &str, goal: &str) -> io::Result<()> {
         let goal = goal.to_owned();
         self.change(dir, move |root: &Dir, dir: &str| rights::close_like(root, dir, &goal)).await
