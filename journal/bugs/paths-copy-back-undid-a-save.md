@@ -28,8 +28,25 @@ A job whose draft is that inode sets its time before its first change, and then 
 **Cost.** A few more calls for a file with two names. A handle whose draft is the file's own inode makes one more `fstat`, and one more exchange among its ranks in its first collective change.
 While a job is paused in its copy back, or until a shared file system has noticed its death, saves by the other names fail. So may an open for writing, or a read through such a handle.
 
-**Still open** where locks do not reach all nodes (`paths/slow_copy_back_undoes_a_save_without_locks`), or a program has locked the whole file. The copy then goes on without its lock: to refuse would part the links at every save.
-A mark on the inode, such as an extended attribute, has not been tried. It would outlast a dead job, which cannot be told from a paused one, so each crash would part the links for good.
+## Without the lock
+
+A file system may refuse locks, or a program may have locked the whole file. The copy then went on unseen.
+
+**Fix.** Each try of such a copy marks the inode with an extended attribute (`crates/paths/src/change_mark.rs`). A copy back that finds another's mark does not begin, so its job keeps its own inode, with a notice.
+A job whose draft is the marked inode gets `MPI_ERR_FILE_IN_USE`.
+
+**Test.** In `paths/`: `slow_copy_back_undoes_a_save_without_locks` and `copy_back_without_locks_undoes_a_save_by_some_ranks`.
+
+**Cost.** A few more calls for a file with two names. A mark outlasts a job that dies in such a copy, since a dead job cannot be told from a paused one. That crash has torn the inode, and parted one link, already.
+Until the user removes the mark, a save by one of the other names parts that name too. If its draft is the marked inode it fails first: once, or each time if there is no room for a copy. The message names the attribute.
+
+## Still open
+
+Locks that are granted but do not reach all nodes (`paths/slow_copy_back_undoes_a_save_with_local_locks`). Or there is no lock, and the file can take no attribute.
+
+**Tried, and undone.** Every copy back left the mark, with a lock or without. Each file system then has the cost above: after a crash in the copy on one whose locks work, a save by a second name no longer reached the third, which kept the old bytes.
+Reading the mount's options, to mark only under `localflock` and its like, has not been tried, for want of such a file system.
+
 A write through a descriptor, or by a program without the layer, asks for no lock, and can be overwritten as it can without Sheaf.
 
 **Later.** What is open here has since had an attempt, which is [not applied](../unapplied-fixes.md).

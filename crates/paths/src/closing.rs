@@ -293,7 +293,7 @@ fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
     opened.sync_all()?;
     let committed = Status::of(&opened)?;
     if draft.has_stand_in && committed.links > 1 {
-        original::check_no_copy_back(&opened)?;
+        original::check_own_inode(&opened)?;
     }
     if let Some(Version { inode, .. }) = draft.original
         && let Ok(Some(file)) = place.file().open_inode(inode, OFlags::RDONLY | OFlags::NONBLOCK)

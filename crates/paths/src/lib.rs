@@ -18,6 +18,7 @@
 //! job ever takes another's draft for its own, and nobody has to decide whether a job is alive.
 
 mod beginning;
+mod change_mark;
 mod closing;
 mod copy;
 mod debts;

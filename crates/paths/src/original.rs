@@ -9,6 +9,7 @@
 //! - It is changed only while it does not have the file's name, and only if nobody else has changed it.
 //! - It waits under the name `.copy`, which a rival's commit removes. So it never undoes that commit.
 //! - It is locked during the copy, since a job that uses another of its names sees none of these notes.
+//!   Where it cannot be locked, it is [marked](crate::change_mark).
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -21,6 +22,7 @@ use rustix::fs::{OFlags, Timespec, Timestamps, UTIME_NOW, futimens};
 use sheaf_core::timeouts;
 use sheaf_net::os::ChangeLock;
 
+use crate::change_mark;
 use crate::copy::make_equal;
 use crate::entry::{Status, Version};
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
@@ -91,6 +93,13 @@ pub fn check_no_copy_back(file: &File) -> Result<()> {
     Ok(())
 }
 
+/// As [`check_no_copy_back`], for a `draft` that is the file's own inode. Only such a draft is refused
+/// for a mark, which may be a dead job's. Any other is committed, and stays apart from the original.
+pub fn check_own_inode(draft: &File) -> Result<()> {
+    check_no_copy_back(draft)?;
+    change_mark::check(draft, None)
+}
+
 /// Comes before the first change to a `draft` that is the file's own inode. A copy back into that inode
 /// would write over the change, so either this fails, or that copy does not begin.
 pub fn announce_change(draft: &File) -> Result<()> {
@@ -98,11 +107,11 @@ pub fn announce_change(draft: &File) -> Result<()> {
         return Ok(());
     }
     // A new time would stop a copy back that has met a fault, and leave the inode torn.
-    check_no_copy_back(draft)?;
+    check_own_inode(draft)?;
     // A copy back takes the lock and then looks at the time, so one of the two sees the other.
     let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
     futimens(draft, &Timestamps { last_access: now, last_modification: now }).ok();
-    check_no_copy_back(draft)
+    check_own_inode(draft)
 }
 
 /// Comes before the commit, which can still fail without harm. Gives the original its waiting name.
@@ -211,29 +220,39 @@ fn copy_back(
     if lock.is_none() {
         check_no_copy_back(&target)?;
     }
-    // Such a save may have come just before the lock.
-    if outlast_faults(|| Ok(Status::of(&target)?))?.version != expected {
-        return Err(conflict());
-    }
+    let id = draft.id;
     let committed = Status::of(&source)?.version;
     let version = || insist(|| Status::of(&target)).map(|found| found.version);
     let mut left = Some(expected);
-    outlast_faults(|| {
-        let is_repeated = std::mem::replace(is_torn, true);
-        if is_repeated {
+    let mut try_once = || {
+        change_mark::check(&target, Some(id))?;
+        if *is_torn {
             // A client of NFS asks its server for the version only at an open.
             waiting.open_inode(expected.inode, OFlags::RDONLY).ok();
-            // A save by one of its other names may have fitted into the pause, if it heeds no lock.
-            let found = version()?;
-            if left.is_some_and(|left| left != found) {
-                return Err(conflict());
-            }
         }
+        // A save by one of its other names may have come just before the lock, or in a pause without one.
+        let found = version()?;
+        if left.is_some_and(|left| left != found) {
+            return Err(conflict());
+        }
+        let is_repeated = std::mem::replace(is_torn, true);
         let copied = make_equal(place, &source, &target, is_repeated);
         // An outage can hide this try's own change. To give up then would tear the other names.
         left = version().ok();
         Ok(copied?)
+    };
+    outlast_faults(|| {
+        if lock.is_some() {
+            return try_once();
+        }
+        // Only for one try, so that a job that dies in a pause leaves no mark.
+        change_mark::set(&target, id);
+        try_once().inspect_err(|_| _ = change_mark::remove(&target, id))
     })?;
+    if lock.is_none() {
+        // A mark that stayed would part the links at the next save.
+        outlast_faults(|| change_mark::remove(&target, id)).ok();
+    }
     *is_torn = false;
     draft.original = Some(Status::of(&target)?.version);
     Ok(committed)

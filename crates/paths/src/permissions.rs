@@ -10,6 +10,7 @@ use rustix::io::Errno;
 use rustix::process::{getegid, geteuid, getgroups};
 use sheaf_net::os::is_unmapped;
 
+use crate::change_mark;
 use crate::entry::{Entry, Status};
 
 /// The most that Linux allows for the value of an extended attribute, or for a list of their names.
@@ -206,7 +207,8 @@ pub fn make_file_like(entry: &Entry, model: &File) -> io::Result<File> {
 
 /// The user's own attributes, and the access control lists of NFS 4 and GPFS.
 fn is_copied(name: &[u8]) -> bool {
-    name.starts_with(b"user.") || name == b"system.nfs4_acl"
+    let is_mark = name.starts_with(change_mark::PREFIX.as_bytes());
+    (name.starts_with(b"user.") && !is_mark) || name == b"system.nfs4_acl"
 }
 
 fn copy_attributes(from: &File, to: &File) -> io::Result<()> {
