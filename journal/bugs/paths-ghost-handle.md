@@ -29,8 +29,13 @@ A close that had no lock left the draft later. One that could not store the reco
 
 Those four scripts guard the fix.
 
-**Still open.** Until a rank that knows has had the lock again, other processes act on the old record. They can commit the failed close's bytes
-(`paths/failed_close_of_a_cut_off_rank_is_committed_by_another`), or write in place. After a commit that was not recorded, their calls fail.
+**A leader that could leave no note.** Another handle then committed the failed close's bytes. A process that is out of descriptors now makes the note without one (`Entry::create_note`).
+And the close's other ranks make it if the stored record still lists their handle. The tests are `paths/failed_close_of_a_cut_off_rank_is_committed_by_another` and `paths/failed_close_of_a_cut_off_leader_is_committed_by_another`.
+A failed close costs a barrier, and a read of the record on each rank. Until the record is mended, a writer that joins that draft fails its close. Without a descriptor the way to the note is only looked at,
+so one who may write the directory, and swaps a name just then, can have a dangling link with a random name made elsewhere.
+
+**Still open.** Until a rank that knows has had the lock again, other processes act on the old record. If no rank of the failed close could leave a note, they can commit its bytes
+(`paths/failed_close_that_can_leave_no_note_is_committed_by_another`). If its handle had changed nothing, they can write in place. After a commit that was not recorded, their calls fail.
 
 This is an argument, and not an attempt. A rank that can change nothing in the file system, and is in no call with the others, looks to them just like one that still has its handle open.
 Beside such a handle their close must commit, and cannot wait, since it may stay open for hours. They share one inode with it, so they cannot leave its bytes out.

@@ -3,7 +3,7 @@
 //! Invariants:
 //! - Every call starts at a descriptor of that directory, so it does not matter if it is renamed.
 //!   A process that has files open in too many directories finds it again by MPI's descriptor of a draft.
-//! - No call follows a symbolic link below it.
+//! - No call follows a symbolic link below it, with one harmless exception: [`Entry::create_note`].
 //! - A file is made only under a name that is free. Whoever writes to one that exists, or copies
 //!   it, says which inode it must be: a private file can be renamed to any of these names.
 
@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, Stat, StatVfs};
+use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
@@ -272,6 +273,24 @@ impl Entry {
 
     pub fn create_symlink(&self, text: &Path) -> io::Result<()> {
         Ok(fs::symlinkat(text, self.parent()?, self.name())?)
+    }
+
+    /// As [`Self::create_symlink`], also in a process that can open no further descriptor. The way is then
+    /// only looked at, so one who swaps a directory just then can have the link made elsewhere. Its name
+    /// must therefore be random.
+    pub fn create_note(&self, text: &Path) -> io::Result<()> {
+        match self.create_symlink(text) {
+            Err(error)
+                if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => {}
+            made => return made,
+        }
+        let top = self.top.descriptor()?;
+        for dir in self.below.ancestors().skip(1).filter(|dir| !dir.as_os_str().is_empty()) {
+            if !Status::from(fs::statat(&top, dir, AtFlags::SYMLINK_NOFOLLOW)?).is_dir() {
+                return Err(Errno::NOTDIR.into());
+            }
+        }
+        Ok(fs::symlinkat(text, &top, &self.below)?)
     }
 
     pub fn read_link(&self) -> io::Result<PathBuf> {

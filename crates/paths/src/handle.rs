@@ -550,9 +550,17 @@ impl Handle {
         let member = Member { number: self.number, writes: self.writes };
         let leave = || closing::leave(&self.place, self.job, self.draft, member, ending, changes);
         let mut ended = Ended::default();
-        // The fault may have kept the leader from the record, and any rank may lead the next open.
-        let departure = Departure { member, spoils: changes != Changes::None, unsaved: None };
-        comm.lead(|| leave().map(|found| ended = found)).inspect_err(|_| departure.remember())?;
+        if let Err(error) = comm.lead(|| leave().map(|found| ended = found)) {
+            // The fault may have kept the leader from the record, and any rank may lead the next open.
+            let spoils = changes != Changes::None;
+            Departure { member, spoils, unsaved: None }.remember();
+            if spoils && comm.rank != 0 && Record::still_lists(&self.place, self.job, member) {
+                self.alarm().raise();
+            }
+            // No rank may tell others that this close is over before they can see that it has failed.
+            comm.barrier();
+            return Err(error);
+        }
         ENDS.fetch_add(1, Ordering::Relaxed);
         Ok(ended)
     }

@@ -352,7 +352,7 @@ impl Place {
     /// As [`Self::make_note`], under another `number`.
     pub(crate) fn make_note_of(&self, draft: u64, number: u64, note: Note) -> io::Result<()> {
         let text = self.text_of_note(draft);
-        insist(|| match self.note(number, note).create_symlink(&text) {
+        insist(|| match self.note(number, note).create_note(&text) {
             // Another rank has made it, or a request was sent twice.
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
             made => made,

@@ -152,15 +152,25 @@ pub struct Record {
 
 impl Record {
     pub fn read(place: &Place, job: u64) -> io::Result<Self> {
+        let mut record = Self::read_as_stored(place, job)?;
+        departures::amend(&mut record);
+        Ok(record)
+    }
+
+    fn read_as_stored(place: &Place, job: u64) -> io::Result<Self> {
         let bytes = match insist(|| if_present(read_own_record(place, job))) {
             // The job cannot have made a record in such a place.
             Err(error) if is_unusable_place(&error) => None,
             read => read?,
         };
         let damaged = |_| io::Error::other("the job's record of the file is damaged");
-        let mut record = bytes.map_or(Ok(Self::default()), |it| decode(&it).map_err(damaged))?;
-        departures::amend(&mut record);
-        Ok(record)
+        bytes.map_or(Ok(Self::default()), |it| decode(&it).map_err(damaged))
+    }
+
+    /// Whether the job's other processes are known to take `member` for open.
+    pub fn still_lists(place: &Place, job: u64, member: Member) -> bool {
+        let has_member = |draft: &Draft| draft.members.contains(&member.number);
+        Self::read_as_stored(place, job).is_ok_and(|record| record.drafts.iter().any(has_member))
     }
 
     /// False only if the job is known to have no draft of the file.
