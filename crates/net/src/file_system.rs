@@ -102,6 +102,15 @@ pub trait FileSystem: Send + Sync {
     }
     /// Creates a file that holds `contents`, syncs it and closes it.
     async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()>;
+    /// As [`Self::write_new`], for a file that is closed to whoever cannot enter the directory `goal`.
+    async fn write_closed_like(
+        &self,
+        path: &str,
+        _goal: &str,
+        contents: Vec<u8>,
+    ) -> io::Result<()> {
+        self.write_new(path, contents).await
+    }
     /// Makes the file or the directory at `path` as private as the file `model`, whose bytes it is to hold.
     async fn restrict_like(&self, _path: &str, _model: &str) -> io::Result<()> {
         Ok(())

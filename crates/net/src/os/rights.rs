@@ -280,10 +280,29 @@ fn closed_on_the_way<'a>(root: &Dir, goal: &'a str) -> io::Result<Vec<Closed<'a>
 /// ancestors that exist. That also stops one who has opened `dir` already.
 pub fn close_like(root: &Dir, dir: &str, goal: &str) -> io::Result<()> {
     let closed = closed_on_the_way(root, goal)?;
-    let Some(innermost) = closed.last() else { return Ok(()) };
-
+    if closed.is_empty() {
+        return Ok(());
+    }
     let dir = root.open_dir(dir)?;
-    let mut allowed = dir.metadata()?.mode();
+    close(root, &dir, dir.metadata()?.mode(), &closed)
+}
+
+/// Creates `path` for this process to write. Just those may read it who could list a directory that
+/// is [closed like](close_like) `goal`.
+pub fn create_closed_like(root: &Dir, path: &str, goal: &str) -> io::Result<File> {
+    let closed = closed_on_the_way(root, goal)?;
+    if closed.is_empty() {
+        return root.create(path, OFlags::empty(), FILE_MODE);
+    }
+    // Whoever opened it before a change of mode could read all that is written later.
+    let file = root.create(path, OFlags::empty(), Mode::from_raw_mode(READ_AND_WRITE))?;
+    close(root, &file, READ_AND_WRITE | ALL_MAY_READ, &closed)?;
+    Ok(file)
+}
+
+/// Closes `new` to whoever cannot pass all the `closed` directories. Its mode is at most the `allowed` one.
+fn close(root: &Dir, new: &File, mut allowed: u32, closed: &[Closed]) -> io::Result<()> {
+    let Some(innermost) = closed.last() else { return Ok(()) };
     let kept = allowed & (OWNER | SET_GROUP);
     let model = root.open_dir(innermost.path)?;
     // Where lists and directories differ, one list names those who can pass them all.
@@ -292,13 +311,13 @@ pub fn close_like(root: &Dir, dir: &str, goal: &str) -> io::Result<()> {
         && !closed.iter().any(|it| is_unmapped(it.group))
         && let Some(access) = ways.reduce(|inner, outer| inner.behind(&outer))
     {
-        fchown(&dir, None, Some(innermost.group)).ok();
-        let joint = access.to_list(dir.metadata()?.gid(), allowed);
-        if fsetxattr(&dir, ACCESS_LIST, &joint, XattrFlags::empty()).is_ok() {
-            return pass_on_owner(&model, &dir);
+        fchown(new, None, Some(innermost.group)).ok();
+        let joint = access.to_list(new.metadata()?.gid(), allowed);
+        if fsetxattr(new, ACCESS_LIST, &joint, XattrFlags::empty()).is_ok() {
+            return pass_on_owner(&model, new);
         }
     }
-    for outer in &closed {
+    for outer in closed {
         // A directory has one group, so it cannot ask for membership of two. Colleagues who share
         // by one list may each have a group of their own.
         let has_same_list = outer.list == innermost.list;
@@ -309,8 +328,8 @@ pub fn close_like(root: &Dir, dir: &str, goal: &str) -> io::Result<()> {
         let needs_own_list = !has_same_list && !is_closed_by_mode(outer.mode);
         allowed &= if is_alike && !needs_own_list { outer.mode } else { OWNER };
     }
-    set_mode(&dir, pass_on_group(&model, &dir)? & allowed | kept)?;
-    pass_on_owner(&model, &dir)
+    set_mode(new, pass_on_group(&model, new)? & allowed | kept)?;
+    pass_on_owner(&model, new)
 }
 
 /// For a checkpoint's directory `dir` that [`close_like`] has closed, and that is now in its place.

@@ -83,8 +83,22 @@ impl From<Verdict> for Slot {
 }
 
 /// What some kind of slot holds.
-pub(super) trait Record: Clone + Serialize + DeserializeOwned + From<Verdict> {}
-impl Record for Slot {}
+pub(super) trait Record: Clone + Serialize + DeserializeOwned + From<Verdict> {
+    /// The file whose save it announces. Only those may read it who can get to that file.
+    fn announced_file(&self) -> Option<&FileName> {
+        None
+    }
+}
+
+impl Record for Slot {
+    fn announced_file(&self) -> Option<&FileName> {
+        match self {
+            Self::Saving(file, _) => Some(file),
+            _ => None,
+        }
+    }
+}
+
 impl Record for Verdict {}
 
 /// A record that is synced under a private name, and can be linked to a slot.
@@ -513,17 +527,20 @@ impl Folder {
     }
 
     /// The record is synced, or it could die with this node's cache after others have been told.
-    async fn propose<T: Serialize>(
+    async fn propose<T: Record>(
         &self,
         slot: &str,
         record: T,
     ) -> Result<Option<Proposal<T>>, SheafError> {
         let bytes = encode(&record);
+        let checkpoints = record.announced_file().map(|file| self.checkpoints(file)).transpose()?;
         let write = async || {
             let private = format!("{slot}-{:016x}", self.host.random());
-            let Err(error) = self.files.write_new(&private, bytes.clone()).await else {
-                return Ok(Some(private));
+            let written = match &checkpoints {
+                Some(goal) => self.files.write_closed_like(&private, &goal.dir, bytes.clone()),
+                None => self.files.write_new(&private, bytes.clone()),
             };
+            let Err(error) = written.await else { return Ok(Some(private)) };
             self.files.remove(&private).await.ok();
             if may_be_stale(&error) && !self.exists(sheaf_net::parent_dir(slot)).await? {
                 return Ok(None);

@@ -115,6 +115,17 @@ impl OsFolder {
     }
 }
 
+/// Writes and syncs the `file` that has just been created at `path`.
+fn fill_new(root: &Dir, path: &str, mut file: std::fs::File, contents: &[u8]) -> io::Result<()> {
+    file.write_all(contents)?;
+    file.sync_all()?;
+    // As for any other file, Lustre may have told another process that the write was lost.
+    if is_lustre(root) && read_whole(root, path)? != contents {
+        return Err(lost_write());
+    }
+    Ok(())
+}
+
 fn check_changeable(path: &str) -> io::Result<()> {
     if within_from(path).is_some() {
         let why = "Sheaf never changes the folder that SHEAF_FROM names";
@@ -193,6 +204,14 @@ impl FileSystem for OsFolder {
         self.change(path, restrict).await
     }
 
+    async fn write_closed_like(&self, path: &str, goal: &str, contents: Vec<u8>) -> io::Result<()> {
+        let goal = goal.to_owned();
+        let write = move |root: &Dir, path: &str| {
+            fill_new(root, path, rights::create_closed_like(root, path, &goal)?, &contents)
+        };
+        self.change(path, write).await
+    }
+
     async fn write_like(&self, path: &str, model: &str, contents: Vec<u8>) -> io::Result<()> {
         let model = model.to_owned();
         let write = move |root: &Dir, path: &str| {
@@ -205,14 +224,7 @@ impl FileSystem for OsFolder {
 
     async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
         let write = move |root: &Dir, path: &str| {
-            let mut file = root.create(path, OFlags::empty(), FILE_MODE)?;
-            file.write_all(&contents)?;
-            file.sync_all()?;
-            // As for any other file, Lustre may have told another process that the write was lost.
-            if is_lustre(root) && read_whole(root, path)? != contents {
-                return Err(lost_write());
-            }
-            Ok(())
+            fill_new(root, path, root.create(path, OFlags::empty(), FILE_MODE)?, &contents)
         };
         self.change(path, write).await
     }
