@@ -22,6 +22,5 @@ An HDF5 that is static or behind a profiler, under `MPI_THREAD_MULTIPLE`, publis
 On a crowded machine, 3 ranks saved ten datasets of 24 MB in a folder in a median of 1.3 s, against 1.1 s before, and 500 tiny ones in 2.4 s against 1.7 s.
 Runs of one build differed by a factor of 2 to 8, so these are rough.
 Other programs pay one test in each of the two calls, and one `MPI_Allreduce` in each open of a stored file for writing.
-**Later.** What is open here has since had an attempt, which is [not applied](../unapplied-fixes.md).
 Unless that is on `MPI_COMM_WORLD`, it also searches the code and constants of all that is on the stack.
 A program with a static HDF5 that opens a stored file by itself, or through PnetCDF, on another communicator pays as HDF5 does for the two calls on that.

@@ -48,5 +48,3 @@ Locks that are granted but do not reach all nodes (`paths/slow_copy_back_undoes_
 Reading the mount's options, to mark only under `localflock` and its like, has not been tried, for want of such a file system.
 
 A write through a descriptor, or by a program without the layer, asks for no lock, and can be overwritten as it can without Sheaf.
-
-**Later.** What is open here has since had an attempt, which is [not applied](../unapplied-fixes.md).

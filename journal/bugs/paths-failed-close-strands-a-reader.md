@@ -26,8 +26,8 @@ If a descriptor has written since the failure, as the draft's size or time shows
 - Another job has saved the file meanwhile, or the next save reaches its directory by another path.
 - The close failed before it could take the job's lock.
 
-**Later.** What is open here has since had an attempt, which is [not applied](../unapplied-fixes.md).
 **Tried, and undone.** Two changes together gave the readers of both cases the good save, and each lost bytes.
+
 - An open by only some ranks brought the descriptors back too, going by its own. Another rank had opened a descriptor since the failure, which was on the copy. What that wrote after the good save was not in the file, and nothing failed.
 - The next writer refilled a failed draft that had only readers with the previous bytes, and joined it. That destroyed the failed save's bytes at the path where its close had said they were.
   They cannot get another inode there, as they do above, since the reader's handle knows the draft by that path and inode. Moving them to a second path has not been tried.

@@ -40,5 +40,3 @@ so one who may write the directory, and swaps a name just then, can have a dangl
 This is an argument, and not an attempt. A rank that can change nothing in the file system, and is in no call with the others, looks to them just like one that still has its handle open.
 Beside such a handle their close must commit, and cannot wait, since it may stay open for hours. They share one inode with it, so they cannot leave its bytes out.
 Only a second channel between a job's separate opens would help, with a sign from each before every commit, as stored files have.
-
-**Later.** What is open here has since had an attempt, which is [not applied](../unapplied-fixes.md).

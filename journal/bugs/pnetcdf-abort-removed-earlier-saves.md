@@ -30,10 +30,14 @@ A new inode would part the other handle from the file, and to put off the emptyi
 **Cost.** One rank copies the whole file at each such `ncmpi_create`, which fails if a fault stops that. The file is still written in place, with the notice.
 So a crash before the abort has ended loses it, and so does an abort where there is no room for it twice, as for any file that is left to MPI.
 
-
-**Later.** What is open here has since had an attempt, which is [not applied](../unapplied-fixes.md).
 ## A static PnetCDF behind a profiler
+
 **Cause.** A static PnetCDF is known by its call of `MPI_Info_set`, and as the caller of `access`. A profiler that was loaded first hid either, and an abort again took the earlier saves.
+
 **Fix.** The layer takes over `PMPI_Info_set` and `PMPI_Info_free` too. If a caller is a library that was loaded before the layer, it looks further up the stack.
-**Test.** `stored/static_pnetcdf_behind_a_profiler_aborts_earlier_saves`, `stored/static_pnetcdf_behind_a_posix_profiler_empties_the_file`.
+A tester found that this broke PnetCDF's second handle behind a profiler that reads and frees a file's hints. The layer now keeps the last hints that are given during PnetCDF's open, not the first.
+
+**Test.** `stored/static_pnetcdf_behind_a_profiler_aborts_earlier_saves`, `stored/static_pnetcdf_behind_a_posix_profiler_empties_the_file`,
+`stored/static_pnetcdf_behind_a_hints_profiler_commits_half_a_save`.
+
 **Cost.** MPI's own calls for hints, and Fortran's, pass through the layer too.

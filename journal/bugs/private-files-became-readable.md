@@ -26,5 +26,3 @@ A colleague may write a save's result, and its own ranks wait until they can rea
 And `.sheaf/files` confirms a name that is guessed, by its digest.
 
 **Attacked.** An image that is copied before its commit is as private as the first. But [access control lists were not kept](access-lists-not-kept.md).
-
-**Later.** What is open here has since had an attempt, which is [not applied](../unapplied-fixes.md).

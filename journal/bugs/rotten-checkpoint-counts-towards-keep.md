@@ -26,6 +26,4 @@ The checkpoint just saved is not at risk, since a save [reads what it inherits](
 Nor can `sheaf verify`, `export` or `mount` pass on what they find. They may write nothing in the folder (promise 42), which `folder/rot_that_a_job_has_met_pushes_out_a_good_checkpoint` checks after
 they have met rot. And all that Sheaf keeps must be in the folder. A note in the user's home would not reach another user's job, or a copy of the folder.
 
-
-**Later.** What is open here has since had an attempt, which is [not applied](../unapplied-fixes.md).
 Python's readers are jobs, and leave a note. A note goes with `.sheaf`, and is not synced. In a sticky folder, another user's job can make `.sheaf/damaged` first, and so close it to the owner's.

@@ -37,10 +37,10 @@ static int get_info(struct file *file, MPI_Info *info) {
     return PMPI_Info_set(*info, BUFFER_HINT, text);
 }
 
-/* PnetCDF keeps the first hints that it gets, and opens each rank's second handle with them. Later
- * ones may be for the program. */
+/* PnetCDF keeps the hints that it gets just after its open, and opens each rank's second handle with
+ * them. Earlier ones are a profiler's, and those after its call may be for the program. */
 static int note_given_hints(struct file *file, const MPI_Info *info, int code) {
-    if (code == MPI_SUCCESS && file->is_main_handle && !file->has_given_hints) {
+    if (code == MPI_SUCCESS && file->is_main_handle && (!file->has_given_hints || is_in_pnetcdf_open())) {
         file->has_given_hints = true;
         file->given_hints = *info;
     }

@@ -48,12 +48,12 @@ int __cxa_atexit(void handler(void *), void *argument, void *library) {
     return after_registration(NEXT(__cxa_atexit)(handler, argument, library));
 }
 
-/* A plug-in's HDF5 is found only as the caller. No other library may be opened: if its destructor is
+/* A plug-in's HDF5 is found only on the stack. No other library may be opened: if its destructor is
  * the caller, glibc would run its constructors again. */
 static const bool *find_flag(void *caller) {
     Dl_info place;
-    bool is_hdf5 = dladdr(caller, &place) && place.dli_fname && strstr(place.dli_fname, "/libhdf5");
-    void *library = is_hdf5 ? dlopen(place.dli_fname, RTLD_LAZY | RTLD_NOLOAD) : NULL;
+    void *in_hdf5 = find_caller(caller, is_hdf5);
+    void *library = in_hdf5 && dladdr(in_hdf5, &place) ? dlopen(place.dli_fname, RTLD_LAZY | RTLD_NOLOAD) : NULL;
     const bool *flag = library ? dlsym(library, FLAG) : NULL;
     if (library) dlclose(library);
     return flag ?: dlsym(RTLD_DEFAULT, FLAG) ?: find_in_program(FLAG);

@@ -138,6 +138,10 @@ bool is_pnetcdf_opening(MPI_Info info) {
     return pnetcdf_call == OPENING || (marked_hints && info == marked_hints);
 }
 
+bool is_in_pnetcdf_open(void) {
+    return is_pnetcdf_opening(marked_hints);
+}
+
 /* PnetCDF frees its hints as its call ends. If that has failed, the steps that follow are the
  * program's own. */
 static void note_freed(MPI_Info info) {

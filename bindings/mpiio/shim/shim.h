@@ -322,6 +322,8 @@ extern _Thread_local enum pnetcdf_call { NO_CALL, OPENING, CLOSING } pnetcdf_cal
 #define MARKING_HINT "sheaf_mark"
 /* Whether an open with these hints is that of ncmpi_create or ncmpi_open, however that is linked. */
 bool is_pnetcdf_opening(MPI_Info info);
+/* Whether this thread is in ncmpi_create or ncmpi_open. */
+bool is_in_pnetcdf_open(void);
 /* The tally of the file that PnetCDF has just aborted on this thread, until it deletes it or frees its hints. */
 extern _Thread_local uint64_t just_aborted;
 extern _Thread_local MPI_Info hints_of_aborted;
