@@ -137,3 +137,14 @@ fn a_join_without_room_for_a_thread_is_refused() {
     }
     assert!(refusals > 0);
 }
+
+/// A heap that took the last of the room made other threads' small allocations abort the process.
+#[test]
+fn no_threads_heap_takes_the_headroom_even_for_a_moment() {
+    let rig = rig_with("testing/e2e/room_for_a_heap.c");
+    for mebibytes in (60..=300).step_by(8) {
+        let left = succeeds(&mut rig.sheaf(&format!("run -n 1 -- ./program {}", mebibytes << 10)));
+        let left: i64 = left.trim().parse().unwrap();
+        assert!(left >= 16 << 10, "of {mebibytes} MiB, {left} KiB were left at the peak");
+    }
+}

@@ -152,7 +152,7 @@ extern "C" fn core_finalize(file: Box<Handle>, has_committed: &mut bool) -> c_in
 
 #[unsafe(no_mangle)]
 extern "C" fn core_stack_size() -> usize {
-    sheaf_net::os::stack_size()
+    sheaf_net::os::prepare_for(1)
 }
 
 #[unsafe(no_mangle)]

@@ -65,7 +65,7 @@ pub use runtime::Runtime;
 pub use signals::{GuestStderr, block_signals};
 pub use site::{Site, check_from};
 pub use socket::traffic;
-pub use stacks::{stack_size, thread_builder};
+pub use stacks::{prepare_for, stack_size, thread_builder};
 pub use unmapped::{is_own_path, is_unmapped};
 pub(crate) use usage::memory_figure;
 pub use usage::processor_time;

@@ -30,7 +30,7 @@ use super::listener::OsListener;
 use super::mount_check::MountCheck;
 use super::socket::Priority;
 use super::usage::memory_figure;
-use super::{Site, block_signals, handshake, processor_time, stack_size};
+use super::{Site, block_signals, handshake, prepare_for, processor_time, stack_size};
 use crate::headroom::{
     has_ample_room, has_limit, has_room_for_thread, leaves_headroom, thread_size,
 };
@@ -121,7 +121,7 @@ fn start_threads(workers: usize) -> io::Result<Threads> {
         .max_blocking_threads(MAX_BLOCKING_THREADS)
         .thread_keep_alive(BLOCKING_THREAD_LINGERS)
         .thread_name("sheaf")
-        .thread_stack_size(stack_size())
+        .thread_stack_size(prepare_for(workers))
         .on_thread_start(block_signals)
         .enable_all();
     // tokio panics if the system will not give it a thread.

@@ -101,6 +101,16 @@ pub fn take_read_lease(file: &File) -> bool {
     }
 }
 
+/// Has the threads that start from now on use the allocator's present heaps, and map none of their own.
+/// glibc ignores this once it has made more than eight.
+pub fn make_no_more_heaps() {
+    // SAFETY: The call takes no pointer, and holds the allocator's lock while it stores one number.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
+}
+
 /// The least stack that glibc accepts, which includes all the thread-local data that it keeps there.
 /// Other C libraries do not say.
 pub fn least_stack() -> Option<usize> {
