@@ -7,10 +7,12 @@
 **Cause.** The layer [learns the status](hdf5-exit-committed-half-a-save.md) in a handler that it registers at the open. A later one ran before that.
 
 **Fix.** It takes over `__cxa_atexit` and `on_exit`. Once a file has been opened for writing, it registers its handler again after each. To take over `exit` would miss a return from `main`.
+It finds the C library's functions as it is loaded, also if that comes first. A tester found a hang and a crash without that.
 
-**Test.** `stored/late_exit_handler_commits_half_an_hdf5_save`.
+**Test.** `stored/late_exit_handler_commits_half_an_hdf5_save`, `stored/first_exit_handler_hangs_a_plug_ins_constructor`,
+`stored/layer_that_a_library_links_crashes_at_an_open`.
 
-**Cost.** From then on each registration keeps 32 bytes more, or 64 if its library is unloaded, until the process ends.
+**Cost.** From then on each registration keeps 32 bytes more, or 64 if its library is unloaded, until the process ends. Each `dlclose` searches them all.
 
 ## What remains
 

@@ -27,10 +27,29 @@ static void note_exit(int status, void *unused __attribute__((unused))) {
     is_exiting_with_error = status != 0;
 }
 
+int __cxa_atexit(void handler(void *), void *argument, void *library);
+
+/* If only a library has linked this one, the C library comes before it, and none is next. */
+static __typeof__(on_exit) *native_on_exit(void) {
+    return NEXT(on_exit) ?: on_exit;
+}
+
+static __typeof__(__cxa_atexit) *native_cxa_atexit(void) {
+    return NEXT(__cxa_atexit) ?: __cxa_atexit;
+}
+
+/* A later search would wait for any dlopen, whose constructors may be waiting for that thread. */
+__attribute__((constructor)) static void find_native_functions(void) {
+    native_on_exit();
+    native_cxa_atexit();
+    /* The program must not find the error of a search that has failed. */
+    dlerror();
+}
+
 /* Exit handlers run in reverse order, and HDF5 may have registered its own since the last call. */
 void watch_for_exit(void) {
     is_watching = true;
-    NEXT(on_exit)(note_exit, NULL);
+    native_on_exit()(note_exit, NULL);
 }
 
 /* A handler that the program registers later may call H5close, so note_exit must stay the last. */
@@ -40,12 +59,12 @@ static int after_registration(int result) {
 }
 
 int on_exit(void handler(int, void *), void *argument) {
-    return after_registration(NEXT(on_exit)(handler, argument));
+    return after_registration(native_on_exit()(handler, argument));
 }
 
 /* This is what atexit calls, and C++ for a static object. */
 int __cxa_atexit(void handler(void *), void *argument, void *library) {
-    return after_registration(NEXT(__cxa_atexit)(handler, argument, library));
+    return after_registration(native_cxa_atexit()(handler, argument, library));
 }
 
 /* A plug-in's HDF5 is found only on the stack. No other library may be opened: if its destructor is
