@@ -269,6 +269,7 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
 
     if (opened.core) look_for_hdf5(&opened, comm, __builtin_return_address(0));
     opened.may_be_new_hdf5 = is_open(&opened) && mode & MPI_MODE_CREATE && comm != MPI_COMM_WORLD;
+    opened.is_created_by_hdf5 = opened.may_be_new_hdf5 && is_in_hdf5_open();
     opened.is_left_to_mpi = !is_open(&opened);
     if (!opened.is_left_to_mpi && !(mode & MPI_MODE_RDONLY)) watch_for_exit();
     if (!opened.is_left_to_mpi || opened.is_nameless || opened.watch.inode) {

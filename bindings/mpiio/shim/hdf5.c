@@ -54,11 +54,17 @@ void look_for_hdf5(struct file *file, MPI_Comm comm, void *caller) {
     PMPI_Comm_set_attr(comm, number_key, (void *)file->hdf5_number);
 }
 
-/* H5Fcreate opens and empties the file before it has checked all its settings. Only the stack tells its
- * close from that of a file which is meant to be empty, as one of HDF5's split driver may be. */
+/* Not H5Fcreate, which also calls the program's error handler. That may close a save. */
+bool is_in_hdf5_open(void) {
+    static struct function opening = {.name = "H5F_open"};
+    return is_within(&opening);
+}
+
+/* H5Fcreate opens and empties the file before it has checked all its settings, and some ranks may write.
+ * Only the stack tells its close from that of a file which is meant to be empty, as one of HDF5's split
+ * driver may be. */
 bool is_refused_by_hdf5(const struct file *file) {
-    static struct function create = {.name = "H5Fcreate"};
-    return file->may_be_new_hdf5 && !file->has_tried_to_write && is_within(&create);
+    return file->is_created_by_hdf5 && is_in_hdf5_open();
 }
 
 /* Zero unless HDF5 has opened a stored file for writing with `comm`. */

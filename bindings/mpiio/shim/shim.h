@@ -83,6 +83,8 @@ struct file {
     _Atomic bool has_tried_to_write;
     /* Whether it was opened as HDF5 creates a file: with MPI_MODE_CREATE, and not on MPI_COMM_WORLD. */
     bool may_be_new_hdf5;
+    /* Whether HDF5's own open was on the stack too. */
+    bool is_created_by_hdf5;
     _Atomic bool has_tried_to_sync;
     /* Whether its close is to commit nothing, and succeed. */
     bool is_aborted;
@@ -300,6 +302,8 @@ bool is_within(struct function *function);
 bool is_hdf5(void *caller);
 /* Collective. Follows the open of a stored file, which `caller` has made with `comm`. */
 void look_for_hdf5(struct file *file, MPI_Comm comm, void *caller);
+/* Whether this thread is in the step of H5Fcreate or H5Fopen that opens the file. */
+bool is_in_hdf5_open(void);
 /* Before a close. Whether it is that of an H5Fcreate which is failing. */
 bool is_refused_by_hdf5(const struct file *file);
 
