@@ -35,9 +35,9 @@ So a crash before the abort has ended loses it, and so does an abort where there
 **Cause.** A static PnetCDF is known by its call of `MPI_Info_set`, and as the caller of `access`. A profiler that was loaded first hid either, and an abort again took the earlier saves.
 
 **Fix.** The layer takes over `PMPI_Info_set` and `PMPI_Info_free` too. If a caller is a library that was loaded before the layer, it looks further up the stack.
-A tester found that this broke PnetCDF's second handle behind a profiler that reads and frees a file's hints. The layer now keeps the last hints that are given during PnetCDF's open, not the first.
+A tester found that this broke PnetCDF's second handle behind a profiler that reads and frees a file's hints. The layer now keeps the last two sets of hints that are given during PnetCDF's open and not freed, since a profiler may ask before or after it.
 
 **Test.** `stored/static_pnetcdf_behind_a_profiler_aborts_earlier_saves`, `stored/static_pnetcdf_behind_a_posix_profiler_empties_the_file`,
-`stored/static_pnetcdf_behind_a_hints_profiler_commits_half_a_save`.
+`stored/static_pnetcdf_behind_a_hints_profiler_commits_half_a_save`, `stored/static_pnetcdf_behind_a_read_profiler_commits_half_an_update`.
 
 **Cost.** MPI's own calls for hints, and Fortran's, pass through the layer too.

@@ -38,9 +38,10 @@ static int get_info(struct file *file, MPI_Info *info) {
 }
 
 /* PnetCDF keeps the hints that it gets just after its open, and opens each rank's second handle with
- * them. Earlier ones are a profiler's, and those after its call may be for the program. */
+ * them. A profiler may ask before or after it. Those after its call may be for the program. */
 static int note_given_hints(struct file *file, const MPI_Info *info, int code) {
     if (code == MPI_SUCCESS && file->is_main_handle && (!file->has_given_hints || is_in_pnetcdf_open())) {
+        file->earlier_hints = file->has_given_hints ? file->given_hints : MPI_INFO_NULL;
         file->has_given_hints = true;
         file->given_hints = *info;
     }

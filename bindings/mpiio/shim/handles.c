@@ -159,7 +159,7 @@ bool is_written_by_mpi(const char *path) {
 static void find_main_handle(struct file *second, MPI_Info info) {
     pthread_rwlock_rdlock(&files_lock);
     for (struct file *it = files; it && info && info != MPI_INFO_NULL; it = it->next)
-        if (it->given_hints == info && it->tally == second->tally) {
+        if ((it->given_hints == info || it->earlier_hints == info) && it->tally == second->tally) {
             second->is_for_independent_mode = true;
             second->common = it->core;
         }
@@ -168,8 +168,11 @@ static void find_main_handle(struct file *second, MPI_Info info) {
 
 void forget_hints(MPI_Info info) {
     pthread_rwlock_rdlock(&files_lock);
-    for (struct file *it = files; it; it = it->next)
-        if (it->given_hints == info) it->given_hints = MPI_INFO_NULL;
+    for (struct file *it = files; it; it = it->next) {
+        if (it->given_hints != info && it->earlier_hints != info) continue;
+        if (it->given_hints == info) it->given_hints = it->earlier_hints;
+        it->earlier_hints = MPI_INFO_NULL;
+    }
     pthread_rwlock_unlock(&files_lock);
 }
 

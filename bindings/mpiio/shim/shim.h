@@ -71,6 +71,8 @@ struct file {
     /* Of a main handle: the hints that PnetCDF has asked it for, until those are freed. */
     bool has_given_hints;
     _Atomic MPI_Info given_hints;
+    /* Those that were given before them in the same call, in case the later ones are a profiler's. */
+    _Atomic MPI_Info earlier_hints;
     /* Whether it was opened with those very hints, which only PnetCDF has. */
     bool is_for_independent_mode;
     /* If so, and the file is stored, that main handle. It is valid only during the open. */
