@@ -16,8 +16,8 @@ use crate::export_turn::{PREFIX, Turn};
 pub struct Replacement {
     draft: NamedTempFile,
     path: PathBuf,
-    /// The file that it replaces, and that as it was before its rights were passed on.
-    old: Option<(File, Metadata)>,
+    /// The file that it replaces, before its rights were passed on. If open, that would keep its room.
+    old: Option<Metadata>,
 }
 
 impl Replacement {
@@ -35,19 +35,33 @@ impl Replacement {
         check_not_planted(&old, &resolved)?;
         let before = old.metadata()?;
         let new = Self::new(resolved, Some(&old))?;
-        Ok(Self { old: Some((old, before)), ..new })
+        Ok(Self { old: Some(before), ..new })
     }
 
     /// Takes the old file's rights again, if they may have changed while this one was written.
     pub fn renew_rights(&mut self) -> Result<()> {
-        let Some((old, before)) = self.old.take() else { return Ok(()) };
-        let state = |it: Metadata| (it.mode(), it.uid(), it.gid(), it.ctime(), it.ctime_nsec());
-        let now = match old.metadata() {
-            // Another node has replaced it.
-            Err(error) if error.kind() == ErrorKind::StaleNetworkFileHandle => return Ok(()),
-            now => now?,
+        let Some(before) = self.old.take() else { return Ok(()) };
+        // The change may have been one that keeps this user out.
+        let open = |reads: bool, flags| {
+            let flags = flags | libc::O_NOFOLLOW | libc::O_NONBLOCK;
+            File::options().read(reads).write(!reads).custom_flags(flags).open(&self.path)
         };
-        if now.nlink() > 0 && state(now) != state(before) {
+        let opened =
+            open(true, 0).or_else(|_| open(false, 0)).or_else(|_| open(true, libc::O_PATH));
+        let (now, old) = match opened.and_then(|old| Ok((old.metadata()?, old))) {
+            // It has been removed, or another node has replaced it.
+            Err(error)
+                if [ErrorKind::NotFound, ErrorKind::StaleNetworkFileHandle]
+                    .contains(&error.kind()) =>
+            {
+                return Ok(());
+            }
+            found => found?,
+        };
+        // A stranger's file may have got the number of its inode.
+        let identity = |it: &Metadata| (it.dev(), it.ino(), it.created().map_err(|_| it.uid()));
+        let state = |it: &Metadata| (it.mode(), it.uid(), it.gid(), it.ctime(), it.ctime_nsec());
+        if now.is_file() && identity(&now) == identity(&before) && state(&now) != state(&before) {
             pass_on_rights(&old, self.file())?;
         }
         Ok(())

@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::{fs, io};
 
 use rustix::fs::{AtFlags, CWD, OFlags, StatxAttributes, StatxFlags, statx};
+use rustix::process::geteuid;
 use sheaf_core::comm::Comm;
 use sheaf_net::os::{has_no_writers, is_coherent};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -212,7 +213,9 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
             entry.remove()?;
         }
         // This comes before they are copied, so that no change falls in between.
-        draft.rights = match old.map(|_| Rights::at(&place.file())).transpose() {
+        // Another's file that would have been removed has no say in the rights of the new one.
+        let model = old.filter(|old| kept.is_some() || old.owner == geteuid().as_raw());
+        draft.rights = match model.map(|_| Rights::at(&place.file())).transpose() {
             Err(error) if !may_pass(&error) || error.kind() == io::ErrorKind::NotFound => None,
             read => read?,
         };

@@ -4,7 +4,8 @@
 //! name goes from one to the other, what has *changed* in the first is changed in the second too.
 //!
 //! Invariants:
-//! - Nothing is taken from a file that the draft is not entitled to replace.
+//! - Nothing is taken from a file that the draft is not entitled to replace. Nor from one that another user
+//!   may have made: its size, its time, its inode's number and a stand-in's note can all be forged.
 //! - If nothing has changed, nothing is written.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use std::fs::{File, Permissions};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{PermissionsExt, fchown};
+use std::time::SystemTime;
 
 use rustix::fs::{self, OFlags, XattrFlags};
 use rustix::io::Errno;
@@ -20,10 +22,13 @@ use sheaf_net::os::is_unmapped;
 
 use crate::entry::{Entry, Status};
 use crate::error::{ErrorKind, Result, if_present, insist};
-use crate::permissions::{ACCESS_LIST, LARGEST_ATTRIBUTE, can_take_owner, is_kept};
+use crate::permissions::{ACCESS_LIST, LARGEST_ATTRIBUTE, can_take_owner, is_kept, only_seems_own};
 use crate::place::Place;
 use crate::record::Draft;
 use crate::rivals::is_base;
+
+const SET_USER_OR_GROUP: u32 = 0o6000;
+const OWNER_WRITES: u32 = 0o200;
 
 /// What a close keeps of a file, apart from its bytes and its links.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,11 +38,14 @@ pub struct Rights {
     mode: u32,
     /// By name. The access control list is among them.
     attributes: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// When the inode was made, if the file system says. That tells a `chown` from another file.
+    born: Option<SystemTime>,
 }
 
 impl Rights {
     pub fn of(file: &File) -> io::Result<Self> {
-        insist(|| Self::default().read_again(file))
+        let born = insist(|| file.metadata())?.created().ok();
+        insist(|| Self { born, ..Self::default() }.read_again(file))
     }
 
     pub fn at(entry: &Entry) -> io::Result<Self> {
@@ -73,7 +81,7 @@ impl Rights {
             };
             attributes.insert(name.to_vec(), value);
         }
-        Ok(Self { owner, group, mode, attributes })
+        Ok(Self { owner, group, mode, attributes, born: self.born })
     }
 
     /// These were the rights of `from`. Gives `to` what has changed since, durably, and catches up.
@@ -103,11 +111,19 @@ impl Rights {
         // Those that shrink or go make room for the others.
         let length = |of: &Self, name| of.attributes.get(name).map(Vec::len);
         names.sort_by_key(|&name| length(now, name) > length(self, name));
-        for name in names {
-            if value(now, name) != value(self, name) && value(own, name) == value(self, name) {
-                pass(name)?;
-            }
+        names.retain(|name| {
+            value(now, name) != value(self, name) && value(own, name) == value(self, name)
+        });
+        // Even its owner needs the right to write a file to change its attributes.
+        let set_mode = |mode| to.set_permissions(Permissions::from_mode(mode));
+        let is_lent = !names.is_empty()
+            && own.mode & OWNER_WRITES == 0
+            && set_mode(own.mode | OWNER_WRITES).is_ok();
+        let passed = names.into_iter().try_for_each(|name| pass(name));
+        if is_lent {
+            set_mode(own.mode)?;
         }
+        passed?;
         if ![self.group, own.group].contains(&now.group) {
             fchown(to, None, Some(if_mapped(now.group)?))?;
         }
@@ -119,8 +135,12 @@ impl Rights {
         let owned = has_new_owner.then(|| fchown(to, Some(if_mapped(now.owner)?), None));
         if has_new_list || now.mode != self.mode {
             let has_own_mode = (own.mode ^ self.mode) & 0o777 != 0;
-            let mode = if has_own_mode { now.mode & own.mode } else { now.mode };
-            to.set_permissions(Permissions::from_mode(mode))?;
+            let mut mode = if has_own_mode { now.mode & own.mode } else { now.mode };
+            if own.owner != now.owner && !matches!(owned, Some(Ok(()))) {
+                // They would lend out the name of a user who has not set them.
+                mode &= !SET_USER_OR_GROUP;
+            }
+            set_mode(mode)?;
         }
         owned.unwrap_or(Ok(()))
     }
@@ -143,9 +163,15 @@ fn take_changes(place: &Place, draft: &mut Draft, entry: &Entry, opened: &File) 
     if !is_base(place, found.version, draft.base) {
         return Ok(());
     }
-    // A rival's stand-in may be that rival's.
-    if draft.base != Some(found.version) {
-        rights.owner = found.owner;
+    let has_same_owner = found.owner == rights.owner && !only_seems_own(&file, &found);
+    if !has_same_owner && draft.original != Some(found.version) {
+        // A rival's stand-in may be that rival's.
+        if draft.base != Some(found.version) {
+            return Ok(());
+        }
+        if rights.born.is_none() || insist(|| file.metadata())?.created().ok() != rights.born {
+            return Err(Errno::PERM.into());
+        }
     }
     rights.pass_changes(&file, opened)
 }
