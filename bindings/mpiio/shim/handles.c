@@ -396,6 +396,20 @@ EXPORT(File_delete, (const char *path, MPI_Info info)) {
     return class == MPI_SUCCESS ? class : fail_without_file(class);
 }
 
+static void publish(struct file *file, bool together) {
+    /* Noted only afterwards, or another thread's message could overtake the writes. */
+    uint64_t writes = file->own_writes;
+    core_publish(file->core, together);
+    file->published_writes = writes;
+}
+
+void publish_hdf5_writes(void) {
+    pthread_rwlock_rdlock(&files_lock);
+    for (struct file *file = files; file; file = file->next)
+        if (file->core && file->own_writes != file->published_writes) publish(file, false);
+    pthread_rwlock_unlock(&files_lock);
+}
+
 static void publish_at_barrier(MPI_Comm comm, bool is_over) {
     pthread_rwlock_rdlock(&files_lock);
     for (struct file *file = files; file && comm != MPI_COMM_NULL; file = file->next) {
@@ -403,7 +417,7 @@ static void publish_at_barrier(MPI_Comm comm, bool is_over) {
         int likeness;
         PMPI_Comm_compare(comm, file->comm, &likeness);
         bool together = file->has_collective_barriers && likeness != MPI_UNEQUAL;
-        if (!(together && is_over)) core_publish(file->core, together);
+        if (!(together && is_over)) publish(file, together);
     }
     pthread_rwlock_unlock(&files_lock);
 }
@@ -413,10 +427,10 @@ void publish_for_hdf5(uintptr_t number, bool is_over) {
     struct file *file = files;
     while (file && !(file->core && file->hdf5_number == number)) file = file->next;
     bool together = file && file->publishes_together_for_hdf5;
-    if (file && !together) core_publish(file->core, false);
+    if (file && !together) publish(file, false);
     pthread_rwlock_unlock(&files_lock);
     /* Without the lock, since another rank may be waiting for a thread that opens or closes a file. */
-    if (together && !is_over) core_publish(file->core, true);
+    if (together && !is_over) publish(file, true);
 }
 
 /* MPI promises that one rank sees another's writes only after a sync. HDF5 makes do with a

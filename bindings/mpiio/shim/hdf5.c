@@ -3,7 +3,8 @@
  * A collective transfer begins with MPI_Allreduce, and may then be made as independent ones. A rank
  * that has written metadata tells the others by MPI_Bcast. Both are on the communicator with which
  * HDF5 has opened the file, a duplicate that only it has. So on that one they publish the file's writes.
- * HDF5's other collectives, but for MPI_Barrier, follow such an MPI_Allreduce in the same transfer. */
+ * HDF5's other collectives, but for MPI_Barrier, follow such an MPI_Allreduce in the same transfer.
+ * On any other communicator the two are messages like the rest: see ordering.c. */
 #include "shim.h"
 
 #include <pthread.h>
@@ -49,6 +50,7 @@ void look_for_hdf5(struct file *file, MPI_Comm comm, void *caller) {
     static _Atomic uintptr_t last_number;
     pthread_once(&once, make_key);
     file->hdf5_number = ++last_number;
+    has_hdf5_opened = true;
     /* HDF5 makes one call on a file at a time. Another opener's threads might make two. */
     file->publishes_together_for_hdf5 = opener == CERTAIN || file->has_collective_barriers;
     PMPI_Comm_set_attr(comm, number_key, (void *)file->hdf5_number);
@@ -80,12 +82,13 @@ static _Thread_local bool is_in_collective;
 
 #define ORDER_WRITES(function, parameters, arguments)                                              \
     int function parameters {                                                                      \
-        bool may_order = number_key != MPI_KEYVAL_INVALID && !is_in_collective;                    \
-        uintptr_t number = may_order ? hdf5_number_of(comm) : 0;                                   \
-        if (!number) return NEXT(function) arguments;                                              \
+        if (!has_hdf5_opened || is_in_collective) return NEXT(function) arguments;                 \
+        uintptr_t number = hdf5_number_of(comm);                                                   \
+        if (!number) return before_message(), after_message(NEXT(function) arguments);             \
         is_in_collective = true;                                                                   \
         publish_for_hdf5(number, false);                                                           \
-        int code = NEXT(function) arguments;                                                       \
+        before_message();                                                                          \
+        int code = after_message(NEXT(function) arguments);                                        \
         publish_for_hdf5(number, true);                                                            \
         is_in_collective = false;                                                                  \
         return code;                                                                               \

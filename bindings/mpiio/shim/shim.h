@@ -101,6 +101,9 @@ struct file {
     /* Above zero if HDF5 writes it from several ranks: see hdf5.c. */
     uintptr_t hdf5_number;
     bool publishes_together_for_hdf5;
+    /* Of such a file: how many independent writes this rank has made and has published, and how many
+     * messages its reads have heeded. See ordering.c. */
+    _Atomic uint64_t own_writes, published_writes, heeded_messages;
     MPI_Offset displacement;
     MPI_Datatype elementary, tile;
     const char *representation;
@@ -131,6 +134,8 @@ bool pass_failure_on(uint64_t draft);
 void forget_hints(MPI_Info info);
 /* Around a collective that orders the writes to the file with this `hdf5_number`, if that is still open. */
 void publish_for_hdf5(uintptr_t number, bool is_over);
+/* Publishes this rank's independent writes to all the files that have such a number. */
+void publish_hdf5_writes(void);
 /* Closes the files that are still open, and commits those whose writes were all synced. */
 void finalize_files(void);
 /* A duplicate, on which an error ends the job. */
@@ -308,6 +313,16 @@ void look_for_hdf5(struct file *file, MPI_Comm comm, void *caller);
 bool is_in_hdf5_open(void);
 /* Before a close. Whether it is that of an H5Fcreate which is failing. */
 bool is_refused_by_hdf5(const struct file *file);
+
+/* ordering.c */
+
+/* Whether any file has ever had an `hdf5_number`. */
+extern _Atomic bool has_hdf5_opened;
+/* Around a call in which this process and another may hear from each other. The second returns `code`. */
+void before_message(void);
+int after_message(int code);
+/* Before an independent read of a file that has an `hdf5_number`. */
+void heed_messages(struct file *file);
 
 /* netcdf.c */
 

@@ -5,6 +5,7 @@
 
 #![allow(unsafe_code)]
 
+use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -55,8 +56,20 @@ impl TransferArguments<'_> {
     }
 }
 
+thread_local! {
+    static IS_GUARDED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether this thread has come to the shim from the core, and so may hold a file's lock.
+#[unsafe(no_mangle)]
+extern "C" fn core_is_calling() -> bool {
+    IS_GUARDED.get()
+}
+
 pub fn guarded(body: impl FnOnce() -> Result<()>) -> c_int {
+    let was_guarded = IS_GUARDED.replace(true);
     let result = catch_unwind(AssertUnwindSafe(body)).unwrap_or(Err(Class::INTERNAL.quietly()));
+    IS_GUARDED.set(was_guarded);
     let Err(error) = result else { return 0 };
     error.print();
     note_reason(&error);
@@ -294,6 +307,12 @@ extern "C" fn core_publish(file: &Handle, together: bool) -> c_int {
         }
         Ok(())
     })
+}
+
+/// Makes this rank's next read see what the others have published.
+#[unsafe(no_mangle)]
+extern "C" fn core_mark_stale(file: &Handle) {
+    file.state.lock().mark_stale();
 }
 
 #[unsafe(no_mangle)]

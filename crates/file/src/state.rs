@@ -179,6 +179,11 @@ impl FileState {
         self.move_writes(|draft| draft.publish(comm))
     }
 
+    /// Lets this process see what others have published, and publishes nothing.
+    pub fn mark_stale(&mut self) {
+        self.draft.mark_stale();
+    }
+
     /// Puts this process's writes in the draft. An error is kept for the next call on the file.
     pub(crate) fn store_alone(&mut self) -> AwaitsSync {
         if !self.draft.has_ended() {

@@ -1,6 +1,6 @@
 /* hdf5_recreated FILE HOW   All ranks write 5 to a dataset of floats from doubles, in a collective H5Dwrite, and agree by MPI_Allreduce
  * that it has succeeded. They delete the dataset, create another whose fill value is -7, and close the file. Rank 0 then prints its cells.
- * With HOW as barrier they also call MPI_Barrier after the write. */
+ * With HOW as barrier they also call MPI_Barrier after the write, and with silent they call neither. */
 #include <hdf5.h>
 #include <stdio.h>
 #include <string.h>
@@ -22,7 +22,7 @@ int main(int count, char **words) {
     hid_t file = H5Fcreate(words[1], H5F_ACC_TRUNC, H5P_DEFAULT, access);
     hid_t set = H5Dcreate(file, "old", H5T_NATIVE_FLOAT, whole, H5P_DEFAULT, H5P_DEFAULT, H5P_DEFAULT);
     int has_failed = H5Dwrite(set, H5T_NATIVE_DOUBLE, memory, own, transfer, cells) < 0;
-    MPI_Allreduce(MPI_IN_PLACE, &has_failed, 1, MPI_INT, MPI_LOR, MPI_COMM_WORLD);
+    if (strcmp(words[2], "silent") != 0) MPI_Allreduce(MPI_IN_PLACE, &has_failed, 1, MPI_INT, MPI_LOR, MPI_COMM_WORLD);
     if (strcmp(words[2], "barrier") == 0) MPI_Barrier(MPI_COMM_WORLD);
     if (has_failed || H5Dclose(set) < 0 || H5Ldelete(file, "old", H5P_DEFAULT) < 0) return 1;
     set = H5Dcreate(file, "new", H5T_NATIVE_FLOAT, whole, H5P_DEFAULT, filled, H5P_DEFAULT);

@@ -1,0 +1,17 @@
+#!/usr/bin/python3
+"""Promises 55 and 61. As `hdf5_deleted_dataset_overwrites_a_new_one`, but the ranks exchange no message after the write.
+Without Sheaf that is a race, so the only control has the message."""
+from steps import *
+
+program = hdf5_program("hdf5_recreated.c")
+
+
+def cells(store, name, how):
+    with Launch(store, [program, name, how], 2) as job:
+        require(job.ends() and job.process.returncode == 0, f"the job went wrong: {job.err()[-300:]}")
+        return job.out().strip()
+
+
+require(cells(Folder(), "sheaf:f.h5", "plain") == "-7 -7", "the control went wrong")
+found = cells(Folder(), "sheaf:f.h5", "silent")
+verdict(found == "-7 -7", f"the committed dataset, which must be -7 -7, has {found}")
