@@ -2,6 +2,7 @@
 //!
 //! A commit can see that a file is missing or cut short, but only reading shows rot. So a job that has
 //! met some leaves an empty file `.sheaf/damaged/FILE@NUMBER@ATTEMPT`, with a digest for `FILE`.
+//! So does one that finds a flat image to have been edited.
 //! No read depends on such a note. If it is wrong, an older checkpoint is kept for longer.
 
 use sheaf_core::folder::{Condition, DAMAGED_DIR, Description, Found};

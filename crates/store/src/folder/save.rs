@@ -78,12 +78,19 @@ impl Folder {
         base: Option<&Found>,
         options: FolderOptions,
     ) -> Result<Save, SheafError> {
+        // An import is the way out of an edit, and must not depend on the old checkpoints.
+        if let Some(adopted) = options.adopts
+            && let Err(why) = self.no_change(file)?.note_edit_of_adopted(adopted).await
+        {
+            tracing::info!("cannot tell whether a checkpoint of {file} has been edited: {why}");
+        }
         let change = self.begin_change(file, attempt).await?;
         *change.vetted.lock() = options.adopts;
         Ok(Save::of(change, base.map(Found::identity), options))
     }
 
-    /// Fails if a save of the flat `file` could not replace what is at its path. Writes nothing.
+    /// Fails if a save of the flat `file` could not replace what is at its path. Writes at most a
+    /// [note](super::rot) that an image has been edited.
     pub async fn check_flat_target(
         &self,
         file: &FileName,
