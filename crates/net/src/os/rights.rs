@@ -296,8 +296,12 @@ pub fn create_closed_like(root: &Dir, path: &str, goal: &str) -> io::Result<File
     }
     // Whoever opened it before a change of mode could read all that is written later.
     let file = root.create(path, OFlags::empty(), Mode::from_raw_mode(READ_AND_WRITE))?;
-    close(root, &file, READ_AND_WRITE | ALL_MAY_READ, &closed)?;
-    Ok(file)
+    // Some file systems have one mode for all files, and refuse to change it.
+    let has_own_mode = file.metadata()?.mode() & (GROUP | OTHERS) == 0;
+    match close(root, &file, READ_AND_WRITE | ALL_MAY_READ, &closed) {
+        Err(error) if has_own_mode => Err(error),
+        _ => Ok(file),
+    }
 }
 
 /// Closes `new` to whoever cannot pass all the `closed` directories. Its mode is at most the `allowed` one.
