@@ -249,12 +249,14 @@ fn copy_back(
         change_mark::set(&target, id);
         try_once().inspect_err(|_| _ = change_mark::remove(&target, id))
     })?;
+    *is_torn = false;
+    // Once the mark has gone, the version may be another job's.
+    let copied = version();
     if lock.is_none() {
         // A mark that stayed would part the links at the next save.
         outlast_faults(|| change_mark::remove(&target, id)).ok();
     }
-    *is_torn = false;
-    draft.original = Some(Status::of(&target)?.version);
+    draft.original = Some(copied?);
     Ok(committed)
 }
 
