@@ -3,7 +3,8 @@
 //! Invariants:
 //! - Every call starts at a descriptor of that directory, so it does not matter if it is renamed.
 //!   A process that has files open in too many directories finds it again by MPI's descriptor of a draft.
-//! - No call follows a symbolic link below it, with one harmless exception: [`Entry::create_note`].
+//! - No call follows a symbolic link below it, with two harmless exceptions:
+//!   [`Entry::create_note`] and [`Entry::remove_note`].
 //! - A file is made only under a name that is free. Whoever writes to one that exists, or copies
 //!   it, says which inode it must be: a private file can be renamed to any of these names.
 
@@ -165,6 +166,10 @@ fn find(path: &Path) -> io::Result<Found> {
     Ok(Found::Kept(opened))
 }
 
+fn lacks_descriptors(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
+}
+
 /// A directory, or a name below it, which need not exist.
 #[derive(Debug, Clone)]
 pub struct Entry {
@@ -280,17 +285,31 @@ impl Entry {
     /// must therefore be random.
     pub fn create_note(&self, text: &Path) -> io::Result<()> {
         match self.create_symlink(text) {
-            Err(error)
-                if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => {}
-            made => return made,
+            Err(error) if lacks_descriptors(&error) => {
+                Ok(fs::symlinkat(text, self.top_of_plain_way()?, &self.below)?)
+            }
+            made => made,
         }
+    }
+
+    /// As [`Self::remove`], wherever [`Self::create_note`] works.
+    pub fn remove_note(&self) -> io::Result<()> {
+        let unlink = || Ok(fs::unlinkat(self.top_of_plain_way()?, &self.below, AtFlags::empty())?);
+        match self.remove() {
+            Err(error) if lacks_descriptors(&error) => insist(|| if_present(unlink())).map(drop),
+            removed => removed,
+        }
+    }
+
+    /// The file's directory, if just now there are only directories between that and the name.
+    fn top_of_plain_way(&self) -> io::Result<Arc<OwnedFd>> {
         let top = self.top.descriptor()?;
         for dir in self.below.ancestors().skip(1).filter(|dir| !dir.as_os_str().is_empty()) {
             if !Status::from(fs::statat(&top, dir, AtFlags::SYMLINK_NOFOLLOW)?).is_dir() {
                 return Err(Errno::NOTDIR.into());
             }
         }
-        Ok(fs::symlinkat(text, &top, &self.below)?)
+        Ok(top)
     }
 
     pub fn read_link(&self) -> io::Result<PathBuf> {

@@ -302,7 +302,7 @@ impl Handle {
             Some(span) if !was_refused && !self.debts.is_empty() => {
                 self.debts.repay(span);
                 if self.debts.is_empty() {
-                    self.place.note(note, Note::Flawed).remove().ok();
+                    self.place.note(note, Note::Flawed).remove_note().ok();
                 }
             }
             _ => {}
