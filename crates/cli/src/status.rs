@@ -58,6 +58,7 @@ struct Entry {
     disk_hung: bool,
     disk_failed: bool,
     set_aside: bool,
+    frees_nothing: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     why_not: Option<String>,
     address: Option<String>,
@@ -129,6 +130,7 @@ impl Entry {
             disk_hung: false,
             disk_failed: false,
             set_aside: false,
+            frees_nothing: false,
             refuses_key: error == Some(LinkError::Denied),
             why_not: error.map(|error| error.to_string()),
             address: process.address(&site.cluster).map(str::to_owned),
@@ -138,6 +140,7 @@ impl Entry {
 
     fn note_disk(&mut self, health: &Health, cluster: &Cluster) {
         self.set_aside = health.has_set_aside;
+        self.frees_nothing = health.awaits_witnesses;
         self.disk_hung = health.is_hung(cluster);
         self.disk_failed = health.disk_failure.is_some();
         let why_not = match &health.disk_failure {
@@ -186,6 +189,13 @@ impl fmt::Display for Status {
                 formatter,
                 "{process}: it has set aside checkpoints that the cluster went on without. Remove \
                  aside.* in its folder to free their space."
+            )?;
+        }
+        for Entry { process, .. } in self.processes.iter().filter(|entry| entry.frees_nothing) {
+            writeln!(
+                formatter,
+                "{process}: it frees no space until more servers show that its folder is no backup. \
+                 Start those that are away, or give them up with `sheaf recover --without NUMBERS`."
             )?;
         }
         for warning in &self.warnings {

@@ -83,7 +83,10 @@ impl Server {
     }
 
     /// The result of an update that began after this call did. Callers that wait together share one.
-    async fn update_copy(self: &Arc<Self>, keys: Vec<String>) -> Result<(), ServerError> {
+    pub(crate) async fn update_copy(
+        self: &Arc<Self>,
+        keys: Vec<String>,
+    ) -> Result<(), ServerError> {
         let (begun, server) = (self.copy.updates_begun.load(SeqCst), self.clone());
         let mut last_update = self.copy.last_update.clone().lock_owned().await;
         if last_update.0 > begun {

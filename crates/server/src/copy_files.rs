@@ -112,7 +112,7 @@ impl CopyFiles {
 
     /// The whole catalog, as the disk has it now.
     pub fn read(&self, disk: &dyn Disk) -> io::Result<Changes> {
-        Ok(read(disk, NAMES[self.current])?.catalog)
+        read_copy(disk, NAMES[self.current])
     }
 
     /// Whether the reserve should be adjusted, now that `turnover` bytes of objects have been
@@ -228,7 +228,7 @@ fn is_lost(disk: &dyn Disk, name: &str) -> io::Result<bool> {
     Ok(read(disk, NAMES[0])?.serial > 1)
 }
 
-fn write(disk: &dyn Disk, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+pub fn write(disk: &dyn Disk, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
     let mut steps = (offset..).step_by(STEP).zip(bytes.chunks(STEP));
     steps.try_for_each(|(offset, step)| disk.write(name, offset, step))
 }
@@ -264,6 +264,11 @@ fn grow(disk: &dyn Disk, name: &str, length: u64) -> io::Result<()> {
     let end = disk.stat(name)?.length.next_multiple_of(disk.alignment());
     let zeros = |offset| vec![0; STEP.min((length - offset) as usize)];
     (end..length).step_by(STEP).try_for_each(|offset| disk.write(name, offset, &zeros(offset)))
+}
+
+/// The copy that the file `name` has, which is empty if the file is absent or damaged.
+pub fn read_copy(disk: &dyn Disk, name: &str) -> io::Result<Changes> {
+    Ok(read(disk, name)?.catalog)
 }
 
 fn read(disk: &dyn Disk, name: &str) -> io::Result<CopyFile> {

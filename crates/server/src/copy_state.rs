@@ -13,7 +13,7 @@ use sheaf_core::message::server::ServerError;
 
 use crate::copy_files::CopyFiles;
 use crate::disk::Disk;
-use crate::restored::Missed;
+use crate::gaps::Missed;
 use crate::{aside, folder};
 
 pub struct CatalogCopy {
@@ -38,6 +38,8 @@ pub struct CatalogCopy {
     pub has_guarded_objects: AtomicBool,
     /// What shows whether its disk is one of many that were [restored](crate::restored).
     pub missed: Mutex<Missed>,
+    /// Held while the witnesses' answers are acted on.
+    pub deciding: tokio::sync::Mutex<()>,
     /// While too few servers answer to verify the catalog, when the log is next to say so.
     pub next_explanation: Mutex<Option<Duration>>,
     /// Held by the one verification that waits for slow servers.
@@ -63,6 +65,7 @@ impl CatalogCopy {
         let had_lost_changes = files.has_lost_changes();
         let is_incomplete = catalog.history.index == 0 || had_lost_changes;
         let has_lost_copy = is_incomplete && folder::has_sealed_objects(disk)?;
+        let missed = Missed::recall(disk, catalog.history.index)?;
         let files = Files { files, is_damaged: false, reads: 0 };
         Ok(Self {
             ledger,
@@ -75,7 +78,8 @@ impl CatalogCopy {
             has_lost_copy: AtomicBool::new(has_lost_copy),
             had_lost_changes,
             has_guarded_objects: AtomicBool::new(false),
-            missed: Mutex::default(),
+            missed: Mutex::new(missed),
+            deciding: Default::default(),
             next_explanation: Mutex::default(),
             patient_verification: Arc::default(),
             late_outdated: Mutex::default(),

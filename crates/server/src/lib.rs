@@ -22,6 +22,7 @@ mod disk;
 mod disk_probe;
 mod fences;
 mod folder;
+mod gaps;
 mod lookup;
 mod model;
 mod objects;

@@ -7,41 +7,86 @@
 //! - If there are as many as the losses that parity covers would leave, all is well. The server is
 //!   a witness too from then on.
 //! - If there cannot be so many, it [sets its objects aside](crate::aside).
-//! - Until it knows which, it follows the catalog and serves, but deletes nothing.
+//! - Until it knows which, it follows the catalog and serves, but deletes nothing. A restart
+//!   [changes nothing](crate::gaps) about that.
+//! - Each change has its own witnesses. The servers that made it durable are always among them, so
+//!   outages set nothing aside while the list of servers stays the same.
+//! - The wait ends at the latest when the silent servers are back, are retired, or are given up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::Range;
+use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_core::catalog_log::{Changes, Policy};
 use sheaf_core::message::server::{Health, ServerError};
+use sheaf_core::roster::JointQuorums;
 use sheaf_core::{Cluster, ServerId, timeouts};
 use sheaf_net::DiskAccess;
 use sheaf_store::Servers;
 
 use crate::folder;
+use crate::gaps::Gap;
 use crate::server::Server;
 
-/// The durable changes that a server lacked when it started.
-#[derive(Default)]
-pub struct Missed {
-    /// Whether it has compared its copy with a verified catalog yet.
-    is_known: bool,
-    /// Their indexes, until it has heard enough witnesses.
-    pub unwitnessed: Range<u64>,
-    /// The copy that it started with, while that and its objects may have to be set aside.
-    former_copy: Option<Arc<Changes>>,
-    /// Whether the witnesses that it has not heard could make a difference.
-    is_undecided: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Witnesses {
-    Enough,
     TooFew,
     Unknown,
+    Enough,
+}
+
+/// What the servers have answered to one round of asking.
+struct Answers {
+    quorums: JointQuorums,
+    asker: ServerId,
+    /// The changes of which each other server is no witness.
+    lacking: BTreeMap<ServerId, Vec<Range<u64>>>,
+}
+
+impl Answers {
+    fn add(&mut self, server: ServerId, health: Health) {
+        // A server that was restored too, and has only followed the catalog sooner, is no witness.
+        let mut lacking = health.unwitnessed;
+        lacking.push(health.position.index.saturating_add(1)..u64::MAX);
+        if server != self.asker {
+            self.lacking.insert(server, lacking);
+        }
+    }
+
+    /// Counts a server as no witness of anything, unless it has answered.
+    fn give_up(&mut self, server: ServerId) {
+        let everything = 0..u64::MAX;
+        self.lacking.entry(server).or_insert(vec![everything]);
+    }
+
+    /// The witnesses of the change in `gap` that has the fewest.
+    fn witnesses(&self, gap: &Range<u64>) -> Witnesses {
+        // Only these changes can have fewer than the one before.
+        let starts = self.lacking.values().flatten().map(|lacking| lacking.start);
+        let indexes: BTreeSet<_> = starts.chain([gap.start]).filter(|i| gap.contains(i)).collect();
+        indexes.into_iter().map(|index| self.witnesses_of(index)).min().unwrap_or(Witnesses::Enough)
+    }
+
+    fn witnesses_of(&self, index: u64) -> Witnesses {
+        let mut witnesses = BTreeSet::new();
+        let mut possible = &self.quorums.servers() - &BTreeSet::from([self.asker]);
+        for (server, lacking) in &self.lacking {
+            match lacking.iter().any(|indexes| indexes.contains(&index)) {
+                true => possible.remove(server),
+                false => witnesses.insert(*server),
+            };
+        }
+        if self.quorums.may_be_left_of_durable(&witnesses) {
+            Witnesses::Enough
+        } else if self.quorums.may_be_left_of_durable(&possible) {
+            Witnesses::Unknown
+        } else {
+            Witnesses::TooFew
+        }
+    }
 }
 
 impl Server {
@@ -55,89 +100,131 @@ impl Server {
         if self.copy.missed.lock().is_known {
             return Ok(());
         }
-        let unwitnessed = self.copy.position().index + 1..copied + 1;
-        let witnesses =
-            self.find_witnesses(policy, &unwitnessed, timeouts::copy_position_answer).await;
-        if witnesses == Witnesses::Enough {
-            self.copy.missed.lock().is_known = true;
-            return Ok(());
+        let indexes = self.copy.position().index + 1..copied + 1;
+        let limit = timeouts::copy_position_answer;
+        let witnesses = match indexes.is_empty() {
+            true => Witnesses::Enough,
+            false => self.ask(policy, slice::from_ref(&indexes), limit).await.witnesses(&indexes),
+        };
+        if witnesses != Witnesses::Enough {
+            let former_copy = self.copy_to_keep().await?;
+            let may_be_backup = former_copy.is_some();
+            let mut gap = Gap { indexes, may_be_backup, former_copy, is_decided: false };
+            if witnesses == Witnesses::TooFew {
+                self.set_backup_aside(gap.clone()).await?;
+                gap = gap.decided();
+            }
+            self.add_gap(gap).await?;
         }
-        let mut former_copy = self.copy_to_keep().await?;
-        let is_undecided = witnesses == Witnesses::Unknown;
-        if !is_undecided {
-            self.set_backup_aside(former_copy.take()).await?;
-        }
-        *self.copy.missed.lock() =
-            Missed { is_known: true, unwitnessed, former_copy, is_undecided };
+        self.copy.missed.lock().is_known = true;
         Ok(())
+    }
+
+    async fn add_gap(self: &Arc<Self>, gap: Gap) -> Result<(), ServerError> {
+        self.on_disk_to(DiskAccess::Sync, move |server| {
+            let disk = &*server.disk;
+            let (stored, synced) = server.folder_syncs.after(disk, || gap.store(disk));
+            if let Err(error) = stored.and(synced) {
+                // The next try may find a longer gap, which has another name.
+                gap.remove(disk);
+                return Err(server.handle_other_error(&error));
+            }
+            let forgotten = server.copy.missed.lock().add(gap);
+            forgotten.inspect(|gap| gap.remove(disk));
+            Ok(())
+        })
+        .await
     }
 
     /// Goes on asking while too few servers have answered, as when they are started one by one.
     pub(crate) async fn await_witnesses(self: &Arc<Self>) -> Infallible {
         loop {
             self.host.sleep(timeouts::catalog_follow(&self.cluster)).await;
-            if self.copy.missed.lock().is_undecided {
-                self.ask_witnesses_again().await;
-            }
+            self.ask_witnesses_again(&[], timeouts::slow_copy_position_answer).await;
         }
+    }
+
+    /// Decides what can be decided without the servers that are `given_up`.
+    pub(crate) async fn give_up(self: Arc<Self>, given_up: Vec<ServerId>) {
+        let server = self.clone();
+        let (sender, done) = tokio::sync::oneshot::channel();
+        let decide = async move {
+            // A server that has waited for the recovery finds its gap only now.
+            if !server.copy.has_caught_up() {
+                server.update_copy(Vec::new()).await.ok();
+            }
+            server.ask_witnesses_again(&given_up, timeouts::copy_position_answer).await;
+            sender.send(())
+        };
+        // In a task of its own, so that a caller who leaves cannot stop a decision half way.
+        self.host.task(decide).detach();
+        done.await.ok();
     }
 
     /// Refuses while the objects may be a backup that is not yet set aside.
     pub(crate) fn require_witnesses(&self) -> Result<(), ServerError> {
-        match self.copy.missed.lock().former_copy {
-            Some(_) => Err(ServerError::Failed(
+        match self.copy.missed.lock().gaps.iter().any(|gap| gap.may_be_backup) {
+            true => Err(ServerError::Failed(
                 "too few servers answer to show that its objects are not from a backup".into(),
             )),
-            None => Ok(()),
+            false => Ok(()),
         }
     }
 
-    async fn ask_witnesses_again(self: &Arc<Self>) {
+    async fn ask_witnesses_again(
+        self: &Arc<Self>,
+        given_up: &[ServerId],
+        limit: fn(&Cluster) -> Duration,
+    ) {
+        let gaps = self.copy.missed.lock().undecided();
+        if gaps.is_empty() {
+            return;
+        }
         let Ok(Some(policy)) = self.copy.ledger.peek_policy().await else { return };
-        let missed = self.copy.missed.lock().unwitnessed.clone();
-        let limit = timeouts::slow_copy_position_answer;
-        let unwitnessed = match self.find_witnesses(&policy, &missed, limit).await {
-            Witnesses::Unknown => return,
-            Witnesses::Enough => Range::default(),
-            Witnesses::TooFew => {
-                let former_copy = self.copy.missed.lock().former_copy.clone();
-                if self.set_backup_aside(former_copy).await.is_err() {
-                    return;
+        let indexes = Vec::from_iter(gaps.iter().map(|gap| gap.indexes.clone()));
+        let mut answers = self.ask(&policy, &indexes, limit).await;
+        given_up.iter().for_each(|server| answers.give_up(*server));
+        // Another round may have decided a gap meanwhile, and removed the file that has its copy.
+        let _only_one = self.copy.deciding.lock().await;
+        let gaps = self.copy.missed.lock().undecided();
+        for gap in gaps {
+            let indexes = gap.indexes.clone();
+            let left = match answers.witnesses(&indexes) {
+                Witnesses::Unknown => continue,
+                Witnesses::Enough => {
+                    self.on_disk(move |server| gap.remove(&*server.disk)).await;
+                    None
                 }
-                missed
-            }
-        };
-        *self.copy.missed.lock() = Missed { is_known: true, unwitnessed, ..Missed::default() };
+                Witnesses::TooFew => {
+                    if self.set_backup_aside(gap.clone()).await.is_err() {
+                        continue;
+                    }
+                    let decided = gap.decided();
+                    self.on_disk(move |server| gap.store_decision(&*server.disk)).await;
+                    Some(decided)
+                }
+            };
+            self.copy.missed.lock().replace(&indexes, left);
+        }
     }
 
-    async fn find_witnesses(
+    /// Asks the servers, until all of the `gaps` have enough witnesses or `limit` has passed.
+    async fn ask(
         &self,
         policy: &Policy,
-        missed: &Range<u64>,
+        gaps: &[Range<u64>],
         limit: fn(&Cluster) -> Duration,
-    ) -> Witnesses {
-        if missed.is_empty() {
-            return Witnesses::Enough;
-        }
-        let (cluster, quorums) = (self.latest_cluster().await, policy.quorums());
-        let mut witnesses = BTreeSet::new();
-        let mut possible = &quorums.servers() - &BTreeSet::from([self.id]);
-        let note = |id: ServerId, health: Health| {
-            match id != self.id && is_witness(&health, missed) {
-                true => witnesses.insert(id),
-                false => possible.remove(&id),
-            };
-            quorums.may_be_left_of_durable(&witnesses)
+    ) -> Answers {
+        let cluster = self.latest_cluster().await;
+        let mut answers =
+            Answers { quorums: policy.quorums(), asker: self.id, lacking: BTreeMap::new() };
+        let note = |server, health| {
+            answers.add(server, health);
+            gaps.iter().all(|gap| answers.witnesses(gap) == Witnesses::Enough)
         };
         let peers = Servers::new(&self.host, &cluster, 0, 1);
         self.host.timeout(limit(&cluster), peers.probe_until(note)).await;
-        if quorums.may_be_left_of_durable(&witnesses) {
-            Witnesses::Enough
-        } else if quorums.may_be_left_of_durable(&possible) {
-            Witnesses::Unknown
-        } else {
-            Witnesses::TooFew
-        }
+        answers
     }
 
     /// The copy on the disk, if there are objects that it may name.
@@ -157,24 +244,65 @@ impl Server {
         .await
     }
 
-    async fn set_backup_aside(
-        self: &Arc<Self>,
-        former_copy: Option<Arc<Changes>>,
-    ) -> Result<(), ServerError> {
-        let Some(former_copy) = former_copy else { return Ok(()) };
+    async fn set_backup_aside(self: &Arc<Self>, gap: Gap) -> Result<(), ServerError> {
+        if !gap.may_be_backup {
+            return Ok(());
+        }
         self.on_disk_to(DiskAccess::Sync, move |server| {
             let what =
                 "the disks that had its newest checkpoints, as after a restore from a backup";
-            let kept = server.set_all_aside(Arc::unwrap_or_clone(former_copy), what);
+            let former_copy = gap.read_former_copy(&*server.disk);
+            let kept = former_copy.and_then(|copy| server.set_all_aside(copy, what));
             kept.map_err(|error| server.handle_other_error(&error))
         })
         .await
     }
 }
 
-/// A server that was restored too, and has only followed the catalog sooner, is no witness.
-fn is_witness(other: &Health, missed: &Range<u64>) -> bool {
-    let has_missed_too =
-        other.unwitnessed.start.max(missed.start) < other.unwitnessed.end.min(missed.end);
-    other.position.index >= missed.end - 1 && !has_missed_too
+#[cfg(test)]
+mod tests {
+    use sheaf_core::catalog_log::LogPosition;
+    use sheaf_core::quorum::Quorums;
+    use sheaf_core::testing::cluster;
+
+    use super::*;
+
+    /// What server 0 of seven hears from the first few others, which have each missed some changes.
+    fn answers(missed: &[Range<u64>]) -> Answers {
+        let quorums = JointQuorums(vec![Quorums::new(&cluster(7, 0), 1)]);
+        let mut answers = Answers { quorums, asker: ServerId(0), lacking: BTreeMap::new() };
+        for (id, missed) in (1..).zip(missed) {
+            let position = LogPosition { index: 99, ..LogPosition::default() };
+            let unwitnessed = vec![missed.clone()];
+            answers.add(ServerId(id), Health { position, unwitnessed, ..Health::default() });
+        }
+        answers
+    }
+
+    #[test]
+    fn servers_that_were_away_in_turns_are_witnesses_of_each_others_changes() {
+        let missed = [10..20, 20..30, 30..40, 40..50, 50..60, 60..70];
+        assert_eq!(answers(&missed).witnesses(&(10..70)), Witnesses::Enough);
+        assert_eq!(answers(&missed[..4]).witnesses(&(10..70)), Witnesses::Unknown);
+    }
+
+    #[test]
+    fn a_server_that_is_given_up_is_not_waited_for_and_counts_if_it_answers() {
+        let mut answers = answers(&[10..20, 0..0, 0..0, 0..0]);
+        for server in [2, 5] {
+            answers.give_up(ServerId(server));
+        }
+        assert_eq!(answers.witnesses(&(10..20)), Witnesses::Unknown);
+        answers.give_up(ServerId(6));
+        assert_eq!(answers.witnesses(&(10..20)), Witnesses::TooFew);
+    }
+
+    #[test]
+    fn one_change_with_too_few_witnesses_is_found_anywhere_in_a_gap() {
+        let answers = answers(&[10..31, 20..40, 30..50, 0..0, 0..0, 0..0]);
+        assert_eq!(answers.witnesses(&(1..99)), Witnesses::TooFew);
+        assert_eq!(answers.witnesses(&(1..30)), Witnesses::Enough);
+        assert_eq!(answers.witnesses(&(31..100)), Witnesses::Enough);
+        assert_eq!(answers.witnesses(&(31..101)), Witnesses::TooFew);
+    }
 }

@@ -132,12 +132,15 @@ impl Server {
     }
 
     pub(crate) fn health(&self) -> Health {
+        let position = self.copy.position();
+        // After the position, which moves only once this is set.
+        let unwitnessed = self.copy.missed.lock().unwitnessed();
         Health {
             boot: self.boot,
-            position: self.copy.position(),
+            position,
             has_caught_up: self.copy.has_caught_up(),
-            // After the position, which moves only once this is set.
-            unwitnessed: self.copy.missed.lock().unwitnessed.clone(),
+            unwitnessed,
+            awaits_witnesses: self.require_witnesses().is_err(),
             damage_found: self.damage_found.load(SeqCst),
             disk_stall: self.stall_timer.stall(),
             disk_failure: self.disk_health.read(|health| health.failure().map(str::to_owned)),

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use sheaf_core::message::Renew;
 use sheaf_core::message::server::{
-    Confirm, Delete, DescribeCopy, ExpectServer, Fence, FetchCopy, Inventory, LocateCopy, Probe,
-    Read, Replicate, Scrub, Seal, Write,
+    Confirm, Delete, DescribeCopy, ExpectServer, Fence, FetchCopy, GiveUp, Inventory, LocateCopy,
+    Probe, Read, Replicate, Scrub, Seal, Write,
 };
 use sheaf_core::{Cluster, SheafError, timeouts};
 use sheaf_net::{Answer, Budget, Incoming, Listener, Router, Service, retain_buffers};
@@ -74,6 +74,7 @@ impl Server {
             .on(|server, _: Incoming<LocateCopy>| async move { server.locate_copy().await })
             .on(|server, _: Incoming<DescribeCopy>| server.describe_copy())
             .on(|server, asked: Incoming<FetchCopy>| server.fetch_copy(asked.request.after))
+            .on(|server, asked: Incoming<GiveUp>| server.give_up(asked.request.0))
             .on(|server, asked: Incoming<Fence>| {
                 server.fences.fence(asked.request.attempt, asked.request.epochs);
                 std::future::ready(())

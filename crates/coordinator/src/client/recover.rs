@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use sheaf_catalog::Recovery;
 use sheaf_core::catalog_log::{History, Policy};
-use sheaf_core::message::server::{CopyDescription, DescribeCopy, FetchCopy};
+use sheaf_core::message::server::{CopyDescription, DescribeCopy, FetchCopy, GiveUp};
 use sheaf_core::quorum::{Fork, Quorums};
 use sheaf_core::roster::{JointQuorums, Roster};
 use sheaf_core::{Cluster, ServerId, SheafError, Status, timeouts};
@@ -135,7 +135,8 @@ impl StoreClient {
     }
 
     /// Takes what the other servers have copied as durable, so that it can be read although the
-    /// servers that are `given_up` were needed for a quorum. Also lets those be retired.
+    /// servers that are `given_up` were needed for a quorum. Also lets those be retired, and ends
+    /// the others' waits for them.
     async fn go_on_without(&self, given_up: &BTreeSet<ServerId>) -> Result<(), SheafError> {
         if given_up.is_empty() {
             return Ok(());
@@ -147,7 +148,12 @@ impl StoreClient {
         let ask_servers = || servers.copy_positions(timeouts::copy_position_answer(cluster));
         let follow = || ledger.follow_roster(&wanted, given_up, ask_servers);
         self.context.retry_catalog(follow).await?;
-        self.context.retry_catalog(|| ledger.maintain_log()).await
+        self.context.retry_catalog(|| ledger.maintain_log()).await?;
+        // A server that does not hear this goes on waiting, which loses nothing and shows in its health.
+        let left = cluster.servers.iter().filter(|server| !given_up.contains(&server.id));
+        let request = GiveUp(given_up.iter().copied().collect());
+        join_all(left.map(|server| servers.ask(server.id, request.clone()))).await;
+        Ok(())
     }
 
     /// Waits until the cluster could lose a server and see its catalog restart, and still go on.

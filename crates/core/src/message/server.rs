@@ -21,6 +21,9 @@ use crate::{AttemptId, Boot, Epoch, ObjectId, ServerId, requests, timeouts};
 /// The most objects or parts that one message names.
 pub const MAX_BATCH: usize = 16_384;
 
+/// The most gaps in [`Health::unwitnessed`]. A server may store a copy of the catalog for each.
+pub const MAX_GAPS: usize = 8;
+
 /// Writes the bulk data, at most a stripe's worth, into an open object.
 ///
 /// The library writes each stripe once, from its start. Anything else is allowed, and counted.
@@ -162,6 +165,11 @@ pub struct CopyPage {
     pub records: Vec<(String, Bytes)>,
 }
 
+/// Says that the operator has given these servers up, so the server stops waiting for them as
+/// witnesses of what it has missed so far.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GiveUp(#[serde(deserialize_with = "at_most::<MAX_BATCH, _, _>")] pub Vec<ServerId>);
+
 /// Lists up to [`MAX_BATCH`] objects, open or sealed, in order.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Inventory {
@@ -195,8 +203,12 @@ pub struct Health {
     pub position: LogPosition,
     /// See [`CopyPosition::has_caught_up`].
     pub has_caught_up: bool,
-    /// The durable changes that it lacked when it started, unless enough other servers had them.
-    pub unwitnessed: Range<u64>,
+    /// The durable changes that it lacked at each start, unless enough other servers had them.
+    #[serde(deserialize_with = "at_most::<MAX_GAPS, _, _>")]
+    pub unwitnessed: Vec<Range<u64>>,
+    /// Whether it deletes nothing, because too few servers have answered to show that its objects
+    /// are no backup.
+    pub awaits_witnesses: bool,
     /// How many times it has found an object damaged or gone since it started.
     pub damage_found: u64,
     /// How long its disk has failed to finish the oldest operation in progress.
@@ -285,4 +297,5 @@ requests! {
     27: DescribeCopy => Result<CopyDescription, ServerError>;
     28: FetchCopy => Result<CopyPage, ServerError>;
     29: LocateCopy => Result<CopyPosition, ServerError>;
+    30: GiveUp => ();
 }
