@@ -1,11 +1,13 @@
 # `sheaf recover` ends a restored server's doubt
 
-**Shows.** If one restored server has run beside the newer catalog, a later `sheaf recover` deletes the whole backup. Restore that server again first.
+**Showed.** If one restored server had run beside the newer catalog, a later `sheaf recover` deleted the whole backup.
 
 **Found by.** A tester.
 
 **Cause.** The recovery takes that server's newer copy and counts no change as durable, so the others see no gap.
 
-**Open.** No fix has been tried, for lack of time.
+**Fix.** The recovered catalog calls durable what its source [still doubts](restored-servers-deleted-their-backup.md). So the others find the same gap, and all set the backup aside.
 
-**Test.** `servers/recover_ends_a_restored_servers_doubt`, expected to fail.
+**Test.** `servers/recover_ends_a_restored_servers_doubt`.
+
+**Cost.** `CopyDescription` has a new field (protocol 19). The recovery still gives the newer state, so the backup is [set aside](../../docs/deploy.md#checkpoints-that-were-set-aside), and not read at once.

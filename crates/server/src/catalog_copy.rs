@@ -371,7 +371,17 @@ impl Server {
         let has_lost_copy = self.copy.has_lost_copy()
             || history.index < confirmed.index
             || history.index > 0 && self.copy.had_lost_changes && !has_caught_up;
-        Ok(CopyDescription { history, has_caught_up, has_lost_copy, outdated, policy, listed })
+        let gaps = self.copy.missed.lock().unwitnessed();
+        let last_unwitnessed = gaps.iter().map(|gap| gap.end.saturating_sub(1)).max().unwrap_or(0);
+        Ok(CopyDescription {
+            history,
+            has_caught_up,
+            has_lost_copy,
+            last_unwitnessed,
+            outdated,
+            policy,
+            listed,
+        })
     }
 
     pub(crate) async fn fetch_copy(

@@ -158,10 +158,12 @@ impl Recovery<'_> {
     }
 
     /// Continues the copy's `history` in a generation after `newest`, and puts the catalog back in
-    /// use. `incarnation` is the one in which the recovery began.
+    /// use. `incarnation` is the one in which the recovery began. The changes up to `copied` are known
+    /// to have been durable.
     pub async fn finish(
         &self,
         history: &History,
+        copied: u64,
         policy: Option<Policy>,
         newest: u64,
         incarnation: u64,
@@ -177,6 +179,7 @@ impl Recovery<'_> {
             }
             let (policy, verified) = (policy.clone(), Some(incarnation));
             let mut head = Head { position, trimmed, verified, policy, ..Head::default() };
+            head.copied = copied.min(history.index);
             head.recovery = recovery;
             head.tally = Some(restored.tally_of_files());
             head.run_bytes = Some(restored.run_bytes());

@@ -35,6 +35,8 @@ struct CopySurvey {
     caught_up: BTreeSet<ServerId>,
     /// The servers whose copies are damaged, or that have objects and no copy.
     without_copy: BTreeSet<ServerId>,
+    /// See [`CopyDescription::last_unwitnessed`].
+    last_unwitnessed: BTreeMap<ServerId, u64>,
     /// The servers in service that do not answer, and have not been given up.
     absent: BTreeSet<ServerId>,
     /// What each server that answers has heard from its catalog about being outdated.
@@ -123,7 +125,11 @@ impl StoreClient {
         let history = &survey.histories[&source];
         self.context.retry_catalog(|| recovery.clear()).await?;
         let policy = self.restore(&recovery, source, history).await?;
-        let finish = || recovery.finish(history, policy.clone(), survey.generation, incarnation);
+        // The source may be a restored server that has only followed the former catalog sooner. The
+        // others must then find the same gap, or they would follow it and delete the backup.
+        let copied = survey.last_unwitnessed[&source];
+        let finish =
+            || recovery.finish(history, copied, policy.clone(), survey.generation, incarnation);
         self.context.retry_catalog(finish).await?;
         tracing::warn!(event = "recovery", server = source.0, "rebuilt the catalog from a copy");
         self.go_on_without(given_up).await?;
@@ -217,9 +223,19 @@ impl StoreClient {
         let caught_up = caught_up.collect();
         let without_copy = answers.iter().filter(|(_, one)| one.has_lost_copy).map(|(id, _)| *id);
         let without_copy = without_copy.collect();
+        let last_unwitnessed =
+            answers.iter().map(|(id, one)| (*id, one.last_unwitnessed)).collect();
         let histories = answers.into_iter().map(|(id, answer)| (id, answer.history)).collect();
-        let survey =
-            CopySurvey { quorums, histories, caught_up, without_copy, absent, marks, generation };
+        let survey = CopySurvey {
+            quorums,
+            histories,
+            caught_up,
+            without_copy,
+            last_unwitnessed,
+            absent,
+            marks,
+            generation,
+        };
         if !survey.is_complete(given_up) {
             return Err(servers.explain(too_few(&survey, unlisted)));
         }

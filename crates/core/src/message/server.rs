@@ -138,6 +138,8 @@ pub struct CopyDescription {
     pub has_caught_up: bool,
     /// See [`CopyPosition::has_lost_copy`].
     pub has_lost_copy: bool,
+    /// The last of its [`Health::unwitnessed`] changes, or zero. The catalog called that durable.
+    pub last_unwitnessed: u64,
     /// Why the catalog that it follows must not be used, if it could read that there.
     pub outdated: Option<String>,
     /// The policy in its copy.
