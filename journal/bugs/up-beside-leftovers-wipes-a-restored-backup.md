@@ -1,11 +1,14 @@
 # `sheaf up` just after a restore wipes the backup
 
-**Shows.** If you put a backup in place of a running cluster's folders and run `sheaf up` within a second, the whole backup can be deleted. Stop the cluster first.
+**Showed.** A backup was put in place of a running cluster's folders, and `sheaf up` ran within a second. The whole backup was deleted.
 
 **Found by.** A tester.
 
-**Cause.** `up` ends a leftover process only if its folder is missing or empty. So restored servers follow the leftover catalog, with leftover servers as witnesses.
+**Cause.** `up` ended a leftover process only if its folder was missing or empty. So restored servers followed the leftover catalog, with leftover servers as witnesses.
 
-**Open.** No fix has been tried, for lack of time.
+**Fix.** Before it starts anything, `up` also ends each process whose open `lock` or `stamp` is no longer the one in its folder. And a server looks at its folder
+before it answers as a witness, so servers that something else starts beside the leftovers set their backup aside.
 
-**Test.** `servers/up_just_after_a_restore_wipes_the_backup`, expected to fail.
+**Test.** `servers/up_just_after_a_restore_wipes_the_backup`.
+
+**Cost.** `up` lists each process's descriptors in `/proc`. Witnesses get a request of their own (protocol 19), which waits for their disk, so one whose disk hangs is no witness until it works again.

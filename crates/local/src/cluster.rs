@@ -100,7 +100,7 @@ impl LocalCluster {
     }
 
     /// The process that was started for `process`, unless it is dead.
-    fn started(&self, process: Process) -> Option<Instance> {
+    pub(crate) fn started(&self, process: Process) -> Option<Instance> {
         Instance::started_in(self.dir(), &self.pid_file(process))
             .filter(|instance| instance.state() != ProcessState::Dead)
     }

@@ -95,6 +95,28 @@ impl Instance {
         children.split_whitespace().find_map(living).unwrap_or(self)
     }
 
+    /// Whether it has a file of that name open, which is no longer the one at `path`. One that is only
+    /// starting, or whose files cannot be seen, has not.
+    pub(crate) fn holds_former(self, path: &Path) -> bool {
+        let inode = |path: &Path| fs::metadata(path).map(|found| (found.dev(), found.ino()));
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let has_name = |descriptor: &Path| {
+            let target = fs::read_link(descriptor).unwrap_or_default();
+            let found = target.file_name().unwrap_or_default().to_string_lossy();
+            found.trim_end_matches(" (deleted)") == name
+        };
+        let descriptors = fs::read_dir(format!("/proc/{}/fd", self.pid)).into_iter().flatten();
+        let named = descriptors.flatten().map(|entry| entry.path()).filter(|one| has_name(one));
+        // The descriptor may be closed at any moment, and its number be given to another file.
+        let held = named.filter_map(|one| inode(&one).ok().filter(|_| has_name(&one)));
+        let held = Vec::from_iter(held);
+        !held.is_empty()
+            && match inode(path) {
+                Ok(current) => !held.contains(&current),
+                Err(error) => error.kind() == io::ErrorKind::NotFound,
+            }
+    }
+
     /// Its process id.
     pub fn pid(self) -> u32 {
         self.pid.as_raw().unsigned_abs()
@@ -163,6 +185,21 @@ fn parse_stat(stat: &str) -> Option<(Instance, ProcessState)> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_that_is_held_open_shows_that_its_folder_was_replaced() {
+        let folder = tempfile::tempdir().unwrap();
+        let (pid_file, path) = (folder.path().join("pid"), folder.path().join("held"));
+        Instance::recorder(&pid_file).unwrap()().unwrap();
+        let this = Instance::recorded(&pid_file).unwrap();
+        assert!(!this.holds_former(&path));
+        let _held = File::create(&path).unwrap();
+        assert!(!this.holds_former(&path));
+        fs::remove_file(&path).unwrap();
+        assert!(this.holds_former(&path));
+        fs::write(&path, "").unwrap();
+        assert!(this.holds_former(&path));
+    }
 
     #[test]
     fn a_later_owner_of_the_same_id_is_not_the_recorded_process() {

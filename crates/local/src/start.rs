@@ -146,9 +146,19 @@ impl LocalCluster {
         })
     }
 
-    /// Ends a process that has outlived its folder, so that an empty one takes its place.
+    /// Whether the process runs from another folder than the one that is in its place now.
+    fn has_replaced_folder(&self, process: Process) -> bool {
+        // Each keeps this file open, in order to notice the same thing at its next look.
+        let held = if process.role == Role::Catalog { "stamp" } else { "lock" };
+        let running = self.started(process).zip(process.dir(self.site()));
+        running.is_some_and(|(instance, dir)| instance.holds_former(&dir.join(held)))
+    }
+
+    /// Ends a process that has outlived its folder. It would soon end by itself, but servers that
+    /// are started from a backup would follow it meanwhile.
     fn check_folder(&self, process: Process) -> Result<()> {
-        if self.has_lost_folder(process) { self.kill(process) } else { Ok(()) }
+        let is_leftover = self.has_lost_folder(process) || self.has_replaced_folder(process);
+        if is_leftover { self.kill(process) } else { Ok(()) }
     }
 
     /// Formats an empty catalog if most of its members have lost their folders. The servers keep

@@ -223,7 +223,7 @@ impl Server {
             gaps.iter().all(|gap| answers.witnesses(gap) == Witnesses::Enough)
         };
         let peers = Servers::new(&self.host, &cluster, 0, 1);
-        self.host.timeout(limit(&cluster), peers.probe_until(note)).await;
+        self.host.timeout(limit(&cluster), peers.hear_witnesses(note)).await;
         answers
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use sheaf_core::message::Renew;
 use sheaf_core::message::server::{
     Confirm, Delete, DescribeCopy, ExpectServer, Fence, FetchCopy, GiveUp, Inventory, LocateCopy,
-    Probe, Read, Replicate, Scrub, Seal, Write,
+    Probe, Read, Replicate, Scrub, Seal, Testify, Write,
 };
 use sheaf_core::{Cluster, SheafError, timeouts};
 use sheaf_net::{Answer, Budget, Incoming, Listener, Router, Service, retain_buffers};
@@ -81,6 +81,9 @@ impl Server {
             })
             .on(async |server, asked: Incoming<Renew>| server.fences.renew(asked.request.0).await)
             .on(|server, _: Incoming<Probe>| std::future::ready(server.health()))
+            .on(async |server, _: Incoming<Testify>| {
+                server.find_folder_lost().await.is_none().then(|| server.health())
+            })
             .build()
     }
 
@@ -103,10 +106,14 @@ impl Server {
     async fn folder_lost(self: &Arc<Self>) -> io::Error {
         loop {
             self.host.sleep(timeouts::data_folder_check(&self.cluster)).await;
-            match self.on_disk(|server| server.disk.stat(folder::STAMP)).await {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => return error,
-                _ => {}
+            if let Some(error) = self.find_folder_lost().await {
+                return error;
             }
         }
+    }
+
+    async fn find_folder_lost(self: &Arc<Self>) -> Option<io::Error> {
+        let found = self.on_disk(|server| server.disk.stat(folder::STAMP)).await;
+        found.err().filter(|error| error.kind() == io::ErrorKind::NotFound)
     }
 }

@@ -196,6 +196,11 @@ pub struct Delete {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Probe;
 
+/// As [`Probe`], for a witness of the catalog's changes. A server whose folder has been removed or
+/// replaced says nothing, since its memory speaks of a disk that is gone.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Testify;
+
 /// How a server is.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
@@ -300,4 +305,5 @@ requests! {
     28: FetchCopy => Result<CopyPage, ServerError>;
     29: LocateCopy => Result<CopyPosition, ServerError>;
     30: GiveUp => ();
+    31: Testify => Option<Health>;
 }

@@ -24,7 +24,7 @@ use sheaf_core::image::Part;
 use sheaf_core::message::Request;
 use sheaf_core::message::server::{
     Confirm, CopyPosition, ExpectServer, Fence, Health, LocateCopy, MAX_BATCH, PartErrors, Probe,
-    Replicate, Scrub, Seal, ServerError,
+    Replicate, Scrub, Seal, ServerError, Testify,
 };
 use sheaf_core::placement::Placement;
 use sheaf_core::quorum::Copies;
@@ -178,9 +178,10 @@ impl Servers {
         healths
     }
 
-    /// Asks each server how it is, until an answer `is_enough` or all that can have answered.
-    pub async fn probe_until(&self, is_enough: impl FnMut(ServerId, Health) -> bool) {
-        self.ask_all(Probe, is_enough).await;
+    /// Has each server [`Testify`], until an answer `is_enough` or all that can have answered.
+    pub async fn hear_witnesses(&self, mut is_enough: impl FnMut(ServerId, Health) -> bool) {
+        self.ask_all(Testify, |id, health| health.is_some_and(|health| is_enough(id, health)))
+            .await;
     }
 
     fn note_disk(&self, server: ServerId, has_failed: bool) {
