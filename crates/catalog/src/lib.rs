@@ -22,6 +22,6 @@ pub use kv::{Catalog, IsSound, Item, Selector, Swap, Version};
 pub use ledger::{
     CopyUpdate, Ledger, Opened, Ranks, Recollection, RecordedIn, Recovery, Replicas, checkpoints_in,
 };
-pub use member::{connect, format, probe_member, run_member};
+pub use member::{REMAINS_OF_A_FORMAT, connect, format, probe_member, run_member};
 pub use memory::MemoryCatalog;
 pub use sheaf_core::snapshot::Snapshot;

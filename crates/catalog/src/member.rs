@@ -27,6 +27,9 @@ pub fn connect(host: &Host, site: &Site) -> Arc<dyn Catalog> {
     }
 }
 
+/// What a [`format()`] that is interrupted can leave in a member's folder.
+pub const REMAINS_OF_A_FORMAT: [&str; 3] = ["catalog.redb", "etcd", "stamp.draft"];
+
 /// Makes a member's folder for an empty catalog: that of a new cluster, or one that is about to be
 /// recovered from the servers. One etcd member that has lost its folder rejoins without this.
 pub fn format(site: &Site, member: u16) -> Result<(), SheafError> {

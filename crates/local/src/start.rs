@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
+use sheaf_catalog::REMAINS_OF_A_FORMAT;
 use sheaf_net::os::Runtime;
 use sheaf_net::{Backoff, Host};
 
@@ -146,6 +147,18 @@ impl LocalCluster {
         })
     }
 
+    /// Whether a member's folder is lost, or has nothing but the remains of attempts to format it.
+    fn lacks_catalog(&self, member: Process) -> bool {
+        let is_remnant = |entry: fs::DirEntry| {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            let first_name = name.split_once(".old-").map_or(&*name, |(first, _)| first);
+            REMAINS_OF_A_FORMAT.contains(&first_name)
+        };
+        let entries = member.dir(self.site()).and_then(|dir| fs::read_dir(dir).ok());
+        self.has_lost_folder(member)
+            || entries.is_some_and(|mut entries| entries.all(|entry| entry.is_ok_and(is_remnant)))
+    }
+
     /// Whether the process runs from another folder than the one that is in its place now.
     fn has_replaced_folder(&self, process: Process) -> bool {
         // Each keeps this file open, in order to notice the same thing at its next look.
@@ -168,13 +181,20 @@ impl LocalCluster {
         let mut members = self.processes();
         members.retain(|process| process.role == Role::Catalog);
         let (lost, left): (Vec<_>, Vec<_>) =
-            members.iter().partition(|member| self.has_lost_folder(**member));
+            members.iter().partition(|member| self.lacks_catalog(**member));
         if lost.len() <= left.len() {
             return Ok(());
         }
         members.iter().try_for_each(|member| self.kill(*member))?;
+        let old = format!("old-{:08x}", fastrand::u32(..));
         for dir in left.into_iter().filter_map(|member: Process| member.dir(self.site())) {
-            fs::rename(&dir, dir.with_extension(format!("old-{:08x}", fastrand::u32(..))))?;
+            fs::rename(&dir, dir.with_extension(&old))?;
+        }
+        // These are kept too, since they may be a catalog that has lost only its stamp.
+        for dir in lost.into_iter().filter_map(|member: Process| member.dir(self.site())) {
+            for name in REMAINS_OF_A_FORMAT.into_iter().filter(|name| dir.join(name).exists()) {
+                fs::rename(dir.join(name), dir.join(format!("{name}.{old}")))?;
+            }
         }
         members.iter().try_for_each(|member| sheaf_catalog::format(self.site(), member.id))?;
         tracing::warn!(
