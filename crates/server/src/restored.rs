@@ -11,7 +11,7 @@
 //!   [changes nothing](crate::gaps) about that.
 //! - Each change has its own witnesses. The servers that made it durable are always among them, so
 //!   outages set nothing aside while the list of servers stays the same.
-//! - The wait ends at the latest when the silent servers are back, are retired, or are given up.
+//! - The wait ends at the latest when the silent servers are back, or are retired.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
