@@ -31,6 +31,8 @@ struct CopySurvey {
     quorums: JointQuorums,
     /// The copies of the servers that answer, except for servers that the operator has given up.
     histories: BTreeMap<ServerId, History>,
+    /// The policies in those copies.
+    policies: BTreeMap<ServerId, Policy>,
     /// The servers whose copies cannot come from an old disk.
     caught_up: BTreeSet<ServerId>,
     /// The servers whose copies are damaged, or that have objects and no copy.
@@ -71,7 +73,29 @@ impl CopySurvey {
         )))
     }
 
+    /// Whether too few servers can have more than the copy of `server` for that to have been durable.
+    /// So it is if the others were restored from a backup, beside one that was added after it. To
+    /// go by the few would delete that backup, for checkpoints whose stripes are gone.
+    fn has_all_that_is_left(&self, server: ServerId) -> bool {
+        let Some(policy) = self.policies.get(&server) else { return false };
+        let (history, quorums) = (&self.histories[&server], policy.quorums());
+        // One that has left the list since may have been given up, and then need not have had more.
+        let listed = self.quorums.servers();
+        let has_no_more = |id: &ServerId| {
+            let is_within = |other: &History| other.index > 0 && history.includes(other.position());
+            listed.contains(id)
+                && !self.without_copy.contains(id)
+                && self.histories.get(id).is_some_and(is_within)
+        };
+        let may_have_more = quorums.servers().into_iter().filter(|id| !has_no_more(id)).collect();
+        has_no_more(&server) && !quorums.may_be_left_of_durable(&may_have_more)
+    }
+
     fn best_copy(&self) -> Result<ServerId, SheafError> {
+        let complete = self.histories.keys().rev().filter(|id| self.has_all_that_is_left(**id));
+        if let Some(server) = complete.min_by_key(|id| self.histories[id].index) {
+            return Ok(*server);
+        }
         // While the list changes, all that is durable is so in the former list, which comes first.
         let best = self.quorums.0[0].best_copy(&self.histories, &self.absent, &self.caught_up);
         best.map_err(|Fork(one, other)| {
@@ -225,10 +249,13 @@ impl StoreClient {
         let without_copy = without_copy.collect();
         let last_unwitnessed =
             answers.iter().map(|(id, one)| (*id, one.last_unwitnessed)).collect();
+        let policies = answers.iter().filter_map(|(id, one)| Some((*id, one.policy.clone()?)));
+        let policies = policies.collect();
         let histories = answers.into_iter().map(|(id, answer)| (id, answer.history)).collect();
         let survey = CopySurvey {
             quorums,
             histories,
+            policies,
             caught_up,
             without_copy,
             last_unwitnessed,
