@@ -49,6 +49,9 @@ refusals: probably starved, but that was not proved. In one run a restarted etcd
 At d613a81f the simulator also ran 98,600 seeds outside the suite's, from 3100000, over 43 scenarios. Five broke a time limit or a count, and none a promise about bytes.
 Three were faults of the simulator, one was a crawling server, and one was a second death, which is open.
 
+In one run of CI on 29e95771 at a load of over 200, `test_several_handles_on_one_file` on CephFS ran out of its 300 s, and a job in `paths/dead_worker_leaves_later_saves_unprotected` did not end in time.
+Both were probably starved, but that was not proved.
+
 ## What the testers found in the fixes
 
 Testers who attacked each batch of fixes on the real system found more bugs than the check did, and many that the fixes had made.

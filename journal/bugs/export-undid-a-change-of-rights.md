@@ -10,4 +10,7 @@
 
 **Test.** `folder/export_undoes_a_change_of_rights`.
 
+**Attacked.** The first version held the old file open. So it took the rights of one that had been moved away, and kept the room of one that had been removed. It now looks at the name again:
+`folder/export_takes_the_rights_of_a_file_moved_away`, `folder/export_holds_the_room_of_a_removed_file`.
+
 **Cost.** None.

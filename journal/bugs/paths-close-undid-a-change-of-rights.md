@@ -14,6 +14,10 @@ If the change is one that the job's user cannot make, such as a `chown`, or a fa
 
 **Cost.** One more open and listing of attributes at an open, and two at a close. Not measured. The record has a new field, and mode 0600 if the file has attributes.
 
+**Attacked.** A tester made the first version take rights from a file that a colleague had swapped in, up to setuid root. Nothing is now taken from a file that another user may have made,
+and no setuid or setgid bit passes between owners. An attribute that was followed by `fchmod 444` failed the close. The tests are `paths/forged_stand_in_opens_a_private_file`,
+`paths/colleagues_chmod_reaches_the_jobs_own_file` and `paths/close_fails_after_an_attribute_and_an_fchmod`. Where a file system has no times of birth, a `chown` of an open file fails even root's close.
+
 ## What remains
 
 If the draft is another user's own inode, its stand-in is the job's user's. A change to that cannot be passed on, and is dropped: `paths/close_by_a_colleague_undoes_a_chmod`.

@@ -36,6 +36,7 @@ A file system may refuse locks, or a program may have locked the whole file. The
 A job whose draft is the marked inode gets `MPI_ERR_FILE_IN_USE`.
 
 **Test.** In `paths/`: `slow_copy_back_undoes_a_save_without_locks` and `copy_back_without_locks_undoes_a_save_by_some_ranks`.
+A tester found that the inode's version was read after the mark had gone, when it could be a rival's. It is now read first: `save_just_after_a_copy_backs_mark_is_undone`.
 
 **Cost.** A few more calls for a file with two names. A mark outlasts a job that dies in such a copy, since a dead job cannot be told from a paused one. That crash has torn the inode, and parted one link, already.
 Until the user removes the mark, a save by one of the other names parts that name too. If its draft is the marked inode it fails first: once, or each time if there is no room for a copy. The message names the attribute.

@@ -31,6 +31,7 @@ Those four scripts guard the fix.
 
 **A leader that could leave no note.** Another handle then committed the failed close's bytes. A process that is out of descriptors now makes the note without one (`Entry::create_note`).
 And the close's other ranks make it if the stored record still lists their handle. The tests are `paths/failed_close_of_a_cut_off_rank_is_committed_by_another` and `paths/failed_close_of_a_cut_off_leader_is_committed_by_another`.
+A tester found that such a process could make a failed write's note and not remove it. It now can: `paths/close_fails_after_a_write_repeated_without_descriptors`.
 A failed close costs a barrier, and a read of the record on each rank. Until the record is mended, a writer that joins that draft fails its close. Without a descriptor the way to the note is only looked at,
 so one who may write the directory, and swaps a name just then, can have a dangling link with a random name made elsewhere.
 

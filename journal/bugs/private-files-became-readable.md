@@ -20,6 +20,7 @@ closed if the directory above it is opened later.
 **The file's name** could still be read in `.sheaf/runs`, in the slot that announces a save. A colleague reads that slot if the turn's marker has been purged, and before he brings back a flat file, so mode 0600 will not do.
 It is now closed by the same rule as the save's own directories, which he needs too. That costs a save one more `statx` for each part of its file's name.
 The tests are `interfaces/name_in_a_closed_directory_is_readable` and `interfaces/colleague_cannot_read_which_file_is_saved`.
+At first that failed saves where a file system refuses every change of mode, as a tester found: `folder/save_fails_where_all_files_have_one_mode`.
 
 **Still open.** The run's other records take the umask, and a failed call's has its error, which may name the file: `interfaces/name_in_a_failed_saves_error_is_readable`. Closing those has not been tried.
 A colleague may write a save's result, and its own ranks wait until they can read that. One group and one list cannot always let them in: `interfaces/two_groups_and_a_crash_lock_the_owner_out`.
