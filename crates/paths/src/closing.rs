@@ -129,6 +129,9 @@ pub fn leave(
         } else {
             outcome
         };
+        if ended.notice.is_none() {
+            ended.notice = rights::notice_of_lost_group(place, &before, draft);
+        }
         if draft.handles == 0 && draft.original.is_some() {
             place.note(id, Note::Copy).remove().ok();
         }

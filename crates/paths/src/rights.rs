@@ -9,7 +9,7 @@
 //! - If nothing has changed, nothing is written.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{File, Permissions};
+use std::fs::{File, Permissions, set_permissions};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{PermissionsExt, fchown};
@@ -28,7 +28,9 @@ use crate::record::Draft;
 use crate::rivals::is_base;
 
 const SET_USER_OR_GROUP: u32 = 0o6000;
+const OWNER_READS: u32 = 0o400;
 const OWNER_WRITES: u32 = 0o200;
+const GROUP_AND_OTHERS: u32 = 0o077;
 
 /// What a close keeps of a file, apart from its bytes and its links.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +58,7 @@ impl Rights {
         !self.attributes.is_empty()
     }
 
-    /// An attribute that this user may no longer read counts as unchanged.
+    /// An attribute that this user cannot read counts as unchanged.
     fn read_again(&self, file: &File) -> io::Result<Self> {
         let Status { owner, group, mode, .. } = Status::of(file)?;
         // A descriptor that was opened with `O_PATH` gives attributes only by this path.
@@ -70,12 +72,18 @@ impl Rights {
         let mut attributes = BTreeMap::new();
         let mut buffer = vec![0; LARGEST_ATTRIBUTE];
         for name in names[..listed].split(|byte| *byte == 0).filter(|name| is_kept(name)) {
-            let length = match fs::fgetxattr(file, name, &mut buffer[..]) {
+            let mut read = || match fs::fgetxattr(file, name, &mut buffer[..]) {
                 Err(Errno::BADF) => fs::getxattr(&path, name, &mut buffer[..]),
                 length => length,
             };
+            let mut length = read();
+            // Even its owner needs the right to read a file, and may have given that up since.
+            if length == Err(Errno::ACCESS) && self.mode & !mode & OWNER_READS != 0 {
+                let set_mode = |mode| set_permissions(&path, Permissions::from_mode(mode));
+                length = with_right(OWNER_READS, file, set_mode, read)?;
+            }
             let value = match (length, self.attributes.get(name)) {
-                (Err(Errno::NODATA), _) => continue,
+                (Err(Errno::NODATA), _) | (Err(Errno::ACCESS), None) => continue,
                 (Err(Errno::ACCESS), Some(known)) => known.clone(),
                 (length, _) => buffer[..length?].to_vec(),
             };
@@ -99,51 +107,98 @@ impl Rights {
     /// Changes `to`, which has its `own` rights, as these have changed to those of `now`. Of two changes
     /// nobody knows the later. So its own attribute stands, and of two modes what both allow.
     fn merge(&self, now: &Self, own: &Self, to: &File) -> io::Result<()> {
-        let list = ACCESS_LIST.to_bytes();
-        let value = |of: &Self, name: &[u8]| of.attributes.get(name).cloned();
-        let pass = |name: &[u8]| match now.attributes.get(name) {
-            Some(value) => fs::fsetxattr(to, name, value, XattrFlags::empty()),
-            None => fs::fremovexattr(to, name)
-                .or_else(|errno| if errno == Errno::NODATA { Ok(()) } else { Err(errno) }),
-        };
         let names: BTreeSet<_> = self.attributes.keys().chain(now.attributes.keys()).collect();
-        let mut names: Vec<_> = names.into_iter().filter(|name| *name != list).collect();
-        // Those that shrink or go make room for the others.
+        let is_due = |name: &&Vec<u8>| {
+            *name != ACCESS_LIST.to_bytes() && now.differs(self, name) && !own.differs(self, name)
+        };
         let length = |of: &Self, name| of.attributes.get(name).map(Vec::len);
-        names.sort_by_key(|&name| length(now, name) > length(self, name));
-        names.retain(|name| {
-            value(now, name) != value(self, name) && value(own, name) == value(self, name)
-        });
+        let grows = |&name: &_| length(now, name) > length(self, name);
+        let (growing, shrinking): (Vec<_>, Vec<_>) =
+            names.into_iter().filter(is_due).partition(grows);
         // Even its owner needs the right to write a file to change its attributes.
         let set_mode = |mode| to.set_permissions(Permissions::from_mode(mode));
-        let is_lent = !names.is_empty()
-            && own.mode & OWNER_WRITES == 0
-            && set_mode(own.mode | OWNER_WRITES).is_ok();
-        let passed = names.into_iter().try_for_each(|name| pass(name));
-        if is_lent {
-            set_mode(own.mode)?;
-        }
-        passed?;
-        if ![self.group, own.group].contains(&now.group) {
-            fchown(to, None, Some(if_mapped(now.group)?))?;
-        }
-        let has_new_list = value(now, list) != value(self, list);
+        let pass = |name: &Vec<u8>| with_right(OWNER_WRITES, to, set_mode, || now.pass(name, to))?;
+        // Those that shrink or go make room for the list, and a list that does so for the others.
+        shrinking.into_iter().try_for_each(pass)?;
+        let merged = self.merge_access(now, own, to);
+        growing.into_iter().try_for_each(pass)?;
+        merged
+    }
+
+    /// The part of [`Self::merge`] that says who may use the file. If `to` cannot have the new group,
+    /// it keeps its own, with rights by which nobody gains.
+    fn merge_access(&self, now: &Self, own: &Self, to: &File) -> io::Result<()> {
+        let has_new_group = ![self.group, own.group].contains(&now.group);
+        let lacks_group = has_new_group && !give_group(to, now.group)?;
+        // Beside another group, the new list would let in those whom the file now keeps out.
+        let has_new_list = !lacks_group && now.differs(self, ACCESS_LIST.to_bytes());
         if has_new_list {
-            pass(list)?;
+            now.pass(ACCESS_LIST.to_bytes(), to)?;
         }
         let has_new_owner = ![self.owner, own.owner].contains(&now.owner);
         let owned = has_new_owner.then(|| fchown(to, Some(if_mapped(now.owner)?), None));
-        if has_new_list || now.mode != self.mode {
+        if lacks_group || has_new_list || now.mode != self.mode {
             let has_own_mode = (own.mode ^ self.mode) & 0o777 != 0;
             let mut mode = if has_own_mode { now.mode & own.mode } else { now.mode };
             if own.owner != now.owner && !matches!(owned, Some(Ok(()))) {
                 // They would lend out the name of a user who has not set them.
                 mode &= !SET_USER_OR_GROUP;
             }
-            set_mode(mode)?;
+            if lacks_group {
+                mode = narrowed(mode, now.has_list() || own.has_list());
+            }
+            to.set_permissions(Permissions::from_mode(mode))?;
         }
         owned.unwrap_or(Ok(()))
     }
+
+    /// Gives `to` the attribute of this `name` as these have it, or removes it.
+    fn pass(&self, name: &[u8], to: &File) -> io::Result<()> {
+        let passed = match self.attributes.get(name) {
+            Some(value) => fs::fsetxattr(to, name, value, XattrFlags::empty()),
+            None => fs::fremovexattr(to, name)
+                .or_else(|errno| if errno == Errno::NODATA { Ok(()) } else { Err(errno) }),
+        };
+        Ok(passed?)
+    }
+
+    fn differs(&self, other: &Self, name: &[u8]) -> bool {
+        self.attributes.get(name) != other.attributes.get(name)
+    }
+
+    fn has_list(&self) -> bool {
+        self.attributes.keys().any(|name| name.starts_with(b"system."))
+    }
+}
+
+/// Makes a `call` for which the `file`'s owner needs this `right`, and lends him that if he can.
+fn with_right<T>(
+    right: u32,
+    file: &File,
+    set_mode: impl Fn(u32) -> io::Result<()>,
+    call: impl FnOnce() -> T,
+) -> io::Result<T> {
+    let mode = Status::of(file)?.mode;
+    let is_lent = mode & right == 0 && set_mode(mode | right).is_ok();
+    let outcome = call();
+    if is_lent {
+        insist(|| set_mode(mode))?;
+    }
+    Ok(outcome)
+}
+
+/// Says whether this user may give the `file` that `group`.
+fn give_group(file: &File, group: u32) -> io::Result<bool> {
+    match if_mapped(group).and_then(|group| fchown(file, None, Some(group))) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(false),
+        given => given.map(|()| true),
+    }
+}
+
+/// What is left of a `mode` that must give nobody more, whichever group the file has.
+fn narrowed(mode: u32, has_list: bool) -> u32 {
+    let common = if has_list { 0 } else { mode & (mode >> 3) & 0o7 };
+    mode & !(SET_USER_OR_GROUP | GROUP_AND_OTHERS) | common << 3 | common
 }
 
 fn if_mapped(id: u32) -> io::Result<u32> {
@@ -181,7 +236,11 @@ fn take_changes(place: &Place, draft: &mut Draft, entry: &Entry, opened: &File) 
 /// # Errors
 /// If that would undo a change.
 pub fn before_rename(place: &Place, draft: &mut Draft, opened: &File) -> Result<()> {
+    let old_group = group_of(draft);
     let taken = take_changes(place, draft, &place.file(), opened);
+    if group_of(draft) != old_group && group_of(draft) != Some(Status::of(opened)?.group) {
+        keep_original(place, draft, opened);
+    }
     if draft.original.is_some() {
         // The original has these changes, and will need those that the draft gets while it has the name.
         draft.rights = Rights::of(opened).ok();
@@ -197,6 +256,34 @@ pub fn before_rename(place: &Place, draft: &mut Draft, opened: &File) -> Result<
     }
     let why = "its owner, rights or attributes have been changed in a way that this user cannot";
     Err(ErrorKind::Conflict.because(why))
+}
+
+fn group_of(draft: &Draft) -> Option<u32> {
+    draft.rights.as_ref().map(|rights| rights.group)
+}
+
+/// The file has got a group that the `draft`, which is `opened`, cannot have. So it keeps its inode, if it can.
+fn keep_original(place: &Place, draft: &mut Draft, opened: &File) -> Option<()> {
+    let base = draft.base.filter(|_| !draft.has_stand_in && draft.original.is_none())?;
+    // The copy back needs both rights.
+    let file = place.file().open_inode(base.inode, OFlags::RDWR).ok()??;
+    let found = Status::of(&file).ok()?;
+    if found.version == base && found.owner == Status::of(opened).ok()?.owner {
+        draft.original = Some(base);
+    }
+    Some(())
+}
+
+/// A notice for the user, if the close that has made this `draft` of `before` has not kept a new group.
+pub fn notice_of_lost_group(place: &Place, before: &Draft, draft: &Draft) -> Option<String> {
+    let wanted = group_of(draft).filter(|&group| Some(group) != group_of(before))?;
+    let found = place.file().status().ok()??;
+    (found.group != wanted).then(|| {
+        format!(
+            "{place} has its old group again, since this user cannot give it the group {wanted}. \
+             Its mode may have been narrowed, so that nobody gains by that"
+        )
+    })
 }
 
 /// Looks for a change that came just before the rename, in the `previous` file. The commit stands anyway.
