@@ -22,6 +22,8 @@ and no setuid or setgid bit passes between owners. An attribute that was followe
 
 If the draft is another user's own inode, its stand-in is the job's user's. A change to that cannot be passed on, and is dropped: `paths/close_by_a_colleague_undoes_a_chmod`.
 Failing the close was not tried. Root's `chmod` cannot be told from the job's own, which the file itself would have refused, and a failed close of such a draft [costs the file its owner](paths-crash-parts-links.md).
+The same holds between such a job's first commit and its last close, when the copy has the name and the original is about to get it back: `paths/colleagues_last_close_undoes_a_chmod`.
+The job's user cannot change the original, so the only other way is to leave him the file.
 
 Two limits have no script. A `chmod` that changes nothing in the inode with the name leaves no trace, as when it takes back an `fchmod`.
 And a lasting fault can drop a change that came just before the rename, or between a commit and the return of an original, since neither can be taken back for that.
