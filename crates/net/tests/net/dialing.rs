@@ -151,18 +151,23 @@ fn a_host_name_stands_for_every_interface_and_an_ip_for_one() {
 #[test]
 fn listening_anywhere_keeps_to_the_clusters_network_and_ports() {
     let rig = Rig::new("");
+    let port_of = |address: Address| -> u16 {
+        address.to_string().strip_prefix("127.0.0.1:").unwrap().parse().unwrap()
+    };
     let first = rig.host.listen_anywhere().unwrap();
-    let port = first.address().to_string().strip_prefix("127.0.0.1:").unwrap().parse().unwrap();
+    assert_ne!(port_of(first.address()), 0);
     rig.run(rig.host.dial(&first.address())).unwrap();
 
+    // Below the ports that the kernel hands out, which a busy machine can use up.
+    let apart = rig.sibling(|cluster| cluster.node_ports = Some(5_500..=5_599));
+    let taken = apart.host().listen_anywhere().unwrap();
+    let port = port_of(taken.address());
     let cramped = rig.sibling(|cluster| cluster.node_ports = Some(port..=port));
     assert_eq!(cramped.host().listen_anywhere().err().unwrap().kind(), ErrorKind::AddrInUse);
     let ports = port - 50..=port;
     let roomy = rig.sibling(|cluster| cluster.node_ports = Some(ports.clone()));
     let listeners: Vec<_> = (0..20).map(|_| roomy.host().listen_anywhere().unwrap()).collect();
-    for address in listeners.iter().map(|listener| listener.address().to_string()) {
-        assert!(ports.contains(&address.rsplit_once(':').unwrap().1.parse().unwrap()));
-    }
+    assert!(listeners.iter().all(|listener| ports.contains(&port_of(listener.address()))));
 }
 
 #[test]
