@@ -7,7 +7,7 @@ One server of four that was not put back did the same.
 
 **Cause.** A recovery took the longest history, even if only one server had it.
 
-**Fix.** It prefers a copy beyond which nothing can have been durable, by that copy's own list of servers (`CopySurvey::has_all_that_is_left`). The newer servers set their objects aside.
+**Fix.** It prefers a copy beyond which nothing can have been durable, by that copy's own list of servers (`CopySurvey::all_that_is_left`). The newer servers set their objects aside.
 
 **Test.** `servers/recover_deletes_a_backup_from_before_a_server_was_added`.
 

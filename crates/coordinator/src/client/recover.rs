@@ -64,7 +64,7 @@ impl CopySurvey {
         if has_copy || self.without_copy.is_empty() {
             return Ok(());
         }
-        let servers = Vec::from_iter(self.without_copy.iter().map(ServerId::to_string)).join(", ");
+        let servers = numbers(&self.without_copy, ", ");
         Err(Status::Corrupt.because(format!(
             "server {servers} has objects, but no server has a copy of the catalog to rebuild it \
              from: each is gone or damaged. Put back the catalog's folder, or the servers' files \
@@ -73,28 +73,50 @@ impl CopySurvey {
         )))
     }
 
-    /// Whether too few servers can have more than the copy of `server` for that to have been durable.
-    /// So it is if the others were restored from a backup, beside one that was added after it. To
-    /// go by the few would delete that backup, for checkpoints whose stripes are gone.
-    fn has_all_that_is_left(&self, server: ServerId) -> bool {
-        let Some(policy) = self.policies.get(&server) else { return false };
-        let (history, quorums) = (&self.histories[&server], policy.quorums());
-        // One that has left the list since may have been given up, and then need not have had more.
-        let listed = self.quorums.servers();
-        let has_no_more = |id: &ServerId| {
-            let is_within = |other: &History| other.index > 0 && history.includes(other.position());
-            listed.contains(id)
-                && !self.without_copy.contains(id)
-                && self.histories.get(id).is_some_and(is_within)
-        };
-        let may_have_more = quorums.servers().into_iter().filter(|id| !has_no_more(id)).collect();
-        has_no_more(&server) && !quorums.may_be_left_of_durable(&may_have_more)
+    /// The servers that are known to have no more than the copy of `server`. One that has left the
+    /// list since is not among them: it may have been given up, and then need not have had more.
+    fn having_no_more_than(&self, server: ServerId) -> BTreeSet<ServerId> {
+        let history = &self.histories[&server];
+        let is_within = |other: &History| other.index > 0 && history.includes(other.position());
+        let mut servers = &self.quorums.servers() - &self.without_copy;
+        servers.retain(|id| self.histories.get(id).is_some_and(is_within));
+        servers
+    }
+
+    /// The shortest copy beyond which nothing can have been durable, if one is known to be so. That
+    /// is a backup, if it was restored beside a server that was added after it. To go by that server
+    /// would delete the backup, for checkpoints whose stripes are gone.
+    fn all_that_is_left(&self) -> Result<Option<ServerId>, SheafError> {
+        let mut policies = Vec::from_iter(self.policies.iter().rev());
+        policies.sort_by_key(|(id, _)| self.histories[id].index);
+        for (&server, policy) in policies {
+            let (behind, own) = (self.having_no_more_than(server), policy.quorums());
+            if !behind.contains(&server) || own.may_be_left_of_durable(&(&own.servers() - &behind))
+            {
+                continue;
+            }
+            // The others may have gone on by themselves, in a list that this copy does not know.
+            let newest = &self.quorums.0[0];
+            let others = &self.quorums.servers() - &behind;
+            if !newest.may_be_left_of_durable(&others) {
+                return Ok(Some(server));
+            }
+            if !newest.can_lose(&behind) {
+                let (behind, others) = (numbers(&behind, ","), numbers(&others, ","));
+                return Err(Status::Unavailable.because(format!(
+                    "servers {behind} have copies from before the list of servers changed, and the \
+                     others may have gone on without them. To go back to those copies, as to a \
+                     backup, use `--without {others}`. To keep what came later, use \
+                     `--without {behind}`"
+                )));
+            }
+        }
+        Ok(None)
     }
 
     fn best_copy(&self) -> Result<ServerId, SheafError> {
-        let complete = self.histories.keys().rev().filter(|id| self.has_all_that_is_left(**id));
-        if let Some(server) = complete.min_by_key(|id| self.histories[id].index) {
-            return Ok(*server);
+        if let Some(server) = self.all_that_is_left()? {
+            return Ok(server);
         }
         // While the list changes, all that is durable is so in the former list, which comes first.
         let best = self.quorums.0[0].best_copy(&self.histories, &self.absent, &self.caught_up);
@@ -304,17 +326,20 @@ fn quorums_in(answers: &BTreeMap<ServerId, CopyDescription>, file: &Cluster) -> 
 
 /// Says which servers a recovery needs. `unlisted` is one that the cluster file lacks.
 fn too_few(survey: &CopySurvey, unlisted: Option<ServerId>) -> SheafError {
-    let absent: Vec<_> = survey.absent.iter().map(ServerId::to_string).collect();
     let remedy = match unlisted {
         Some(id) => format!("This cluster file is out of date: it lacks server {id}"),
         None => format!(
             "Start server {}. Name any whose disk is gone for ever in `--without NUMBERS`",
-            absent.join(", ")
+            numbers(&survey.absent, ", ")
         ),
     };
     Status::Unavailable.because(format!(
         "only {} of {} servers answer, and the others may have newer checkpoints. {remedy}",
         survey.histories.len(),
-        survey.histories.len() + absent.len()
+        survey.histories.len() + survey.absent.len()
     ))
+}
+
+fn numbers(servers: &BTreeSet<ServerId>, separator: &str) -> String {
+    Vec::from_iter(servers.iter().map(ServerId::to_string)).join(separator)
 }
