@@ -6,8 +6,9 @@
 
 **Cause.** The recovery takes that server's newer copy and counts no change as durable, so the others see no gap.
 
-**Fix.** The recovered catalog calls durable what its source [still doubts](restored-servers-deleted-their-backup.md). So the others find the same gap, and all set the backup aside.
+**Fix.** The recovered catalog calls durable what any server [still doubts](restored-servers-deleted-their-backup.md). So the others find the same gap, and all set the backup aside.
+At first only the source's doubt counted. A tester showed that the source may be a server that was not put back, and has none.
 
-**Test.** `servers/recover_ends_a_restored_servers_doubt`.
+**Tests.** `servers/recover_ends_a_restored_servers_doubt`, `servers/recover_ends_a_doubt_beside_a_server_that_was_left_out`.
 
-**Cost.** `CopyDescription` has a new field (protocol 19). The recovery still gives the newer state, so the backup is [set aside](../../docs/deploy.md#checkpoints-that-were-set-aside), and not read at once.
+**Cost.** `CopyDescription` has a new field (protocol 19). Unless [enough servers are untouched](recover-preferred-one-newer-server-to-a-backup.md), the recovery still gives the newer state, so the backup is [set aside](../../docs/deploy.md#checkpoints-that-were-set-aside), and not read at once.

@@ -1,14 +1,14 @@
 #!/usr/bin/python3
 """Promise 8. ALL servers' folders are put back from a backup beside the newer catalog, and one server starts and follows that catalog. The
 operator stops it, moves the catalog away as the guide says, starts the cluster and runs `sheaf recover`. The backup must be
-readable or set aside, not deleted. With the argument 0, which is the control, no server has run before."""
+readable or set aside, not deleted. Arguments: how many servers have run before (the control is 0), and how many are not put back."""
 import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
 from kit import *
 
-EARLY = int(sys.argv[1]) if sys.argv[1:] else 1
+EARLY, LEFT_OUT = map(int, sys.argv[1:] or (1, 0))
 
 
 def save(seed):
@@ -32,13 +32,15 @@ def reads_the_backup():
 
 
 with Cluster(servers=4, aggregators=0) as cluster:
-    folders, backup = sorted(found_in(cluster.dir, "data/server-*")), SCRATCH / new_name()
+    folders, backup = sorted(found_in(cluster.dir, "data/server-*"))[:4 - LEFT_OUT], SCRATCH / new_name()
     backup.mkdir()
     save(1)
     cluster.sheaf("down", cluster.dir)
     run("cp", "-a", *folders, backup)
     cluster.up()
     save(2), save(3)
+    # A server that lacks the last change would not be the source. Either way the backup must be kept.
+    time.sleep(3 * LEFT_OUT)
     kill_and_wait(*[server["pid"] for server in cluster.role("server")])
     for folder in folders:
         shutil.rmtree(folder)

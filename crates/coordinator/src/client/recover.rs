@@ -37,8 +37,8 @@ struct CopySurvey {
     caught_up: BTreeSet<ServerId>,
     /// The servers whose copies are damaged, or that have objects and no copy.
     without_copy: BTreeSet<ServerId>,
-    /// See [`CopyDescription::last_unwitnessed`].
-    last_unwitnessed: BTreeMap<ServerId, u64>,
+    /// The highest [`CopyDescription::last_unwitnessed`].
+    last_unwitnessed: u64,
     /// The servers in service that do not answer, and have not been given up.
     absent: BTreeSet<ServerId>,
     /// What each server that answers has heard from its catalog about being outdated.
@@ -171,9 +171,9 @@ impl StoreClient {
         let history = &survey.histories[&source];
         self.context.retry_catalog(|| recovery.clear()).await?;
         let policy = self.restore(&recovery, source, history).await?;
-        // The source may be a restored server that has only followed the former catalog sooner. The
-        // others must then find the same gap, or they would follow it and delete the backup.
-        let copied = survey.last_unwitnessed[&source];
+        // A restored server that has followed the former catalog sooner makes its state look durable.
+        // The others must then find the same gap, or they would follow it and delete the backup.
+        let copied = survey.last_unwitnessed;
         let finish =
             || recovery.finish(history, copied, policy.clone(), survey.generation, incarnation);
         self.context.retry_catalog(finish).await?;
@@ -269,8 +269,7 @@ impl StoreClient {
         let caught_up = caught_up.collect();
         let without_copy = answers.iter().filter(|(_, one)| one.has_lost_copy).map(|(id, _)| *id);
         let without_copy = without_copy.collect();
-        let last_unwitnessed =
-            answers.iter().map(|(id, one)| (*id, one.last_unwitnessed)).collect();
+        let last_unwitnessed = answers.values().map(|one| one.last_unwitnessed).max().unwrap_or(0);
         let policies = answers.iter().filter_map(|(id, one)| Some((*id, one.policy.clone()?)));
         let policies = policies.collect();
         let histories = answers.into_iter().map(|(id, answer)| (id, answer.history)).collect();
