@@ -24,7 +24,9 @@ replaces the oldest that guards no objects, or else the eighth. On a full disk i
 the name fits, it does not catch up until the witnesses answer. A gap with too few witnesses stays, so a server that later loses its copy may set its objects aside needlessly.
 
 `Health` lists the gaps (protocol 19). A tester found that the wait outlasted `sheaf recover --without`, in silence (`servers/doubt_outlasts_recover_without`). That command now tells
-the servers whom it gives up, and `sheaf status` names a server that waits. The script still shows the bug, for a reason that has not been found, so it is expected to fail. Retiring the dead servers ends the wait.
+the servers whom it gives up, and `sheaf status` names a server that waits. One that is down during the command needs it run again.
+The script went on failing, because it took objects that were set aside for ones that were not freed. Its replacement leaves those out, and demands that later ones are deleted.
+It also has a slow link, which showed that a server gave its witnesses only a second to answer. They now get four times `suspect_after`, and the command can take that much longer.
 
 **Still open.** [Added servers](added-servers-turn-a-doubt-into-a-backup.md) can turn a wait into a set-aside.
 

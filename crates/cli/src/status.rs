@@ -195,7 +195,7 @@ impl fmt::Display for Status {
             writeln!(
                 formatter,
                 "{process}: it frees no space until more servers show that its folder is no backup. \
-                 Start those that are away, or retire them."
+                 Start those that are away, or give them up with `sheaf recover --without NUMBERS`."
             )?;
         }
         for warning in &self.warnings {

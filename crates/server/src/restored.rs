@@ -11,7 +11,7 @@
 //!   [changes nothing](crate::gaps) about that.
 //! - Each change has its own witnesses. The servers that made it durable are always among them, so
 //!   outages set nothing aside while the list of servers stays the same.
-//! - The wait ends at the latest when the silent servers are back, or are retired.
+//! - The wait ends at the latest when the silent servers are back, are retired, or are given up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -140,7 +140,7 @@ impl Server {
     pub(crate) async fn await_witnesses(self: &Arc<Self>) -> Infallible {
         loop {
             self.host.sleep(timeouts::catalog_follow(&self.cluster)).await;
-            self.ask_witnesses_again(&[], timeouts::slow_copy_position_answer).await;
+            self.ask_witnesses_again(&[]).await;
         }
     }
 
@@ -153,7 +153,7 @@ impl Server {
             if !server.copy.has_caught_up() {
                 server.update_copy(Vec::new()).await.ok();
             }
-            server.ask_witnesses_again(&given_up, timeouts::copy_position_answer).await;
+            server.ask_witnesses_again(&given_up).await;
             sender.send(())
         };
         // In a task of its own, so that a caller who leaves cannot stop a decision half way.
@@ -171,18 +171,14 @@ impl Server {
         }
     }
 
-    async fn ask_witnesses_again(
-        self: &Arc<Self>,
-        given_up: &[ServerId],
-        limit: fn(&Cluster) -> Duration,
-    ) {
+    async fn ask_witnesses_again(self: &Arc<Self>, given_up: &[ServerId]) {
         let gaps = self.copy.missed.lock().undecided();
         if gaps.is_empty() {
             return;
         }
         let Ok(Some(policy)) = self.copy.ledger.peek_policy().await else { return };
         let indexes = Vec::from_iter(gaps.iter().map(|gap| gap.indexes.clone()));
-        let mut answers = self.ask(&policy, &indexes, limit).await;
+        let mut answers = self.ask(&policy, &indexes, timeouts::slow_copy_position_answer).await;
         given_up.iter().for_each(|server| answers.give_up(*server));
         // Another round may have decided a gap meanwhile, and removed the file that has its copy.
         let _only_one = self.copy.deciding.lock().await;

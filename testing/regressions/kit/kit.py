@@ -158,7 +158,12 @@ def slow_relay(address, delay):
 
     def accept():
         while True:
-            near, far = listener.accept()[0], socket.create_connection((host, int(port)))
+            near = listener.accept()[0]
+            try:
+                far = socket.create_connection((host, int(port)))
+            except OSError:
+                near.close()
+                continue
             for source, sink in (near, far), (far, near):
                 sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 threading.Thread(target=copy, args=(source, sink), daemon=True).start()
