@@ -100,10 +100,17 @@ fn pass_on_owner(from: &File, to: &File) -> io::Result<()> {
 
 fn set_mode(file: &File, mode: u32) -> io::Result<()> {
     match file.set_permissions(Permissions::from_mode(mode)) {
+        Err(error) if !is_refusal(&error) => Err(error),
         // Some file systems have one mode for all files, and refuse to change it.
         Err(_) if file.metadata()?.mode() & (GROUP | OTHERS) & !mode == 0 => Ok(()),
         set => set,
     }
+}
+
+/// Whether another try at a change of mode would fail in the same way.
+fn is_refusal(error: &io::Error) -> bool {
+    use libc::{EACCES, EINVAL, ENOSYS, ENOTSUP, EPERM, EROFS};
+    matches!(error.raw_os_error(), Some(EPERM | EACCES | ENOTSUP | ENOSYS | EINVAL | EROFS))
 }
 
 /// Who may read a file.
