@@ -38,14 +38,6 @@ static __typeof__(__cxa_atexit) *native_cxa_atexit(void) {
     return NEXT(__cxa_atexit) ?: __cxa_atexit;
 }
 
-/* A later search would wait for any dlopen, whose constructors may be waiting for that thread. */
-__attribute__((constructor)) static void find_native_functions(void) {
-    native_on_exit();
-    native_cxa_atexit();
-    /* The program must not find the error of a search that has failed. */
-    dlerror();
-}
-
 /* Exit handlers run in reverse order, and HDF5 may have registered its own since the last call. */
 void watch_for_exit(void) {
     is_watching = true;

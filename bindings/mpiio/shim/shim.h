@@ -324,6 +324,14 @@ int after_message(int code);
 /* Before an independent read of a file that has an `hdf5_number`. */
 void heed_messages(struct file *file);
 
+/* next.c */
+
+struct next {
+    const char *name;
+    void *_Atomic address;
+};
+void *find_next(struct next *next);
+
 /* netcdf.c */
 
 /* Before a close. Whether netCDF is giving up a netCDF-4 file that it has just created. */
@@ -360,12 +368,12 @@ bool open_for_format(const char *path, int *descriptor);
 /* What PnetCDF has just been kept from doing to this path. Asking clears that record. */
 enum clobber take_deferred_clobber(const char *path);
 
-/* The function of this name that the program would have called without this library. */
+/* The function of this name that the program would have called without this library. The section lets
+ * next.c find them all as this library is loaded, but another's constructor may call one before that. */
 #define NEXT(function)                                                                            \
     ({                                                                                            \
-        static __typeof__(function) *_Atomic next;                                                \
-        if (!next) next = dlsym(RTLD_NEXT, #function);                                            \
-        next;                                                                                     \
+        static struct next next __attribute__((section("sheaf_next"))) = {.name = #function};     \
+        (__typeof__(function) *)(next.address ?: find_next(&next));                               \
     })
 
 /* MPI's own function. */
