@@ -7,4 +7,8 @@ With a static PnetCDF it could not create its first checkpoint.
 
 **Cause.** PnetCDF asks whether a file exists by POSIX calls, which have no error handler. The layer answers by an `MPI_File_open`, whose failure called it.
 
-**Test.** `stored/fatal_handler_ends_a_cold_start_of_pnetcdf`.
+**Fix.** Such an open returns its error and calls no handler. Nor does the one that finds a file for `NC_NOCLOBBER`.
+
+**Test.** `stored/fatal_handler_ends_a_cold_start_of_pnetcdf`. Only PnetCDF 1.12.3 was tried.
+
+**Cost.** None.

@@ -207,8 +207,7 @@ static bool is_answered_by_sheaf(const char *path, void *caller, int *result) {
     find_route(with_prefix(path), &route);
     if (route.kind == STORED) {
         MPI_File handle;
-        int mode = MPI_MODE_RDONLY;
-        int class = PMPI_File_open(MPI_COMM_SELF, with_prefix(path), mode, MPI_INFO_NULL, &handle);
+        int class = open_to_look(with_prefix(path), &handle);
         if (class == MPI_SUCCESS) PMPI_File_close(&handle);
         /* A file that cannot be opened may still exist, and must not be written over by mistake. */
         *result = class == MPI_ERR_NO_SUCH_FILE ? -1 : 0;

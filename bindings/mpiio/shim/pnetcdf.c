@@ -133,9 +133,22 @@ static int read_format(MPI_File handle, int *format) {
     return NC_NOERR;
 }
 
+static _Thread_local bool is_looking;
+
+int open_to_look(const char *path, MPI_File *handle) {
+    is_looking = true;
+    int class = PMPI_File_open(MPI_COMM_SELF, path, MPI_MODE_RDONLY, MPI_INFO_NULL, handle);
+    is_looking = false;
+    return class;
+}
+
+bool is_answer_for_pnetcdf(int class) {
+    return is_looking || (next_creation == NEW && class == MPI_ERR_FILE_EXISTS);
+}
+
 static int read_stored_format(const char *path, int *format) {
     MPI_File handle;
-    int class = PMPI_File_open(MPI_COMM_SELF, path, MPI_MODE_RDONLY, MPI_INFO_NULL, &handle);
+    int class = open_to_look(path, &handle);
     if (class != MPI_SUCCESS) return class == MPI_ERR_NO_SUCH_FILE ? NC_ENOENT : NC_EFILE;
     int status = read_format(handle, format);
     PMPI_File_close(&handle);

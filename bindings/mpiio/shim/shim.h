@@ -365,6 +365,11 @@ bool defer_clobber_in_create(const char *path, enum clobber clobber);
 /* For a PnetCDF that reads a file's format by itself. False if the local file will do. Otherwise
  * `descriptor` is the result of its open. */
 bool open_for_format(const char *path, int *descriptor);
+/* Opens a stored file for reading, in place of one of PnetCDF's POSIX calls. */
+int open_to_look(const char *path, MPI_File *handle);
+/* Whether this thread's open of a stored file has failed in place of such a call, which would call
+ * no error handler. */
+bool is_answer_for_pnetcdf(int class);
 /* What PnetCDF has just been kept from doing to this path. Asking clears that record. */
 enum clobber take_deferred_clobber(const char *path);
 

@@ -82,7 +82,9 @@ int open_stored(struct file *file, MPI_Comm comm, const char *name, MPI_Info inf
     int class = is_ready ? open_core(file, name, clobber) : MPI_ERR_IO;
     if (class != MPI_SUCCESS) {
         PMPI_Comm_free(&file->comm);
-        return conclude_and_close(stand_in, class);
+        if (!is_ready || !is_answer_for_pnetcdf(class)) return conclude_and_close(stand_in, class);
+        NATIVE(File_close)(&stand_in);
+        return class;
     }
     file->handle = stand_in;
     take_hints(file, info);
