@@ -1,0 +1,10 @@
+# `sheaf status` gave up on many checkpoints in racks
+
+**How it showed.** If any two servers shared a failure domain, a healthy cluster with many checkpoints always said `Redundancy is unknown: no answer within 7s`.
+`degraded_bytes` never came back to zero (promise 75), and retiring a server waits for that. It took 200 files from 25 ms away. On one busy machine, 4,670 checkpoints took 4.7 of the 7 s.
+
+**Found by** a tester of the operator's commands.
+
+**Cause.** The search for groups with two stripes in one domain read each checkpoint's manifest only after the one before. Repair makes the same search.
+
+**Test.** `testing/regressions/servers/status_gives_up_on_many_files_in_racks.py`
