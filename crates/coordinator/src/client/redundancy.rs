@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use sheaf_catalog::Snapshot;
-use sheaf_core::image::Part;
+use sheaf_core::image::{Manifest, Part, Root};
 use sheaf_core::message::server::Health;
 use sheaf_core::reclaim::manifest_batches;
 use sheaf_core::records::{File, KeptCheckpoint};
@@ -94,32 +94,54 @@ impl StoreClient {
         let roster = snapshot.head.policy.as_ref().map(|policy| policy.roster.shared_domains());
         let Some(roster) = roster.filter(|roster| !roster.0.is_empty()) else { return degraded };
         // Only the files whose servers all answer, since each read of another could take seconds.
-        for (name, file) in names.iter().filter_map(|name| snapshot.files.get_key_value(name)) {
-            if !degraded.contains_key(name)
-                && let Some(crowded) = self.crowding_of(&roster, file).await
-            {
-                degraded.insert(name.clone(), crowded);
-            }
-        }
+        let files = names.iter().filter_map(|name| snapshot.files.get_key_value(name));
+        let rest = Vec::from_iter(files.filter(|(name, _)| !degraded.contains_key(*name)));
+        degraded.append(&mut self.crowded_files(&roster, rest).await);
         degraded
     }
 
-    /// What a file lacks because its groups have several stripes in one failure domain.
-    async fn crowding_of(&self, roster: &Roster, file: &File) -> Option<DegradedFile> {
-        let mut seen = BTreeSet::new();
-        let mut found = FileParts::default();
-        for KeptCheckpoint { root, .. } in &file.checkpoints {
-            let manifest = self.context.reader(root).manifest(root).await.unwrap_or_default();
-            let mut segments = manifest.segments();
-            segments.retain(|id, _| seen.insert(*id));
-            let segments = Vec::from_iter(segments.values().map(Arc::as_ref));
-            let mut crowded = self.context.crowded_parts(roster, &segments).await;
-            crowded.extend(roster.crowded_parts(&root.blob));
-            let parts = segments.iter().flat_map(|segment| &segment.parts).chain(&root.parts);
-            found.parts.extend(parts.filter(|part| crowded.contains(&(part.server, part.object))));
+    /// Those of the `files` whose groups have several stripes in one failure domain.
+    async fn crowded_files(
+        &self,
+        roster: &Roster,
+        files: Vec<(&FileName, &File)>,
+    ) -> BTreeMap<FileName, DegradedFile> {
+        let weighed = files.into_iter().flat_map(|(name, file)| {
+            file.checkpoints.iter().map(move |kept| ((name, &kept.root), kept.root.blob.length()))
+        });
+        let mut found = BTreeMap::<&FileName, FileParts>::new();
+        let (mut seen, mut seen_in) = (BTreeSet::new(), None);
+        for batch in manifest_batches(weighed) {
+            let reads = batch.iter().map(|(_, root)| self.manifest_or_empty(root));
+            let manifests = join_all(Vec::from_iter(reads)).await;
+            let mut unseen = Vec::new();
+            for (&(name, _), manifest) in batch.iter().zip(&manifests) {
+                if seen_in.replace(name) != Some(name) {
+                    seen.clear();
+                }
+                let mut segments = manifest.segments();
+                segments.retain(|id, _| seen.insert(*id));
+                unseen.push(segments);
+            }
+            let all = Vec::from_iter(unseen.iter().flat_map(BTreeMap::values).map(Arc::as_ref));
+            let mut crowded = self.context.crowded_parts(roster, &all).await;
+            for ((name, root), segments) in batch.into_iter().zip(&unseen) {
+                crowded.extend(roster.crowded_parts(&root.blob));
+                let parts = segments.values().flat_map(|segment| &segment.parts).chain(&root.parts);
+                for part in parts.filter(|part| crowded.contains(&(part.server, part.object))) {
+                    found.entry(name).or_default().parts.insert(*part);
+                }
+            }
         }
-        let servers = found.parts.iter().map(|part| part.server).collect();
-        (found.bytes() > 0).then(|| DegradedFile { bytes: found.bytes(), servers })
+        let summarise = |(name, found): (&FileName, FileParts)| {
+            let (bytes, servers) = (found.bytes(), found.parts.iter().map(|part| part.server));
+            (bytes > 0).then(|| (name.clone(), DegradedFile { bytes, servers: servers.collect() }))
+        };
+        found.into_iter().filter_map(summarise).collect()
+    }
+
+    async fn manifest_or_empty(&self, root: &Root) -> Manifest {
+        self.context.reader(root).manifest(root).await.unwrap_or_default()
     }
 
     /// All the parts of a file, none of them confirmed yet.
