@@ -15,6 +15,8 @@ Publishing each write before it returns was not tried: HDF5 makes one for each r
 
 **Cost.** Each rank that has such writes makes a revision of its own at its next message, with three syncs, and the ranks take turns at that. An `MPI_Barrier` straight after the write is still cheaper.
 On a crowded machine, 3 ranks with an `MPI_Allreduce` after each write saved ten datasets of 12 MB in a folder in a median of 2.3 s, against 1.8 s before, and 100 tiny ones in 6 to 10 s against under 1 s.
+A tester's four ranks, with one small write and one message in each step, took 80 ms a step against 0.02 ms, and [much space](lost-revisions-fill-the-store.md).
+A thread that sends or probes may be the one that publishes. That crashed one with a stack of 64 KiB, and 80 KiB was enough.
 The first independent read after a message costs one look at the store. A process in which HDF5 has opened no stored file for writing pays one test in each of these calls.
 
 **Still open.** With no message after the write: `stored/hdf5_write_that_no_message_follows_comes_late`. That is HDF5's own race, and without Sheaf the same program went wrong in 2 of 12 runs on a crowded machine.
