@@ -28,6 +28,7 @@ mod model;
 mod objects;
 mod read;
 mod recent;
+mod replaced;
 mod restored;
 mod scrub;
 mod seal;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use sheaf_core::message::Renew;
 use sheaf_core::message::server::{
-    Confirm, Delete, DescribeCopy, ExpectServer, Fence, FetchCopy, GiveUp, Inventory, LocateCopy,
-    Probe, Read, Replicate, Scrub, Seal, Testify, Write,
+    Confirm, Delete, DescribeCopy, ExpectServer, Fence, FetchCopy, FindServer, GiveUp, Inventory,
+    LocateCopy, Probe, Read, Replicate, Scrub, Seal, Testify, Write,
 };
 use sheaf_core::{Cluster, SheafError, timeouts};
 use sheaf_net::{Answer, Budget, Incoming, Listener, Router, Service, retain_buffers};
@@ -70,6 +70,7 @@ impl Server {
             .on(|server, asked: Incoming<Inventory>| server.inventory(asked.request))
             .on(|server, asked: Incoming<Delete>| server.delete(asked.request))
             .on(|server, asked: Incoming<ExpectServer>| server.check_identity(asked.request))
+            .on(|server, asked: Incoming<FindServer>| server.find_server(asked.request.0))
             .on(|server, asked: Incoming<Replicate>| server.replicate(asked.request))
             .on(|server, _: Incoming<LocateCopy>| async move { server.locate_copy().await })
             .on(|server, _: Incoming<DescribeCopy>| server.describe_copy())

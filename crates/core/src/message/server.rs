@@ -95,6 +95,19 @@ impl ExpectServer {
     }
 }
 
+/// Asks where the server's cluster file has this other server.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FindServer(pub ServerId);
+
+/// Where a cluster file has a server.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Listing {
+    /// Its address.
+    pub address: String,
+    /// Its failure domain.
+    pub failure_domain: Option<String>,
+}
+
 /// Brings the server's copy of the catalog up to date, and succeeds if that copy is then durable
 /// and includes `position`. Gives the position that the copy has reached.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -290,6 +303,7 @@ pub struct PartErrors(
 );
 
 requests! {
+    15: FindServer => Option<Listing>;
     16: Write => Result<Boot, ServerError>;
     17: Read => Result<(), ServerError>;
     18: Seal => PartErrors;

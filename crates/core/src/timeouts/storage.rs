@@ -131,6 +131,12 @@ pub fn read_after_refusal(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 2
 }
 
+/// How often a server asks whether it has been replaced, and how long it waits for each answer. One
+/// that was paused or cut off can take stripes for about this long.
+pub fn replacement_check(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 4
+}
+
 /// How often a server checks that its data folder is still there. If it is not, the server stops.
 pub fn data_folder_check(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 4
