@@ -28,12 +28,13 @@ the servers whom it gives up, and `sheaf status` names a server that waits. One 
 The script went on failing, because it took objects that were set aside for ones that were not freed. Its replacement leaves those out, and demands that later ones are deleted.
 It also has a slow link, which showed that a server gave its witnesses only a second to answer. They now get four times `suspect_after`, and the command can take that much longer.
 
+**Only some servers.** Two restored servers of three passed for servers that had been outside the last quorum, and deleted a backup that they could have read
+(`servers/some_restored_servers_delete_their_backup`). A first attempt went by the copies' positions, and was undone: one old disk beside one server that was away has the very same copies.
+So if more servers than parity covers are not known to be witnesses, a server now keeps its doubt until it has read the kept checkpoints' manifests (`crates/server/src/losses.rs`).
+It sets its objects aside if it may lack parts of a checkpoint that has lost parts in more failure domains than parity covers.
+
+A server that starts behind therefore waits for all but `parity` domains, for up to a quarter of `suspect_after`. If they do not answer, it stores its doubt, frees no space for
+a second or more, and reads the catalog and every manifest once. A checkpoint that was lost in another way can make it set its objects aside needlessly. A server that has all its
+parts of the newer checkpoints, or that starts empty, still becomes a witness. So restored servers count as old disks if, without those, they are no more than parity covers.
+
 **Still open.** [Added servers](added-servers-turn-a-doubt-into-a-backup.md) can turn a wait into a set-aside.
-
-Old disks that may only have been outside the last quorum, such as two of four, pass for that. Such a part of a backup may be readable by itself, as two of three are,
-and is deleted all the same (`servers/some_restored_servers_delete_their_backup`).
-
-An attempt asked every server, and set the objects aside if more than parity covers had an old copy and the rest were no quorum. The script passed. But one old disk beside one
-server that had been away, which parity covers, has the very same copies: both then kept all their objects for good, although the newest checkpoint was whole. Every start behind also
-waited for silent servers. So it was undone. No rule on the copies' positions can tell the two cases apart. A server could look for the objects that the newer checkpoints have
-on it. That has not been tried, since servers do not read manifests.

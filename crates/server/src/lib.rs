@@ -24,6 +24,7 @@ mod fences;
 mod folder;
 mod gaps;
 mod lookup;
+mod losses;
 mod model;
 mod objects;
 mod read;

@@ -5,7 +5,8 @@
 //! starts without a change which the catalog calls durable asks the others for *witnesses* of it.
 //!
 //! - If there are as many as the losses that parity covers would leave, all is well. The server is
-//!   a witness too from then on.
+//!   a witness too from then on. But if the others are more than parity covers, it first makes sure
+//!   that no checkpoint [is lost](crate::losses) with them.
 //! - If there cannot be so many, it [sets its objects aside](crate::aside).
 //! - Until it knows which, it follows the catalog and serves, but deletes nothing. A restart
 //!   [changes nothing](crate::gaps) about that.
@@ -16,7 +17,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::Range;
-use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -70,6 +70,14 @@ impl Answers {
         indexes.into_iter().map(|index| self.witnesses_of(index)).min().unwrap_or(Witnesses::Enough)
     }
 
+    /// Whether parity covers all the servers that are not known to be witnesses of the whole `gap`.
+    fn are_few_old(&self, gap: &Range<u64>) -> bool {
+        let overlaps = |indexes: &Range<u64>| indexes.start < gap.end && gap.start < indexes.end;
+        let mut may_be_old = self.quorums.servers();
+        may_be_old.retain(|id| self.lacking.get(id).is_none_or(|it| it.iter().any(overlaps)));
+        self.quorums.all(|quorums| quorums.can_lose(&may_be_old))
+    }
+
     fn witnesses_of(&self, index: u64) -> Witnesses {
         let mut witnesses = BTreeSet::new();
         let mut possible = &self.quorums.servers() - &BTreeSet::from([self.asker]);
@@ -101,12 +109,18 @@ impl Server {
             return Ok(());
         }
         let indexes = self.copy.position().index + 1..copied + 1;
-        let limit = timeouts::copy_position_answer;
-        let witnesses = match indexes.is_empty() {
-            true => Witnesses::Enough,
-            false => self.ask(policy, slice::from_ref(&indexes), limit).await.witnesses(&indexes),
+        // A server without a copy has no objects, or has dealt with them already.
+        let has_no_backup = self.copy.position().index == 0;
+        let is_settled = |answers: &Answers| {
+            answers.witnesses(&indexes) == Witnesses::Enough
+                && (has_no_backup || answers.are_few_old(&indexes))
         };
-        if witnesses != Witnesses::Enough {
+        let answers = match indexes.is_empty() {
+            true => None,
+            false => Some(self.ask(policy, is_settled, timeouts::copy_position_answer).await),
+        };
+        if let Some(answers) = answers.filter(|answers| !is_settled(answers)) {
+            let witnesses = answers.witnesses(&indexes);
             let former_copy = self.copy_to_keep().await?;
             let may_be_backup = former_copy.is_some();
             let mut gap = Gap { indexes, may_be_backup, former_copy, is_decided: false };
@@ -114,7 +128,9 @@ impl Server {
                 self.set_backup_aside(gap.clone()).await?;
                 gap = gap.decided();
             }
-            self.add_gap(gap).await?;
+            if may_be_backup || witnesses != Witnesses::Enough {
+                self.add_gap(gap).await?;
+            }
         }
         self.copy.missed.lock().is_known = true;
         Ok(())
@@ -177,15 +193,29 @@ impl Server {
             return;
         }
         let Ok(Some(policy)) = self.copy.ledger.peek_policy().await else { return };
-        let indexes = Vec::from_iter(gaps.iter().map(|gap| gap.indexes.clone()));
-        let mut answers = self.ask(&policy, &indexes, timeouts::slow_copy_position_answer).await;
+        let is_witnessed =
+            |answers: &Answers, gap: &Gap| answers.witnesses(&gap.indexes) == Witnesses::Enough;
+        let is_settled = |answers: &Answers| gaps.iter().all(|gap| is_witnessed(answers, gap));
+        let mut answers = self.ask(&policy, is_settled, timeouts::slow_copy_position_answer).await;
         given_up.iter().for_each(|server| answers.give_up(*server));
+        let may_hide_loss = |gap: &Gap| {
+            gap.may_be_backup && is_witnessed(&answers, gap) && !answers.are_few_old(&gap.indexes)
+        };
+        let has_loss = match gaps.iter().any(may_hide_loss) {
+            true => self.has_lost_checkpoint(&policy, given_up).await,
+            false => None,
+        };
         // Another round may have decided a gap meanwhile, and removed the file that has its copy.
         let _only_one = self.copy.deciding.lock().await;
         let gaps = self.copy.missed.lock().undecided();
         for gap in gaps {
             let indexes = gap.indexes.clone();
-            let left = match answers.witnesses(&indexes) {
+            let witnesses = match (may_hide_loss(&gap), has_loss) {
+                (true, Some(true)) => Witnesses::TooFew,
+                (true, None) => Witnesses::Unknown,
+                _ => answers.witnesses(&indexes),
+            };
+            let left = match witnesses {
                 Witnesses::Unknown => continue,
                 Witnesses::Enough => {
                     self.on_disk(move |server| gap.remove(&*server.disk)).await;
@@ -204,11 +234,11 @@ impl Server {
         }
     }
 
-    /// Asks the servers, until all of the `gaps` have enough witnesses or `limit` has passed.
+    /// Asks the servers, until the matter `is_settled` by their answers or `limit` has passed.
     async fn ask(
         &self,
         policy: &Policy,
-        gaps: &[Range<u64>],
+        is_settled: impl Fn(&Answers) -> bool,
         limit: fn(&Cluster) -> Duration,
     ) -> Answers {
         let cluster = self.latest_cluster().await;
@@ -216,7 +246,7 @@ impl Server {
             Answers { quorums: policy.quorums(), asker: self.id, lacking: BTreeMap::new() };
         let note = |server, health| {
             answers.add(server, health);
-            gaps.iter().all(|gap| answers.witnesses(gap) == Witnesses::Enough)
+            is_settled(&answers)
         };
         let peers = Servers::new(&self.host, &cluster, 0, 1);
         self.host.timeout(limit(&cluster), peers.hear_witnesses(note)).await;

@@ -1,0 +1,83 @@
+//! Looking for kept checkpoints that have lost more than parity covers.
+//!
+//! Two disks that were [put back](crate::restored) have the same copies of the catalog as one such
+//! disk beside a server that was away. But only the former lack the newer checkpoints' objects on both.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use sheaf_catalog::kept_in;
+use sheaf_core::catalog_log::{LogPosition, Policy};
+use sheaf_core::image::{Part, Root};
+use sheaf_core::message::server::ServerError;
+use sheaf_core::{ServerId, Status};
+use sheaf_store::{Servers, Storage};
+
+use crate::server::Server;
+
+impl Server {
+    /// Whether a kept checkpoint is lost with parts that this server may have had. The servers that
+    /// are `given_up` have lost theirs. Gives `None` if that cannot be told yet.
+    pub(crate) async fn has_lost_checkpoint(
+        &self,
+        policy: &Policy,
+        given_up: &[ServerId],
+    ) -> Option<bool> {
+        let ledger = &self.copy.ledger;
+        let catalog = ledger.whole_copy(LogPosition::default()).await.ok();
+        let kept = Vec::from_iter(kept_in(&catalog.filter(|read| read.is_verified)?.changes));
+        let peers = Servers::new(&self.host, &self.latest_cluster().await, 0, 1);
+        let gone =
+            |server| given_up.contains(&server) || !policy.quorums().servers().contains(&server);
+        let mut verdict = Some(false);
+        for (name, checkpoint) in kept {
+            let is_lost = self.is_lost(&checkpoint.root, &peers, policy, gone).await;
+            if is_lost == Some(false) {
+                continue;
+            }
+            // Nothing holds the checkpoint, so its objects may only have been reclaimed meanwhile.
+            let file = ledger.file(&name).await.ok()?;
+            match file.checkpoints.iter().find(|now| now.attempt == checkpoint.attempt) {
+                Some(now) if now.root == checkpoint.root && is_lost == Some(true) => {
+                    return is_lost;
+                }
+                Some(_) => verdict = None,
+                None => {}
+            }
+        }
+        verdict
+    }
+
+    async fn is_lost(
+        &self,
+        root: &Root,
+        peers: &Arc<Servers>,
+        policy: &Policy,
+        is_gone: impl Fn(ServerId) -> bool,
+    ) -> Option<bool> {
+        let mut parts = BTreeSet::from_iter(root.parts.iter().copied());
+        let manifest = peers.reader(&root.dir).manifest(root).await;
+        let read = manifest.map(|manifest| parts.extend(manifest.parts()));
+        // A server that was only away has all its parts, and need not wait for any other.
+        let own = Vec::from_iter(parts.iter().copied().filter(|part| part.server == self.id));
+        if read.is_ok() && peers.confirm(own.into_iter()).await.is_empty() {
+            return Some(false);
+        }
+        let (mut lost, mut unconfirmed) = (BTreeSet::new(), BTreeSet::new());
+        for ((server, _), why) in peers.confirm(parts.into_iter()).await {
+            let domain = policy.roster.domain_of(server);
+            unconfirmed.insert(domain);
+            if matches!(why, Some(ServerError::Missing | ServerError::Damaged)) || is_gone(server) {
+                lost.insert(domain);
+            }
+        }
+        let parity = usize::from(policy.parity);
+        if lost.len() > parity {
+            return Some(true);
+        }
+        let is_on_gone_server = root.parts.iter().any(|part: &Part| is_gone(part.server));
+        let may_be_read_later =
+            read.is_err_and(|why| why.status != Status::Corrupt) && !is_on_gone_server;
+        (unconfirmed.len() <= parity && !may_be_read_later).then_some(false)
+    }
+}
