@@ -129,21 +129,25 @@ impl Server {
                 gap = gap.decided();
             }
             if may_be_backup || witnesses != Witnesses::Enough {
-                self.add_gap(gap).await?;
+                self.add_gap(gap, witnesses).await?;
             }
         }
         self.copy.missed.lock().is_known = true;
         Ok(())
     }
 
-    async fn add_gap(self: &Arc<Self>, gap: Gap) -> Result<(), ServerError> {
+    async fn add_gap(self: &Arc<Self>, gap: Gap, witnesses: Witnesses) -> Result<(), ServerError> {
         self.on_disk_to(DiskAccess::Sync, move |server| {
             let disk = &*server.disk;
             let (stored, synced) = server.folder_syncs.after(disk, || gap.store(disk));
             if let Err(error) = stored.and(synced) {
                 // The next try may find a longer gap, which has another name.
                 gap.remove(disk);
-                return Err(server.handle_other_error(&error));
+                let why = server.handle_other_error(&error);
+                // The cluster may need this server to free any space, so memory has to do.
+                if why != ServerError::NoSpace || witnesses != Witnesses::Enough {
+                    return Err(why);
+                }
             }
             let forgotten = server.copy.missed.lock().add(gap);
             forgotten.inspect(|gap| gap.remove(disk));
