@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use sheaf_catalog::kept_in;
 use sheaf_core::catalog_log::{LogPosition, Policy};
-use sheaf_core::image::{Part, Root};
+use sheaf_core::image::Root;
 use sheaf_core::message::server::ServerError;
 use sheaf_core::{ServerId, Status};
 use sheaf_store::{Servers, Storage};
@@ -26,12 +26,14 @@ impl Server {
         let ledger = &self.copy.ledger;
         let catalog = ledger.whole_copy(LogPosition::default()).await.ok();
         let kept = Vec::from_iter(kept_in(&catalog.filter(|read| read.is_verified)?.changes));
-        let peers = Servers::new(&self.host, &self.latest_cluster().await, 0, 1);
-        let gone =
-            |server| given_up.contains(&server) || !policy.quorums().servers().contains(&server);
+        let cluster = self.latest_cluster().await;
+        let peers = Servers::new(&self.host, &cluster, 0, 1);
+        // Silence says nothing about a server that is retired, or that this cluster file lacks.
+        let mut awaited = policy.quorums().servers();
+        awaited.retain(|server| cluster.server(*server).is_some() && !given_up.contains(server));
         let mut verdict = Some(false);
         for (name, checkpoint) in kept {
-            let is_lost = self.is_lost(&checkpoint.root, &peers, policy, gone).await;
+            let is_lost = self.is_lost(&checkpoint.root, &peers, policy, &awaited, given_up).await;
             if is_lost == Some(false) {
                 continue;
             }
@@ -53,7 +55,8 @@ impl Server {
         root: &Root,
         peers: &Arc<Servers>,
         policy: &Policy,
-        is_gone: impl Fn(ServerId) -> bool,
+        awaited: &BTreeSet<ServerId>,
+        given_up: &[ServerId],
     ) -> Option<bool> {
         let mut parts = BTreeSet::from_iter(root.parts.iter().copied());
         let manifest = peers.reader(&root.dir).manifest(root).await;
@@ -66,18 +69,20 @@ impl Server {
         let (mut lost, mut unconfirmed) = (BTreeSet::new(), BTreeSet::new());
         for ((server, _), why) in peers.confirm(parts.into_iter()).await {
             let domain = policy.roster.domain_of(server);
-            unconfirmed.insert(domain);
-            if matches!(why, Some(ServerError::Missing | ServerError::Damaged)) || is_gone(server) {
+            let is_lacking = matches!(why, Some(ServerError::Missing | ServerError::Damaged));
+            if is_lacking || given_up.contains(&server) {
                 lost.insert(domain);
+            } else if !awaited.contains(&server) {
+                continue;
             }
+            unconfirmed.insert(domain);
         }
         let parity = usize::from(policy.parity);
         if lost.len() > parity {
             return Some(true);
         }
-        let is_on_gone_server = root.parts.iter().any(|part: &Part| is_gone(part.server));
-        let may_be_read_later =
-            read.is_err_and(|why| why.status != Status::Corrupt) && !is_on_gone_server;
+        let may_be_read_later = read.is_err_and(|why| why.status != Status::Corrupt)
+            && root.parts.iter().all(|part| awaited.contains(&part.server));
         (unconfirmed.len() <= parity && !may_be_read_later).then_some(false)
     }
 }
