@@ -34,7 +34,9 @@ So if more servers than parity covers are not known to be witnesses, a server no
 It sets its objects aside if it may lack parts of a checkpoint that has lost parts in more failure domains than parity covers.
 
 A server that starts behind therefore waits for all but `parity` domains, for up to a quarter of `suspect_after`. If they do not answer, it stores its doubt, frees no space for
-a second or more, and reads the catalog and every manifest once. A checkpoint that was lost in another way can make it set its objects aside needlessly. A server that has all its
+a second or more, and reads the catalog's files and every manifest once. A checkpoint that was lost in another way can make it set its objects aside needlessly. A server that has all its
 parts of the newer checkpoints, or that starts empty, still becomes a witness. So restored servers count as old disks if, without those, they are no more than parity covers.
+
+That had two bugs of its own: with a [full disk](full-server-never-caught-up.md), and with [retired servers](silent-servers-passed-for-lost.md).
 
 **Still open.** [Added servers](added-servers-turn-a-doubt-into-a-backup.md) can turn a wait into a set-aside.

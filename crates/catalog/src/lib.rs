@@ -20,8 +20,7 @@ pub use error::CatalogError;
 pub use etcd::decode_as_etcd;
 pub use kv::{Catalog, IsSound, Item, Selector, Swap, Version};
 pub use ledger::{
-    CopyUpdate, Ledger, Opened, Ranks, Recollection, RecordedIn, Recovery, Replicas,
-    checkpoints_in, kept_in,
+    CopyUpdate, Ledger, Opened, Ranks, Recollection, RecordedIn, Recovery, Replicas, checkpoints_in,
 };
 pub use member::{REMAINS_OF_A_FORMAT, connect, format, probe_member, run_member};
 pub use memory::MemoryCatalog;

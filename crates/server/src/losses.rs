@@ -6,10 +6,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use sheaf_catalog::kept_in;
-use sheaf_core::catalog_log::{LogPosition, Policy};
+use sheaf_core::catalog_log::Policy;
 use sheaf_core::image::Root;
 use sheaf_core::message::server::ServerError;
+use sheaf_core::snapshot::Snapshot;
 use sheaf_core::{ServerId, Status};
 use sheaf_store::{Servers, Storage};
 
@@ -24,8 +24,16 @@ impl Server {
         given_up: &[ServerId],
     ) -> Option<bool> {
         let ledger = &self.copy.ledger;
-        let catalog = ledger.whole_copy(LogPosition::default()).await.ok();
-        let kept = Vec::from_iter(kept_in(&catalog.filter(|read| read.is_verified)?.changes));
+        // A snapshot leaves out the attributes and the jobs, which can be most of the catalog.
+        let mut snapshot = Snapshot::default();
+        ledger.update(&mut snapshot).await.ok()?;
+        if !ledger.changes_since(snapshot.head.position, Vec::new()).await.ok()?.is_verified {
+            return None;
+        }
+        let files = snapshot.files.iter().filter(|(name, _)| name.draft_owner().is_none());
+        let kept = Vec::from_iter(
+            files.flat_map(|(name, file)| file.checkpoints.iter().map(move |kept| (name, kept))),
+        );
         let cluster = self.latest_cluster().await;
         let peers = Servers::new(&self.host, &cluster, 0, 1);
         // Silence says nothing about a server that is retired, or that this cluster file lacks.
@@ -38,7 +46,7 @@ impl Server {
                 continue;
             }
             // Nothing holds the checkpoint, so its objects may only have been reclaimed meanwhile.
-            let file = ledger.file(&name).await.ok()?;
+            let file = ledger.file(name).await.ok()?;
             match file.checkpoints.iter().find(|now| now.attempt == checkpoint.attempt) {
                 Some(now) if now.root == checkpoint.root && is_lost == Some(true) => {
                     return is_lost;

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use sheaf_core::AttemptId;
 use sheaf_core::catalog_log::{Changes, Head, History, KEPT_CHANGES, LogEntry, LogPosition};
 use sheaf_core::quorum::Copies;
-use sheaf_core::records::{File, KeptCheckpoint};
+use sheaf_core::records::File;
 use sheaf_core::snapshot::{Snapshot, SnapshotUpdate};
-use sheaf_core::{AttemptId, FileName};
 use sheaf_format::Stored;
 
 use super::Ledger;
@@ -33,19 +33,13 @@ pub struct CopyUpdate {
     pub is_verified: bool,
 }
 
-/// The checkpoints that are kept in a whole `copy` of the catalog. Drafts are left out.
-pub fn kept_in(copy: &Changes) -> impl Iterator<Item = (FileName, KeptCheckpoint)> {
-    let files = copy.records.iter().filter_map(|(key, stored)| {
-        let name = file_of(key).filter(|name| name.draft_owner().is_none())?;
-        let file = File::decode(value_of(key, stored.as_ref()?).ok()?).ok()?;
-        Some(file.checkpoints.into_iter().map(move |kept| (name.clone(), kept)))
-    });
-    files.flatten()
-}
-
-/// The attempts that saved those checkpoints.
+/// The attempts whose checkpoints are kept in a whole `copy` of the catalog. Drafts are left out.
 pub fn checkpoints_in(copy: &Changes) -> BTreeSet<AttemptId> {
-    kept_in(copy).map(|(_, kept)| kept.attempt).collect()
+    let is_real_file = |key: &str| file_of(key).is_some_and(|name| name.draft_owner().is_none());
+    let records = copy.records.iter().filter(|(key, _)| is_real_file(key));
+    let files = records
+        .filter_map(|(key, stored)| File::decode(value_of(key, stored.as_ref()?).ok()?).ok());
+    files.flat_map(|file| file.checkpoints).map(|kept| kept.attempt).collect()
 }
 
 /// One read of the catalog that has every record which changed after some position.

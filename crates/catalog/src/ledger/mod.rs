@@ -43,7 +43,7 @@ use sheaf_core::records::{File, MaintenanceOwner, OpenAttempt, Rendezvous, Run};
 use sheaf_net::Host;
 
 pub use self::attempts::Opened;
-pub use self::feed::{CopyUpdate, checkpoints_in, kept_in};
+pub use self::feed::{CopyUpdate, checkpoints_in};
 pub use self::outcomes::Recollection;
 use self::proposing::Proposer;
 pub use self::proposing::Ranks;
