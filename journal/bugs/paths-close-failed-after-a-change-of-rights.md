@@ -7,13 +7,11 @@ or a large attribute in place of a large access control list. Beside a descripto
 
 **Cause.** The close could not repeat the change in its draft. It may not give that group, could not read the attribute, and set the attribute before it removed the list.
 
-**Fix.** The owner lends himself the right to read. Attributes that grow come after the list. A file with such a group keeps its inode, as one with a second link does.
-Until that has the name again, the draft has the old group, and gives it and all others only the rights that both have. With a list, it gives them none.
+**Fix.** The owner lends himself the right to read. Attributes that grow come after the list. A draft that cannot have the group keeps the old one, and gives it and all others only the rights that both have. With a list, it gives them none.
 
 **Test.** `paths/close_fails_after_a_chgrp` and `paths/close_fails_after_a_new_attribute`.
 
-**Cost.** After such a `chgrp` the file is written twice, with [the limits of that](../../docs/paths.md#files-with-a-second-hard-link-or-another-owner).
-A `chmod` in the moment in which a right is lent is undone.
+**Cost.** A `chmod` in the moment in which a right is lent is undone.
 
-**Still open.** If the draft is the file's own inode, or the `chgrp` comes between two closes of a linked file, the group has gone to a copy, and only root could pass it on.
-Nor can the user write into an inode that has been made read-only. The file then stays with its old group and the narrow mode, and the close gives a notice: `paths/close_beside_a_descriptor_undoes_a_chgrp`.
+**Still open.** The file stays with its old group and the narrow mode, and the close gives a notice: `paths/close_undoes_a_chgrp`. Only a file that gets its inode back anyway, for a second link, keeps the group.
+Doing that for every such file was tried, and [did more harm](paths-close-overwrote-the-previous-version.md).

@@ -236,11 +236,7 @@ fn take_changes(place: &Place, draft: &mut Draft, entry: &Entry, opened: &File) 
 /// # Errors
 /// If that would undo a change.
 pub fn before_rename(place: &Place, draft: &mut Draft, opened: &File) -> Result<()> {
-    let old_group = group_of(draft);
     let taken = take_changes(place, draft, &place.file(), opened);
-    if group_of(draft) != old_group && group_of(draft) != Some(Status::of(opened)?.group) {
-        keep_original(place, draft, opened);
-    }
     if draft.original.is_some() {
         // The original has these changes, and will need those that the draft gets while it has the name.
         draft.rights = Rights::of(opened).ok();
@@ -260,18 +256,6 @@ pub fn before_rename(place: &Place, draft: &mut Draft, opened: &File) -> Result<
 
 fn group_of(draft: &Draft) -> Option<u32> {
     draft.rights.as_ref().map(|rights| rights.group)
-}
-
-/// The file has got a group that the `draft`, which is `opened`, cannot have. So it keeps its inode, if it can.
-fn keep_original(place: &Place, draft: &mut Draft, opened: &File) -> Option<()> {
-    let base = draft.base.filter(|_| !draft.has_stand_in && draft.original.is_none())?;
-    // The copy back needs both rights.
-    let file = place.file().open_inode(base.inode, OFlags::RDWR).ok()??;
-    let found = Status::of(&file).ok()?;
-    if found.version == base && found.owner == Status::of(opened).ok()?.owner {
-        draft.original = Some(base);
-    }
-    Some(())
 }
 
 /// A notice for the user, if the close that has made this `draft` of `before` has not kept a new group.

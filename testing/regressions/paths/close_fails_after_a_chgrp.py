@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""Promises 50 and 54. While a job has its file open, root gives that a group which the job's user is not in. The close must succeed and
-keep the group. Beside a descriptor it cannot keep that, so it must say so, keep the hard links, and let nobody gain. It needs root, to play a user."""
+"""Promises 50 and 54. While a job has its file open, root gives that a group which the job's user is not in. The close must succeed.
+Where it cannot keep the group, it must say so, keep the hard links, and let nobody gain. It needs root, to play a user."""
 from rig import *
 
 OTHER_GROUP = 61003
@@ -24,7 +24,8 @@ def after(steps, is_linked=False):
 
 
 CASES = {
-    "alone": (after(SAVE), ([], "a10o6", True, OTHER_GROUP, "0o664", False)),
+    "alone": (after(SAVE), ([], "a10o6", True, GROUP, "0o644", True)),
+    "with a second link": (after(SAVE, True), ([], "a10o6", True, OTHER_GROUP, "0o664", False)),
     "beside a descriptor": (after(f"fopen,1,rst {SAVE}", True), ([], "a10o6", True, GROUP, "0o644", True)),
     "with no write": (after("fopen,1,rst open,0,world,w,rst pause close,0", True), ([], "o16", True, GROUP, "0o644", True)),
 }
