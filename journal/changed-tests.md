@@ -294,3 +294,13 @@ Checked by someone who did not write it: it is as strict as the promises. The tw
 The read is still blamed if 2 or later numbers are saved after going back, if going back removes nothing or is refused, and if the read names a number that was saved anew.
 The account of the three calls fits the record, but the record does not prove it: the disk failed 4.5 s into a save of 6.6 s, and that the server had confirmed by then rests on the code, and on that job's log showing no refusal.
 The judge has always counted a server that fails at any time during a save as that save's loss, so it would miss one that confirms with a disk that has just failed.
+
+## A wait that outlasted a recovery, and a range of ports
+
+Someone who wrote none of these changes checked them.
+
+| change | verdict | why |
+| --- | --- | --- |
+| `servers/doubt_outlasts_recover_without` leaves out objects that are set aside | was weaker in one point, now as strict | The old script was wrong: it took `aside.*.sealed` for objects that were not freed, though the guide says that such a server sets them aside. Every other object must still go within the same 45 s, now with those of one more save, and nothing may be set aside later. But it excused what any server had set aside by then. The reviewer limited that to the two that doubted. Without the command (`never`) it shows the bug. That and `near` replace its control, which no run used |
+| The kit's `slow_relay` closes a connection whose far end is down | as strict | Its thread died before, and the relay with it. No assertion or delay has changed |
+| `listening_anywhere_keeps_to_the_clusters_network_and_ports` takes its range below the kernel's | as strict | It still wants a refusal for one taken port, and 20 listeners among 51 ports of which one is taken. It now checks their host too. No other test names those ports. This one was only read |

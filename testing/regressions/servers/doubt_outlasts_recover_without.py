@@ -43,8 +43,8 @@ with Cluster(servers=6, aggregators=0, flags=["--parity", 1]) as cluster:
         if sys.argv[1:] != ["never"]:
             require(cluster.sheaf("recover", "--without", "4,5").returncode == 0, "the recovery failed")
         delay = 0
-        marks = lambda: set(found_in(cluster.dir, "data/*/aside.*.keep"))
-        doubted = marks()
+        marks = lambda servers="*": set(found_in(cluster.dir, f"data/server-{servers}/aside.*.keep"))
+        doubted = marks("[01]")
         end(0), start(0), end(1), start(1)
         save(4)
         expiring = objects()
