@@ -11,4 +11,4 @@ At first only the source's doubt counted. A tester showed that the source may be
 
 **Tests.** `servers/recover_ends_a_restored_servers_doubt`, `servers/recover_ends_a_doubt_beside_a_server_that_was_left_out`.
 
-**Cost.** `CopyDescription` has a new field (protocol 19). Unless [enough servers are untouched](recover-preferred-one-newer-server-to-a-backup.md), the recovery still gives the newer state, so the backup is [set aside](../../docs/deploy.md#checkpoints-that-were-set-aside), and not read at once.
+**Cost.** `CopyDescription` has a new field (protocol 19). The recovery still gives the newer state, so the backup is [set aside](../../docs/deploy.md#checkpoints-that-were-set-aside), and not read at once.

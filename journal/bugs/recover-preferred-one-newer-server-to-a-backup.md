@@ -11,4 +11,6 @@ One server of four that was not put back did the same.
 
 **Test.** `servers/recover_deletes_a_backup_from_before_a_server_was_added`.
 
-**Cost.** A last change that too few servers had, and that was therefore never reported, is now dropped by a recovery.
+**Cost.** See [the repair for clusters that have grown](recover-went-back-to-before-the-cluster-grew.md).
+
+**Undone in part.** For a server that was not put back, the fix [lost a confirmed save](recover-dropped-a-save-that-one-server-confirmed.md). Such a server's copy is taken again, and the backup is deleted (`servers/recover_deletes_a_backup_beside_a_server_that_was_left_out`).

@@ -91,8 +91,11 @@ impl CopySurvey {
         policies.sort_by_key(|(id, _)| self.histories[id].index);
         for (&server, policy) in policies {
             let (behind, own) = (self.having_no_more_than(server), policy.quorums());
-            if !behind.contains(&server) || own.may_be_left_of_durable(&(&own.servers() - &behind))
-            {
+            let rest = &own.servers() - &behind;
+            // One server of its own list makes a change durable, if the others are given up.
+            let reach = |id| self.histories.get(&id).map(|one| (one.generation, one.index));
+            let is_outrun = rest.iter().any(|other| reach(*other) > reach(server));
+            if !behind.contains(&server) || is_outrun || own.may_be_left_of_durable(&rest) {
                 continue;
             }
             // The others may have gone on by themselves, in a list that this copy does not know.
