@@ -175,6 +175,18 @@ fn a_reader_keeps_its_snapshot_until_it_follows() {
 }
 
 #[test]
+fn a_reader_finds_a_new_file_only_while_its_creator_lives_and_never_commits_it() {
+    let rig = rig();
+    let creator = Open::new(&rig, WRITER);
+    let reader = Open::new(&rig, READER);
+    assert_eq!(reader.revision.checkpoint.size, 0);
+    creator.vanish(&rig);
+    refused(Open::with(&rig, READER, OpenFlags::default()).map(drop), Status::NotCommitted);
+    reader.close().unwrap();
+    assert_eq!(client(&rig).file(&name()).unwrap().checkpoints, []);
+}
+
+#[test]
 fn a_member_that_has_vanished_fails_the_close_of_the_others() {
     let rig = rig();
     let mut survivor = Open::new(&rig, WRITER);

@@ -190,7 +190,8 @@ pub fn outdated(file: &FileName) -> SheafError {
 impl DraftStart<'_> {
     /// The draft that `owner` is to be a member of, and its record. `shared` is the record under
     /// the name of the job's draft, which is empty if there is none. A writer must first have
-    /// [ended](File::end_unless_all_open) it if one of its members is gone.
+    /// [ended](File::end_unless_all_open) it if one of its members is gone, and so must a reader if
+    /// it is an [unsynced creation](File::is_unsynced_creation).
     ///
     /// # Errors
     /// If the flags do not allow the open, it would inherit damage, or the draft has too many members.
@@ -217,6 +218,10 @@ impl DraftStart<'_> {
         let base = real.checkpoints.iter().rfind(is_base).or(self.held);
         let is_synced = current.and(shared.draft.as_ref()).is_some_and(|it| it.is_synced);
         let inherited = shared.checkpoints.last().filter(|_| is_synced).or(base);
+        // A file that the job has only created is empty to its readers. They inherit that, so they
+        // have nothing to commit if the creation fails.
+        let is_created = current.is_some() && shared.is_unsynced_creation();
+        let inherited = inherited.or(self.blank.filter(|_| is_created && self.damage.is_none()));
         self.check(inherited.is_some() || self.damage.is_some())?;
         let damage = self.damage.filter(|_| inherited.is_none() && !self.flags.truncate);
         if let Some(damage) = damage.filter(|_| !self.may_start_afresh()) {
@@ -393,6 +398,13 @@ impl File {
         self.draft.as_ref().is_some_and(|record| record.base == DraftBase::default())
     }
 
+    /// Whether this is a draft of a new file that began empty, and has not been synced.
+    pub fn is_unsynced_creation(&self) -> bool {
+        let is_unseen =
+            |record: &DraftRecord| record.committed == Checkpoint(0) && !record.is_synced;
+        self.is_draft_of_new_file() && self.draft.as_ref().is_some_and(is_unseen)
+    }
+
     /// Takes `owner` out of a draft's members. The draft ends if it has none left, or if a member
     /// `discards` it.
     pub fn leave(&mut self, owner: RunId, discards: bool) {
@@ -490,6 +502,35 @@ mod tests {
         let revision = open(true, JOB).unwrap().1.revision(JOB.id, RunId(1)).unwrap();
         assert!(revision.checkpoint.is_unknown() && revision.is_committed);
         assert!(!blank.is_unknown());
+    }
+
+    #[test]
+    fn a_file_that_its_job_has_only_created_is_empty_to_a_reader() {
+        let name = file_name();
+        let blank = KeptCheckpoint::blank(attempt(1), Root::default());
+        let open = |owner, writes, damage, shared: &File| {
+            let start = DraftStart {
+                real: &name,
+                flags: OpenFlags { create: writes, ..OpenFlags::default() },
+                held: None,
+                damage,
+                blank: Some(&blank),
+                job: Some(JobDraft { writes, ..JOB }),
+            };
+            start.choose(owner, &File::default(), shared.clone()).map(|(_, draft)| draft)
+        };
+        let mut draft = open(RunId(1), true, None, &File::default()).unwrap();
+        let old = draft.revision(JOB.id, RunId(1)).unwrap();
+        draft.revise(RunId(1), &old, &next(&old, 8), false);
+        let reader = RunId(2);
+        let seen = open(reader, false, None, &draft).unwrap().revision(reader, reader).unwrap();
+        assert_eq!(seen.checkpoint, blank);
+        assert!(seen.is_committed, "its close would create the file");
+
+        let damage = Status::Corrupt.because("its description is missing");
+        assert_eq!(open(reader, false, Some(&damage), &draft), Err(damage.clone()));
+        draft.leave(RunId(1), true);
+        assert_eq!(open(reader, false, None, &draft).unwrap_err().status, Status::NotCommitted);
     }
 
     #[test]

@@ -51,7 +51,9 @@ impl Ledger {
         let mut keys = Self::draft_keys(owner, owner.run);
         keys.push(Key::file(start.real).into());
         keys.extend(start.job.map(|job| key_of(job.id).into()));
-        keys.extend(may_join.then(Key::all_open));
+        // A reader has a blank image only if it may find a file that its job has just created.
+        let checks_members = may_join || (start.job.is_some() && start.blank.is_some());
+        keys.extend(checks_members.then(Key::all_open));
         self.change_or_refuse(&keys, |transaction| {
             transaction.needs = Some(Copies::Quorum);
             if transaction.attempt(owner)?.is_none() {
@@ -64,7 +66,7 @@ impl Ledger {
             }
             let real = transaction.get(&Key::file(start.real))?.unwrap_or_default();
             let mut found = record_of(transaction, shared)?;
-            if may_join {
+            if checks_members {
                 end_unless_all_open(transaction, &mut found)?;
             }
             Ok(start.choose(owner.run, &real, found).map(|(id, record)| {

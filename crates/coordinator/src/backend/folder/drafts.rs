@@ -139,7 +139,8 @@ impl InFolder {
             None => None,
         };
         let may_join = start.job.is_some_and(|job| job.writes);
-        if let Some(shared) = shared.as_ref().filter(|_| may_join)
+        if let Some(shared) = shared.as_ref()
+            && (may_join || shared.record.is_unsynced_creation())
             && self.has_lost_a_member(owner, shared).await?
         {
             owner.retrying(|| shared.end()).await?;

@@ -30,6 +30,21 @@ async fn make_durable_copy(
     attempt.make_durable(manifest, &[]).await
 }
 
+/// Whether a draft may have to start as an empty image. An open that will find no file must not
+/// store one, since it would then need servers to learn that.
+async fn may_start_blank(context: &Context, start: &DraftStart<'_>) -> Result<bool, SheafError> {
+    if start.flags.truncate || start.held.is_some() {
+        return Ok(start.flags.truncate);
+    }
+    match start.job {
+        Some(job) if !job.writes && !start.flags.create => {
+            let name = FileName::of_draft(job.id);
+            Ok(context.retry_catalog(|| context.ledger.file(&name)).await?.is_unsynced_creation())
+        }
+        _ => Ok(start.flags.create),
+    }
+}
+
 #[async_trait]
 impl Drafts for OnServers {
     async fn start_draft(
@@ -38,7 +53,7 @@ impl Drafts for OnServers {
         start: DraftStart<'_>,
     ) -> Result<Revision, SheafError> {
         let mut blank = None;
-        if start.flags.truncate || (start.flags.create && start.held.is_none()) {
+        if may_start_blank(owner.context, &start).await? {
             let lease = owner.lease();
             let root = lease.throughout(owner.make_durable(Manifest::default(), &[])).await?;
             blank = Some(KeptCheckpoint::blank(owner.id, root));
