@@ -3,7 +3,10 @@
 //! They were written before their servers were put in one. One loss can take all those stripes, so
 //! the parts that hold all but the first count as lacking, and are rebuilt elsewhere.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, stream};
+use sheaf_core::ObjectId;
 use sheaf_core::image::{Index, LostParts, Segment};
 use sheaf_core::roster::Roster;
 use sheaf_store::SegmentReader;
@@ -13,22 +16,38 @@ use crate::Context;
 /// Indexes that are read at a time.
 const AT_ONCE: usize = 16;
 
+/// What a search of some segments has found.
+#[derive(Default)]
+pub(crate) struct Crowding {
+    pub parts: LostParts,
+    /// The segments whose indexes could not be read, and which may be crowded too.
+    pub unread: BTreeSet<ObjectId>,
+}
+
 impl Context {
     /// The crowded parts of these `segments`. No index is read if no servers share a domain.
-    pub(crate) async fn crowded_parts(&self, roster: &Roster, segments: &[&Segment]) -> LostParts {
+    pub(crate) async fn crowded_parts(&self, roster: &Roster, segments: &[&Segment]) -> Crowding {
         let shared = roster.shared_domains();
         let suspects = segments.iter().filter(|segment| shared.has_neighbours(&segment.parts));
         let checks = Vec::from_iter(suspects.map(|segment| self.crowded_in(&shared, segment)));
-        stream::iter(checks).buffer_unordered(AT_ONCE).concat().await
+        let mut checks = stream::iter(checks).buffer_unordered(AT_ONCE);
+        let mut all = Crowding::default();
+        while let Some(Crowding { parts, unread }) = checks.next().await {
+            all.parts.extend(parts);
+            all.unread.extend(unread);
+        }
+        all
     }
 
-    async fn crowded_in(&self, roster: &Roster, segment: &Segment) -> LostParts {
-        // An index that cannot be read has lost parts, which is found out in any case.
-        let entries = self.server_reader().entries(segment).await.unwrap_or_default();
+    async fn crowded_in(&self, roster: &Roster, segment: &Segment) -> Crowding {
+        let entries = self.server_reader().entries(segment).await;
+        let unread = BTreeSet::from_iter(entries.is_err().then_some(segment.id));
+        let entries = entries.unwrap_or_default();
         let mut blobs = Vec::from_iter(entries.iter().map(|entry| &entry.data));
         if let Index::Stored(index) = &segment.index {
             blobs.push(index);
         }
-        blobs.into_iter().flat_map(|blob| roster.crowded_parts(blob)).collect()
+        let parts = blobs.into_iter().flat_map(|blob| roster.crowded_parts(blob)).collect();
+        Crowding { parts, unread }
     }
 }

@@ -252,7 +252,7 @@ impl Attempt<'_> {
         let wanted = segments.values().filter(|segment| is_wanted(segment));
         let wanted = Vec::from_iter(wanted.map(Arc::as_ref));
         let why = ServerError::Failed("it shares a failure domain with others of its group".into());
-        let crowded = self.context.crowded_parts(&roster, &wanted).await;
+        let crowded = self.context.crowded_parts(&roster, &wanted).await.parts;
         crowded.into_iter().map(|part| (part, Some(why.clone()))).collect()
     }
 

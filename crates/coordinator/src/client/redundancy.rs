@@ -13,6 +13,7 @@ use sheaf_core::roster::Roster;
 use sheaf_core::{FileName, ServerId, SheafError};
 
 use super::StoreClient;
+use crate::crowding::Crowding;
 
 /// Parts that are gathered before the servers are asked to confirm them.
 const PARTS_AT_ONCE: usize = 1 << 16;
@@ -21,7 +22,7 @@ const PARTS_AT_ONCE: usize = 1 << 16;
 #[derive(Default)]
 struct FileParts {
     parts: BTreeSet<Part>,
-    /// The size of checkpoints whose manifests cannot be read, so that nothing is known of them.
+    /// The size of what has a manifest or an index that cannot be read, so that too little is known.
     unknown_bytes: u64,
 }
 
@@ -100,32 +101,39 @@ impl StoreClient {
         degraded
     }
 
-    /// Those of the `files` whose groups have several stripes in one failure domain.
+    /// Those of the `files` whose groups have several stripes in one failure domain, or may have.
     async fn crowded_files(
         &self,
         roster: &Roster,
         files: Vec<(&FileName, &File)>,
     ) -> BTreeMap<FileName, DegradedFile> {
         let weighed = files.into_iter().flat_map(|(name, file)| {
-            file.checkpoints.iter().map(move |kept| ((name, &kept.root), kept.root.blob.length()))
+            file.checkpoints.iter().map(move |kept| ((name, kept), kept.root.blob.length()))
         });
         let mut found = BTreeMap::<&FileName, FileParts>::new();
         let (mut seen, mut seen_in) = (BTreeSet::new(), None);
         for batch in manifest_batches(weighed) {
-            let reads = batch.iter().map(|(_, root)| self.manifest_or_empty(root));
+            let reads = batch.iter().map(|(_, kept)| self.manifest_if_readable(&kept.root));
             let manifests = join_all(Vec::from_iter(reads)).await;
             let mut unseen = Vec::new();
-            for (&(name, _), manifest) in batch.iter().zip(&manifests) {
+            for (&(name, kept), manifest) in batch.iter().zip(&manifests) {
                 if seen_in.replace(name) != Some(name) {
                     seen.clear();
                 }
-                let mut segments = manifest.segments();
+                if manifest.is_none() {
+                    found.entry(name).or_default().unknown_bytes += kept.declared.max(1);
+                }
+                let mut segments = manifest.as_ref().map(Manifest::segments).unwrap_or_default();
                 segments.retain(|id, _| seen.insert(*id));
                 unseen.push(segments);
             }
             let all = Vec::from_iter(unseen.iter().flat_map(BTreeMap::values).map(Arc::as_ref));
-            let mut crowded = self.context.crowded_parts(roster, &all).await;
-            for ((name, root), segments) in batch.into_iter().zip(&unseen) {
+            let Crowding { parts: mut crowded, unread } =
+                self.context.crowded_parts(roster, &all).await;
+            for ((name, KeptCheckpoint { root, .. }), segments) in batch.into_iter().zip(&unseen) {
+                for segment in segments.values().filter(|segment| unread.contains(&segment.id)) {
+                    found.entry(name).or_default().unknown_bytes += segment.bytes.max(1);
+                }
                 crowded.extend(roster.crowded_parts(&root.blob));
                 let parts = segments.values().flat_map(|segment| &segment.parts).chain(&root.parts);
                 for part in parts.filter(|part| crowded.contains(&(part.server, part.object))) {
@@ -140,8 +148,8 @@ impl StoreClient {
         found.into_iter().filter_map(summarise).collect()
     }
 
-    async fn manifest_or_empty(&self, root: &Root) -> Manifest {
-        self.context.reader(root).manifest(root).await.unwrap_or_default()
+    async fn manifest_if_readable(&self, root: &Root) -> Option<Manifest> {
+        self.context.reader(root).manifest(root).await.ok()
     }
 
     /// All the parts of a file, none of them confirmed yet.
