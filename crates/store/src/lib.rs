@@ -12,6 +12,7 @@ mod backend;
 mod folder;
 mod image;
 mod recently_used;
+mod refused_reads;
 mod servers;
 mod storage;
 #[cfg(test)]
@@ -21,6 +22,7 @@ pub use backend::{SegmentReader, SegmentWriter, used_by};
 pub use folder::{Checkpoints, Folder, JobFile, JobFiles, Refusal, Save, StoredDraft, Voucher};
 pub use folder::{is_incomplete_array_list, read_array_list, write_array_list};
 pub use image::Image;
+pub use refused_reads::RefusedReads;
 pub use servers::{OthersWait, Reader, Remote, Servers, Writer, rebuild_segment};
 pub use sheaf_core::durable::UnconfirmedParts;
 pub use storage::{Storage, WriteOptions, open_storage};

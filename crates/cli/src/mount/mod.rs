@@ -10,7 +10,6 @@ mod inodes;
 mod names;
 mod open_files;
 mod read_ahead;
-mod refusals;
 mod store;
 
 use std::os::unix::fs::MetadataExt;

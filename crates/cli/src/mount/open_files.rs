@@ -14,10 +14,10 @@ use parking_lot::Mutex;
 use sheaf_coordinator::OpenCheckpoint;
 use sheaf_core::{ByteRange, Cluster, SheafError, Status};
 use sheaf_net::Host;
+use sheaf_store::RefusedReads;
 
 use super::inodes::{InodeTarget, Inodes, ShownCheckpoint};
 use super::read_ahead::ReadAhead;
-use super::refusals::Refusals;
 use super::store::Store;
 
 /// For how long a lookup keeps its hold. The open follows at once, and needs no catalog.
@@ -35,7 +35,7 @@ pub struct OpenFiles {
     store: Arc<Store>,
     inodes: Arc<Inodes>,
     read_ahead: ReadAhead,
-    refusals: Refusals,
+    refusals: RefusedReads,
     open: Mutex<HashMap<INodeNo, Open>>,
     /// The threads whose last open has lost the race, and when.
     races: Mutex<HashMap<u32, Duration>>,
@@ -50,7 +50,7 @@ impl OpenFiles {
             store,
             inodes,
             read_ahead: ReadAhead::new(host),
-            refusals: Refusals::new(host, cluster),
+            refusals: RefusedReads::new(host, cluster),
             open: Mutex::default(),
             races: Mutex::default(),
             closing: Arc::default(),
@@ -131,7 +131,7 @@ impl OpenFiles {
         file: &Arc<OpenCheckpoint>,
         range: ByteRange,
     ) -> Result<Bytes, SheafError> {
-        self.refusals.limit(inode, self.read_ahead.read(inode, file, range)).await
+        self.refusals.limit(inode.0, self.read_ahead.read(inode, file, range)).await
     }
 
     /// Counts one handle less, and closes the checkpoint after the last.
@@ -144,7 +144,7 @@ impl OpenFiles {
             files.remove(&inode);
             drop(files);
             self.read_ahead.forget(inode);
-            self.refusals.forget(inode);
+            self.refusals.forget(inode.0);
         }
     }
 

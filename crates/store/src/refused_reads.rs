@@ -1,4 +1,4 @@
-//! Keeping the kernel's retries from each waiting for the servers afresh.
+//! Keeping the kernel's retries of a mounted file from each waiting for the servers afresh.
 //!
 //! When its read-ahead fails, the kernel asks again, a page at a time. It hands the program the pages
 //! before the first bad one, and asks yet again for the program's next read. Each of those would wait
@@ -8,20 +8,21 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use fuser::INodeNo;
 use parking_lot::Mutex;
 use sheaf_core::{Cluster, SheafError, Status, timeouts};
 use sheaf_net::Host;
 
-pub struct Refusals {
+/// The reads that have lately been refused, by inode.
+pub struct RefusedReads {
     host: Host,
     memory: Duration,
     short_time: Duration,
     /// For each open file, when a read was last refused for lack of servers, and the error.
-    last: Mutex<HashMap<INodeNo, (Duration, SheafError)>>,
+    last: Mutex<HashMap<u64, (Duration, SheafError)>>,
 }
 
-impl Refusals {
+impl RefusedReads {
+    /// Starts with no refusal, and with the cluster's time limits.
     pub fn new(host: &Host, cluster: &Cluster) -> Self {
         Self {
             host: host.clone(),
@@ -34,7 +35,7 @@ impl Refusals {
     /// Waits for a `read` of `inode`, but not for long if one has just been refused.
     pub async fn limit<T>(
         &self,
-        inode: INodeNo,
+        inode: u64,
         read: impl Future<Output = Result<T, SheafError>>,
     ) -> Result<T, SheafError> {
         if let Some(refusal) = self.recent(inode) {
@@ -49,11 +50,11 @@ impl Refusals {
     }
 
     /// Forgets a file that has been closed.
-    pub fn forget(&self, inode: INodeNo) {
+    pub fn forget(&self, inode: u64) {
         self.last.lock().remove(&inode);
     }
 
-    fn recent(&self, inode: INodeNo) -> Option<SheafError> {
+    fn recent(&self, inode: u64) -> Option<SheafError> {
         let (refused_at, error) = self.last.lock().get(&inode).cloned()?;
         (self.host.now() < refused_at + self.memory).then_some(error)
     }
@@ -65,15 +66,15 @@ mod tests {
 
     use super::*;
 
-    const FILE: INodeNo = INodeNo(2);
-    const OTHER_FILE: INodeNo = INodeNo(3);
+    const FILE: u64 = 2;
+    const OTHER_FILE: u64 = 3;
 
-    fn refusals() -> Refusals {
-        Refusals::new(&Host::new(TestMachine::new(1)), &Cluster::default())
+    fn refusals() -> RefusedReads {
+        RefusedReads::new(&Host::new(TestMachine::new(1)), &Cluster::default())
     }
 
     /// A read that waits for the servers in vain.
-    async fn refuse(refusals: &Refusals) {
+    async fn refuse(refusals: &RefusedReads) {
         let read = async {
             refusals.host.sleep(Duration::from_secs(32)).await;
             Err::<(), _>(Status::Unavailable.because("two servers are down"))
@@ -81,7 +82,7 @@ mod tests {
         assert_eq!(refusals.limit(FILE, read).await.unwrap_err().status, Status::Unavailable);
     }
 
-    async fn can_read(refusals: &Refusals, inode: INodeNo, seconds: u64) -> bool {
+    async fn can_read(refusals: &RefusedReads, inode: u64, seconds: u64) -> bool {
         let read = async {
             refusals.host.sleep(Duration::from_secs(seconds)).await;
             Ok(())
