@@ -19,9 +19,12 @@ pub fn rig_with(source: &str) -> Rig {
 
 /// As [`rig_with`], in a cluster that is there already.
 pub fn link(rig: &Rig, source: &str) {
-    // Cargo builds the library for this test, and leaves it beside the test's program.
-    let library = std::env::current_exe().unwrap().with_file_name("libsheaf.so");
-    compile(rig, source, &[library.as_ref()], "program");
+    compile(rig, source, &[library().as_ref()], "program");
+}
+
+/// Cargo builds the library for this test, and leaves it beside the test's program.
+pub fn library() -> PathBuf {
+    std::env::current_exe().unwrap().with_file_name("libsheaf.so")
 }
 
 /// Builds `refusing.c`, and gives the path to preload.

@@ -1,12 +1,11 @@
 //! A folder that several users reach. These tests take root, or `sudo`.
 
-use std::fs;
 use std::process::Command;
+use std::{env, fs};
 
 use sheaf::Format;
 
-use crate::c_program::link;
-use crate::folder::rig;
+use crate::c_program::{compile, library};
 use crate::folder_tools::{Restart, in_both_formats, leaving_alone};
 use crate::rig::*;
 
@@ -14,13 +13,17 @@ const OWNER: u32 = 54321;
 const COLLEAGUE: u32 = 54322;
 const ROOT: u32 = 0;
 
-/// A folder of [`OWNER`]'s, in which `./program` is `restarting.c`.
+/// A folder of [`OWNER`]'s, in which `./program` is `restarting.c` and `./sheaf` is the command.
 struct Shared(Rig);
 
 impl Shared {
     fn new(format: Format) -> Self {
-        let shared = Self(rig(format));
-        link(&shared.0, "testing/e2e/restarting.c");
+        // Other users may be unable to enter the checkout, so nothing that they use lies in it.
+        let shared = Self(Rig::folder_in(&env::temp_dir(), format, 0));
+        let dir = shared.0.dir();
+        succeeds(Command::new("install").arg(SHEAF).arg(library()).arg(dir));
+        let copy = dir.join("libsheaf.so");
+        compile(&shared.0, "testing/e2e/restarting.c", &[copy.as_ref()], "program");
         shared.run_as(ROOT, &format!("chmod 777 .; chown {OWNER}:{OWNER} store"));
         shared
     }
@@ -51,7 +54,7 @@ fn a_look_by_a_colleague_or_by_root_does_not_lock_the_owner_out() {
         let shared = Shared::new(format);
         assert_eq!(shared.run_as(OWNER, "./program"), "from 0, save 0:");
         for user in [COLLEAGUE, ROOT] {
-            let look = format!("{SHEAF} ls; {SHEAF} verify f; {SHEAF} export f out-{user}");
+            let look = format!("./sheaf ls; ./sheaf verify f; ./sheaf export f out-{user}");
             leaving_alone(&shared.0.store(), || shared.run_as(user, &look));
         }
         assert_eq!(shared.run_as(OWNER, "./program"), "from 1, save 0:");
@@ -78,8 +81,7 @@ fn a_run_starts_from_a_colleagues_folder() {
     in_both_formats(|format| {
         let shared = Shared::new(format);
         assert_eq!(shared.run_as(OWNER, "./program"), "from 0, save 0:");
-        let start =
-            format!("SHEAF_FROM=store SHEAF_STORE=own {SHEAF} run -n 2 --nodes 2 ./program");
+        let start = "SHEAF_FROM=store SHEAF_STORE=own ./sheaf run -n 2 --nodes 2 ./program";
         let line = format!("mkdir own; {start}; rm -r own");
         let printed = leaving_alone(&shared.0.store(), || shared.run_as(COLLEAGUE, &line));
         assert_eq!(printed.matches("from 1, save 0:").count(), 2, "{printed}");
@@ -103,9 +105,9 @@ fn a_restart_by_another_user_in_a_copy_does_not_lock_the_owner_out() {
             let shared = Shared::new(format);
             shared.run_as(OWNER, &format!("./program; rm -r store/.sheaf; chmod {mode} store"));
             // Its read fails, so it only joins, as a job does that restarts and saves nothing.
-            let restart = format!("umask 022; {SHEAF} run -n 2 --nodes 2 ./program");
+            let restart = "umask 022; ./sheaf run -n 2 --nodes 2 ./program";
             shared.run_as(ROOT, "mv store/f.sheaf kept; touch store/f.sheaf");
-            shared.run_as(user, &restart);
+            shared.run_as(user, restart);
             shared.run_as(ROOT, "test -d store/.sheaf; rm store/f.sheaf; mv kept store/f.sheaf");
 
             assert_eq!(shared.run_as(OWNER, "./program"), "from 1, save 0:");
@@ -119,7 +121,7 @@ fn going_back_as_root_does_not_lock_the_owner_out() {
     in_both_formats(|format| {
         let shared = Shared::new(format);
         shared.run_as(OWNER, "./program; ./program; rm -r store/.sheaf");
-        shared.run_as(ROOT, &format!("{SHEAF} rm f --after 1"));
+        shared.run_as(ROOT, "./sheaf rm f --after 1");
         assert_eq!(shared.run_as(OWNER, "./program"), "from 1, save 0:");
         shared.run_as(OWNER, "rm -r store/.sheaf");
     });
@@ -144,7 +146,7 @@ fn rm_removes_nothing_if_it_may_not_remove_everything() {
         let names = || shared.run_as(OWNER, "ls -Ri store");
         let before = names();
         for arguments in ["rm f", "rm f --after 1"] {
-            let refusal = shared.run_as(OWNER, &format!("! {SHEAF} {arguments} 2>&1"));
+            let refusal = shared.run_as(OWNER, &format!("! ./sheaf {arguments} 2>&1"));
             assert_eq!(names(), before);
             mentions(&refusal, &["f.sheaf/2", "Nothing was removed"]);
         }
@@ -156,10 +158,10 @@ fn a_closed_checkpoint_costs_only_itself() {
     in_both_formats(|format| {
         let shared = Shared::new(format);
         shared.run_as(OWNER, "./program; ./program; chmod 000 store/f.sheaf/1");
-        let sheaf = |arguments| shared.run_as(OWNER, &format!("{SHEAF} {arguments} 2>&1 || :"));
+        let sheaf = |arguments| shared.run_as(OWNER, &format!("./sheaf {arguments} 2>&1 || :"));
         mentions(&sheaf("ls"), &["\nf ", "f.sheaf/1", "Permission denied"]);
         mentions(&sheaf("verify f"), &["intact", "f.sheaf/1", "Permission denied"]);
-        shared.run_as(OWNER, &format!("{SHEAF} export f out"));
+        shared.run_as(OWNER, "./sheaf export f out");
         assert!(fs::read(shared.0.dir().join("out")).unwrap() == Restart::image(2).bytes);
 
         // It neither expires nor counts as one of the two that are kept.
@@ -174,11 +176,11 @@ fn a_closed_newest_checkpoint_does_not_make_an_older_one_the_newest() {
         let shared = Shared::new(format);
         shared.run_as(OWNER, "./program; ./program; chmod 000 store/f.sheaf/2");
         mentions(&shared.run_as(OWNER, "./program"), &["f.sheaf/2", "Permission denied"]);
-        let refusal = shared.run_as(OWNER, &format!("! {SHEAF} export f out 2>&1"));
+        let refusal = shared.run_as(OWNER, "! ./sheaf export f out 2>&1");
         mentions(&refusal, &["f.sheaf/2", "Permission denied"]);
         assert_eq!(shared.run_as(OWNER, "ls store/f.sheaf"), "1\n2");
 
-        shared.run_as(OWNER, &format!("{SHEAF} export f out --checkpoint 1"));
+        shared.run_as(OWNER, "./sheaf export f out --checkpoint 1");
         assert!(fs::read(shared.0.dir().join("out")).unwrap() == Restart::image(1).bytes);
     });
 }

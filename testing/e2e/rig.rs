@@ -54,7 +54,11 @@ impl Rig {
     }
 
     pub fn folder_keeping(format: Format, keep: u32) -> Self {
-        let dir = TempDir::with_prefix_in("sheaf-", file_system::scratch()).unwrap();
+        Self::folder_in(&file_system::scratch(), format, keep)
+    }
+
+    pub fn folder_in(parent: &Path, format: Format, keep: u32) -> Self {
+        let dir = TempDir::with_prefix_in("sheaf-", parent).unwrap();
         ["store", "log"].into_iter().for_each(|it| fs::create_dir(dir.path().join(it)).unwrap());
         Self::Folder(dir, FolderOptions { format, keep: NonZero::new(keep), ..Default::default() })
     }

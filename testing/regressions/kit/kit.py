@@ -7,6 +7,7 @@ import select
 import shutil
 import signal
 import socket
+import stat
 import subprocess
 import sys
 import tempfile
@@ -22,7 +23,7 @@ import numpy as np
 
 sys.dont_write_bytecode = True
 KIT = Path(__file__).resolve().parent
-RELEASE = Path(os.environ.get("SHEAF_BUILD", "target/release")).resolve()
+BUILD = Path(os.environ.get("SHEAF_BUILD", "target/release")).resolve()
 SCRATCH = Path(tempfile.mkdtemp(prefix="repro-"))
 NAMES = "OK INVALID NOT_COMMITTED EXPIRED PEER_LOST UNAVAILABLE NO_SPACE CORRUPT CONFLICT DENIED NO_MEMORY".split()
 OK, INVALID, NOT_COMMITTED, EXPIRED, PEER_LOST, UNAVAILABLE, NO_SPACE, CORRUPT, CONFLICT, DENIED, NO_MEMORY = range(11)
@@ -31,15 +32,26 @@ COMPILING = threading.Lock()
 NAMING, NAMES_GIVEN = threading.Lock(), set()
 # Open MPI's launchers fail if one makes a folder that they share just as another makes or removes it.
 OWN_TMPDIR = ["sh", "-c", f'TMPDIR=$(mktemp -d -p {SCRATCH}) exec "$@"', "sh"]
+# MPICH's launcher enters its working directory by the whole path, which another user cannot do in a closed checkout.
+OPEN_WORKDIR = ["sh", "-c", f'test -x "$(pwd -P)" || cd {SCRATCH}; exec "$@"', "sh"]
 MPIEXEC = {
     "openmpi": [*OWN_TMPDIR, "mpiexec.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "--mca", "btl", "self,vader",
                 "--mca", "oob_tcp_if_include", "lo", "--mca", "mpi_yield_when_idle", "1"],
-    "mpich": ["mpiexec.mpich"],
+    "mpich": [*OPEN_WORKDIR, "mpiexec.mpich"],
 }
 
 SCRATCH.chmod(0o755)
 atexit.register(shutil.rmtree, SCRATCH, ignore_errors=True)
 signal.signal(signal.SIGTERM, lambda *_: missed("stopped"))
+
+
+def within_reach(build):
+    """Many scripts run Sheaf as other users. If those cannot reach the build, as in root's home, this gives a copy."""
+    if all(path.stat().st_mode & stat.S_IXOTH for path in (build / "sheaf", build, *build.parents) if path.exists()):
+        return build
+    copy = SCRATCH / "copied-build"
+    subprocess.run(["install", "-D", "-t", copy, build / "sheaf", *build.glob("libsheaf*.so")], check=True)
+    return copy
 
 
 def verdict(holds, figure):
@@ -62,6 +74,7 @@ def crashed(*error):
 
 
 sys.excepthook = crashed
+RELEASE = within_reach(BUILD)
 
 
 def require(holds, otherwise):
