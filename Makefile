@@ -6,13 +6,17 @@ export PATH := $(PATH):/usr/sbin:/sbin
 PRODUCTS = -p sheaf -p sheaf-cli -p sheaf-mpiio
 E2E = $(CARGO) test --workspace --exclude sheaf-python --test e2e
 
-.PHONY: build fuzz test test-with-ceph test-ceph test-gluster lint tools clean
+.PHONY: build check fuzz test test-with-ceph test-ceph test-gluster lint lint-rust lint-python tools clean
 
 # Leaves target/release/sheaf and target/release/libsheaf.so.
 build:
 	$(CARGO) build --release $(PRODUCTS)
 
-# Everything that must hold before a change is merged.
+# A few minutes' worth of `make test`, to run while you work.
+check: tools
+	scripts/test-all lint unit some-seeds save-and-restart
+
+# Everything that must hold before a change is merged. `scripts/test-all PART...` runs some of it.
 test: tools
 	scripts/test-all
 
@@ -29,9 +33,16 @@ test-ceph test-gluster: test-%:
 
 test-ceph: test-paths-ceph
 
-lint: tools
+lint: lint-python lint-rust
+
+LINT_DIR = $(TARGET_DIR)
+lint-rust: tools
 	$(CARGO) fmt --all --check
-	$(CARGO) clippy --workspace --all-targets -- -D warnings
+	$(CARGO) clippy --target-dir $(LINT_DIR) --workspace --all-targets -- -D warnings
+
+lint-python: tools
+	scripts/install-python-tools $(VENV)
+	scripts/lint-python $(VENV)
 
 tools:
 	scripts/install-tools
