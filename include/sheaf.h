@@ -94,7 +94,7 @@ typedef struct {
     void *data;
     int type, order;
     int axes;       /* 0 for a scalar, which is always replicated */
-    int replicated; /* if not 0, every rank holds the whole array, and rank 0 saves it */
+    int replicated; /* if not 0, each rank that lists the array holds all of it, alike */
     uint64_t shape[SHEAF_MAX_AXES];                        /* of the whole array */
     uint64_t start[SHEAF_MAX_AXES], count[SHEAF_MAX_AXES]; /* from 0; unused if replicated */
     uint64_t halo_before[SHEAF_MAX_AXES], halo_after[SHEAF_MAX_AXES];
@@ -103,9 +103,15 @@ typedef struct {
 
 /* Saves a checkpoint of arrays, with their names, types and shapes, as sheaf_write_all does pieces.
  *
- * Every rank lists every array, if only with a count of 0, and may list several blocks of one.
- * Cells that no rank holds keep their values if the previous checkpoint had the same arrays, and
- * are otherwise zero. */
+ * A rank lists only the arrays that it has, and may list several blocks of one. The checkpoint has
+ * all that any rank lists, and ranks that list the same one must agree on it.
+ *
+ * If every rank lists an array, if only with a count of 0, then cells that none holds keep their
+ * values if the previous checkpoint had the same arrays, and are otherwise zero. An array that some
+ * rank omits must be covered by the others, or have a _FillValue attribute, which the rest then has.
+ *
+ * A replicated array whose bytes differ between ranks is SHEAF_INVALID until this job has once saved
+ * it. After that, the lowest rank's is saved, with a warning. */
 int sheaf_save(sheaf_job *job, const char *file, uint64_t checkpoint, const sheaf_array *arrays,
                size_t count);
 
@@ -160,8 +166,8 @@ typedef struct {
 } sheaf_metadata;
 
 /* As sheaf_save and sheaf_begin_save, with dimension names and attributes, or none if `metadata` is
- * NULL. Every rank gives the same ones, in any order, or all get SHEAF_INVALID. Metadata is not
- * inherited from the previous checkpoint. */
+ * NULL. The checkpoint has all that any rank gives. Ranks that give the same one must agree, or all
+ * get SHEAF_INVALID. Metadata is not inherited from the previous checkpoint. */
 int sheaf_save_with(sheaf_job *job, const char *file, uint64_t checkpoint,
                     const sheaf_array *arrays, size_t count, const sheaf_metadata *metadata);
 int sheaf_begin_save_with(sheaf_job *job, const char *file, uint64_t checkpoint,

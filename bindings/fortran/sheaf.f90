@@ -98,7 +98,7 @@ module sheaf
     ! call layout%set_attribute(name, value [, array])
     !
     ! Sets an attribute of the checkpoint, or of one array, for the saves that follow. `value` is a
-    ! text, a number or a list of numbers, and is copied. All ranks set the same.
+    ! text, a number or a list of numbers, and is copied. Ranks that set one must agree.
     generic :: set_attribute => set_text, set_int32, set_int64, set_float32, set_float64
   end type
 

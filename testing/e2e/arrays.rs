@@ -80,16 +80,19 @@ pub fn one_rank_that_is_wrong_gives_all_the_same_clear_error() {
     agreed(rig.job(3, |job, _| save_one(job, 1, &good, &[1, 2, 3, 4]))).unwrap();
     let float = Block::whole("a", Element::Float32, Order::C, &[4]);
     let cases = [
-        (vector("b", 4), "rank 2 has no array a", "b: int32[4], but the checkpoint has only a"),
-        (vector("a", 5).part(&[0], &[4]), "but rank 2 has a: int32[5]", "has a: int32[4]"),
-        (float, "a: float32[4] holds int32", "a: float32[4] holds int32"),
-        (vector("a", 4).part(&[1], &[4]), "is outside a", "is outside a"),
-        (vector("a", 4).halo(&[1], &[0]), "takes 20 bytes", "memory has 16"),
+        // In a save, a rank may list other arrays than the rest.
+        (vector("b", 4), None, "b: int32[4], but the checkpoint has only a"),
+        (vector("a", 5).part(&[0], &[4]), Some("but rank 2 has a: int32[5]"), "has a: int32[4]"),
+        (float, Some("a: float32[4] holds int32"), "a: float32[4] holds int32"),
+        (vector("a", 4).part(&[1], &[4]), Some("is outside a"), "is outside a"),
+        (vector("a", 4).halo(&[1], &[0]), Some("takes 20 bytes"), "memory has 16"),
     ];
     for (bad, in_save, in_load) in &cases {
         let block = |rank| if rank == 2 { bad } else { &good };
-        let saved = agreed(rig.job(3, |job, rank| save_one(job, 2, block(rank), &[0; 4])));
-        mentions(&refused(saved, Status::Invalid), &["rank 2", in_save]);
+        if let Some(in_save) = in_save {
+            let saved = agreed(rig.job(3, |job, rank| save_one(job, 2, block(rank), &[0; 4])));
+            mentions(&refused(saved, Status::Invalid), &["rank 2", in_save]);
+        }
         let (loaded, cells) = agreed(rig.job(3, |job, rank| {
             let mut cells = [0; 4];
             (load_one(job, block(rank), &mut cells), cells)

@@ -13,6 +13,7 @@ mod checkpoints;
 mod clients;
 mod cluster;
 mod commands;
+mod components;
 mod copies;
 mod damage;
 mod descriptors;

@@ -61,15 +61,14 @@ pub fn each_checkpoint_has_its_own_metadata_and_still_inherits_cells() {
 #[test]
 pub fn metadata_that_is_wrong_or_differs_on_one_rank_is_refused_on_all() {
     type Mistake = fn(&mut Metadata);
-    let mistakes: [(Mistake, &str); 12] = [
+    let mistakes: [(Mistake, &str); 11] = [
         (
             |it| _ = it.attributes.set("time", 2.0),
             "time = 1.0, but rank 2 has attribute time = 2.0",
         ),
         (|it| _ = it.attributes.set("time", 1), "rank 2 has attribute time = 1"),
-        (|it| _ = it.array_mut("a").attribute("b", 1), "has no attribute b of a, but rank 2"),
+        (|it| _ = it.array_mut("a").attribute("units", "C"), "units of a = \"K\", but rank 2"),
         (|it| _ = it.array_mut("a").dimensions(["x", "y"]), "dimensions of a = [\"x\", \"y\"]"),
-        (|it| *it = Metadata::default(), "rank 2 has no attribute"),
         (|it| _ = it.array_mut("a").dimensions(["x"]), "not one for each axis"),
         (|it| _ = it.array_mut("a").dimensions(["x", "x"]), "dimension x has 1 cells"),
         (|it| _ = it.array_mut("a").dimensions(["", "x"]), "needs a name"),

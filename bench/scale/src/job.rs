@@ -8,7 +8,6 @@ use bytesize::ByteSize;
 use sheaf_bench::{Pattern, Placement, Tile, shuffle};
 use sheaf_core::cluster::{AggregatorConfig, ServerConfig};
 use sheaf_core::codec::encode;
-use sheaf_core::digest::Digest;
 use sheaf_core::extents::Extents;
 use sheaf_core::fingerprint::FingerprintKey;
 use sheaf_core::listing::NodeLists;
@@ -100,14 +99,7 @@ impl Job {
     pub fn demands(&self, cluster: &Cluster) -> Vec<Vec<u8>> {
         let file = FileName::new("scale").expect("the name is good");
         let (number, size, arrays) = (Checkpoint(1), self.size(), Default::default());
-        let intent = Intent::Save {
-            file,
-            number,
-            size,
-            inherit: true,
-            arrays,
-            replicated: Digest::default(),
-        };
+        let intent = Intent::Save { file, number, size, inherit: true, arrays };
         let merge = |a: CallSummary, b| a.merge(b).expect("the ranks agree");
         let places = self.places();
         let of_node = |node| {

@@ -18,7 +18,7 @@ class Block:
 
     `data` is contiguous in `order`, and includes the halo, which is neither saved nor loaded.
     `halo` gives the cells at each end of every axis, or a (before, after) pair for each axis.
-    `dims` has a name for each axis, and `attrs` the array's attributes, the same on every rank.
+    `dims` has a name for each axis, and `attrs` the array's attributes. Ranks that give one must agree.
     """
 
     data: NDArray[Any]

@@ -119,9 +119,9 @@ class Job:
         return cls(_native.Job((cluster_file(cluster), f"python-{uuid.uuid4()}")))
 
     def save(self, file: str, checkpoint: int, arrays: Arrays, attrs: Attrs | None = None) -> None:
-        """Returns once the arrays are durable. Every rank names every array.
+        """Returns once the arrays are durable. A rank names only the arrays that it has.
 
-        `attrs` are those of the checkpoint, such as the model's time, and the same on every rank.
+        `attrs` are those of the checkpoint, such as the model's time. Ranks that give one must agree.
         """
 
         def save() -> None:

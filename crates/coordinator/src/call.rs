@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::try_join;
+use sheaf_core::arrays::{Contents, Inventory, SavedReplicas};
 use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
 use sheaf_core::folder::Format;
 use sheaf_core::image::{Manifest, Root};
@@ -14,7 +15,7 @@ use sheaf_core::plan::Domains;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
 use sheaf_core::{
-    AttemptId, ByteRange, Checkpoint, FileName, Outcome, SheafError, Status, timeouts,
+    AttemptId, ByteRange, Checkpoint, FileName, Outcome, Report, SheafError, Status, timeouts,
 };
 use sheaf_net::Step;
 
@@ -46,6 +47,16 @@ pub struct Fingerprints {
     pub checked: Option<Fingerprint>,
 }
 
+/// What a save is to commit.
+struct NewCheckpoint {
+    file: FileName,
+    number: Checkpoint,
+    size: u64,
+    /// Whether undeclared bytes keep their values, or become zero.
+    inherit: bool,
+    arrays: Contents,
+}
+
 /// A call that is in progress.
 pub struct RunningCall<'a> {
     attempt: Attempt<'a>,
@@ -66,12 +77,16 @@ impl<'a> RunningCall<'a> {
     }
 
     /// Carries the call out, and gives the outcome that the catalog has recorded.
-    pub async fn decide(&mut self, summary: SummaryResult) -> Outcome {
+    pub async fn decide(
+        &mut self,
+        summary: SummaryResult,
+        replicas: &mut SavedReplicas,
+    ) -> Outcome {
         let context = self.attempt.context;
         let pings = keep_pinging(context, self.tree, self.attempt.retry.clone());
         let result = tokio::select! {
             biased;
-            result = self.run(summary) => result,
+            result = self.run(summary, replicas) => result,
             never = pings => match never {},
         };
         match result {
@@ -81,34 +96,38 @@ impl<'a> RunningCall<'a> {
     }
 
     /// Gives the outcome that the catalog has recorded, or else an error that has yet to be recorded.
-    async fn run(&mut self, summary: SummaryResult) -> Result<Outcome, SheafError> {
-        let summary = summary?;
+    async fn run(
+        &mut self,
+        summary: SummaryResult,
+        replicas: &mut SavedReplicas,
+    ) -> Result<Outcome, SheafError> {
+        let mut summary = summary?;
         (self.attempt.report.bytes, self.attempt.report.pieces) = (summary.bytes, summary.pieces);
-        let lease = self.attempt.lease();
         match summary.intent.clone() {
-            Intent::Save { file, number, size, inherit, arrays, .. } => {
-                let base = self.attempt.open(&file, Purpose::Save(number)).await?.pop();
-                arrays.check_room(self.attempt.keep())?;
-                if self.attempt.format() == Format::Flat && self.domains != Domains::Exchange {
-                    self.domains = Domains::Contiguous;
+            Intent::Save { file, number, size, inherit, arrays } => {
+                self.save_and_commit(summary, NewCheckpoint { file, number, size, inherit, arrays })
+                    .await
+            }
+            Intent::SaveArrays { file, number } => {
+                let unlisted =
+                    || Status::Invalid.because("a save of arrays came without their list");
+                let inventory = summary.inventory.take().ok_or_else(unlisted)?;
+                replicas.check(&inventory)?;
+                if !inventory.is_settled() {
+                    return Ok(self.hand_back(inventory).await);
                 }
-                (self.attempt.report.checkpoint, self.attempt.report.file_size) = (number, size);
-                self.attempt.report.saved_by = Some(self.attempt.id);
-                // Pieces that add up to the whole file leave nothing to inherit, or else overlap.
-                let inherits = inherit && summary.bytes < size;
-                let inherited = base.as_ref().filter(|_| inherits);
-                let inherited = inherited
-                    .filter(|base| arrays.is_empty() || base.arrays.layout() == arrays.layout());
-                let save = async {
-                    let intent = SaveIntent { file: &file, size, arrays: &arrays, inherits };
-                    self.attempt.context.backend.begin_save(&mut self.attempt, intent).await?;
-                    self.save_over(&file, summary, size, inherited).await
-                };
-                let root = lease.during(save).await?;
-                let base = base.map(|base| base.attempt);
-                Ok(self.attempt.commit_checkpoint(&file, base, root, arrays).await)
+                let arrays = inventory.contents().clone();
+                let new =
+                    NewCheckpoint { file, number, size: arrays.file_size(), inherit: true, arrays };
+                let outcome = self.save_and_commit(summary, new).await?;
+                if outcome.is_ok() {
+                    replicas.note(&inventory);
+                    events::replicas_differ(self.attempt.id, &inventory);
+                }
+                Ok(outcome)
             }
             Intent::Load { file, number, saved_by, only_finds } => {
+                let lease = self.attempt.lease();
                 self.attempt.only_finds = only_finds;
                 let mut hold = self.hold(&file, number, saved_by).await?;
                 let load = hold
@@ -118,6 +137,42 @@ impl<'a> RunningCall<'a> {
                 Ok(outcome.inspect(|report| events::loaded(self.attempt.id, &file, report)))
             }
         }
+    }
+
+    /// Ends a call that saves nothing, and tells the ranks what they list together.
+    async fn hand_back(&self, inventory: Box<Inventory>) -> Outcome {
+        // Only the tree carries the list. A rank that asks the catalog has given the run up, and needs none.
+        let recorded = self.attempt.decide(Ok(Report::default())).await?;
+        Ok(Report { inventory: Some(inventory.into()), ..recorded })
+    }
+
+    async fn save_and_commit(
+        &mut self,
+        summary: CallSummary,
+        new: NewCheckpoint,
+    ) -> Result<Outcome, SheafError> {
+        let NewCheckpoint { file, number, size, inherit, arrays } = new;
+        let lease = self.attempt.lease();
+        let base = self.attempt.open(&file, Purpose::Save(number)).await?.pop();
+        arrays.check_room(self.attempt.keep())?;
+        if self.attempt.format() == Format::Flat && self.domains != Domains::Exchange {
+            self.domains = Domains::Contiguous;
+        }
+        (self.attempt.report.checkpoint, self.attempt.report.file_size) = (number, size);
+        self.attempt.report.saved_by = Some(self.attempt.id);
+        // Pieces that add up to the whole file leave nothing to inherit, or else overlap.
+        let inherits = inherit && summary.bytes < size;
+        let inherited = base.as_ref().filter(|_| inherits);
+        let inherited =
+            inherited.filter(|base| arrays.is_empty() || base.arrays.layout() == arrays.layout());
+        let save = async {
+            let intent = SaveIntent { file: &file, size, arrays: &arrays, inherits };
+            self.attempt.context.backend.begin_save(&mut self.attempt, intent).await?;
+            self.save_over(&file, summary, size, inherited).await
+        };
+        let root = lease.during(save).await?;
+        let base = base.map(|base| base.attempt);
+        Ok(self.attempt.commit_checkpoint(&file, base, root, arrays).await)
     }
 
     async fn save_over(

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use sheaf_core::arrays::SavedReplicas;
 use sheaf_core::fingerprint::FingerprintKey;
 use sheaf_core::message::job::Node;
 use sheaf_core::plan::Domains;
@@ -23,6 +24,7 @@ pub struct Coordinator {
     silence: Duration,
     domains: Domains,
     fingerprints: Fingerprints,
+    replicas: SavedReplicas,
 }
 
 impl Coordinator {
@@ -34,7 +36,7 @@ impl Coordinator {
         let pool = AggregatorPool::new(&context, nodes);
         let key = FingerprintKey::draw(|| context.host.random());
         let fingerprints = Fingerprints { key, checked: None };
-        Self { context, pool, silence, domains, fingerprints }
+        Self { context, pool, silence, domains, fingerprints, replicas: SavedReplicas::default() }
     }
 
     /// Brings a call to an outcome that the catalog has recorded.
@@ -52,7 +54,7 @@ impl Coordinator {
         let mut call = RunningCall::new(attempt, tree, self.domains, &mut self.fingerprints);
         let outcome = tokio::select! {
             biased;
-            outcome = call.decide(summary) => outcome,
+            outcome = call.decide(summary, &mut self.replicas) => outcome,
             never = self.context.renew_by_proxy(id, every, Some(tree)) => match never {},
         };
         host.step(Step::Decided).await;
@@ -62,7 +64,8 @@ impl Coordinator {
     /// Rereads the cluster file. A call keeps the servers and aggregators that it began with.
     async fn follow_cluster_file(&mut self) {
         if let Some(context) = self.context.renewed().await {
-            *self = Self::new(context, self.pool.nodes(), self.silence, self.domains);
+            let renewed = Self::new(context, self.pool.nodes(), self.silence, self.domains);
+            *self = Self { replicas: std::mem::take(&mut self.replicas), ..renewed };
         }
     }
 }

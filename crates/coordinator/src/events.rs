@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use sheaf_core::arrays::{Dissent, Inventory};
 use sheaf_core::message::aggregator::AggregatorError;
 use sheaf_core::plan::Grant;
 use sheaf_core::{
@@ -41,6 +42,19 @@ fn succeeded(event: &str, attempt: AttemptId, file: &FileName, report: &Report) 
         slowest_node = slowest.as_ref().map(|(node, _)| node.as_str()),
         slowest_rate = slowest.as_ref().map(|(_, rate)| rate),
         "the call succeeded"
+    );
+}
+
+/// One warning for all the replicated arrays of a committed save whose cells differ between ranks.
+pub fn replicas_differ(attempt: AttemptId, inventory: &Inventory) {
+    let Some(Dissent { array, lowest, other }) = inventory.dissents().next() else { return };
+    let arrays: Vec<_> = inventory.dissents().map(|dissent| &dissent.array.name).collect();
+    tracing::warn!(
+        event = "replicas_differ",
+        %attempt,
+        ?arrays,
+        "rank {lowest} and rank {other} gave different values for {array}. Rank {lowest}'s are \
+         saved, and a restart gives them to all ranks"
     );
 }
 

@@ -1,10 +1,11 @@
 //! What a successful call tells every rank.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::arrays::Contents;
+use crate::arrays::{Contents, Inventory};
 use crate::{AttemptId, Checkpoint, SheafError};
 
 /// How a collective call ended. It is the same on every rank.
@@ -36,6 +37,10 @@ pub struct Report {
     pub rebuilt: u32,
     /// The node of the aggregator that worked at the lowest rate, and that rate in bytes a second.
     pub slowest: Option<(String, u64)>,
+    /// What the whole job lists, if a save of arrays must be called again. The library does that, so
+    /// no application sees this. It is never stored.
+    #[doc(hidden)]
+    pub inventory: Option<Arc<Inventory>>,
 }
 
 /// Time by phase, as the coordinator saw it.

@@ -8,9 +8,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::arrays::Contents;
+use crate::arrays::{Contents, Inventory};
 use crate::codec::checked;
-use crate::digest::Digest;
 use crate::plan::{Sketch, cost};
 use crate::table::Table;
 use crate::{AttemptId, ByteRange, Checkpoint, FileName, MAX_FILE_SIZE, Rank, SheafError, Status};
@@ -31,8 +30,13 @@ pub enum Intent {
         inherit: bool,
         /// The arrays that it consists of. They inherit only from a checkpoint of the same arrays.
         arrays: Contents,
-        /// A digest of the names of the arrays that every rank holds whole, and rank zero saves.
-        replicated: Digest,
+    },
+    /// Save a checkpoint of the arrays in the summary's inventory.
+    SaveArrays {
+        /// Of this file.
+        file: FileName,
+        /// Under this number.
+        number: Checkpoint,
     },
     /// Read a checkpoint.
     Load {
@@ -53,31 +57,18 @@ checked! {
     intent: Intent => !matches!(intent, Self::Save { size, .. } if *size > MAX_FILE_SIZE)
 }
 
-impl Intent {
-    /// What each of two different intents does, in words that show the difference.
-    fn contrast(&self, other: &Self) -> [String; 2] {
-        if let (Self::Save { arrays: ours, .. }, Self::Save { arrays: theirs, .. }) = (self, other)
-            && let Some(arrays) = ours.difference(theirs)
-        {
-            return arrays.map(|array| format!("has {array}"));
-        }
-        if let (Self::Save { replicated: ours, .. }, Self::Save { replicated: theirs, .. }) =
-            (self, other)
-            && ours != theirs
-            && self.to_string() == other.to_string()
-        {
-            return ["has one set of replicated arrays", "has another"].map(String::from);
-        }
-        [self, other].map(Self::to_string)
-    }
-}
-
 impl fmt::Display for Intent {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Save { file, number, arrays, .. } if !arrays.is_empty() => {
+                write!(formatter, "writes checkpoint {number} of {file} as pieces of {arrays}")
+            }
             Self::Save { file, number, size, inherit, .. } => {
                 let verb = if *inherit { "writes" } else { "replaces everything with" };
                 write!(formatter, "{verb} checkpoint {number} of {file}, of {size} bytes")
+            }
+            Self::SaveArrays { file, number } => {
+                write!(formatter, "saves arrays as checkpoint {number} of {file}")
             }
             Self::Load { file, number: Some(number), .. } => {
                 write!(formatter, "reads checkpoint {number} of {file}")
@@ -104,6 +95,8 @@ pub struct CallSummary {
     pub pieces: u64,
     /// Roughly where in the file those pieces lie.
     pub sketch: Sketch,
+    /// What they list, in [`Intent::SaveArrays`].
+    pub inventory: Option<Box<Inventory>>,
 }
 
 /// A summary, or the first thing found wrong with it.
@@ -121,6 +114,7 @@ impl CallSummary {
             bytes,
             pieces,
             sketch,
+            inventory: None,
         }
     }
 
@@ -128,11 +122,14 @@ impl CallSummary {
     pub fn merge(self, other: Self) -> SummaryResult {
         let (mut low, high) = if self.rank <= other.rank { (self, other) } else { (other, self) };
         if low.intent != high.intent {
-            let [ours, theirs] = low.intent.contrast(&high.intent);
             return Err(Status::Invalid.because(format!(
-                "ranks disagree: rank {} {ours}, but rank {} {theirs}",
-                low.rank, high.rank
+                "ranks disagree: rank {} {}, but rank {} {}",
+                low.rank, low.intent, high.rank, high.intent
             )));
+        }
+        if let Some((ours, theirs)) = low.inventory.take().zip(high.inventory) {
+            let merged = ours.merge(*theirs).map_err(|why| Status::Invalid.because(why))?;
+            low.inventory = Some(Box::new(merged));
         }
         low.furthest =
             low.furthest.into_iter().chain(high.furthest).max_by_key(|(range, _)| range.end);

@@ -105,6 +105,7 @@ impl TryFrom<ReportSchema> for Report {
             revoked: metrics.revoked_grants,
             rebuilt: metrics.rebuilt_segments,
             slowest: metrics.slowest_node.map(|node| (node, metrics.slowest_bytes_per_second)),
+            inventory: None,
         })
     }
 }

@@ -3,8 +3,7 @@
 //! [`CallArguments`] that pass those checks become an [`Intent`], on which all ranks must then
 //! agree.
 
-use sheaf_core::arrays::Contents;
-use sheaf_core::digest::Digest;
+use sheaf_core::arrays::{Contents, Inventory};
 use sheaf_core::summary::Intent;
 use sheaf_core::{Checkpoint, FileName, MAX_FILE_SIZE, SheafError, Status};
 
@@ -37,10 +36,8 @@ pub enum CallArguments<'a> {
         file: &'a str,
         /// The checkpoint's number.
         number: Checkpoint,
-        /// The arrays.
-        arrays: &'a Contents,
-        /// A digest of the names of the replicated arrays, on which the ranks must agree too.
-        replicated: Digest,
+        /// What this rank lists.
+        inventory: &'a Inventory,
     },
     /// Save a checkpoint that inherits nothing, and whose bytes are the cells of arrays.
     ReplaceArrays {
@@ -77,19 +74,10 @@ impl CallArguments<'_> {
             }
             Self::Save { file, number, size, inherit } => {
                 let (file, arrays) = (FileName::new(file)?, Contents::default());
-                Ok(Intent::Save {
-                    file,
-                    number,
-                    size,
-                    inherit,
-                    arrays,
-                    replicated: Digest::default(),
-                })
+                Ok(Intent::Save { file, number, size, inherit, arrays })
             }
-            Self::SaveArrays { file, number, arrays, replicated } => {
-                let (file, size, arrays) =
-                    (FileName::new(file)?, arrays.file_size(), arrays.clone());
-                Ok(Intent::Save { file, number, size, inherit: true, arrays, replicated })
+            Self::SaveArrays { file, number, .. } => {
+                Ok(Intent::SaveArrays { file: FileName::new(file)?, number })
             }
             Self::ReplaceArrays { file, number, arrays } => Ok(Intent::Save {
                 file: FileName::new(file)?,
@@ -97,7 +85,6 @@ impl CallArguments<'_> {
                 size: arrays.file_size(),
                 inherit: false,
                 arrays: arrays.clone(),
-                replicated: Digest::default(),
             }),
             Self::Load { file, number } | Self::Find { file, number } => {
                 let only_finds = matches!(self, Self::Find { .. });
@@ -139,13 +126,8 @@ mod tests {
 
     #[test]
     fn arrays_are_numbered_from_one_too() {
-        let arrays = &Contents::default();
-        let save = |number| CallArguments::SaveArrays {
-            file: "f",
-            number,
-            arrays,
-            replicated: Digest::default(),
-        };
+        let inventory = &Inventory::new(sheaf_core::Rank(0), Contents::default(), &[], |_| 0);
+        let save = |number| CallArguments::SaveArrays { file: "f", number, inventory };
         assert!(save(Checkpoint(1)).check().is_ok() && save(Checkpoint(0)).check().is_err());
     }
 

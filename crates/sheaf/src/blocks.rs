@@ -5,14 +5,14 @@
 
 #![allow(unsafe_code)]
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use sheaf_core::arrays::{Block, Contents, Metadata, Rows};
+use sheaf_core::arrays::{Block, Contents, Inventory, Metadata, Rows};
 use sheaf_core::digest::Digest;
 use sheaf_core::table::Table;
-use sheaf_core::{Checkpoint, Outcome, Rank, SheafError, Status};
+use sheaf_core::{Outcome, Rank, SheafError, Status};
 use sheaf_net::ensure_room;
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::memory::{Borrowed, Region};
 use crate::{CallArguments, Member, View};
@@ -38,7 +38,7 @@ pub(crate) fn invalid(why: impl Into<String>) -> SheafError {
 /// One rank's blocks and where they are, or what is wrong with them.
 #[derive(Default)]
 pub(crate) struct RankBlocks {
-    blocks: Vec<Block>,
+    pub blocks: Vec<Block>,
     pub regions: Vec<Region>,
     error: Option<SheafError>,
 }
@@ -64,11 +64,27 @@ impl RankBlocks {
             .map_err(invalid)
     }
 
-    /// A digest of the names of the replicated arrays, in whatever order they were listed.
-    fn replicated(&self) -> Digest {
-        let blocks = self.blocks.iter().filter(|block| block.is_replicated());
-        let names: BTreeSet<_> = blocks.map(|block| &block.array().name).collect();
-        Digest::of_items(names)
+    /// What `rank` lists in a save of these blocks with this `metadata`.
+    ///
+    /// # Safety
+    /// The regions must be valid for reading.
+    pub unsafe fn inventory(
+        &self,
+        rank: Rank,
+        metadata: &Metadata,
+    ) -> Result<Inventory, SheafError> {
+        let value_of = |index: usize| {
+            let mut hasher = Xxh3::new();
+            for (row, position) in self.blocks[index].rows(0, 0) {
+                // SAFETY: the row lies within the block's region.
+                hasher.update(unsafe {
+                    let start = self.regions[index].pointer().add(position as usize);
+                    std::slice::from_raw_parts(start, row.length as usize)
+                });
+            }
+            hasher.digest128()
+        };
+        Ok(Inventory::new(rank, self.arrays(metadata)?, &self.blocks, value_of))
     }
 
     /// The rows of the blocks that are `wanted`, in a file of these `arrays`.
@@ -85,31 +101,6 @@ impl RankBlocks {
             .map(|((block, region), offset)| block.rows(offset, region.start as u64))
             .collect())
     }
-}
-
-/// # Safety
-/// The regions of the `blocks` must be valid for reading until this ends.
-pub(crate) async unsafe fn save(
-    member: &mut Member,
-    rank: Rank,
-    file: &str,
-    number: Checkpoint,
-    blocks: &RankBlocks,
-    metadata: &Metadata,
-) -> Outcome {
-    let arrays = match blocks.arrays(metadata) {
-        Ok(arrays) => arrays,
-        Err(error) => return member.refuse(error).await,
-    };
-    let rows = blocks.rows(&arrays, |block| rank == Rank(0) || !block.is_replicated());
-    let arguments = CallArguments::SaveArrays {
-        file,
-        number,
-        arrays: &arrays,
-        replicated: blocks.replicated(),
-    };
-    // SAFETY: the rows lie within the regions, and a save never writes to them.
-    unsafe { call_with_rows(member, arguments, rows).await }
 }
 
 /// # Safety
@@ -158,15 +149,5 @@ mod tests {
         assert_eq!(error(View::new(&block, &[0i32; 10])), "");
         assert!(error(View::new(&block, &[0i32; 6])).contains("takes 40 bytes with its halo"));
         assert!(error(View::new(&block, &[0f32; 10])).contains("holds float32"));
-    }
-
-    #[test]
-    fn ranks_agree_on_the_replicated_arrays_in_whatever_order_they_list_them() {
-        let (sea, ice, split) = (whole("sea"), whole("ice"), whole("ice").part(&[0, 0], &[2, 3]));
-        let digest = |blocks: [&Block; 2]| {
-            RankBlocks::new(blocks.map(|it| View::new(it, &[0i32; 6])).into_iter()).replicated()
-        };
-        assert_eq!(digest([&sea, &ice]), digest([&ice, &sea]));
-        assert_ne!(digest([&sea, &ice]), digest([&sea, &split]));
     }
 }

@@ -21,12 +21,14 @@
 //! a node also runs that node's leader.
 
 mod arguments;
+mod array_saver;
 mod background;
 mod blocks;
 mod connect;
 pub mod drafts;
 mod exiting;
 mod ffi;
+mod fills;
 mod job;
 mod launcher;
 mod leader;

@@ -133,7 +133,7 @@ impl Member {
             Err(error) => return self.enter(Some(Err(error))).await,
         };
         let access = match summary.intent {
-            Intent::Save { .. } => LoanAccess::Read,
+            Intent::Save { .. } | Intent::SaveArrays { .. } => LoanAccess::Read,
             Intent::Load { .. } => LoanAccess::Write,
         };
         let lender = self.lender.clone();
@@ -162,6 +162,7 @@ impl Member {
         let intent = arguments.check().map_err(|error| self.name_rank_in(error))?;
         let (size, overlaps) = match intent {
             Intent::Save { size, .. } => (size, Overlaps::Refuse),
+            Intent::SaveArrays { .. } => (MAX_FILE_SIZE, Overlaps::Refuse),
             Intent::Load { .. } => (MAX_FILE_SIZE, Overlaps::Allow),
         };
         // The old table is dropped before a new one is built.
@@ -192,7 +193,11 @@ impl Member {
             }
         };
         let LastPieces { table, summary, .. } = self.last_pieces.insert(last);
-        Ok((CallSummary { intent, ..summary.clone() }, table.clone()))
+        let inventory = match arguments {
+            CallArguments::SaveArrays { inventory, .. } => Some(Box::new(inventory.clone())),
+            _ => None,
+        };
+        Ok((CallSummary { intent, inventory, ..summary.clone() }, table.clone()))
     }
 
     /// Sends one batch at a time, so that this takes little memory however long the list is.

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use sheaf_core::band::Band;
 use sheaf_core::codec::{decode, encode};
-use sheaf_core::digest::Digest;
 use sheaf_core::fingerprint::FingerprintKey;
 use sheaf_core::image::{Index, Manifest, Segment};
 use sheaf_core::layers::{plan_compactions, stack};
@@ -60,7 +59,6 @@ fn manifest(choices: &mut Choices) -> Manifest {
 fn demand(choices: &mut Choices) -> Option<CallSummary> {
     let file = FileName::new("f").ok()?;
     let intent = Intent::Save {
-        replicated: Digest::default(),
         file,
         number: Checkpoint(1),
         size: 8000,
@@ -73,7 +71,7 @@ fn demand(choices: &mut Choices) -> Option<CallSummary> {
     let ranges = choices.extents(8, 900);
     let mut sketch = Sketch::of(ranges.iter(), cost(ranges.bytes(), ranges.count() as u64), 64, 0);
     sketch.merge(decode(&encode(&points)).ok()?);
-    let honest = CallSummary { rank: Rank(0), intent, furthest: None, bytes: 1, pieces: 1, sketch };
+    let honest = CallSummary { rank: Rank(0), intent, furthest: None, bytes: 1, pieces: 1, sketch, inventory: None };
     let hostile = choices.corrupt(&honest);
     hostile.clone().merge(hostile).ok()
 }

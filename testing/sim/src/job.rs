@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 use sheaf::{CallArguments, Domains, Member, Settings};
 use sheaf_coordinator::Context;
 use sheaf_core::arrays::{Array, Contents, Element, Order};
-use sheaf_core::digest::Digest;
 use sheaf_core::summary::Intent;
 use sheaf_core::{Checkpoint, Outcome, Rank, SheafError, Status};
 use sheaf_net::{Host, Watched};
@@ -396,7 +395,7 @@ fn intent_on_draft(plan: &Plan) -> Option<Intent> {
     Some(match plan.verb {
         Verb::Save { number, inherit } => {
             let (size, arrays) = (plan.file.size(plan.size), Default::default());
-            Intent::Save { file, number, size, inherit, arrays, replicated: Digest::default() }
+            Intent::Save { file, number, size, inherit, arrays }
         }
         Verb::Load(number) => Intent::Load { file, number, saved_by: None, only_finds: false },
     })
@@ -413,6 +412,5 @@ fn intent_with_array(plan: &Plan) -> Option<Intent> {
         size: plan.file.size(plan.size),
         inherit,
         arrays: Contents::new([array]).ok()?,
-        replicated: Digest::default(),
     })
 }

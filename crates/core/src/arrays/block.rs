@@ -1,6 +1,6 @@
 //! The part of an array that one rank holds, and the pieces that it comes to.
 
-use super::{Array, Element, Order};
+use super::{Array, Cells, Element, Order};
 use crate::Piece;
 use crate::table::MAX_BUFFER;
 
@@ -18,7 +18,7 @@ pub struct Block {
 }
 
 impl Block {
-    /// A whole array that every rank holds alike. Rank zero saves it, and all can load it.
+    /// A whole array, which all ranks that list it hold alike. The lowest of them saves it.
     pub fn whole(name: &str, element: Element, order: Order, shape: &[u64]) -> Self {
         // With fewer than two axes the orders are the same, and must compare so.
         let order = if shape.len() < 2 { Order::C } else { order };
@@ -43,12 +43,24 @@ impl Block {
         Self { halo_before: before.to_vec(), halo_after: after.to_vec(), ..self }
     }
 
+    /// These `cells` of `array`, with no halo.
+    pub(super) fn of_cells(array: &Array, cells: &Cells) -> Self {
+        let whole = Self::whole(&array.name, array.element, array.order, &array.shape);
+        whole.part(&cells.start, &cells.lengths())
+    }
+
+    /// Its cells. The caller has seen [`Self::memory_bytes`] succeed.
+    pub(super) fn cells(&self) -> Cells {
+        let end = self.start.iter().zip(&self.count).map(|(start, count)| start + count);
+        Cells { start: self.start.clone(), end: end.collect() }
+    }
+
     /// The array that it is a part of.
     pub fn array(&self) -> &Array {
         &self.array
     }
 
-    /// Whether every rank holds these same cells.
+    /// Whether every rank that lists the array holds these same cells.
     pub fn is_replicated(&self) -> bool {
         self.is_replicated
     }
@@ -139,6 +151,19 @@ impl Rows {
     /// How many are left.
     pub fn remaining(&self) -> u64 {
         self.indices.end - self.indices.start
+    }
+
+    /// The same bytes of the file, all taken from the `room` bytes of memory at `position`.
+    pub fn repeating(mut self, position: u64, room: u64) -> [Self; 2] {
+        self.position = position;
+        self.strides.iter_mut().for_each(|stride| stride.in_memory = 0);
+        let repeats = self.length / room;
+        let mut full =
+            Self { length: room, indices: 0..self.indices.end * repeats, ..self.clone() };
+        full.strides.insert(0, Stride { count: repeats, in_file: room, in_memory: 0 });
+        let rest =
+            Self { offset: self.offset + repeats * room, length: self.length % room, ..self };
+        [full, rest]
     }
 }
 

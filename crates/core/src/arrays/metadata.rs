@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Array, MAX_NAME, is_printable_name};
 use crate::codec::encode;
+use crate::digest::Digest;
 
 /// What one checkpoint's metadata may take of the catalog.
 const MAX_METADATA_BYTES: usize = 128 << 10;
@@ -154,6 +155,10 @@ impl Attributes {
         self.0.iter().map(|(name, value)| (name.as_str(), value))
     }
 
+    fn items<'a>(&'a self, array: Option<&'a str>) -> impl Iterator<Item = Item<'a>> {
+        self.iter().map(move |(name, value)| Item::Attribute { array, name, value })
+    }
+
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -290,32 +295,77 @@ impl Metadata {
         Ok(())
     }
 
-    /// The first item in which two sets of metadata differ, as each has it.
-    pub(super) fn difference(&self, other: &Self) -> Option<[String; 2]> {
-        let both = [self.statements(), other.statements()];
-        let mut subjects = both.iter().flat_map(BTreeMap::keys);
-        let subject = subjects.find(|subject| both[0].get(*subject) != both[1].get(*subject))?;
-        Some(both.each_ref().map(|statements| match statements.get(subject) {
-            Some(value) => format!("{subject} = {value}"),
-            None => format!("no {subject}"),
-        }))
+    /// Each attribute and each list of dimensions.
+    pub(super) fn items(&self) -> impl Iterator<Item = Item<'_>> {
+        let of_arrays =
+            self.arrays().flat_map(|(array, ArrayMetadata { dimensions, attributes })| {
+                let named = Some(Item::Dimensions { array, names: dimensions });
+                attributes.items(Some(array)).chain(named.filter(|_| !dimensions.is_empty()))
+            });
+        self.attributes.items(None).chain(of_arrays)
     }
 
-    /// Each attribute and each list of dimensions in words, with its value.
-    fn statements(&self) -> BTreeMap<String, String> {
-        let of = |owner: &str, attributes: &Attributes| {
-            let statement =
-                |(name, value)| (format!("attribute {name}{owner}"), format!("{value}"));
-            attributes.iter().map(statement).collect::<BTreeMap<_, _>>()
-        };
-        let mut statements = of("", &self.attributes);
-        for (name, ArrayMetadata { dimensions, attributes }) in self.arrays() {
-            statements.extend(of(&format!(" of {name}"), attributes));
-            if !dimensions.is_empty() {
-                statements.insert(format!("dimensions of {name}"), format!("{dimensions:?}"));
+    /// What this says on the subject of `item`.
+    pub(super) fn counterpart<'a>(&'a self, item: Item<'a>) -> Option<Item<'a>> {
+        match item {
+            Item::Attribute { array, name, .. } => {
+                let attributes = array.map_or(&self.attributes, |it| &self.array(it).attributes);
+                Some(Item::Attribute { array, name, value: attributes.get(name)? })
+            }
+            Item::Dimensions { array, .. } => {
+                let names = &self.array(array).dimensions;
+                (!names.is_empty()).then_some(Item::Dimensions { array, names })
             }
         }
-        statements
+    }
+
+    pub(super) fn add(&mut self, item: Item<'_>) {
+        match item {
+            Item::Attribute { array: None, name, value } => {
+                _ = self.attributes.set(name, value.clone())
+            }
+            Item::Attribute { array: Some(array), name, value } => {
+                self.array_mut(array).attribute(name, value.clone());
+            }
+            Item::Dimensions { array, names } => _ = self.array_mut(array).dimensions(names),
+        }
+    }
+}
+
+/// One thing that metadata says. Ranks that speak on one subject must say the same.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Item<'a> {
+    /// An attribute of an array, or of the checkpoint.
+    Attribute { array: Option<&'a str>, name: &'a str, value: &'a Value },
+    /// The names of an array's axes.
+    Dimensions { array: &'a str, names: &'a [String] },
+}
+
+impl Item<'_> {
+    /// Stands for what the item is about.
+    pub fn subject(self) -> [u8; 8] {
+        let subject = match self {
+            Self::Attribute { array, name, .. } => (array, Some(name)),
+            Self::Dimensions { array, .. } => (Some(array), None),
+        };
+        Digest::of_items([subject]).short()
+    }
+}
+
+/// Such as `attribute units of t = "K"`.
+impl fmt::Display for Item<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Attribute { array: None, name, value } => {
+                write!(formatter, "attribute {name} = {value}")
+            }
+            Self::Attribute { array: Some(array), name, value } => {
+                write!(formatter, "attribute {name} of {array} = {value}")
+            }
+            Self::Dimensions { array, names } => {
+                write!(formatter, "dimensions of {array} = {names:?}")
+            }
+        }
     }
 }
 

@@ -1,11 +1,19 @@
 //! Named arrays, and where their cells are in a file.
 //!
 //! A checkpoint of arrays is an ordinary image: the arrays lie back to back in the order of their
-//! names, each dense in its own order. The list of them is part of what ranks must agree on in a
-//! save, and is committed in the checkpoint's record.
+//! names, each dense in its own order. Their list has all that any rank lists in the save, and
+//! is committed in the checkpoint's record.
 
+mod arrangement;
 mod block;
+mod cells;
+mod fill;
+mod gaps;
+mod inventory;
+#[cfg(test)]
+mod inventory_tests;
 mod metadata;
+mod replicas;
 #[cfg(test)]
 mod tests;
 
@@ -14,8 +22,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::arrangement::Arrangement;
 pub use self::block::{Block, Rows};
+use self::cells::Cells;
+pub use self::gaps::{Gap, Survey};
+pub use self::inventory::{Dissent, Inventory, SurveyedBlock};
 pub use self::metadata::{ArrayMetadata, Attributes, Metadata, Value};
+pub use self::replicas::SavedReplicas;
 use crate::codec::{at_most, checked, encode};
 use crate::{MAX_FILE_SIZE, SheafError, Status};
 
@@ -101,6 +114,10 @@ impl Array {
     /// Its size, or `u64::MAX` if that is less.
     pub fn bytes(&self) -> u64 {
         self.shape.iter().fold(self.element.size(), |bytes, cells| bytes.saturating_mul(*cells))
+    }
+
+    fn cells(&self) -> u64 {
+        self.bytes() / self.element.size()
     }
 
     fn is_sound(&self) -> bool {
@@ -234,40 +251,22 @@ impl Contents {
     /// The offsets of `wanted` arrays, each of which must be here just as it is asked for.
     pub fn locate<'a>(&self, wanted: impl Iterator<Item = &'a Array>) -> Result<Vec<u64>, String> {
         let placed: Vec<_> = self.iter().collect();
-        let locate = |wanted: &Array| {
-            let index = placed.binary_search_by(|(array, _)| array.name.cmp(&wanted.name));
-            match index.map(|index| placed[index]) {
-                Ok((array, offset)) if array == wanted => Ok(offset),
-                Ok((array, _)) if array.order != wanted.order => Err(format!(
-                    "it asks for {wanted} in {:?} order, but the checkpoint has {array} \
+        let locate = |wanted: &Array| match self.position(&wanted.name).map(|index| placed[index]) {
+            Ok((array, offset)) if array == wanted => Ok(offset),
+            Ok((array, _)) if array.order != wanted.order => Err(format!(
+                "it asks for {wanted} in {:?} order, but the checkpoint has {array} \
                      in {:?} order",
-                    wanted.order, array.order
-                )),
-                Ok((array, _)) => {
-                    Err(format!("it asks for {wanted}, but the checkpoint has {array}"))
-                }
-                Err(_) => Err(format!("it asks for {wanted}, but the checkpoint has {self}")),
-            }
+                wanted.order, array.order
+            )),
+            Ok((array, _)) => Err(format!("it asks for {wanted}, but the checkpoint has {array}")),
+            Err(_) => Err(format!("it asks for {wanted}, but the checkpoint has {self}")),
         };
         wanted.map(locate).collect()
     }
 
-    /// The first array or attribute in which two lists differ, as each has it.
-    pub(crate) fn difference(&self, other: &Self) -> Option<[String; 2]> {
-        let lists = [self, other];
-        let lone = |list: &Self, other: &Self| {
-            list.arrays
-                .iter()
-                .find(|array| !other.arrays.contains(array))
-                .map(|array| array.name.clone())
-        };
-        let Some(name) = lone(self, other).or_else(|| lone(other, self)) else {
-            return self.metadata().difference(other.metadata());
-        };
-        Some(lists.map(|list| match list.arrays.iter().find(|array| array.name == name) {
-            Some(array) => array.to_string(),
-            None => format!("no array {name}"),
-        }))
+    /// The place in the list of the array that has this name, or where it would go.
+    fn position(&self, name: &str) -> Result<usize, usize> {
+        self.arrays.binary_search_by(|array| array.name.as_str().cmp(name))
     }
 }
 

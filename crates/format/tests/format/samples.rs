@@ -113,6 +113,7 @@ pub fn described_file() -> File {
 
 pub fn report() -> Report {
     Report {
+        inventory: None,
         checkpoint: Checkpoint(50),
         file_size: 4_000_000_000_000,
         saved_by: Some(attempt(7)),

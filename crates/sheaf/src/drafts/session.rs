@@ -8,7 +8,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sheaf_coordinator::{Context, Departure, StoreClient};
 use sheaf_core::codec::encode;
-use sheaf_core::digest::Digest;
 use sheaf_core::draft::JobDraft;
 use sheaf_core::summary::Intent;
 use sheaf_core::table::Table;
@@ -236,7 +235,6 @@ impl Session {
             size,
             inherit: true,
             arrays: Default::default(),
-            replicated: Digest::default(),
         };
         self.call(member, &intent, batch, memory)
     }

@@ -7,7 +7,7 @@ use sheaf_core::arrays::{Contents, Metadata};
 use sheaf_core::{Checkpoint, Outcome, Piece, SheafError, Status};
 
 use super::Job;
-use crate::blocks::{RankBlocks, call_with_rows, save};
+use crate::blocks::{RankBlocks, call_with_rows};
 use crate::{CallArguments, Pinned, View, ViewMut};
 
 /// A load of the newest is tried so often, or a job that keeps saving could keep it from ever ending.
@@ -26,14 +26,16 @@ fn after(expiry: &Option<SheafError>, error: SheafError) -> SheafError {
 }
 
 impl Job {
-    /// Saves a checkpoint of arrays. Every rank lists every array, if only with an empty part, and
-    /// may list several blocks of one. Cells that no rank holds keep their values if the previous
-    /// checkpoint had the same arrays, and are otherwise zero.
+    /// Saves a checkpoint of all the arrays that any rank lists. A rank may list several blocks of one.
+    ///
+    /// If every rank lists an array, cells that none holds keep their values if the previous
+    /// checkpoint had the same arrays, and are otherwise zero. An array that some rank omits must be
+    /// covered by the others, or have a `_FillValue` for the rest.
     pub fn save(&mut self, file: &str, checkpoint: Checkpoint, views: &[View<'_>]) -> Outcome {
         self.save_with(file, checkpoint, views, &Metadata::default())
     }
 
-    /// As [`Self::save`], with dimension names and attributes. Every rank gives the same.
+    /// As [`Self::save`], with dimension names and attributes. Ranks that give one must agree.
     pub fn save_with(
         &mut self,
         file: &str,
@@ -41,10 +43,11 @@ impl Job {
         views: &[View<'_>],
         metadata: &Metadata,
     ) -> Outcome {
-        let (rank, blocks) = (self.rank(), RankBlocks::new(views.iter().copied()));
+        let saver = self.array_saver.clone();
+        let blocks = RankBlocks::new(views.iter().copied());
         // SAFETY: the views are borrowed for the whole call.
         self.run(async |member| unsafe {
-            save(member, rank, file, checkpoint, &blocks, metadata).await
+            saver.save(member, file, checkpoint, &blocks, metadata).await
         })
     }
 

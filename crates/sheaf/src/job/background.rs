@@ -4,7 +4,7 @@ use sheaf_core::{Checkpoint, Outcome, Piece, SheafError, Status};
 
 use super::{Job, call_with_buffer};
 use crate::background::{Buffers, Saving};
-use crate::blocks::{self, RankBlocks};
+use crate::blocks::RankBlocks;
 use crate::exiting::block_on;
 use crate::memory::Region;
 use crate::{CallArguments, Member, Metadata, View};
@@ -41,8 +41,9 @@ impl Job {
         views: &[View<'_>],
         metadata: Metadata,
     ) -> Saving {
-        let (rank, file, mut blocks) =
-            (self.rank(), file.to_owned(), RankBlocks::new(views.iter().copied()));
+        let saver = self.array_saver.clone();
+        let file = file.to_owned();
+        let mut blocks = RankBlocks::new(views.iter().copied());
         // SAFETY: the views are borrowed.
         if let Err(error) = unsafe { self.background.prepare(&mut blocks.regions, buffers) } {
             return self.begin_refusal_with(error);
@@ -50,7 +51,7 @@ impl Job {
         // SAFETY: the job keeps its snapshot until the save has ended, and the caller keeps what it
         // has lent.
         self.begin(async move |member| unsafe {
-            blocks::save(member, rank, &file, checkpoint, &blocks, &metadata).await
+            saver.save(member, &file, checkpoint, &blocks, &metadata).await
         })
     }
 

@@ -16,6 +16,7 @@ use sheaf_core::{Checkpoint, Outcome, Piece, Rank, SheafError, Status};
 use sheaf_net::SpareMemory;
 use sheaf_net::os::Runtime;
 
+use crate::array_saver::ArraySaver;
 use crate::background::Background;
 use crate::connect::connect;
 use crate::exiting::block_on;
@@ -29,6 +30,7 @@ pub struct Job {
     pub(crate) background: Background,
     member: Arc<Mutex<Member>>,
     runtime: Arc<Runtime>,
+    array_saver: Arc<ArraySaver>,
     /// The arrays and metadata of the checkpoint that was loaded last, if that load succeeded.
     pub(crate) loaded: Option<Contents>,
     settings: Settings,
@@ -62,6 +64,7 @@ impl Job {
             background: Background::default(),
             member: Arc::new(Mutex::new(member)),
             runtime: Arc::new(runtime),
+            array_saver: Arc::new(ArraySaver::new(settings.rank, settings.size)),
             loaded: None,
             settings: settings.clone(),
             spare: Arc::new(spare),

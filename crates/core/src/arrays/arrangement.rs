@@ -1,0 +1,84 @@
+//! What a rank must know of the other ranks' lists in order to lay out its own pieces.
+
+use std::collections::BTreeMap;
+
+use super::fill::fill_cell;
+use super::inventory::{Held, Holders};
+use super::{Array, Block, Contents, Inventory};
+use crate::Rank;
+
+/// Who saves the cells of one array.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub(super) enum Savers {
+    /// It is replicated, and this rank saves it.
+    One(Rank),
+    /// Each rank saves its blocks.
+    Holders,
+    /// As [`Self::Holders`], but some rank omits the array and its blocks leave gaps. Such an array
+    /// inherits nothing, so all ranks share the work of filling the gaps.
+    HoldersAndFillers {
+        /// Changes if any block does, and so if the gaps do.
+        pattern: u128,
+        /// The place of the first array that has the same gaps.
+        gaps_of: usize,
+        /// A cell with the fill value, or why there is none.
+        fill: Result<Vec<u8>, String>,
+    },
+}
+
+/// Where each array of a checkpoint lies, and who saves it.
+///
+/// It has no attributes, which change with every save, so a rank can use it again.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct Arrangement {
+    pub(super) layout: Contents,
+    /// One for each array.
+    pub(super) savers: Vec<Savers>,
+}
+
+impl Arrangement {
+    /// The arrangement that follows from a whole job's `inventory`.
+    pub fn of(inventory: &Inventory) -> Self {
+        let mut first_with_gaps = BTreeMap::new();
+        let mut savers = Vec::new();
+        for (index, (array, holders)) in inventory.iter().enumerate() {
+            let is_omitted = holders.ranks < inventory.ranks;
+            savers.push(match holders.held {
+                Held::Whole { .. } => Savers::One(holders.lowest),
+                // Blocks that have enough cells and still leave a gap overlap, which fails the save.
+                Held::InBlocks { cells, pattern } if is_omitted && cells < array.cells() => {
+                    let gaps = (pattern, &array.shape, array.order as u8);
+                    let gaps_of = *first_with_gaps.entry(gaps).or_insert(index);
+                    let fill = fill_cell(array, inventory.contents.metadata());
+                    Savers::HoldersAndFillers { pattern, gaps_of, fill }
+                }
+                Held::InBlocks { .. } => Savers::Holders,
+            });
+        }
+        Self { layout: inventory.contents.layout(), savers }
+    }
+
+    /// The arrangement of a job in which every rank lists the arrays of `own`, as most jobs do.
+    pub fn if_all_list(own: &Inventory) -> Self {
+        let savers = |holders: &Holders| match holders.held {
+            Held::Whole { .. } => Savers::One(Rank(0)),
+            Held::InBlocks { .. } => Savers::Holders,
+        };
+        Self { layout: own.contents.layout(), savers: own.holders.iter().map(savers).collect() }
+    }
+
+    /// The checkpoint's arrays.
+    pub fn layout(&self) -> &Contents {
+        &self.layout
+    }
+
+    /// Whether `rank` saves this `block` of its own.
+    pub fn is_saved_by(&self, rank: Rank, block: &Block) -> bool {
+        let savers = self.layout.position(&block.array().name).map(|at| &self.savers[at]);
+        !block.is_replicated() || savers == Ok(&Savers::One(rank))
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (&Array, &Savers)> {
+        self.layout.arrays.iter().zip(&self.savers)
+    }
+}

@@ -1,0 +1,278 @@
+//! What some ranks list in a save of arrays, in a form that merges on its way up the tree.
+//!
+//! A rank lists only what it has, and the checkpoint has all that any rank lists. So only the root
+//! can know where an array lies. Each rank lays out its pieces by a guess, which is an
+//! [`Arrangement`]. If any guess was wrong, the root saves nothing and hands the inventory back, and
+//! the ranks call again.
+//!
+//! # Invariants
+//!
+//! 1. Ranks that list one array, attribute or set of dimensions agree on it, or the merge fails.
+//! 2. Bytes are saved only if every rank has laid out its pieces by the arrangement that follows
+//!    from the whole job's inventory. Otherwise cells would land in another array.
+//! 3. An inventory's size is bounded, however many ranks and blocks there are.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Arrangement, Array, Block, Cells, Contents, MAX_ARRAYS};
+use crate::Rank;
+use crate::codec::{at_most, checked};
+use crate::digest::Digest;
+
+/// The most blocks that one call tells all ranks of.
+pub(super) const SURVEY_PAGE: usize = 2048;
+
+/// How the ranks that list an array hold it.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Held {
+    /// Each has all of it.
+    Whole {
+        /// A hash of the lowest rank's cells.
+        value: u128,
+        /// A rank whose cells are others.
+        dissenter: Option<Rank>,
+    },
+    /// Each has blocks of it.
+    InBlocks {
+        /// The cells of all the blocks.
+        cells: u64,
+        /// The sum of the blocks' digests, which changes if any block does.
+        pattern: u128,
+    },
+}
+
+/// Who lists one array.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Holders {
+    pub lowest: Rank,
+    pub ranks: u32,
+    pub held: Held,
+}
+
+impl Holders {
+    fn merge(&mut self, mut other: Self, array: &Array) -> Result<(), String> {
+        if other.lowest < self.lowest {
+            std::mem::swap(self, &mut other);
+        }
+        self.ranks = self.ranks.saturating_add(other.ranks);
+        let mixed = |whole: Rank, part: Rank| {
+            Err(format!("rank {whole} has {array} replicated, but rank {part} has a block of it"))
+        };
+        match (&mut self.held, other.held) {
+            (
+                Held::Whole { value, dissenter },
+                Held::Whole { value: theirs, dissenter: among_them },
+            ) => {
+                let found = if *value == theirs { among_them } else { Some(other.lowest) };
+                *dissenter = dissenter.iter().copied().chain(found).min();
+            }
+            (
+                Held::InBlocks { cells, pattern },
+                Held::InBlocks { cells: more, pattern: theirs },
+            ) => {
+                *cells = cells.saturating_add(more);
+                *pattern = pattern.wrapping_add(theirs);
+            }
+            (Held::Whole { .. }, _) => return mixed(self.lowest, other.lowest),
+            (Held::InBlocks { .. }, _) => return mixed(other.lowest, self.lowest),
+        }
+        Ok(())
+    }
+}
+
+/// One rank's block of an array that has gaps.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SurveyedBlock {
+    /// The array's place in the checkpoint's list.
+    pub(super) array: usize,
+    pub(super) cells: Cells,
+}
+
+/// A replicated array whose cells differ between ranks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Dissent<'a> {
+    /// The array.
+    pub array: &'a Array,
+    /// The lowest rank that lists it.
+    pub lowest: Rank,
+    /// A rank whose cells are not that one's.
+    pub other: Rank,
+}
+
+/// The arrays and metadata that some ranks list, and how they hold them.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Inventory {
+    lowest: Rank,
+    pub(super) ranks: u32,
+    pub(super) contents: Contents,
+    /// One for each array.
+    #[serde(deserialize_with = "at_most::<MAX_ARRAYS, _, _>")]
+    pub(super) holders: Vec<Holders>,
+    /// For messages: a rank that gives each item of metadata which the lowest rank does not give.
+    givers: BTreeMap<[u8; 8], Rank>,
+    /// The digest of the arrangement by which all these ranks have laid out their pieces, if there
+    /// is one.
+    guess: Option<Digest>,
+    /// The first blocks, in order, of those that the ranks have yet to tell each other of.
+    #[serde(deserialize_with = "at_most::<SURVEY_PAGE, _, _>")]
+    pub(super) survey: Vec<SurveyedBlock>,
+}
+
+checked! {
+    /// Each array has its holders.
+    inventory: Inventory => inventory.holders.len() == inventory.contents.arrays.len()
+}
+
+impl Inventory {
+    /// What `rank` lists. `contents` are those of its `blocks`, which are sound. `value_of` hashes
+    /// the cells of the replicated block at an index.
+    pub fn new(
+        rank: Rank,
+        contents: Contents,
+        blocks: &[Block],
+        value_of: impl Fn(usize) -> u128,
+    ) -> Self {
+        let none =
+            Holders { lowest: rank, ranks: 1, held: Held::InBlocks { cells: 0, pattern: 0 } };
+        let mut holders = vec![none; contents.arrays.len()];
+        for (index, block) in blocks.iter().enumerate() {
+            let Ok(at) = contents.position(&block.array().name) else { continue };
+            match &mut holders[at].held {
+                // A further block of it overlaps the whole, and is refused for that.
+                Held::Whole { .. } => {}
+                held if block.is_replicated() => {
+                    *held = Held::Whole { value: value_of(index), dissenter: None };
+                }
+                Held::InBlocks { cells, pattern } => {
+                    let own = block.cells();
+                    let [digest, _]: [u128; 2] = bytemuck::cast(Digest::of_items([&own]));
+                    *cells = cells.saturating_add(own.count());
+                    *pattern = pattern.wrapping_add(digest);
+                }
+            }
+        }
+        let givers = BTreeMap::new();
+        Self { lowest: rank, ranks: 1, contents, holders, givers, guess: None, survey: Vec::new() }
+    }
+
+    /// The same, from a rank that has laid out its pieces by `arrangement`.
+    pub fn laid_out_by(self, arrangement: &Arrangement) -> Self {
+        Self { guess: Some(Digest::of_items([arrangement])), ..self }
+    }
+
+    /// The same, from a rank that tells the others of these `blocks`.
+    pub fn surveying(self, blocks: Vec<SurveyedBlock>) -> Self {
+        Self { survey: blocks, ..self }
+    }
+
+    /// All the arrays and metadata that the ranks list.
+    pub fn contents(&self) -> &Contents {
+        &self.contents
+    }
+
+    /// Whether the ranks' pieces may be saved, if this is the whole job's inventory.
+    pub fn is_settled(&self) -> bool {
+        self.guess == Some(Digest::of_items([Arrangement::of(self)]))
+    }
+
+    /// The replicated arrays.
+    pub fn replicated(&self) -> impl Iterator<Item = &Array> {
+        let whole = self.iter().filter(|(_, holders)| matches!(holders.held, Held::Whole { .. }));
+        whole.map(|(array, _)| array)
+    }
+
+    /// The replicated arrays whose cells differ between ranks.
+    pub fn dissents(&self) -> impl Iterator<Item = Dissent<'_>> {
+        self.iter().filter_map(|(array, holders)| match holders.held {
+            Held::Whole { dissenter: Some(other), .. } => {
+                Some(Dissent { array, lowest: holders.lowest, other })
+            }
+            _ => None,
+        })
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (&Array, &Holders)> {
+        self.contents.arrays.iter().zip(&self.holders)
+    }
+
+    /// What two sets of ranks list together.
+    ///
+    /// # Errors
+    /// Says how they disagree, or which limit they pass together.
+    pub fn merge(self, other: Self) -> Result<Self, String> {
+        let (mut low, high) =
+            if self.lowest <= other.lowest { (self, other) } else { (other, self) };
+        low.add_arrays_of(&high)?;
+        low.add_metadata_of(&high)?;
+        low.ranks = low.ranks.saturating_add(high.ranks);
+        low.guess = low.guess.filter(|guess| high.guess == Some(*guess));
+        low.survey.extend(high.survey);
+        low.survey.sort();
+        low.survey.truncate(SURVEY_PAGE);
+        Ok(low)
+    }
+
+    fn add_arrays_of(&mut self, other: &Self) -> Result<(), String> {
+        let mut all = Vec::new();
+        for (array, holders) in other.iter() {
+            let Ok(at) = self.contents.position(&array.name) else {
+                all.push((array.clone(), holders.clone()));
+                continue;
+            };
+            let known = &self.contents.arrays[at];
+            if known != array {
+                let ranks = [self.holders[at].lowest, holders.lowest];
+                return Err(disagreement(ranks, [known, array].map(Array::to_string)));
+            }
+            let merged = self.holders[at].merge(holders.clone(), array);
+            merged.map_err(|how| format!("ranks disagree: {how}"))?;
+        }
+        if all.is_empty() {
+            return Ok(());
+        }
+        all.extend(self.iter().map(|(array, holders)| (array.clone(), holders.clone())));
+        all.sort_by(|a, b| a.0.name.cmp(&b.0.name));
+        let (arrays, holders): (Vec<_>, _) = all.into_iter().unzip();
+        self.contents.arrays = arrays.into();
+        self.holders = holders;
+        self.contents.check().map_err(together)
+    }
+
+    fn add_metadata_of(&mut self, other: &Self) -> Result<(), String> {
+        if self.contents.metadata == other.contents.metadata {
+            return Ok(());
+        }
+        let mut metadata = self.contents.metadata().clone();
+        for item in other.contents.metadata().items() {
+            let subject = item.subject();
+            match self.contents.metadata().counterpart(item) {
+                Some(known) if known == item => {}
+                Some(known) => {
+                    let ranks = [self.giver_of(subject), other.giver_of(subject)];
+                    return Err(disagreement(ranks, [known.to_string(), item.to_string()]));
+                }
+                None => {
+                    metadata.add(item);
+                    self.givers.insert(subject, other.giver_of(subject));
+                }
+            }
+        }
+        self.contents = self.contents.layout().with_metadata(metadata).map_err(together)?;
+        Ok(())
+    }
+
+    fn giver_of(&self, subject: [u8; 8]) -> Rank {
+        self.givers.get(&subject).copied().unwrap_or(self.lowest)
+    }
+}
+
+fn disagreement([one, other]: [Rank; 2], [ours, theirs]: [String; 2]) -> String {
+    format!("ranks disagree: rank {one} has {ours}, but rank {other} has {theirs}")
+}
+
+fn together(problem: String) -> String {
+    format!("the checkpoint, with what all ranks list: {problem}")
+}

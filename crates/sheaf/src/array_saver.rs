@@ -1,0 +1,157 @@
+//! One rank's part in a save of arrays.
+//!
+//! The rank guesses the checkpoint's [`Arrangement`], and calls. If every rank has guessed right, that
+//! call is the save. Otherwise it brings back the job's [`Inventory`], further calls find any gaps,
+//! and the last one saves. So ranks that list different arrays pay for that in their first save only.
+
+#![allow(unsafe_code)]
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use sheaf_core::arrays::{Arrangement, Contents, Inventory, Metadata, Rows, Survey};
+use sheaf_core::{Checkpoint, Outcome, Rank, Report, SheafError, Status};
+
+use crate::blocks::{RankBlocks, call_with_rows, ensure_room_for_blocks};
+use crate::fills::Fills;
+use crate::{CallArguments, Member};
+
+/// How many different lists a rank can save by turns without guessing wrongly.
+const PLANS_KEPT: usize = 4;
+
+/// How a rank lays out its pieces while it lists the arrays `listed`.
+struct Plan {
+    listed: Contents,
+    arrangement: Arrangement,
+    fills: Fills,
+}
+
+/// How one call of a save has ended, if not with an error.
+enum Reply {
+    Saved(Box<Report>),
+    CallAgain(Arc<Inventory>),
+}
+
+/// Saves one rank's arrays, and remembers what it has learnt of the other ranks' lists.
+pub(crate) struct ArraySaver {
+    rank: Rank,
+    ranks: u32,
+    /// The newest first.
+    plans: Mutex<VecDeque<Arc<Plan>>>,
+}
+
+impl ArraySaver {
+    pub fn new(rank: Rank, ranks: u32) -> Self {
+        Self { rank, ranks, plans: Mutex::default() }
+    }
+
+    /// # Safety
+    /// The regions of the `blocks` must be valid for reading until this ends.
+    pub async unsafe fn save(
+        &self,
+        member: &mut Member,
+        file: &str,
+        number: Checkpoint,
+        blocks: &RankBlocks,
+        metadata: &Metadata,
+    ) -> Outcome {
+        // SAFETY: the caller keeps the regions valid.
+        let own = match unsafe { blocks.inventory(self.rank, metadata) } {
+            Ok(own) => own,
+            Err(error) => return member.refuse(error).await,
+        };
+        let mut plan = self.guess(&own);
+        let mut save = Save { saver: self, member, file, number, blocks, own };
+        // The second time round, all ranks have the plan that follows from their lists.
+        for _ in 0..2 {
+            match save.call_with_pieces(&plan).await? {
+                Reply::Saved(report) => return Ok(*report),
+                Reply::CallAgain(job) => plan = Arc::new(save.plan_for(&job).await?),
+            }
+            self.remember(plan.clone());
+        }
+        Err(SheafError::broken_invariant("ranks that know all lists agree", file!(), line!()))
+    }
+
+    fn guess(&self, own: &Inventory) -> Arc<Plan> {
+        let listed = own.contents().layout();
+        let known = self.plans.lock().iter().find(|plan| plan.listed == listed).cloned();
+        known.unwrap_or_else(|| {
+            let arrangement = Arrangement::if_all_list(own);
+            Arc::new(Plan { listed, arrangement, fills: Fills::default() })
+        })
+    }
+
+    fn remember(&self, plan: Arc<Plan>) {
+        let mut plans = self.plans.lock();
+        plans.retain(|old| old.listed != plan.listed);
+        plans.push_front(plan);
+        plans.truncate(PLANS_KEPT);
+    }
+}
+
+/// A save in progress. Whoever makes one keeps the regions of its `blocks` valid for reading.
+struct Save<'a> {
+    saver: &'a ArraySaver,
+    member: &'a mut Member,
+    file: &'a str,
+    number: Checkpoint,
+    blocks: &'a RankBlocks,
+    own: Inventory,
+}
+
+impl Save<'_> {
+    async fn call_with_pieces(&mut self, plan: &Plan) -> Result<Reply, SheafError> {
+        let Plan { arrangement, fills, .. } = plan;
+        let rank = self.saver.rank;
+        let held = self.blocks.rows(arrangement.layout(), |it| arrangement.is_saved_by(rank, it));
+        let rows = held.and_then(|mut rows| {
+            ensure_room_for_blocks(fills.rows.len())?;
+            rows.extend_from_slice(&fills.rows);
+            Ok(rows)
+        });
+        self.call(self.own.clone().laid_out_by(arrangement), rows).await
+    }
+
+    /// Finds the gaps with the other ranks. An error is one that all ranks have.
+    async fn plan_for(&mut self, job: &Inventory) -> Result<Plan, SheafError> {
+        let arrangement = Arrangement::of(job);
+        let ArraySaver { rank, ranks, .. } = *self.saver;
+        let mut survey = Survey::new(&arrangement, rank, ranks, &self.blocks.blocks);
+        while let Some(page) = survey.next_page() {
+            let reply = self.call(self.own.clone().surveying(page), Ok(Vec::new())).await?;
+            let Reply::CallAgain(job) = reply else {
+                return Err(SheafError::broken_invariant(
+                    "a survey saves nothing",
+                    file!(),
+                    line!(),
+                ));
+            };
+            survey.hear(&job);
+        }
+        match Fills::new(&survey, arrangement.layout()) {
+            Ok(fills) => Ok(Plan { listed: self.own.contents().layout(), arrangement, fills }),
+            // The other ranks are about to make the next call, and learn of the error there.
+            Err(error) => Err(self.member.refuse(error.clone()).await.err().unwrap_or(error)),
+        }
+    }
+
+    async fn call(
+        &mut self,
+        inventory: Inventory,
+        rows: Result<Vec<Rows>, SheafError>,
+    ) -> Result<Reply, SheafError> {
+        let Self { file, number, .. } = *self;
+        let arguments = CallArguments::SaveArrays { file, number, inventory: &inventory };
+        // SAFETY: the rows lie within the regions or the plan's fills, and a save never writes to them.
+        let report = unsafe { call_with_rows(self.member, arguments, rows).await }?;
+        if report.saved_by.is_some() {
+            return Ok(Reply::Saved(Box::new(report)));
+        }
+        // Only the catalog's answer lacks the inventory, and it is asked only once the run is lost.
+        let lost =
+            || Status::PeerLost.because("a node was lost while the ranks compared their arrays");
+        report.inventory.map(Reply::CallAgain).ok_or_else(lost)
+    }
+}
