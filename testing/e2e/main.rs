@@ -30,6 +30,7 @@ mod folder_tools;
 mod full_disk;
 mod gathering;
 mod going_back;
+mod golden;
 mod hung_disks;
 mod hung_folder;
 mod image;
