@@ -1,7 +1,14 @@
 //! Ranks that list only their own arrays, as the components of a coupled model do.
 
-use sheaf::{Block, Checkpoint, Element, Job, Metadata, Order, Outcome, Status, View, ViewMut};
+use std::fs;
+use std::process::{Child, Command, Stdio};
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use sheaf::{Block, Checkpoint, Element, Job, Metadata, Order, Outcome, Status, View, ViewMut};
+use sheaf_local::fresh_job_name;
+
+use crate::c_program::rig_with;
 use crate::rig::*;
 
 fn array(name: &str, shape: &[u64]) -> Block {
@@ -155,4 +162,60 @@ pub fn components_that_contradict_each_other_are_named() {
         let axes = refusal(&own, |it, name, _| _ = it.array_mut(name).dimensions(["x"]));
         mentions(&axes, &["dimension x has 1 cells in t1", "but 2 in t2"]);
     });
+}
+
+/// Starts six ranks of the coupled example. Rank 0 runs `prelude` first.
+fn start_coupled(rig: &Rig, prelude: &str) -> Vec<Child> {
+    let job = fresh_job_name();
+    let start = |rank: u32| {
+        let prelude = if rank == 0 { prelude } else { "" };
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!("{prelude} exec ./program 1000000")]);
+        shell.envs(rig.location().to_variables()).env("SHEAF_TRAPS", rig.dir());
+        shell.env("SHEAF_JOB", &job).env("SHEAF_RANK", rank.to_string()).env("SHEAF_SIZE", "6");
+        // Rank 0 is alone on its node, and so it is the one that coordinates.
+        shell.env("SHEAF_NODE", format!("n{}", rank.div_ceil(3)));
+        shell.current_dir(rig.dir()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap()
+    };
+    (0..6).map(start).collect()
+}
+
+/// The step from which each component starts, on three ranks.
+fn starting_steps(rig: &Rig) -> Vec<u64> {
+    let printed = succeeds(&mut rig.sheaf("run -n 3 -- ./program 0"));
+    printed.lines().map(|line| line.rsplit(' ').next().unwrap().parse().unwrap()).collect()
+}
+
+#[test]
+fn a_coupled_model_whose_ocean_dies_restarts_from_one_step() {
+    let rig = rig_with("examples/coupled.c");
+    let mut ranks = start_coupled(&rig, "");
+    eventually("step 3 is saved", || starting_steps(&rig)[0] >= 3);
+    ranks[4].kill().unwrap();
+    for rank in &mut ranks {
+        assert!(!rank.wait().unwrap().success());
+    }
+    let steps = starting_steps(&rig);
+    assert_eq!(steps.len(), 3);
+    assert!(agreed(steps) >= 3);
+}
+
+/// The call in which ranks compare their lists is recorded as a success, and has saved nothing.
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build has traps")]
+fn a_death_while_ranks_compare_their_lists_is_not_taken_for_a_save() {
+    let rig = rig_with("examples/coupled.c");
+    // The example loads before it saves. The second trap is set while the first holds rank 0.
+    let ranks = start_coupled(&rig, "echo stop > $$.Decided;");
+    let root = ranks[0].id();
+    eventually("the load is decided", || is_paused(&ranks[0]));
+    fs::write(rig.dir().join(format!("{root}.Decided")), "kill").unwrap();
+    kill(Pid::from_raw(root.cast_signed()), Signal::SIGCONT).unwrap();
+    for (rank, child) in ranks.into_iter().enumerate() {
+        let errors = String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap();
+        if rank > 0 {
+            mentions(&errors, &["a node was lost while the ranks compared their arrays"]);
+        }
+    }
+    assert_eq!(starting_steps(&rig), [0; 3]);
 }

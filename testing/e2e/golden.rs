@@ -42,7 +42,8 @@ fn check_and_continue(dir: &Path, settings: &[(&str, &str)], damage: impl FnOnce
         command.envs(settings.iter().copied()).env("SHEAF_INTERFACE", "lo");
         command
     };
-    let verify = || ["run 1/layers", "gathered", "model"].map(|file| succeeds(command("verify").arg(file)));
+    let verify =
+        || ["run 1/layers", "gathered", "model"].map(|file| succeeds(command("verify").arg(file)));
     succeeds(&mut command("run -n 6 --nodes 3 -- ./files check"));
     verify();
     damage();

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf_core::arrays::{Arrangement, Contents, Inventory, Metadata, Rows, Survey};
+use sheaf_core::digest::Digest;
 use sheaf_core::{Checkpoint, Outcome, Rank, Report, SheafError, Status};
 
 use crate::blocks::{RankBlocks, call_with_rows, ensure_room_for_blocks};
@@ -23,8 +24,27 @@ const PLANS_KEPT: usize = 4;
 /// How a rank lays out its pieces while it lists the arrays `listed`.
 struct Plan {
     listed: Contents,
+    /// The rank's own blocks when the plan was made.
+    block_pattern: Digest,
     arrangement: Arrangement,
     fills: Fills,
+}
+
+impl Plan {
+    fn new(own: &Inventory, arrangement: Arrangement, fills: Fills) -> Self {
+        Self {
+            listed: own.contents().layout(),
+            block_pattern: own.block_pattern(),
+            arrangement,
+            fills,
+        }
+    }
+
+    /// A block that has moved could overlap the rank's old fills. The rank would then refuse its own
+    /// pieces, before the root could say that the guess is wrong.
+    fn has_fills_that_suit(&self, own: &Inventory) -> bool {
+        self.fills.rows.is_empty() || self.block_pattern == own.block_pattern()
+    }
 }
 
 /// How one call of a save has ended, if not with an error.
@@ -77,10 +97,9 @@ impl ArraySaver {
     fn guess(&self, own: &Inventory) -> Arc<Plan> {
         let listed = own.contents().layout();
         let known = self.plans.lock().iter().find(|plan| plan.listed == listed).cloned();
-        known.unwrap_or_else(|| {
-            let arrangement = Arrangement::if_all_list(own);
-            Arc::new(Plan { listed, arrangement, fills: Fills::default() })
-        })
+        let if_all_list =
+            || Arc::new(Plan::new(own, Arrangement::if_all_list(own), Fills::default()));
+        known.filter(|plan| plan.has_fills_that_suit(own)).unwrap_or_else(if_all_list)
     }
 
     fn remember(&self, plan: Arc<Plan>) {
@@ -131,7 +150,7 @@ impl Save<'_> {
             survey.hear(&job);
         }
         match Fills::new(&survey, arrangement.layout()) {
-            Ok(fills) => Ok(Plan { listed: self.own.contents().layout(), arrangement, fills }),
+            Ok(fills) => Ok(Plan::new(&self.own, arrangement, fills)),
             // The other ranks are about to make the next call, and learn of the error there.
             Err(error) => Err(self.member.refuse(error.clone()).await.err().unwrap_or(error)),
         }

@@ -25,8 +25,8 @@ impl Cells {
             // Cutting the slowest axis first keeps the rows long.
             let mut long_axes = share.axes().filter(|&axis| share.length(axis) > 1);
             let slowest = match array.order {
-                Order::C => long_axes.next_back(),
-                Order::Fortran => long_axes.next(),
+                Order::C => long_axes.next(),
+                Order::Fortran => long_axes.next_back(),
             };
             let axis = slowest.unwrap_or(0);
             let cut = share.start[axis] + share.length(axis) / 2;
@@ -92,5 +92,20 @@ impl Cells {
             }
         }
         rest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::arrays::{Block, Element};
+
+    #[test]
+    fn a_share_has_whole_rows() {
+        let share = |order| {
+            let block = Block::whole("a", Element::Int8, order, &[8, 6]);
+            Cells::share_of(block.array(), Rank(0), 2).lengths()
+        };
+        assert_eq!([share(Order::C), share(Order::Fortran)], [[4, 6], [8, 3]]);
     }
 }

@@ -178,6 +178,12 @@ impl Inventory {
         self.guess == Some(Digest::of_items([Arrangement::of(self)]))
     }
 
+    /// A digest that changes if any block moves.
+    pub fn block_pattern(&self) -> Digest {
+        let held = self.holders.iter().map(|holders| &holders.held);
+        Digest::of_items(held.filter(|held| matches!(held, Held::InBlocks { .. })))
+    }
+
     /// The replicated arrays.
     pub fn replicated(&self) -> impl Iterator<Item = &Array> {
         let whole = self.iter().filter(|(_, holders)| matches!(holders.held, Held::Whole { .. }));
@@ -270,6 +276,10 @@ impl Inventory {
 }
 
 fn disagreement([one, other]: [Rank; 2], [ours, theirs]: [String; 2]) -> String {
+    // The message must not depend on the order in which the ranks arrived.
+    if other < one {
+        return disagreement([other, one], [theirs, ours]);
+    }
     format!("ranks disagree: rank {one} has {ours}, but rank {other} has {theirs}")
 }
 
