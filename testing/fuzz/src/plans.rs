@@ -71,7 +71,15 @@ fn demand(choices: &mut Choices) -> Option<CallSummary> {
     let ranges = choices.extents(8, 900);
     let mut sketch = Sketch::of(ranges.iter(), cost(ranges.bytes(), ranges.count() as u64), 64, 0);
     sketch.merge(decode(&encode(&points)).ok()?);
-    let honest = CallSummary { rank: Rank(0), intent, furthest: None, bytes: 1, pieces: 1, sketch, inventory: None };
+    let honest = CallSummary {
+        rank: Rank(0),
+        intent,
+        furthest: None,
+        bytes: 1,
+        pieces: 1,
+        sketch,
+        inventory: None,
+    };
     let hostile = choices.corrupt(&honest);
     hostile.clone().merge(hostile).ok()
 }
