@@ -8,7 +8,6 @@ import sheaf
 
 GOOD = np.zeros((2, 3))
 MISTAKES = {
-    "b: float64[2][3]|no array a": {"b": GOOD},
     "a: float32[2][3]": {"a": GOOD.astype("f4")},
     "a: float64[3][2]": {"a": GOOD.reshape(3, 2)},
     "a: float64(2, 3)": {"a": np.asfortranarray(GOOD)},
@@ -22,6 +21,8 @@ MISTAKES = {
     "negative": {"a": sheaf.Block(GOOD, (2, 3), (-1, 0))},
     "of 2 axes": {"a": sheaf.Block(GOOD, (6,), (0,))},
 }
+# In a save, a rank may list an array that the others omit.
+MISTAKES_IN_A_LOAD = {"b: float64[2][3]": {"b": GOOD}}
 
 with sheaf.Job.join() as job:
     job.save("f", 1, {"a": GOOD})
@@ -32,8 +33,8 @@ with sheaf.Job.join() as job:
         lambda arrays: job.load_into("f", arrays),
     ]
     told = []
-    for words, mistake in MISTAKES.items():
-        for call in calls:
+    for words, mistake in (MISTAKES | MISTAKES_IN_A_LOAD).items():
+        for call in calls if words in MISTAKES else calls[-1:]:
             try:
                 call(mistake if job.rank == 1 else {"a": GOOD})
                 told.append((words, "success"))
