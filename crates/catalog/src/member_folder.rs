@@ -116,5 +116,5 @@ pub(crate) fn replace_file(folder: &Path, name: &str, bytes: &[u8]) -> io::Resul
 
 /// Makes the entries of `folder` durable.
 pub(crate) fn sync(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
+    sheaf_net::os::sync_dir(&File::open(folder)?)
 }

@@ -5,14 +5,16 @@
 //! without its own.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use nix::unistd::geteuid;
+use sheaf_core::ByteRange;
 use sheaf_core::arrays::Contents;
 use sheaf_core::folder::ARRAYS_SUFFIX;
+use sheaf_net::os::CheckedFile;
 use sheaf_store::{is_incomplete_array_list, read_array_list, write_array_list};
 
 use crate::export_turn::Turn;
@@ -84,9 +86,9 @@ fn parse(text: &[u8], size: u64) -> Result<Option<Contents>> {
 }
 
 /// Gives `image` its name, with the list of its `arrays` beside it.
+///
+/// The caller has synced it. That may take long, and rivals wait only so long for the turn.
 pub fn publish(mut image: Replacement, arrays: &Contents) -> Result<()> {
-    // This may take long, and rivals wait only so long for the turn.
-    image.file().sync_all()?;
     let turn = Turn::take(image.path())?;
     image.renew_rights()?;
     let path = beside(image.path());
@@ -101,8 +103,9 @@ pub fn publish(mut image: Replacement, arrays: &Contents) -> Result<()> {
     // All three are written first, so that a full disk leaves the old pair as it was.
     let draft = |text: &[u8]| -> Result<Replacement> {
         let draft = image.companion(&path)?;
-        draft.file().write_all(text)?;
-        draft.file().sync_all()?;
+        let file = CheckedFile::new(draft.file())?;
+        file.write(&[ByteRange::at(0, text.len() as u64)].into_iter().collect(), text)?;
+        file.sync()?;
         Ok(draft)
     };
     let cannot_write = || format!("cannot write {}", path.display());

@@ -4,7 +4,7 @@
 //! when it is complete and synced, and is known to have come from a single checkpoint.
 
 use std::fs::File;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, mem};
@@ -18,6 +18,7 @@ use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::{ByteRange, Checkpoint, FileName, SheafError, Status};
 use sheaf_local::CommandClient;
 use sheaf_local::options::LocationOption;
+use sheaf_net::os::CheckedFile;
 
 use crate::array_list;
 use crate::files::file_name;
@@ -132,10 +133,10 @@ impl Args {
         Ok(client.file(&self.file)?.begin(&self.file, Purpose::Load(wanted))?.remove(0))
     }
 
-    /// Copies the checkpoint, and returns how many bytes of data it had.
+    /// Copies the checkpoint durably, and returns how many bytes of data it had.
     fn copy(&self, client: &CommandClient, kept: &KeptCheckpoint, out: &File) -> Result<u64> {
         let job = client.join_alone(|options| options.only_looks = true)?;
-        let out = out.try_clone()?;
+        let out = CheckedFile::new(out)?;
         let copier =
             Copier { job, file: self.file.clone(), number: kept.number, out, buffer: Vec::new() };
         let (copier, host) = (Arc::new(Mutex::new(copier)), client.runtime.host());
@@ -150,7 +151,9 @@ impl Args {
             Ok(())
         };
         client.runtime.block_on(client.store.extents(&self.file, Some(kept.number), visit))?;
-        copier.lock().copy(&batch)?;
+        let mut copier = copier.lock();
+        copier.copy(&batch)?;
+        copier.out.sync()?;
         Ok(bytes)
     }
 }
@@ -184,7 +187,7 @@ struct Copier {
     job: Job,
     file: FileName,
     number: Checkpoint,
-    out: File,
+    out: CheckedFile,
     buffer: Vec<u8>,
 }
 
@@ -197,13 +200,8 @@ impl Copier {
             &batch.pieces,
             &mut self.buffer,
         )?;
-        let mut rest = self.buffer.as_slice();
-        for piece in &batch.pieces {
-            let (bytes, after) = rest.split_at(piece.length as usize);
-            let written = self.out.write_all_at(bytes, piece.offset);
-            written.map_err(|error| Status::NoSpace.because(error.to_string()))?;
-            rest = after;
-        }
-        Ok(())
+        let places = batch.pieces.iter().map(|piece| ByteRange::at(piece.offset, piece.length));
+        let written = self.out.write(&places.collect(), &self.buffer);
+        written.map_err(|error| Status::NoSpace.because(error.to_string()))
     }
 }

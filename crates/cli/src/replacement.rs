@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::stat::Mode;
-use sheaf_net::os::pass_on_rights;
+use sheaf_net::os::{pass_on_rights, sync_dir};
 use tempfile::NamedTempFile;
 
 use crate::export_turn::{PREFIX, Turn};
@@ -98,7 +98,7 @@ impl Replacement {
     pub fn publish(self, turn: &Turn) -> Result<()> {
         self.file().sync_all()?;
         turn.rename(self.draft, &self.path)?;
-        Ok(File::open(folder_of(&self.path)?)?.sync_all()?)
+        Ok(sync_dir(&File::open(folder_of(&self.path)?)?)?)
     }
 }
 

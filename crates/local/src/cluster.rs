@@ -190,7 +190,7 @@ fn publish(dir: &Path, cluster: &Cluster, prepare: impl FnOnce(&Site) -> Result<
     file.sync_all()?;
     prepare(&Site::load(&draft)?)?;
     fs::rename(draft, dir.join(CLUSTER_FILE))?;
-    File::open(dir)?.sync_all()?;
+    sheaf_net::os::sync_dir(&File::open(dir)?)?;
     sync_ancestors(dir).with_context(|| format!("cannot make {} durable", dir.display()))
 }
 
@@ -199,7 +199,7 @@ fn publish(dir: &Path, cluster: &Cluster, prepare: impl FnOnce(&Site) -> Result<
 fn sync_ancestors(dir: &Path) -> std::io::Result<()> {
     use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
     for ancestor in dir.canonicalize()?.ancestors().skip(1) {
-        match File::open(ancestor).and_then(|ancestor| ancestor.sync_all()) {
+        match File::open(ancestor).and_then(|ancestor| sheaf_net::os::sync_dir(&ancestor)) {
             // It is another's, or on a file system that has nothing to write.
             Err(why)
                 if matches!(why.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem) => {}

@@ -7,6 +7,7 @@
 
 mod arena;
 mod buffer;
+mod durable;
 mod fault;
 mod file_system;
 mod headroom;
@@ -26,6 +27,7 @@ mod watched;
 
 pub use arena::Arena;
 pub use buffer::{Budget, Buffer, Permit, release_buffers, retain_buffers};
+pub use durable::{DirCalls, ReadBack, make_names_durable};
 pub use fault::{DiskAccess, InjectedBug, Step};
 pub use file_system::{
     FileKind, FileSystem, OpenFile, OpenMode, Readers, TurnElsewhere, file_error, folder_error,

@@ -148,7 +148,8 @@ pub fn find_obstacle(
         return Ok(Some("another handle on it, which is still open, has been left to MPI".into()));
     }
     let why = "its file system may go on showing other nodes the old file after a rename";
-    Ok((!survey.has_one_client && !is_coherent(&place.dir.path())).then(|| why.into()))
+    let may_be_stale = !survey.has_one_client && !insist(|| is_coherent(&place.dir.path()))?;
+    Ok(may_be_stale.then(|| why.into()))
 }
 
 /// As a rule MPI makes a new file, in the directory of drafts. But that may be older than a change
@@ -207,7 +208,7 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
     let mut make = || {
         // The note comes first. A draft without one would never be named or removed.
         place.make_note(draft.id, Note::Blank)?;
-        if !is_coherent(&place.dir.path()) {
+        if !insist(|| is_coherent(&place.dir.path()))? {
             // A commit needs a hard link across directories, which some file systems refuse.
             place.note(draft.id, Note::Blank).link_to(&entry)?;
             entry.remove()?;

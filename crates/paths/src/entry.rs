@@ -346,11 +346,7 @@ impl Entry {
 
     /// Unlike a file's, a directory's sync drops nothing when it fails, so it may be repeated.
     pub fn sync_dir(&self) -> io::Result<()> {
-        insist(|| match self.open_dir()?.sync_all() {
-            // Some file systems have no such call, and nothing more can be asked of them.
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
-            synced => synced,
-        })
+        insist(|| sheaf_net::os::sync_dir(&self.open_dir()?))
     }
 
     /// Fails unless this user may write the file.

@@ -1,6 +1,7 @@
 //! What this machine's client of a file system remembers of names, and how to make it ask again.
 
 use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
 use std::path::Path;
 
 use nix::sys::statfs::{self, FUSE_SUPER_MAGIC, FsType, fstatfs};
@@ -9,11 +10,11 @@ use rustix::fs::{self, AtFlags, FileType, OFlags, StatxFlags};
 use sheaf_core::folder::CHECKPOINTS_SUFFIX;
 
 use super::beneath::{Dir, FILE_MODE, device, file_type};
-use super::file_io::LUSTRE;
 
 /// A file that exists for a moment, to change a directory.
 const PROBE: &str = ".sheaf-probe";
 
+const LUSTRE: FsType = FsType(0x0BD0_0BD0);
 const GPFS: FsType = FsType(0x4750_4653);
 const KERNEL_CEPH: FsType = FsType(0x00C3_6400);
 const ZFS: FsType = FsType(0x2FC1_2FC1);
@@ -35,21 +36,25 @@ const COHERENT: [FsType; 9] = [
 pub struct ClientCache(Mutex<Vec<(u64, FsType)>>);
 
 impl ClientCache {
-    pub fn type_of(&self, root: &Dir) -> io::Result<FsType> {
+    /// The type of the file system that `file` is on. A failure to learn it says nothing about the type.
+    pub fn type_of(&self, file: &impl AsFd) -> io::Result<FsType> {
         let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let device = device(&fs::statx(root, "", flags, StatxFlags::empty())?);
+        let device = device(&fs::statx(file, "", flags, StatxFlags::empty())?);
         if let Some((_, known)) = self.0.lock().iter().find(|(seen, _)| *seen == device) {
             return Ok(*known);
         }
-        let found = fstatfs(root)?.filesystem_type();
+        let found = fstatfs(file)?.filesystem_type();
         self.0.lock().push((device, found));
         Ok(found)
     }
 
+    pub fn is_lustre(&self, file: &impl AsFd) -> io::Result<bool> {
+        Ok(self.type_of(file)? == LUSTRE)
+    }
+
     /// Whether the file system is this machine's own, so that no request to it is ever sent again.
     pub fn is_local(&self, root: &Dir) -> io::Result<bool> {
-        let found = self.type_of(root)?;
-        Ok(COHERENT.contains(&found) && ![LUSTRE, GPFS, KERNEL_CEPH].contains(&found))
+        self.type_of(root).map(is_local)
     }
 
     /// Has the client ask its server about each directory from `root` down to `path`.
@@ -77,7 +82,7 @@ impl ClientCache {
         path: &str,
         rename: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
-        let at_risk = if self.is_fuse(root) { dirs_that_share(root, path) } else { Vec::new() };
+        let at_risk = if self.may_be_fuse(root) { dirs_that_share(root, path) } else { Vec::new() };
         // A rename that reports failure may have been made.
         let renamed = rename();
         at_risk.iter().for_each(|dir| self.find_lost_names(root, dir));
@@ -86,7 +91,7 @@ impl ClientCache {
 
     /// Makes ceph-fuse ask for the names in `dir` again, by changing them and listing them.
     pub fn find_lost_names(&self, root: &Dir, dir: &str) {
-        if self.is_fuse(root)
+        if self.may_be_fuse(root)
             && let Ok(dir) = root.subdir(dir)
         {
             dir.create(PROBE, OFlags::empty(), FILE_MODE).ok();
@@ -95,8 +100,8 @@ impl ClientCache {
         }
     }
 
-    fn is_fuse(&self, root: &Dir) -> bool {
-        self.type_of(root).is_ok_and(|found| found == FUSE_SUPER_MAGIC)
+    fn may_be_fuse(&self, root: &Dir) -> bool {
+        self.type_of(root).ok().is_none_or(|found| found == FUSE_SUPER_MAGIC)
     }
 }
 
@@ -106,11 +111,12 @@ pub fn is_local(kind: FsType) -> bool {
 }
 
 /// Whether every node is known to see at once the names that another has changed in `dir`.
-pub fn is_coherent(dir: &Path) -> bool {
-    statfs::statfs(dir).is_ok_and(|found| match found.filesystem_type() {
-        FUSE_SUPER_MAGIC => is_ceph_fuse(dir).unwrap_or(false),
-        other => COHERENT.contains(&other),
-    })
+pub fn is_coherent(dir: &Path) -> io::Result<bool> {
+    match statfs::statfs(dir)?.filesystem_type() {
+        // A container may have no `/proc`, and so no way to tell.
+        FUSE_SUPER_MAGIC => Ok(crate::if_present(is_ceph_fuse(dir))? == Some(true)),
+        other => Ok(COHERENT.contains(&other)),
+    }
 }
 
 fn is_ceph_fuse(dir: &Path) -> io::Result<bool> {

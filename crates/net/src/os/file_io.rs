@@ -14,26 +14,22 @@ use std::io::{self, ErrorKind, IoSlice};
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use nix::errno::Errno;
-use nix::sys::statfs::{EXT4_SUPER_MAGIC, FsType, XFS_SUPER_MAGIC, fstatfs};
+use nix::sys::statfs::{EXT4_SUPER_MAGIC, FsType, XFS_SUPER_MAGIC};
 use nix::sys::uio::pwritev;
-use parking_lot::Mutex;
-use rustix::fs::{Mode, OFlags, StatxFlags};
+use rustix::fs::{OFlags, StatxFlags};
 use sheaf_core::ByteRange;
-use sheaf_core::codec::checksum;
 use sheaf_core::extents::Extents;
 
 use super::beneath::{Dir, FILE_MODE};
+use super::client_cache::ClientCache;
 use super::sys;
-use crate::{Buffer, OpenMode};
+use crate::{Buffer, OpenMode, ReadBack};
 
 /// Direct I/O needs addresses, offsets and lengths that are multiples of this.
 const PAGE: usize = 4096;
 /// A shorter transfer goes through the page cache, which gathers it with its neighbours.
 const LEAST_DIRECT: usize = 256 << 10;
 const PREFER_DIRECT: [FsType; 2] = [EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC];
-pub const LUSTRE: FsType = FsType(0x0BD0_0BD0);
-/// The stripe that is asked of Lustre, which is also the largest request that it sends by default.
-const LUSTRE_STRIPE: u32 = 4 << 20;
 /// A hole of this size stays a hole, even if the file system reports larger blocks. Distributed
 /// ones report their stripe, and allocate far less at a time.
 const LARGEST_BLOCK: u64 = 64 << 10;
@@ -50,31 +46,7 @@ pub struct FileIo {
     direct: Option<File>,
     /// The size of the smallest hole that must stay one.
     block: u64,
-    /// The places and the checksum of each write since the last sync, if a sync must read them back.
-    unconfirmed: Option<Mutex<Vec<(Extents, u32)>>>,
-}
-
-pub(super) fn is_lustre(dir: &Dir) -> bool {
-    fstatfs(dir).is_ok_and(|found| found.filesystem_type() == LUSTRE)
-}
-
-pub(super) fn lost_write() -> io::Error {
-    io::Error::other("the file system has lost a write without an error")
-}
-
-/// Creates a file that many nodes will write. Lustre's default may be to put it on one target.
-pub(super) fn create_shared_in(dir: &Dir, path: &str, mode: Mode) -> io::Result<()> {
-    create_striped(is_lustre(dir), |flags| {
-        dir.create(path, OFlags::from_bits_retain(flags.cast_unsigned()), mode)
-    })
-}
-
-fn create_striped(is_lustre: bool, create: impl FnOnce(i32) -> io::Result<File>) -> io::Result<()> {
-    if !is_lustre {
-        return create(0).map(drop);
-    }
-    sys::stripe_widely(&create(sys::LUSTRE_DELAY_LAYOUT)?, LUSTRE_STRIPE);
-    Ok(())
+    read_back: ReadBack,
 }
 
 /// Fails unless `path` is the only name of the file that has been opened there, which has this `inode`.
@@ -114,12 +86,15 @@ fn bytes_in(run: &[ByteRange]) -> usize {
 }
 
 impl FileIo {
-    pub fn open(dir: &Dir, path: &str, mode: OpenMode) -> io::Result<Self> {
+    pub fn open(cache: &ClientCache, dir: &Dir, path: &str, mode: OpenMode) -> io::Result<Self> {
         if mode == OpenMode::CreateShared {
-            create_shared_in(dir, path, FILE_MODE)?;
+            dir.create(path, OFlags::empty(), FILE_MODE)?;
         }
-        let file_system = fstatfs(dir).ok().map(|found| found.filesystem_type());
-        let reads_back = mode != OpenMode::Read && file_system == Some(LUSTRE);
+        // Another file system may be mounted below the folder.
+        let (parent, _) = dir.parent_of(path)?;
+        let read_back = ReadBack::new(cache.is_lustre(&parent))?;
+        let reads_back = mode != OpenMode::Read && read_back.is_needed();
+        let prefers_direct = PREFER_DIRECT.contains(&cache.type_of(&parent)?);
         let access = match mode {
             OpenMode::Read => OFlags::RDONLY,
             _ if reads_back => OFlags::RDWR,
@@ -139,7 +114,6 @@ impl FileIo {
             // An image that seems to have been read by another program is copied, which only takes time.
             rustix::fs::fcntl_setfl(&cached, OFlags::NOATIME).ok();
         }
-        let prefers_direct = file_system.is_some_and(|found| PREFER_DIRECT.contains(&found));
         let open_direct = || {
             let (direct, again) = dir.open_file(path, access | OFlags::DIRECT).ok()?;
             // The name may have been given to another file between the two calls.
@@ -147,7 +121,7 @@ impl FileIo {
         };
         let direct = prefers_direct.then(open_direct).flatten();
         let block = found.blksize().clamp(1, LARGEST_BLOCK);
-        Ok(Self { cached, direct, block, unconfirmed: reads_back.then(Mutex::default) })
+        Ok(Self { cached, direct, block, read_back })
     }
 
     /// The descriptor for the start of a transfer of `bytes` at `offset`, and how many it takes.
@@ -175,10 +149,7 @@ impl FileIo {
             }
         })?;
         sys::start_writeback(&self.cached, places.hull());
-        if let Some(unconfirmed) = &self.unconfirmed {
-            let write = (places.clone(), checksum(all));
-            unconfirmed.lock().push(write);
-        }
+        self.read_back.note(places, all);
         Ok(())
     }
 
@@ -251,16 +222,7 @@ impl FileIo {
     }
 
     pub fn sync(&self) -> io::Result<()> {
-        let unconfirmed = self.unconfirmed.as_ref().map(|it| std::mem::take(&mut *it.lock()));
-        self.cached.sync_all()?;
-        for (places, sum) in unconfirmed.unwrap_or_default() {
-            let mut found = Buffer::new(places.bytes() as usize)?;
-            self.read(&places, &mut found)?;
-            if checksum(&found) != sum {
-                return Err(lost_write());
-            }
-        }
-        Ok(())
+        self.read_back.sync(|| self.cached.sync_all(), |places, buffer| self.read(places, buffer))
     }
 
     pub fn close(self) -> io::Result<()> {
@@ -282,7 +244,9 @@ mod tests {
         let places: Extents = (0..count).map(place).collect();
         let bytes: Vec<_> = (0..places.bytes()).map(|at| (at % 251) as u8 + 1).collect();
         let root = Dir::open(dir.path()).unwrap();
-        let open = |mode| FileIo { block: 4096, ..FileIo::open(&root, "file", mode).unwrap() };
+        let cache = ClientCache::default();
+        let open =
+            |mode| FileIo { block: 4096, ..FileIo::open(&cache, &root, "file", mode).unwrap() };
         open(OpenMode::Write).write(&places, &bytes).unwrap();
 
         let mut read = vec![0; bytes.len()];
@@ -300,7 +264,8 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         std::fs::write(dir.path().join("precious"), "mine").unwrap();
         std::fs::hard_link(dir.path().join("precious"), dir.path().join("image")).unwrap();
-        let opened = FileIo::open(&Dir::open(dir.path()).unwrap(), "image", OpenMode::Write);
+        let root = Dir::open(dir.path()).unwrap();
+        let opened = FileIo::open(&ClientCache::default(), &root, "image", OpenMode::Write);
         assert_eq!(opened.err().map(|error| error.kind()), Some(ErrorKind::InvalidData));
     }
 

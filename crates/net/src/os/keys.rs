@@ -58,7 +58,7 @@ impl Keys {
             file.write_all(text.as_bytes())?;
             file.sync_all()?;
         }
-        File::open(secret_dir)?.sync_all()
+        super::sync_dir(&File::open(secret_dir)?)
     }
 
     /// Reads `ca.pem`, `cert.pem` and `key.pem`.

@@ -15,7 +15,6 @@ use sheaf_core::folder::DESCRIPTION;
 
 use super::access_list::{Access, ENTER, naming, withholds};
 use super::beneath::{Dir, FILE_MODE};
-use super::file_io::create_shared_in;
 use super::unmapped::{has_usual_group, is_unmapped};
 use crate::parent_dir;
 
@@ -172,15 +171,20 @@ fn open_like(model: &File, file: &File) -> io::Result<()> {
     pass_on_owner(model, file)
 }
 
-/// Creates `path` for many writers, with the rights of the file `model`, if that keeps anybody from
-/// reading it. Says whether it has.
-pub fn create_if_private(root: &Dir, path: &str, model: &str) -> io::Result<bool> {
+/// Has `create` make `path` for many writers. It gets the rights of the file `model`, if that keeps
+/// anybody from reading it.
+pub fn create_shared_like(
+    root: &Dir,
+    path: &str,
+    model: &str,
+    create: impl FnOnce(Mode) -> io::Result<()>,
+) -> io::Result<()> {
     let readers = readers_of(root, model)?;
     if matches!(readers, Readers::All) {
-        return Ok(false);
+        return create(FILE_MODE);
     }
     // Whoever opened it before a change of mode could read all that is written later.
-    create_shared_in(root, path, Mode::from_raw_mode(READ_AND_WRITE))?;
+    create(Mode::from_raw_mode(READ_AND_WRITE))?;
     if let Readers::Like(model) = readers {
         let (file, found) = root.open_file(path, OFlags::WRONLY)?;
         // Whoever may write the folder could have put another file in its place.
@@ -189,7 +193,7 @@ pub fn create_if_private(root: &Dir, path: &str, model: &str) -> io::Result<bool
         }
         open_like(&model, &file)?;
     }
-    Ok(true)
+    Ok(())
 }
 
 /// Creates `path` for this process to write, as private as the file `model`.

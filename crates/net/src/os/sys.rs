@@ -2,13 +2,16 @@
 
 #![allow(unsafe_code)]
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::mem::{self, MaybeUninit};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::{io, ptr};
 
 use libc::{c_int, c_void};
+use nix::errno::Errno;
 use nix::sys::signal::SigSet;
+use rustix::fs::OFlags;
 use sheaf_core::ByteRange;
 use socket2::Socket;
 use tokio::io::unix::AsyncFd;
@@ -53,7 +56,36 @@ pub fn start_writeback(file: &File, range: ByteRange) {
 }
 
 /// The flags with which Lustre creates a file that has no layout yet: `O_LOV_DELAY_CREATE`.
-pub const LUSTRE_DELAY_LAYOUT: i32 = libc::O_NOCTTY | libc::O_ASYNC;
+pub const LUSTRE_DELAY_LAYOUT: OFlags = OFlags::NOCTTY.union(OFlags::ASYNC);
+
+/// The indexes of the metadata servers that hold the names in a directory of Lustre's.
+pub fn lustre_metadata_servers(dir: &File) -> nix::Result<BTreeSet<u32>> {
+    // In 32-bit words, `struct lmv_user_md_v1` of `lustre_user.h` is a header that begins with a magic
+    // number and a count, and then an entry for each stripe that ends with its server.
+    const HEADER: usize = 12;
+    const ENTRY: usize = 6;
+    const MAGIC_V1: u32 = 0x0CD2_0CD0;
+    const MOST_STRIPES: u32 = 2000;
+    let mut words = vec![0_u32; HEADER + MOST_STRIPES as usize * ENTRY];
+    words[..2].copy_from_slice(&[MAGIC_V1, MOST_STRIPES]);
+    let get_stripes = nix::request_code_readwrite!(b'f', 241, HEADER * size_of::<u32>());
+    // SAFETY: `LL_IOC_LMV_GETSTRIPE` writes a header, and no more entries than the count allows.
+    let result = unsafe { libc::ioctl(dir.as_raw_fd(), get_stripes, words.as_mut_ptr()) };
+    let stripes = match Errno::result(result) {
+        Err(Errno::ENODATA) => 0,
+        result => result.map(|_| words[1] as usize)?,
+    };
+    if stripes > 0 {
+        let entries = words[HEADER..].chunks(ENTRY).take(stripes);
+        return Ok(entries.map(|entry| entry[ENTRY - 1]).collect());
+    }
+
+    let mut index = 0_u32;
+    let get_index = nix::request_code_read!(b'f', 175, size_of::<c_int>());
+    // SAFETY: `LL_IOC_GET_MDTIDX` writes one integer.
+    Errno::result(unsafe { libc::ioctl(dir.as_raw_fd(), get_index, &raw mut index) })?;
+    Ok(BTreeSet::from([index]))
+}
 
 /// Asks Lustre to spread a file that has no layout over all its targets, in stripes of `size` bytes.
 /// If Lustre refuses, the file gets its directory's layout when it is next opened for writing.

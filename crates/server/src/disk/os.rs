@@ -218,7 +218,7 @@ impl Disk for OsDisk {
     fn sync_folder(&self) -> io::Result<()> {
         self.hang_on("fault.hang-sync");
         self.fail_on("fault.dead", libc::EIO)?;
-        File::open(self.folder()?)?.sync_all()
+        sheaf_net::os::sync_dir(&File::open(self.folder()?)?)
     }
 }
 
@@ -230,7 +230,7 @@ fn make_folder(dir: &Path) -> io::Result<()> {
     }
     fs::create_dir_all(dir)?;
     // Even if the folder was there: whoever made it may not have synced its name.
-    File::open(parent)?.sync_all()
+    sheaf_net::os::sync_dir(&File::open(parent)?)
 }
 
 fn inode(file: &fs::Metadata) -> (u64, u64) {

@@ -16,15 +16,18 @@ use sheaf_core::folder::{FromSight, Stamp};
 
 use super::beneath::{Dir, FILE_MODE, check_regular, file_type, identity};
 use super::client_cache::ClientCache;
-use super::file_io::{FileIo, LUSTRE, is_lustre, lost_write};
+use super::dir_sync::sync_dir_with;
+use super::file_io::FileIo;
 use super::flush::flushing;
 use super::from_folder::FromFolder;
+use super::layout::create_image;
 use super::mount_check::MountCheck;
 use super::nested_stores::TakenTurn;
 use super::no_journal::sync_removal;
 use super::readers::OsReaders;
 use super::write_turn::{Turn, wait_for_turn};
 use super::{descriptor_limit, guest, marks, nested_stores, private_file, replace, rights, way};
+use crate::durable::lost_write;
 use crate::{
     Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, Readers, SharedWrites, TurnElsewhere,
     parent_dir, within_from,
@@ -68,7 +71,8 @@ impl OsFolder {
         mode: OpenMode,
         turn: Option<Turn>,
     ) -> io::Result<Arc<dyn OpenFile>> {
-        let open = move |root: &Dir, path: &str| FileIo::open(root, path, mode);
+        let cache = self.cache.clone();
+        let open = move |root: &Dir, path: &str| FileIo::open(&cache, root, path, mode);
         let file = Mutex::new(Some(Arc::new(self.look(path, open).await?)));
         let host = self.host.clone();
         Ok(Arc::new(OsFile { host, path: self.full_path(path), file, _turn: turn }))
@@ -76,9 +80,9 @@ impl OsFolder {
 
     async fn turn_to_write(&self, path: &str) -> io::Result<Option<Turn>> {
         let cache = self.cache.clone();
-        let identify_on_lustre = move |root: &Dir, path: &str| match cache.type_of(root)? {
-            LUSTRE => Ok(Some(identity(&root.stat(path, StatxFlags::INO)?))),
-            _ => Ok(None),
+        let identify_on_lustre = move |root: &Dir, path: &str| match cache.is_lustre(root)? {
+            true => Ok(Some(identity(&root.stat(path, StatxFlags::INO)?))),
+            false => Ok(None),
         };
         match self.look(path, identify_on_lustre).await? {
             Some(file) => wait_for_turn(&self.host, file).await,
@@ -116,11 +120,17 @@ impl OsFolder {
 }
 
 /// Writes and syncs the `file` that has just been created at `path`.
-fn fill_new(root: &Dir, path: &str, mut file: std::fs::File, contents: &[u8]) -> io::Result<()> {
+fn fill_new(
+    cache: &ClientCache,
+    root: &Dir,
+    path: &str,
+    mut file: std::fs::File,
+    contents: &[u8],
+) -> io::Result<()> {
     file.write_all(contents)?;
     file.sync_all()?;
     // As for any other file, Lustre may have told another process that the write was lost.
-    if is_lustre(root) && read_whole(root, path)? != contents {
+    if cache.is_lustre(&file)? && read_whole(root, path)? != contents {
         return Err(lost_write());
     }
     Ok(())
@@ -180,9 +190,13 @@ impl FileSystem for OsFolder {
 
     async fn create_like(&self, path: &str, model: &str) -> io::Result<Arc<dyn OpenFile>> {
         let model = model.to_owned();
-        let create = move |root: &Dir, path: &str| rights::create_if_private(root, path, &model);
-        let is_created = self.change(path, create).await?;
-        self.open(path, if is_created { OpenMode::Write } else { OpenMode::CreateShared }).await
+        let cache = self.cache.clone();
+        let create = move |root: &Dir, path: &str| {
+            let create = |mode| create_image(&cache, root, path, parent_dir(&model), mode);
+            rights::create_shared_like(root, path, &model, create)
+        };
+        self.change(path, create).await?;
+        self.open(path, OpenMode::Write).await
     }
 
     async fn private_rights(&self, path: &str) -> io::Result<Option<Vec<u8>>> {
@@ -206,25 +220,26 @@ impl FileSystem for OsFolder {
 
     async fn write_closed_like(&self, path: &str, goal: &str, contents: Vec<u8>) -> io::Result<()> {
         let goal = goal.to_owned();
+        let cache = self.cache.clone();
         let write = move |root: &Dir, path: &str| {
-            fill_new(root, path, rights::create_closed_like(root, path, &goal)?, &contents)
+            fill_new(&cache, root, path, rights::create_closed_like(root, path, &goal)?, &contents)
         };
         self.change(path, write).await
     }
 
     async fn write_like(&self, path: &str, model: &str, contents: Vec<u8>) -> io::Result<()> {
         let model = model.to_owned();
+        let cache = self.cache.clone();
         let write = move |root: &Dir, path: &str| {
-            let mut file = rights::create_like(root, path, &model)?;
-            file.write_all(&contents)?;
-            file.sync_all()
+            fill_new(&cache, root, path, rights::create_like(root, path, &model)?, &contents)
         };
         self.change(path, write).await
     }
 
     async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
+        let cache = self.cache.clone();
         let write = move |root: &Dir, path: &str| {
-            fill_new(root, path, root.create(path, OFlags::empty(), FILE_MODE)?, &contents)
+            fill_new(&cache, root, path, root.create(path, OFlags::empty(), FILE_MODE)?, &contents)
         };
         self.change(path, write).await
     }
@@ -354,7 +369,8 @@ impl FileSystem for OsFolder {
 
     async fn sync_way_to(&self, path: &str) -> io::Result<()> {
         let root = self.root.clone();
-        self.change(path, move |dir: &Dir, path: &str| way::sync(dir, &root, path)).await
+        let cache = self.cache.clone();
+        self.change(path, move |dir: &Dir, path: &str| way::sync(&cache, dir, &root, path)).await
     }
 
     async fn link(&self, from: &str, to: &str) -> io::Result<()> {
@@ -417,11 +433,8 @@ impl FileSystem for OsFolder {
     }
 
     async fn sync_dir(&self, dir: &str) -> io::Result<()> {
-        let sync = |root: &Dir, dir: &str| match root.open_dir(dir)?.sync_all() {
-            // A file system that cannot sync a directory has nothing of it left to write.
-            Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(()),
-            result => result,
-        };
+        let cache = self.cache.clone();
+        let sync = move |root: &Dir, dir: &str| sync_dir_with(&cache, &root.open_dir(dir)?);
         self.change(dir, sync).await
     }
 }

@@ -1,0 +1,48 @@
+//! Writing an ordinary file outside any folder, so that a sync which succeeds has lost nothing.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+
+use sheaf_core::extents::Extents;
+
+use super::client_cache::ClientCache;
+use crate::ReadBack;
+
+/// A file whose sync reads its writes back, if its file system can lose one in silence.
+pub struct CheckedFile {
+    file: File,
+    read_back: ReadBack,
+}
+
+impl CheckedFile {
+    /// Another descriptor of `file`, which must be open for reading and writing.
+    pub fn new(file: &File) -> io::Result<Self> {
+        let read_back = ReadBack::new(ClientCache::default().is_lustre(file))?;
+        Ok(Self { file: file.try_clone()?, read_back })
+    }
+
+    /// Writes `bytes`, which lie back to back, to their `places`.
+    pub fn write(&self, places: &Extents, bytes: &[u8]) -> io::Result<()> {
+        let mut rest = bytes;
+        for place in places.iter() {
+            let own = rest.split_off(..place.len() as usize).ok_or(ErrorKind::InvalidInput)?;
+            self.file.write_all_at(own, place.start)?;
+        }
+        self.read_back.note(places, bytes);
+        Ok(())
+    }
+
+    /// Makes all that has been written durable. It must not be retried after a failure.
+    pub fn sync(&self) -> io::Result<()> {
+        self.read_back.sync(|| self.file.sync_all(), |places, buffer| self.read(places, buffer))
+    }
+
+    fn read(&self, places: &Extents, mut rest: &mut [u8]) -> io::Result<()> {
+        for place in places.iter() {
+            let own = rest.split_off_mut(..place.len() as usize).ok_or(ErrorKind::InvalidInput)?;
+            self.file.read_exact_at(own, place.start)?;
+        }
+        Ok(())
+    }
+}
