@@ -33,8 +33,6 @@ const SETTINGS: &[&str] = &[
     "--client-cert-auth",
     "--peer-client-cert-auth",
     "--enable-grpc-gateway=false",
-    // A member's packets need not come from the address at which it listens.
-    "--experimental-peer-skip-client-san-verification",
     // A member that was paused or cut off must not unseat the leader when it returns.
     "--pre-vote",
     "--heartbeat-interval=100",
@@ -65,11 +63,13 @@ pub async fn run(
     folder: &MemberFolder,
 ) -> Result<Infallible, SheafError> {
     // A missing etcd must be noticed before any data is discarded.
-    without_settings("etcd").arg("--version").output().map_err(cannot_run)?;
+    let version = without_settings("etcd").arg("--version").output().map_err(cannot_run)?;
+    let any_source_flag = any_source_flag(&String::from_utf8_lossy(&version.stdout))?;
     let lock = lock_folder(host, folder).await?;
     let members = site.cluster.catalog.members.iter().filter(|other| other.id != member.id);
     let others = Others { host, site, members: members.collect() };
-    let launch = Launch { host, site, member, others, folder, data: EtcdData::new(folder) };
+    let launch =
+        Launch { host, site, member, others, folder, data: EtcdData::new(folder), any_source_flag };
     tokio::select! {
         biased;
         // Its etcd ends with this process.
@@ -151,6 +151,7 @@ struct Launch<'a> {
     others: Others<'a>,
     folder: &'a MemberFolder,
     data: EtcdData<'a>,
+    any_source_flag: &'static str,
 }
 
 impl Launch<'_> {
@@ -281,7 +282,8 @@ impl Launch<'_> {
         let mut command = without_settings("sh");
         command.args(["-c", EXEC_ETCD, "sh"]);
         command.args([format!("member-{}", self.member.id), format!("{}{others}", url(peer))]);
-        command.args(SETTINGS).arg("--data-dir").arg(&self.data.path).args([
+        command.args(SETTINGS).arg(self.any_source_flag);
+        command.arg("--data-dir").arg(&self.data.path).args([
             format!("--initial-cluster-token={}", self.site.cluster.id),
             format!("--advertise-client-urls={}", url(client)),
             format!("--initial-advertise-peer-urls={}", url(peer)),
@@ -337,6 +339,19 @@ fn stands_for(found: &EtcdMember, member: &CatalogMember) -> bool {
     }
 }
 
+/// The flag by which a member's packets need not come from the address at which it listens, for the
+/// etcd that has printed this `version`. 3.6 knows both its names, and 3.7 only the new one.
+fn any_source_flag(version: &str) -> Result<&'static str, SheafError> {
+    let number = version.lines().find_map(|line| line.strip_prefix("etcd Version: "));
+    let mut parts =
+        number.unwrap_or_default().split('.').map_while(|part| part.parse::<u32>().ok());
+    match parts.next().zip(parts.next()) {
+        Some(release) if release < (3, 6) => Ok("--experimental-peer-skip-client-san-verification"),
+        Some(_) => Ok("--peer-skip-client-san-verification"),
+        None => Err(cannot_run(io::Error::other(format!("`etcd --version` prints {version:?}")))),
+    }
+}
+
 /// etcd would take settings, and proxies, from the environment.
 fn without_settings(program: &str) -> Command {
     let mut command = Command::new(program);
@@ -350,4 +365,20 @@ fn cannot_run(error: io::Error) -> SheafError {
 
 fn url(address: impl Display) -> String {
     format!("https://{address}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_release_gets_a_flag_that_it_has() {
+        let is_experimental = |release| {
+            let printed = format!("etcd Version: {release}\nGit SHA: 0\nGo Version: go1.19.8\n");
+            any_source_flag(&printed).unwrap().starts_with("--experimental-")
+        };
+        assert!(["3.4.23", "3.5.30"].into_iter().all(is_experimental));
+        assert!(!["3.6.0", "3.7.0-rc.0", "3.10.1", "4.0.0"].into_iter().any(is_experimental));
+        assert_eq!(any_source_flag("").unwrap_err().status, Status::Invalid);
+    }
 }
