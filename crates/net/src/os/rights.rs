@@ -8,7 +8,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 
 use nix::unistd::geteuid;
 use rustix::fs::{
-    Mode, OFlags, StatxFlags, XattrFlags, fgetxattr, fremovexattr, fsetxattr, lgetxattr,
+    Mode, OFlags, StatxFlags, XattrFlags, fgetxattr, fremovexattr, fsetxattr, getxattr, lgetxattr,
 };
 use rustix::io::Errno;
 use sheaf_core::folder::DESCRIPTION;
@@ -16,7 +16,7 @@ use sheaf_core::folder::DESCRIPTION;
 use super::access_list::{Access, ENTER, naming, withholds};
 use super::beneath::{Dir, FILE_MODE};
 use super::unmapped::{has_usual_group, is_unmapped};
-use crate::parent_dir;
+use crate::{if_present, parent_dir};
 
 pub const ACCESS_LIST: &CStr = c"system.posix_acl_access";
 /// The most that Linux allows for the value of an extended attribute.
@@ -51,7 +51,7 @@ fn pass_on_group(from: &File, to: &File) -> io::Result<u32> {
         || may_name_group && fchown(to, None, Some(wanted.gid())).is_ok();
     // A colleague must not lock out the owner, whose user and group he cannot give to a file.
     let has_owner = geteuid().is_root() || to.metadata()?.uid() == wanted.uid();
-    if let Some(list) = list_of(from).filter(|_| !(has_owner && has_group))
+    if let Some(list) = list_of(from)?.filter(|_| !(has_owner && has_group))
         && (has_group || may_name_group)
         && (has_owner || !is_unmapped(wanted.uid()))
     {
@@ -66,7 +66,7 @@ fn pass_on_group(from: &File, to: &File) -> io::Result<u32> {
         return Ok(mode);
     }
     // Without the list, whoever it kept out would count among the others.
-    if list_keeps_out_a_reader(from) {
+    if list_keeps_out_a_reader(from)? {
         return Ok(mode & OWNER);
     }
     // The group's bits would be meant for other people. So they allow only what everybody may do.
@@ -125,7 +125,7 @@ enum Readers {
 fn readers_of(root: &Dir, path: &str) -> io::Result<Readers> {
     match root.open_file(path, OFlags::RDONLY) {
         Ok((file, found)) if found.mode() & ALL_MAY_READ != ALL_MAY_READ => Ok(Readers::Like(file)),
-        Ok((file, _)) if list_keeps_out_a_reader(&file) => Ok(Readers::Like(file)),
+        Ok((file, _)) if list_keeps_out_a_reader(&file)? => Ok(Readers::Like(file)),
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(Readers::Unknown),
         Err(error) if !is_no_model(&error) => Err(error),
         _ => Ok(Readers::All),
@@ -141,28 +141,48 @@ pub fn private_rights(root: &Dir, path: &str) -> io::Result<Option<Vec<u8>>> {
     };
     let found = file.metadata()?;
     let numbers = [found.uid(), found.gid(), found.mode()].map(u32::to_le_bytes);
-    Ok(Some([numbers.concat(), list_of(&file).unwrap_or_default()].concat()))
+    Ok(Some([numbers.concat(), list_of(&file)?.unwrap_or_default()].concat()))
 }
 
-fn list_of(file: &File) -> Option<Vec<u8>> {
+/// The list that `get` reads, if there is one. A list that cannot be read is not taken for none, which
+/// would let in those whom it keeps out.
+fn read_list(
+    get: impl FnOnce(&mut [u8]) -> Result<usize, Errno>,
+) -> Result<Option<Vec<u8>>, Errno> {
     let mut list = vec![0; LARGEST_LIST];
-    let length = fgetxattr(file, ACCESS_LIST, &mut list[..]).ok()?;
+    let length = match get(&mut list) {
+        Err(Errno::NODATA | Errno::NOTSUP | Errno::NOSYS) => return Ok(None),
+        length => length?,
+    };
     list.truncate(length);
-    Some(list)
+    Ok(Some(list))
 }
 
-fn list_keeps_out_a_reader(file: &File) -> bool {
-    list_of(file).is_some_and(|list| withholds(&list, READ))
+fn list_of(file: &File) -> io::Result<Option<Vec<u8>>> {
+    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+    match read_list(|list| fgetxattr(file, ACCESS_LIST, list)) {
+        // A file that this user may not open is held by `O_PATH`, which serves no such call.
+        Err(Errno::BADF) => Ok(read_list(|list| getxattr(path, ACCESS_LIST, list))?),
+        read => Ok(read?),
+    }
+}
+
+fn list_keeps_out_a_reader(file: &File) -> io::Result<bool> {
+    Ok(list_of(file)?.is_some_and(|list| withholds(&list, READ)))
 }
 
 /// The access control list of the directory at `path`, if it keeps anybody from entering.
-fn closing_list(root: &Dir, path: &str) -> Option<Vec<u8>> {
+fn closing_list(root: &Dir, path: &str) -> io::Result<Option<Vec<u8>>> {
     // By name, since a directory that may only be passed through cannot be opened.
-    let path = format!("/proc/self/fd/{}/{path}", root.as_fd().as_raw_fd());
-    let mut list = vec![0; LARGEST_LIST];
-    let length = lgetxattr(path, ACCESS_LIST, &mut list[..]).ok()?;
-    list.truncate(length);
-    withholds(&list, ENTER).then_some(list)
+    let name = format!("/proc/self/fd/{}/{path}", root.as_fd().as_raw_fd());
+    let list = match read_list(|list| lgetxattr(name, ACCESS_LIST, list)) {
+        // A container may have no `/proc`.
+        Err(Errno::NOENT) => {
+            if_present(root.open_dir(path).and_then(|dir| list_of(&dir)))?.flatten()
+        }
+        read => read?,
+    };
+    Ok(list.filter(|list| withholds(list, ENTER)))
 }
 
 /// Lets the readers of `model` into the new, private `file`, which its owner may go on writing.
@@ -215,7 +235,7 @@ fn restrict_dir(dir: &File, readers: &Readers) -> io::Result<()> {
     let mut allowed = OWNER | SET_GROUP;
     if let Readers::Like(model) = readers {
         let wanted = model.metadata()?;
-        let has_list = list_of(model).is_some() || list_of(dir).is_some();
+        let has_list = list_of(model)?.is_some() || list_of(dir)?.is_some();
         if !has_list && has_group_of(&found, &wanted) && wanted.mode() & GROUP & ALL_MAY_READ != 0 {
             allowed |= GROUP;
         }
@@ -278,7 +298,7 @@ fn closed_on_the_way<'a>(root: &Dir, goal: &'a str) -> io::Result<Vec<Closed<'a>
         if mode & libc::S_IFMT != libc::S_IFDIR {
             break;
         }
-        let list = closing_list(root, path);
+        let list = closing_list(root, path)?;
         if is_closed_by_mode(mode) || list.is_some() {
             let access = Access::of(found.stx_uid, found.stx_gid, mode, list.as_deref());
             closed.push(Closed { path, mode, group: found.stx_gid, list, access });
