@@ -7,7 +7,7 @@ use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fmt, mem};
+use std::{fmt, io, mem};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -114,11 +114,7 @@ impl Args {
     /// A copy at the path of the flat file would pass for Sheaf's own, and go with the checkpoints.
     fn refuse_flat_name(&self, client: &CommandClient, out: &Path) -> Result<()> {
         let flat = client.site.path.join(self.file.as_str());
-        let place = |path: &Path| {
-            let dir = path.parent()?.metadata().ok()?;
-            Some((dir.dev(), dir.ino(), path.file_name()?.to_owned()))
-        };
-        if place(&flat).is_none_or(|flat| place(out) != Some(flat)) {
+        if !is_same_name(&flat, out)? {
             return Ok(());
         }
         let policy = client.file(&self.file)?.policy;
@@ -155,6 +151,20 @@ impl Args {
         copier.copy(&batch)?;
         copier.out.sync()?;
         Ok(bytes)
+    }
+}
+
+/// Whether `flat`, whose directory need not exist, is the same name in the same directory as `out`.
+fn is_same_name(flat: &Path, out: &Path) -> io::Result<bool> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    if flat.file_name() != out.file_name() {
+        return Ok(false);
+    }
+    let dir_of =
+        |path: &Path| path.with_file_name(".").metadata().map(|dir| (dir.dev(), dir.ino()));
+    match dir_of(flat) {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(false),
+        found => Ok(found? == dir_of(out)?),
     }
 }
 

@@ -198,7 +198,7 @@ pub trait FileSystem: Send + Sync {
     /// empty one, and otherwise fails with `DirectoryNotEmpty`. Two names of one file both stay.
     async fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Whether [`Self::exchange`] may work here. If so, no call is ever carried out twice.
-    async fn may_exchange(&self) -> bool;
+    async fn may_exchange(&self) -> io::Result<bool>;
     /// Exchanges two names atomically. Both must exist. It may still fail with `Unsupported`.
     async fn exchange(&self, a: &str, b: &str) -> io::Result<()>;
     /// Removes a file's name.

@@ -65,7 +65,9 @@ impl FromFolder {
         // another may have left a link in its place.
         let is_elsewhere = device != first.device && inode != first.inode
             || first.place.as_ref().is_some_and(|place| place.is_uncovered(&self.path));
-        if is_elsewhere && real_path() == first.real_path || is_empty(&dir)? {
+        let is_moved =
+            real_path().zip(first.real_path.as_ref()).is_some_and(|(now, before)| now != *before);
+        if is_elsewhere && !is_moved || is_empty(&dir)? {
             return Err(self.unmounted());
         }
         Ok(dir)

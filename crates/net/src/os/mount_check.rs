@@ -51,9 +51,9 @@ impl Place {
         let is_same_dir = now.inode == self.inode && now.born == self.born;
         let is_sign =
             |name: &str| name.ends_with(CHECKPOINTS_SUFFIX) || is_same_dir && name != "lost+found";
-        fs::read_dir(root).is_ok_and(|entries| {
-            !entries.flatten().any(|entry| is_sign(&entry.file_name().to_string_lossy()))
-        })
+        // A folder that cannot be listed shows no sign, and is believed only if it is the same one.
+        let Ok(entries) = fs::read_dir(root) else { return !is_same_dir };
+        !entries.flatten().any(|entry| is_sign(&entry.file_name().to_string_lossy()))
     }
 }
 
@@ -74,9 +74,12 @@ impl MountCheck {
         result: io::Result<T>,
     ) -> io::Result<T> {
         let own_dir = root.join(OWN_DIR);
-        if self.at_first.get().is_none() {
-            let place = Place::of(root).filter(|_| own_dir.exists() || !is_empty(root));
-            self.at_first.get_or_init(|| place);
+        // A look that fails is made again at the next call, or one error would turn this check off for good.
+        if self.at_first.get().is_none()
+            && let Some(place) = Place::of(root)
+        {
+            let is_in_use = own_dir.exists() || !is_empty(root);
+            self.at_first.get_or_init(|| is_in_use.then_some(place));
         }
         match result.as_ref().map_err(io::Error::kind) {
             // A refresh succeeds even if there is no such directory.

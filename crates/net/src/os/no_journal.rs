@@ -16,8 +16,8 @@ pub fn sync_removal(cache: &ClientCache, root: &Dir, path: &str) {
     let dir = parent_dir(path);
     // Trash may have thousands of files. Its own removal is synced, which takes all their names.
     let is_trash = dir.contains("/trash-");
-    let is_ext4 = || cache.type_of(root).is_ok_and(|found| found == EXT4_SUPER_MAGIC);
-    if !is_trash && is_ext4() && !has_journal(root) {
+    let may_be_ext4 = || cache.type_of(root).ok().is_none_or(|found| found == EXT4_SUPER_MAGIC);
+    if !is_trash && may_be_ext4() && !has_journal(root) {
         // The name has gone, so the call must succeed. A disk that fails here fails the commit too.
         root.open_dir(dir).and_then(|dir| dir.sync_all()).ok();
     }

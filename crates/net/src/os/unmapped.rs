@@ -23,7 +23,7 @@ const OVERFLOW_ID: u32 = 65534;
 /// Whether the user or the group `id` of a file may stand for anybody.
 pub fn is_unmapped(id: u32) -> bool {
     let all = u32::MAX.to_string();
-    id == OVERFLOW_ID && read_to_string("/proc/self/uid_map").is_ok_and(|map| !map.contains(&all))
+    id == OVERFLOW_ID && !read_to_string("/proc/self/uid_map").is_ok_and(|map| map.contains(&all))
 }
 
 /// Whether what is at `path`, whose `owner` has been looked up, belongs to this process's user.

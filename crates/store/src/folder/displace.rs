@@ -124,7 +124,9 @@ impl Change {
         let mut is_last_try = false;
         loop {
             let Some(image) = folder.stamp(&staged).await? else { return Ok(true) };
-            let may_exchange = may_displace && folder.files.may_exchange().await;
+            let cannot_replace = folder.cannot("replace", self.target());
+            let may_exchange =
+                may_displace && folder.files.may_exchange().await.map_err(cannot_replace)?;
             // Nothing may come between this look and a plain rename.
             let Some(found) = self.own_target().await? else { return Ok(false) };
             let taken = match found {

@@ -395,9 +395,9 @@ impl FileSystem for OsFolder {
         self.change(from, rename).await
     }
 
-    async fn may_exchange(&self) -> bool {
+    async fn may_exchange(&self) -> io::Result<bool> {
         let cache = self.cache.clone();
-        self.look("", move |root: &Dir, _: &str| cache.is_local(root)).await.unwrap_or(false)
+        self.look("", move |root: &Dir, _: &str| cache.is_local(root)).await
     }
 
     async fn exchange(&self, a: &str, b: &str) -> io::Result<()> {

@@ -38,8 +38,8 @@ macro_rules! forward {
                 self.files.show(path)
             }
 
-            async fn may_exchange(&self) -> bool {
-                false
+            async fn may_exchange(&self) -> io::Result<bool> {
+                Ok(false)
             }
 
             $(async fn $name(&self, $($argument: $(&$borrowed)? $($owned)?),*) -> io::Result<$output> {

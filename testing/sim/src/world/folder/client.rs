@@ -551,8 +551,8 @@ impl FileSystem for Client {
         self.call(true, rename).await
     }
 
-    async fn may_exchange(&self) -> bool {
-        *self.world.folder.has_exchange.lock()
+    async fn may_exchange(&self) -> io::Result<bool> {
+        Ok(*self.world.folder.has_exchange.lock())
     }
 
     async fn exchange(&self, a: &str, b: &str) -> io::Result<()> {
