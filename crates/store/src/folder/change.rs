@@ -494,7 +494,8 @@ impl Change {
     ) -> Result<(), SheafError> {
         if !self.folder.host.has_bug(InjectedBug::UnsyncedCommit) {
             let new_name = self.folder.sync_unless_removed(&self.checkpoints.dir);
-            try_join(new_name, self.checkpoints.sync_old_names()).await?;
+            let old_name = self.folder.with_room_to_remove(|| self.checkpoints.sync_old_names());
+            try_join(new_name, old_name).await?;
         }
         if format == Format::Flat && !self.publish(number, self.ticket.attempt, commit).await? {
             // The commit cannot be taken back, and the next save is refused in the same words.
