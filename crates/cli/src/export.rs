@@ -3,7 +3,6 @@
 //! Only the ranges that hold data are read or written, a batch at a time. The copy gets its name
 //! when it is complete and synced, and is known to have come from a single checkpoint.
 
-use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -102,8 +101,9 @@ impl Args {
         let image = Replacement::of(&self.out)?;
         self.refuse_flat_name(client, image.path())?;
         let too_large = || format!("its file system cannot have a file of {}", Size(kept.size));
-        image.file().set_len(kept.size).with_context(too_large)?;
-        let bytes = self.copy(client, kept, image.file())?;
+        let out = CheckedFile::new(image.file())?;
+        out.set_length(kept.size).with_context(too_large)?;
+        let bytes = self.copy(client, kept, out)?;
         // A number is used again if its file is removed and written anew. An attempt never is.
         let now = self.find(client, Some(kept.number))?;
         ensure!(now.attempt == kept.attempt, "{} was replaced while it was read", self.file);
@@ -130,9 +130,8 @@ impl Args {
     }
 
     /// Copies the checkpoint durably, and returns how many bytes of data it had.
-    fn copy(&self, client: &CommandClient, kept: &KeptCheckpoint, out: &File) -> Result<u64> {
+    fn copy(&self, client: &CommandClient, kept: &KeptCheckpoint, out: CheckedFile) -> Result<u64> {
         let job = client.join_alone(|options| options.only_looks = true)?;
-        let out = CheckedFile::new(out)?;
         let copier =
             Copier { job, file: self.file.clone(), number: kept.number, out, buffer: Vec::new() };
         let (copier, host) = (Arc::new(Mutex::new(copier)), client.runtime.host());

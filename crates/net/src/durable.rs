@@ -13,6 +13,7 @@
 use std::io;
 
 use parking_lot::Mutex;
+use sheaf_core::ByteRange;
 use sheaf_core::codec::checksum;
 use sheaf_core::extents::Extents;
 
@@ -45,8 +46,15 @@ pub fn make_names_durable(dir: &impl DirCalls) -> io::Result<()> {
 
 /// The writes to one file that its next sync must read back.
 pub struct ReadBack {
-    /// The places and the checksum of each. `None` where a sync reports every loss by itself.
-    unconfirmed: Option<Mutex<Vec<(Extents, u32)>>>,
+    /// `None` where a sync reports every loss by itself.
+    unconfirmed: Option<Mutex<Vec<Expected>>>,
+}
+
+/// What a file must hold.
+struct Expected {
+    places: Extents,
+    /// `None` if the places need only exist.
+    checksum: Option<u32>,
 }
 
 impl ReadBack {
@@ -63,8 +71,18 @@ impl ReadBack {
     /// Notes that `bytes`, which lie back to back, have been written to their `places`.
     pub fn note(&self, places: &Extents, bytes: &[u8]) {
         if let Some(unconfirmed) = &self.unconfirmed {
-            let write = (places.clone(), checksum(bytes));
+            let write = Expected { places: places.clone(), checksum: Some(checksum(bytes)) };
             unconfirmed.lock().push(write);
+        }
+    }
+
+    /// Notes that the file has been extended to `length`, which can be lost as a write can.
+    pub fn note_length(&self, length: u64) {
+        if let Some(unconfirmed) = &self.unconfirmed
+            && length > 0
+        {
+            let last_byte = Extents::from_iter([ByteRange::new(length - 1, length)]);
+            unconfirmed.lock().push(Expected { places: last_byte, checksum: None });
         }
     }
 
@@ -77,10 +95,16 @@ impl ReadBack {
         // A write that is noted during the sync could be read from the cache, and be lost afterwards.
         let unconfirmed = self.unconfirmed.as_ref().map(|it| std::mem::take(&mut *it.lock()));
         sync()?;
-        for (places, sum) in unconfirmed.unwrap_or_default() {
-            let mut found = Buffer::new(places.bytes() as usize)?;
-            read(&places, &mut found)?;
-            if checksum(&found) != sum {
+        for expected in unconfirmed.unwrap_or_default() {
+            let mut found = Buffer::new(expected.places.bytes() as usize)?;
+            let is_there = match read(&expected.places, &mut found) {
+                // This must not pass for damage to a checkpoint, since writing again mends it.
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => false,
+                read => {
+                    read.map(|()| expected.checksum.is_none_or(|sum| sum == checksum(&found)))?
+                }
+            };
+            if !is_there {
                 return Err(lost_write());
             }
         }

@@ -22,6 +22,11 @@ impl CheckedFile {
         Ok(Self { file: file.try_clone()?, read_back })
     }
 
+    /// Extends the file with a hole.
+    pub fn set_length(&self, length: u64) -> io::Result<()> {
+        self.file.set_len(length).inspect(|()| self.read_back.note_length(length))
+    }
+
     /// Writes `bytes`, which lie back to back, to their `places`.
     pub fn write(&self, places: &Extents, bytes: &[u8]) -> io::Result<()> {
         let mut rest = bytes;

@@ -218,7 +218,7 @@ impl FileIo {
     }
 
     pub fn set_length(&self, length: u64) -> io::Result<()> {
-        self.cached.set_len(length)
+        self.cached.set_len(length).inspect(|()| self.read_back.note_length(length))
     }
 
     pub fn sync(&self) -> io::Result<()> {
