@@ -141,6 +141,12 @@ pub enum InjectedBug {
     EveryCloseCounts,
     /// A save on servers does not read what it inherits.
     InheritsUnread,
+    /// A directory's own sync is trusted on Lustre.
+    TrustsDirSync,
+    /// Only the first of a directory's metadata servers is made to commit.
+    OneMetadataServer,
+    /// A file system that fails to tell its type is taken not to be Lustre.
+    GuessedType,
 }
 
 impl InjectedBug {
@@ -156,6 +162,10 @@ impl InjectedBug {
         Self::NoTurn,
         Self::UnsharedErrors,
     ];
+
+    /// The bugs that only a folder on Lustre shows.
+    pub const ON_LUSTRE: [Self; 3] =
+        [Self::TrustsDirSync, Self::OneMetadataServer, Self::GuessedType];
 
     /// The bugs that only opens which share a draft show.
     pub const IN_DRAFTS: [Self; 2] = [Self::ReusedJobName, Self::EveryCloseCounts];
@@ -179,6 +189,7 @@ impl InjectedBug {
         Self::ALL
             .into_iter()
             .chain(Self::IN_FOLDER)
+            .chain(Self::ON_LUSTRE)
             .chain(Self::IN_DRAFTS)
             .chain([Self::IgnoredInvariant, Self::NoRollCall])
     }

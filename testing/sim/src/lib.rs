@@ -113,6 +113,8 @@ pub enum Scenario {
     Segments,
     /// As `Segments`, with flat files.
     Flat,
+    /// As `Segments` or `Flat`, on Lustre.
+    Lustre,
     /// Two jobs save over one checkpoint in a folder, and one is paused when it gets the turn.
     Rivals,
     /// Jobs open a file several times at once, as MPI-IO does, and are killed, on servers.
@@ -254,6 +256,9 @@ pub fn simulate(
         | Scenario::LateGoingBack
         | Scenario::RetriedClose => cluster = folder::draw_cluster(&rng, Format::Flat),
         Scenario::RemovedCloses if !rng.one_in(3) => {
+            cluster = folder::draw_cluster(&rng, rng.pick(&[Format::Segments, Format::Flat]))
+        }
+        Scenario::Lustre => {
             cluster = folder::draw_cluster(&rng, rng.pick(&[Format::Segments, Format::Flat]))
         }
         Scenario::Wide => world::widen(&mut cluster, &rng),

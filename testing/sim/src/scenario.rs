@@ -20,7 +20,7 @@ use crate::scripted::{
     too_few, unverified,
 };
 use crate::times::{FOR_EVER, START_UP};
-use crate::world::{Site, Trigger, World};
+use crate::world::{Lustre, Site, Trigger, World};
 use crate::{Promise, Scenario};
 
 pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
@@ -67,6 +67,9 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
     }
     if scenario == Scenario::RetriedClose {
         return crate::folder::troubled_closes::write_late(&world).await;
+    }
+    if scenario == Scenario::Lustre {
+        world.folder.lustre.get_or_init(|| Lustre::draw(&world.rng));
     }
     if world.cluster.folder.is_some() {
         return crate::folder::drive(world, host).await;

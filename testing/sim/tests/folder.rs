@@ -43,6 +43,16 @@ fn every_promise_holds_for_flat_files() {
 }
 
 #[test]
+fn every_promise_holds_on_lustre() {
+    let listed =
+        "unknown types, writes lost in silence, fault Blackout, files gone back, close Ok(())";
+    common::holds(Scenario::Lustre, SEEDS / 2, listed);
+    for bug in InjectedBug::ON_LUSTRE {
+        common::catches(Scenario::Lustre, SEEDS, bug, Promise::Durable);
+    }
+}
+
+#[test]
 fn no_file_that_a_person_puts_in_a_flat_files_place_is_destroyed() {
     let deeds = ["replaced", "edited", "touched", "moved away", "linked", "put back", "deleted"];
     let deeds = deeds.map(|deed| format!("files {deed} by a person")).join(", ");

@@ -82,6 +82,9 @@ pub async fn drive(world: Arc<World>, host: Host) {
             world.start_from_here();
         }
     }
+    if let Some(lustre) = world.folder.lustre.get() {
+        lustre.heal();
+    }
     check_after_faults(&world, &host, &files).await;
 }
 

@@ -25,8 +25,8 @@ pub use self::cluster::{
 pub use self::conditions::{Condition, Trigger};
 pub use self::executor::{Death, Process};
 pub use self::folder::{
-    Actor, Caching, ClientFault, Copying, Damage, Directory, Inode, LONGEST_DELAY, Mishap, Node,
-    ROOT, Removal, Room, Tree, User, has_whole_block,
+    Actor, Caching, ClientFault, Copying, Damage, Directory, Inode, LONGEST_DELAY, Lustre, Mishap,
+    Node, ROOT, Removal, Room, Tree, User, has_whole_block,
 };
 use crate::check::{Fences, History};
 use crate::fault_log::FaultLog;

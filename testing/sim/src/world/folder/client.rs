@@ -13,9 +13,13 @@ use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::Stamp;
 use sheaf_core::folder::{CHECKPOINTS_SUFFIX, FILES_DIR, RESERVE_DIR};
-use sheaf_net::{Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, within_from};
+use sheaf_net::{
+    Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, ReadBack, make_names_durable,
+    within_from,
+};
 
 use super::cache::{Cache, Listing};
+use super::lustre::OpenDir;
 use super::tree::{Edit, Inode, Name, Node, Tree, has_whole_block};
 use super::{Actor, ClientFault, Mishap, Room, User, Writers};
 use crate::Promise;
@@ -304,6 +308,7 @@ impl Client {
     }
 
     async fn open_file(self, path: String, mode: OpenMode) -> io::Result<Arc<dyn OpenFile>> {
+        let read_back = ReadBack::new(self.world.is_lustre())?;
         let inode = if matches!(mode, OpenMode::Read | OpenMode::Write) {
             self.call(false, move |client: &Self| client.find_file(&path, mode)).await?
         } else {
@@ -315,7 +320,7 @@ impl Client {
             let mut files = self.world.folder.dirty.lock();
             files.entry((self.process.site, inode)).or_default().push(Arc::downgrade(&dirty));
         }
-        Ok(Arc::new(Handle(Arc::new(Descriptor { client: self, inode, dirty }))))
+        Ok(Arc::new(Handle(Arc::new(Descriptor { client: self, inode, dirty, read_back }))))
     }
 
     async fn find_stamp(&self, path: &str) -> io::Result<Stamp> {
@@ -363,16 +368,20 @@ impl Client {
         let is_anothers = |dirty: &&Arc<Dirty>| own.is_some_and(|own| !Arc::ptr_eq(own, dirty));
         let has_victim = descriptors.iter().filter(is_anothers).any(|it| !it.lock().is_empty());
         let is_data = !is_record(&folder.tree.lock().nodes[inode]);
-        let error = if is_data && *folder.room.lock() == Room::OverQuota {
+        let reported = if is_data && *folder.room.lock() == Room::OverQuota {
             self.world.count("quotas reported late");
             Err(ErrorKind::QuotaExceeded.into())
         } else if self.sync_fails() || (has_victim && self.is_evicted()) {
             broken()
+        } else if own.is_some_and(|own| !own.lock().is_empty())
+            && self.world.is_evicted_in_silence()
+        {
+            Ok(())
         } else {
             return Ok(());
         };
         descriptors.iter().for_each(|dirty| dirty.lock().clear());
-        error
+        reported
     }
 
     /// An eviction fails a single call, so it excuses no failure of a save.
@@ -599,7 +608,7 @@ impl FileSystem for Client {
                 return broken();
             }
             tracing::debug!("for {}: sync {dir:?}", client.process.name);
-            client.world.folder.tree.lock().sync_dir(inode);
+            make_names_durable(&OpenDir { world: &client.world, inode })?;
             client.world.follow_checkpoints(&Actor::Job);
             Ok(())
         };
@@ -614,6 +623,7 @@ struct Descriptor {
     client: Client,
     inode: Inode,
     dirty: Arc<Dirty>,
+    read_back: ReadBack,
 }
 
 /// What has been written through a descriptor and not synced. The server has some of that already.
@@ -626,6 +636,19 @@ impl Descriptor {
             self.client.edit(self.inode, &edit, false);
         }
         self.dirty.lock().push(edit);
+    }
+
+    /// As on Linux, a second sync succeeds although the first has lost the data.
+    fn sync(&self) -> io::Result<()> {
+        self.client.write_back(self.inode, Some(&self.dirty))?;
+        let dirty = std::mem::take(&mut *self.dirty.lock());
+        dirty.iter().for_each(|edit| self.client.edit(self.inode, edit, true));
+        Ok(())
+    }
+
+    /// Reads what the server has committed, which is all that an eviction leaves.
+    fn read_synced(&self, places: &Extents, buffer: &mut [u8]) -> io::Result<()> {
+        self.client.world.folder.tree.lock().nodes[self.inode].synced.read_places(places, buffer)
     }
 }
 
@@ -669,6 +692,7 @@ impl OpenFile for Handle {
                 client.find_room(file.inode, place.len() as usize)?;
                 file.edit(Edit::Write(place.start, rest.split_to(place.len() as usize)));
             }
+            file.read_back.note(&places, &bytes);
             Ok(())
         };
         self.0.client.call(true, write).await
@@ -681,10 +705,8 @@ impl OpenFile for Handle {
                 return broken();
             }
             let contents = &client.world.folder.tree.lock().nodes[inode].contents;
-            let found = places.iter().map(|place| contents.read(place));
-            let found = found.collect::<io::Result<Vec<_>>>()?.concat();
             let mut buffer = buffer.lock().take().expect("a read is done once");
-            buffer.copy_from_slice(&found);
+            contents.read_places(&places, &mut buffer)?;
             Ok(buffer)
         };
         self.0.client.call(false, read).await
@@ -705,6 +727,7 @@ impl OpenFile for Handle {
         let set = move |client: &Client| {
             client.edit(file.inode, &Edit::SetLength(length), false);
             file.dirty.lock().push(Edit::SetLength(length));
+            file.read_back.note_length(length);
             Ok(())
         };
         self.0.client.call(true, set).await
@@ -712,12 +735,8 @@ impl OpenFile for Handle {
 
     async fn sync(&self) -> io::Result<()> {
         let file = self.0.clone();
-        // As on Linux, a second sync succeeds although the first has lost the data.
-        let sync = move |client: &Client| {
-            client.write_back(file.inode, Some(&file.dirty))?;
-            let dirty = std::mem::take(&mut *file.dirty.lock());
-            dirty.iter().for_each(|edit| client.edit(file.inode, edit, true));
-            Ok(())
+        let sync = move |_: &Client| {
+            file.read_back.sync(|| file.sync(), |places, buffer| file.read_synced(places, buffer))
         };
         self.0.client.call(false, sync).await
     }

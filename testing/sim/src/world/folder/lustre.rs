@@ -34,6 +34,12 @@ impl Lustre {
         }
     }
 
+    /// Ends its faults, as all others end before the last checks.
+    pub fn heal(&self) {
+        *self.unknown_types.lock() = 0;
+        *self.silent_evictions.lock() = 0;
+    }
+
     fn servers_of(&self, dir: Inode) -> Range<usize> {
         let is_striped = dir.is_multiple_of(2);
         let own = dir / 2 % self.metadata_servers;

@@ -3,11 +3,13 @@
 //! - `tree` is the server, and `cache` what a client remembers of it.
 //! - `access` says who may do what, and `people` is what they do to a folder behind Sheaf's back.
 //! - `client` makes calls. Each runs in the server's process, and so outlives its caller.
+//! - `lustre` is what that file system does otherwise.
 //! - `watch` shows each change to the checks.
 
 mod access;
 mod cache;
 mod client;
+mod lustre;
 mod people;
 #[cfg(test)]
 mod tests;
@@ -24,6 +26,7 @@ use self::cache::Cache;
 pub use self::cache::Caching;
 use self::client::Dirty;
 pub use self::client::{Client, LONGEST_DELAY};
+pub use self::lustre::Lustre;
 pub use self::people::Copying;
 pub use self::tree::{Inode, Node, ROOT, Tree, has_whole_block};
 use self::watch::Watch;
@@ -93,6 +96,8 @@ pub struct Folder {
     pub evictions: Mutex<u32>,
     /// Whether the file system can exchange two names.
     pub has_exchange: Mutex<bool>,
+    /// Set if the file system is Lustre.
+    pub lustre: OnceLock<Lustre>,
     /// The sites whose processes must not even try to write.
     pub onlookers: Mutex<BTreeSet<Site>>,
     caching: OnceLock<Caching>,

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sheaf_core::ByteRange;
+use sheaf_core::extents::Extents;
 use sheaf_core::folder::FROM_DIR;
 use sheaf_net::within_from;
 
@@ -88,6 +89,12 @@ impl Contents {
                 .copy_from_slice(&bytes[both.relative_to(*offset).indices()]);
         }
         Ok(found)
+    }
+
+    pub fn read_places(&self, places: &Extents, buffer: &mut [u8]) -> io::Result<()> {
+        let found = places.iter().map(|place| self.read(place));
+        buffer.copy_from_slice(&found.collect::<io::Result<Vec<_>>>()?.concat());
+        Ok(())
     }
 
     /// What a loss of power may leave on the way from `synced` to this: a part of each write, and
@@ -333,7 +340,12 @@ impl Tree {
     }
 
     pub fn sync_dir(&mut self, dir: Inode) {
-        self.make_durable(|change| change.names.iter().any(|((parent, _), _)| *parent == dir));
+        self.sync_names(|(parent, _)| *parent == dir);
+    }
+
+    /// Makes the changes to the names that `pick` picks durable.
+    pub fn sync_names(&mut self, pick: impl Fn(&Name) -> bool) {
+        self.make_durable(|change| change.names.iter().any(|(name, _)| pick(name)));
     }
 
     /// Makes everything durable, as time does.
