@@ -78,6 +78,18 @@ impl OsFolder {
         Ok(Arc::new(OsFile { host, path: self.full_path(path), file, _turn: turn }))
     }
 
+    async fn open_shared(
+        &self,
+        path: &str,
+        mode: OpenMode,
+        turn: Option<Turn>,
+    ) -> io::Result<Arc<dyn OpenFile>> {
+        let folder = self.clone();
+        let owned_path = path.to_owned();
+        let open = async move { folder.open_file(&owned_path, mode, turn).await };
+        SHARED_WRITES.open(&self.host, self.show(path), open).await
+    }
+
     async fn turn_to_write(&self, path: &str) -> io::Result<Option<Turn>> {
         let cache = self.cache.clone();
         let identify_on_lustre = move |root: &Dir, path: &str| match cache.is_lustre(root)? {
@@ -182,10 +194,7 @@ impl FileSystem for OsFolder {
             return self.open_file(path, mode, None).await;
         }
         let turn = if mode == OpenMode::Write { self.turn_to_write(path).await? } else { None };
-        let folder = self.clone();
-        let owned_path = path.to_owned();
-        let open = async move { folder.open_file(&owned_path, mode, turn).await };
-        SHARED_WRITES.open(&self.host, self.show(path), open).await
+        self.open_shared(path, mode, turn).await
     }
 
     async fn create_like(&self, path: &str, model: &str) -> io::Result<Arc<dyn OpenFile>> {
@@ -196,7 +205,8 @@ impl FileSystem for OsFolder {
             rights::create_shared_like(root, path, &model, create)
         };
         self.change(path, create).await?;
-        self.open(path, OpenMode::Write).await
+        // No other writer knows of the file yet, so there is no turn to take.
+        self.open_shared(path, OpenMode::Write, None).await
     }
 
     async fn private_rights(&self, path: &str) -> io::Result<Option<Vec<u8>>> {
