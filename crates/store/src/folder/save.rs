@@ -304,13 +304,19 @@ impl Save {
         if let Err(why) = folder.files.open_in_place(&dir).await {
             tracing::info!("{} may stay closed to colleagues: {why}", folder.files.show(&dir));
         }
-        let complete = folder.persist(|| self.change.complete(format, number, Commit::Own));
+        let complete = async || match self.change.complete(format, number, Commit::Own).await {
+            Err(undone) if folder.exists(&self.dir()).await? => Ok(Err(undone)),
+            completed => completed.map(Ok),
+        };
         let expiring = async {
             let numbers = self.change.checkpoints.numbers().await?;
             self.change.note_missing_ancestors(description, &numbers).await;
             self.expiring(description, numbers).await
         };
-        let ((), expiring) = join(complete, expiring).await;
+        let (completed, expiring) = join(folder.persist(&complete), expiring).await;
+        if let Err(undone) = completed {
+            return self.give_up(undone).await;
+        }
         // Only now is the new checkpoint durable, and a flat file no longer one of the old.
         if let Err(why) = self.expire(expiring).await {
             tracing::info!("old checkpoints are left to the next save: {why}");
@@ -333,6 +339,16 @@ impl Save {
             change.clear_up().await?;
             change.folder.remove_old_slots(change.ticket.attempt).await
         });
+        verdict.into_outcome()
+    }
+
+    /// Gives the outcome of a save whose rename the file system has `undone`.
+    async fn give_up(&self, undone: SheafError) -> Outcome {
+        let folder = &self.change.folder;
+        let failure = Verdict::Decided(Err(undone));
+        let verdict = folder.persist(|| self.change.fail(failure.clone())).await;
+        let change = self.change.clone();
+        folder.in_background(async move { change.clear_up().await });
         verdict.into_outcome()
     }
 
