@@ -8,19 +8,19 @@
 use std::ffi::CStr;
 use std::fs::File;
 use std::io;
+use std::path::PathBuf;
 
-use rustix::fs::{Mode, OFlags, XattrFlags, fgetxattr, fsetxattr};
-use rustix::io::Errno;
+use rustix::fs::{self, AtFlags, Mode, OFlags, XattrFlags, fgetxattr, fsetxattr};
 
 use super::beneath::Dir;
 use super::client_cache::ClientCache;
-use super::sys;
+use super::{attribute, sys};
 use crate::{if_present, parent_dir};
 
 /// For a directory, this is the layout that its new files get: its own, or else the file system's.
 const LAYOUT: &CStr = c"lustre.lov";
-/// The most that Linux allows for the value of an extended attribute.
-const LARGEST_LAYOUT: usize = 64 << 10;
+/// How a layout begins that has no pool, mirrors or components: `LOV_USER_MAGIC_V1`.
+const PLAIN: [u8; 4] = 0x0BD1_0BD0_u32.to_le_bytes();
 /// The stripe that is asked of Lustre, which is also the largest request that it sends by default.
 const WIDE_STRIPE: u32 = 4 << 20;
 
@@ -36,16 +36,21 @@ pub fn create_image(
     if !cache.is_lustre(&parent)? {
         return root.create(path, OFlags::empty(), mode).map(drop);
     }
-    let chosen = match chosen_layout(&nearest_existing(root, goal)?)? {
-        None => chosen_layout(&parent.open_dir("")?)?,
-        chosen => chosen,
-    };
-    let image = root.create(path, sys::LUSTRE_DELAY_LAYOUT, mode)?;
-    match chosen {
-        Some(layout) => fsetxattr(&image, LAYOUT, &layout, XattrFlags::empty())?,
-        None => sys::stripe_widely(&image, WIDE_STRIPE),
+    let work = parent.open_dir("")?;
+    let own = chosen_layout(&work)?;
+    match chosen_layout(&nearest_existing(root, goal)?)? {
+        None if own.is_none() => {
+            sys::stripe_widely(&root.create(path, sys::LUSTRE_DELAY_LAYOUT, mode)?, WIDE_STRIPE);
+            return Ok(());
+        }
+        // It was chosen after Sheaf's directories were made. Given to the image itself, its components
+        // that name no pool would take the pool of `work`.
+        Some(wanted) if own.as_ref() != Some(&wanted) => {
+            fsetxattr(&work, LAYOUT, &wanted, XattrFlags::empty())?;
+        }
+        _ => {}
     }
-    Ok(())
+    root.create(path, OFlags::empty(), mode).map(drop)
 }
 
 /// The directory `path`, or else the one whose layout it will inherit when it is made.
@@ -56,20 +61,31 @@ fn nearest_existing(root: &Dir, path: &str) -> io::Result<File> {
     if_present(root.open_dir(path))?.map_or_else(|| nearest_existing(root, parent_dir(path)), Ok)
 }
 
-/// The layout of new files in `dir`, unless nobody has chosen it.
+/// The layout of new files in `dir`, unless that is only the file system's default, and plain.
 fn chosen_layout(dir: &File) -> io::Result<Option<Vec<u8>>> {
-    let mut layout = vec![0; LARGEST_LAYOUT];
-    let length = match fgetxattr(dir, LAYOUT, &mut layout[..]) {
-        Err(Errno::NODATA | Errno::NOTSUP) => return Ok(None),
-        length => length?,
+    // If the default cannot be learned, the layout counts as chosen.
+    let is_default = |layout: &Vec<u8>| {
+        let default = top_of(dir).and_then(|top| layout_of(&top));
+        default.is_ok_and(|default| default.as_ref() == Some(layout))
     };
-    layout.truncate(length);
-    Ok((!is_built_in(&layout)).then_some(layout))
+    Ok(layout_of(dir)?.filter(|layout| !(layout.starts_with(&PLAIN) && is_default(layout))))
 }
 
-/// Whether Lustre has made `layout` up, for a file system on which none has been set.
-fn is_built_in(layout: &[u8]) -> bool {
-    // `FID_SEQ_LOV_DEFAULT`, in the place where a stored layout names its owner.
-    const MARK: u64 = u64::MAX;
-    layout.get(8..24).is_some_and(|owner| owner.chunks(8).any(|half| half == MARK.to_le_bytes()))
+fn layout_of(dir: &File) -> io::Result<Option<Vec<u8>>> {
+    Ok(attribute::read(|value| fgetxattr(dir, LAYOUT, value))?)
+}
+
+/// The highest directory above `dir` that is on the same file system.
+fn top_of(dir: &File) -> io::Result<File> {
+    let mut path = PathBuf::from(".");
+    let mut here = fs::fstat(dir)?;
+    loop {
+        let above = fs::statat(dir, path.join(".."), AtFlags::empty())?;
+        if above.st_dev != here.st_dev || above.st_ino == here.st_ino {
+            let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
+            return Ok(fs::openat(dir, path, flags, Mode::empty())?.into());
+        }
+        path.push("..");
+        here = above;
+    }
 }

@@ -5,6 +5,7 @@
 
 mod access_list;
 mod address;
+mod attribute;
 mod beneath;
 mod bind_mounts;
 mod change_lock;

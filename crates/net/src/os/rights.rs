@@ -14,13 +14,13 @@ use rustix::io::Errno;
 use sheaf_core::folder::DESCRIPTION;
 
 use super::access_list::{Access, ENTER, naming, withholds};
+use super::attribute;
 use super::beneath::{Dir, FILE_MODE};
 use super::unmapped::{has_usual_group, is_unmapped};
 use crate::{if_present, parent_dir};
 
 pub const ACCESS_LIST: &CStr = c"system.posix_acl_access";
-/// The most that Linux allows for the value of an extended attribute.
-pub const LARGEST_LIST: usize = 64 << 10;
+pub const LARGEST_LIST: usize = attribute::LARGEST;
 const OWNER: u32 = 0o700;
 const GROUP: u32 = 0o070;
 const OTHERS: u32 = 0o007;
@@ -144,25 +144,12 @@ pub fn private_rights(root: &Dir, path: &str) -> io::Result<Option<Vec<u8>>> {
     Ok(Some([numbers.concat(), list_of(&file)?.unwrap_or_default()].concat()))
 }
 
-/// The list that `get` reads, if there is one. A list that cannot be read is not taken for none, which
-/// would let in those whom it keeps out.
-fn read_list(
-    get: impl FnOnce(&mut [u8]) -> Result<usize, Errno>,
-) -> Result<Option<Vec<u8>>, Errno> {
-    let mut list = vec![0; LARGEST_LIST];
-    let length = match get(&mut list) {
-        Err(Errno::NODATA | Errno::NOTSUP | Errno::NOSYS) => return Ok(None),
-        length => length?,
-    };
-    list.truncate(length);
-    Ok(Some(list))
-}
-
+/// A list that cannot be read is not taken for none, which would let in those whom it keeps out.
 fn list_of(file: &File) -> io::Result<Option<Vec<u8>>> {
     let path = format!("/proc/self/fd/{}", file.as_raw_fd());
-    match read_list(|list| fgetxattr(file, ACCESS_LIST, list)) {
+    match attribute::read(|list| fgetxattr(file, ACCESS_LIST, list)) {
         // A file that this user may not open is held by `O_PATH`, which serves no such call.
-        Err(Errno::BADF) => Ok(read_list(|list| getxattr(path, ACCESS_LIST, list))?),
+        Err(Errno::BADF) => Ok(attribute::read(|list| getxattr(path, ACCESS_LIST, list))?),
         read => Ok(read?),
     }
 }
@@ -175,7 +162,7 @@ fn list_keeps_out_a_reader(file: &File) -> io::Result<bool> {
 fn closing_list(root: &Dir, path: &str) -> io::Result<Option<Vec<u8>>> {
     // By name, since a directory that may only be passed through cannot be opened.
     let name = format!("/proc/self/fd/{}/{path}", root.as_fd().as_raw_fd());
-    let list = match read_list(|list| lgetxattr(name, ACCESS_LIST, list)) {
+    let list = match attribute::read(|list| lgetxattr(name, ACCESS_LIST, list)) {
         // A container may have no `/proc`.
         Err(Errno::NOENT) => {
             if_present(root.open_dir(path).and_then(|dir| list_of(&dir)))?.flatten()
