@@ -5,13 +5,16 @@
 
 mod access_list;
 mod address;
+mod attribute;
 mod beneath;
 mod bind_mounts;
 mod change_lock;
+mod checked_file;
 mod client_cache;
 mod cluster_file;
 mod credentials;
 mod descriptors;
+mod dir_sync;
 mod file_io;
 mod flush;
 mod folder;
@@ -21,6 +24,7 @@ mod frugal_threads;
 mod guest;
 mod handshake;
 mod keys;
+mod layout;
 mod leases;
 mod listener;
 mod location;
@@ -51,8 +55,10 @@ mod writer;
 
 pub use address::{ip_for_job, listening_place};
 pub use change_lock::ChangeLock;
+pub use checked_file::CheckedFile;
 pub use client_cache::{find_lost_names, is_coherent};
 pub use descriptors::{descriptor_limit, explain_shortage, raise_descriptor_limit};
+pub use dir_sync::sync_dir;
 pub use frame::Protection;
 pub use keys::Keys;
 pub use leases::has_no_writers;

@@ -8,20 +8,19 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 
 use nix::unistd::geteuid;
 use rustix::fs::{
-    Mode, OFlags, StatxFlags, XattrFlags, fgetxattr, fremovexattr, fsetxattr, lgetxattr,
+    Mode, OFlags, StatxFlags, XattrFlags, fgetxattr, fremovexattr, fsetxattr, getxattr, lgetxattr,
 };
 use rustix::io::Errno;
 use sheaf_core::folder::DESCRIPTION;
 
 use super::access_list::{Access, ENTER, naming, withholds};
+use super::attribute;
 use super::beneath::{Dir, FILE_MODE};
-use super::file_io::create_shared_in;
 use super::unmapped::{has_usual_group, is_unmapped};
-use crate::parent_dir;
+use crate::{if_present, parent_dir};
 
 pub const ACCESS_LIST: &CStr = c"system.posix_acl_access";
-/// The most that Linux allows for the value of an extended attribute.
-pub const LARGEST_LIST: usize = 64 << 10;
+pub const LARGEST_LIST: usize = attribute::LARGEST;
 const OWNER: u32 = 0o700;
 const GROUP: u32 = 0o070;
 const OTHERS: u32 = 0o007;
@@ -52,7 +51,7 @@ fn pass_on_group(from: &File, to: &File) -> io::Result<u32> {
         || may_name_group && fchown(to, None, Some(wanted.gid())).is_ok();
     // A colleague must not lock out the owner, whose user and group he cannot give to a file.
     let has_owner = geteuid().is_root() || to.metadata()?.uid() == wanted.uid();
-    if let Some(list) = list_of(from).filter(|_| !(has_owner && has_group))
+    if let Some(list) = list_of(from)?.filter(|_| !(has_owner && has_group))
         && (has_group || may_name_group)
         && (has_owner || !is_unmapped(wanted.uid()))
     {
@@ -67,7 +66,7 @@ fn pass_on_group(from: &File, to: &File) -> io::Result<u32> {
         return Ok(mode);
     }
     // Without the list, whoever it kept out would count among the others.
-    if list_keeps_out_a_reader(from) {
+    if list_keeps_out_a_reader(from)? {
         return Ok(mode & OWNER);
     }
     // The group's bits would be meant for other people. So they allow only what everybody may do.
@@ -126,7 +125,7 @@ enum Readers {
 fn readers_of(root: &Dir, path: &str) -> io::Result<Readers> {
     match root.open_file(path, OFlags::RDONLY) {
         Ok((file, found)) if found.mode() & ALL_MAY_READ != ALL_MAY_READ => Ok(Readers::Like(file)),
-        Ok((file, _)) if list_keeps_out_a_reader(&file) => Ok(Readers::Like(file)),
+        Ok((file, _)) if list_keeps_out_a_reader(&file)? => Ok(Readers::Like(file)),
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(Readers::Unknown),
         Err(error) if !is_no_model(&error) => Err(error),
         _ => Ok(Readers::All),
@@ -142,28 +141,35 @@ pub fn private_rights(root: &Dir, path: &str) -> io::Result<Option<Vec<u8>>> {
     };
     let found = file.metadata()?;
     let numbers = [found.uid(), found.gid(), found.mode()].map(u32::to_le_bytes);
-    Ok(Some([numbers.concat(), list_of(&file).unwrap_or_default()].concat()))
+    Ok(Some([numbers.concat(), list_of(&file)?.unwrap_or_default()].concat()))
 }
 
-fn list_of(file: &File) -> Option<Vec<u8>> {
-    let mut list = vec![0; LARGEST_LIST];
-    let length = fgetxattr(file, ACCESS_LIST, &mut list[..]).ok()?;
-    list.truncate(length);
-    Some(list)
+/// A list that cannot be read is not taken for none, which would let in those whom it keeps out.
+fn list_of(file: &File) -> io::Result<Option<Vec<u8>>> {
+    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+    match attribute::read(|list| fgetxattr(file, ACCESS_LIST, list)) {
+        // A file that this user may not open is held by `O_PATH`, which serves no such call.
+        Err(Errno::BADF) => Ok(attribute::read(|list| getxattr(path, ACCESS_LIST, list))?),
+        read => Ok(read?),
+    }
 }
 
-fn list_keeps_out_a_reader(file: &File) -> bool {
-    list_of(file).is_some_and(|list| withholds(&list, READ))
+fn list_keeps_out_a_reader(file: &File) -> io::Result<bool> {
+    Ok(list_of(file)?.is_some_and(|list| withholds(&list, READ)))
 }
 
 /// The access control list of the directory at `path`, if it keeps anybody from entering.
-fn closing_list(root: &Dir, path: &str) -> Option<Vec<u8>> {
+fn closing_list(root: &Dir, path: &str) -> io::Result<Option<Vec<u8>>> {
     // By name, since a directory that may only be passed through cannot be opened.
-    let path = format!("/proc/self/fd/{}/{path}", root.as_fd().as_raw_fd());
-    let mut list = vec![0; LARGEST_LIST];
-    let length = lgetxattr(path, ACCESS_LIST, &mut list[..]).ok()?;
-    list.truncate(length);
-    withholds(&list, ENTER).then_some(list)
+    let name = format!("/proc/self/fd/{}/{path}", root.as_fd().as_raw_fd());
+    let list = match attribute::read(|list| lgetxattr(name, ACCESS_LIST, list)) {
+        // A container may have no `/proc`.
+        Err(Errno::NOENT) => {
+            if_present(root.open_dir(path).and_then(|dir| list_of(&dir)))?.flatten()
+        }
+        read => read?,
+    };
+    Ok(list.filter(|list| withholds(list, ENTER)))
 }
 
 /// Lets the readers of `model` into the new, private `file`, which its owner may go on writing.
@@ -172,15 +178,20 @@ fn open_like(model: &File, file: &File) -> io::Result<()> {
     pass_on_owner(model, file)
 }
 
-/// Creates `path` for many writers, with the rights of the file `model`, if that keeps anybody from
-/// reading it. Says whether it has.
-pub fn create_if_private(root: &Dir, path: &str, model: &str) -> io::Result<bool> {
+/// Has `create` make `path` for many writers. It gets the rights of the file `model`, if that keeps
+/// anybody from reading it.
+pub fn create_shared_like(
+    root: &Dir,
+    path: &str,
+    model: &str,
+    create: impl FnOnce(Mode) -> io::Result<()>,
+) -> io::Result<()> {
     let readers = readers_of(root, model)?;
     if matches!(readers, Readers::All) {
-        return Ok(false);
+        return create(FILE_MODE);
     }
     // Whoever opened it before a change of mode could read all that is written later.
-    create_shared_in(root, path, Mode::from_raw_mode(READ_AND_WRITE))?;
+    create(Mode::from_raw_mode(READ_AND_WRITE))?;
     if let Readers::Like(model) = readers {
         let (file, found) = root.open_file(path, OFlags::WRONLY)?;
         // Whoever may write the folder could have put another file in its place.
@@ -189,7 +200,7 @@ pub fn create_if_private(root: &Dir, path: &str, model: &str) -> io::Result<bool
         }
         open_like(&model, &file)?;
     }
-    Ok(true)
+    Ok(())
 }
 
 /// Creates `path` for this process to write, as private as the file `model`.
@@ -211,7 +222,7 @@ fn restrict_dir(dir: &File, readers: &Readers) -> io::Result<()> {
     let mut allowed = OWNER | SET_GROUP;
     if let Readers::Like(model) = readers {
         let wanted = model.metadata()?;
-        let has_list = list_of(model).is_some() || list_of(dir).is_some();
+        let has_list = list_of(model)?.is_some() || list_of(dir)?.is_some();
         if !has_list && has_group_of(&found, &wanted) && wanted.mode() & GROUP & ALL_MAY_READ != 0 {
             allowed |= GROUP;
         }
@@ -274,7 +285,7 @@ fn closed_on_the_way<'a>(root: &Dir, goal: &'a str) -> io::Result<Vec<Closed<'a>
         if mode & libc::S_IFMT != libc::S_IFDIR {
             break;
         }
-        let list = closing_list(root, path);
+        let list = closing_list(root, path)?;
         if is_closed_by_mode(mode) || list.is_some() {
             let access = Access::of(found.stx_uid, found.stx_gid, mode, list.as_deref());
             closed.push(Closed { path, mode, group: found.stx_gid, list, access });
