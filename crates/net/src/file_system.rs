@@ -20,24 +20,10 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_core::extents::Extents;
-use sheaf_core::folder::{FROM_DIR, FromSight, Stamp, Ticket};
-use sheaf_core::{FileName, SheafError, Status};
+use sheaf_core::folder::{FROM_DIR, FromSight, Stamp};
+use sheaf_core::{SheafError, Status};
 
 use crate::Buffer;
-
-/// A turn that a change has in a store above or below this one.
-pub struct TurnElsewhere {
-    /// That store.
-    pub store: Arc<dyn FileSystem>,
-    /// The name by which it knows the same file.
-    pub file: FileName,
-    /// The change that has the turn.
-    pub holder: Ticket,
-    /// Whether that store is the outer one.
-    pub is_above: bool,
-    /// Whether the holder's user is known to be one who may write here. Only then may it be finished.
-    pub is_trusted: bool,
-}
 
 /// The programs on this machine that read the files of one directory.
 pub trait Readers: Send {
@@ -93,11 +79,6 @@ pub trait FileSystem: Send + Sync {
     }
     /// Closes the new directory `dir` to whoever cannot enter the directory `goal`.
     async fn close_like(&self, _dir: &str, _goal: &str) -> io::Result<()> {
-        Ok(())
-    }
-    /// Lets all who can get there into the checkpoint's directory `dir`, which has come to the goal
-    /// that it was [closed like](Self::close_like).
-    async fn open_in_place(&self, _dir: &str) -> io::Result<()> {
         Ok(())
     }
     /// Creates a file that holds `contents`, syncs it and closes it.
@@ -182,10 +163,6 @@ pub trait FileSystem: Send + Sync {
     /// What this process finds at `SHEAF_FROM`. From now on, nothing else passes for that folder.
     async fn look_at_from(&self) -> FromSight {
         FromSight::Unknown
-    }
-    /// The turn of `file` in a store above or below this one, if a change has that.
-    async fn turn_elsewhere(&self, _file: &str) -> io::Result<Option<TurnElsewhere>> {
-        Ok(None)
     }
     /// Makes the names that lead to `path` durable, as far as they exist, and those that lead to the
     /// folder itself. They may be new, and whoever has made them need not have synced them.

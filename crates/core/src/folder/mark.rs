@@ -55,7 +55,7 @@ impl Stamp {
     }
 
     /// Whether the owner of this file is root, or owns `file` or the directory `dir` above that.
-    pub fn owner_rules(self, file: Self, dir: Self) -> bool {
+    fn owner_rules(self, file: Self, dir: Self) -> bool {
         const ROOT: u32 = 0;
         self.owner != Self::UNKNOWN_OWNER && [ROOT, file.owner, dir.owner].contains(&self.owner)
     }

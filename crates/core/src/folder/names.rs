@@ -12,13 +12,18 @@
 //!
 //! The rest is for jobs that are running, and may be deleted when none is:
 //!
+//! | path under `FILE.sheaf/.work/` | contents |
+//! | --- | --- |
+//! | `save-TICKET/` | a checkpoint that is being built |
+//! | `turn/TICKET/` | who may change the file's directories now |
+//! | `won-TICKET@*` | a success that a job of another store has found |
+//! | `trash-*/` | what is being deleted |
+//!
 //! | path under `.sheaf/` | contents |
 //! | --- | --- |
 //! | `jobs/` | for each job that is joining, its root's address and its secret |
 //! | `runs/RUN/` | the outcomes of a run's last calls, and its last sign of life |
-//! | `files/HASH/save-TICKET/` | a checkpoint that is being built |
-//! | `files/HASH/turn/TICKET/` | who may change that file's directories now |
-//! | `files/HASH/trash-*/` | what is being deleted |
+//! | `changing/HASH` | the name of a file that may have a `.work` |
 //! | `drafts/DRAFT/TICKET/` | a file that is open through MPI-IO: its objects and its records |
 //! | `reads/` | which checkpoints in `SHEAF_FROM` a job has read through MPI-IO |
 //! | `damaged/` | the checkpoints in which jobs have met rot |
@@ -36,8 +41,10 @@ pub const OWN_DIR: &str = ".sheaf";
 pub const JOBS_DIR: &str = ".sheaf/jobs";
 /// The directory that has one directory for each run.
 pub const RUNS_DIR: &str = ".sheaf/runs";
-/// The directory that has one directory for each file that is being changed.
-pub const FILES_DIR: &str = ".sheaf/files";
+/// The directory that has a hint for each file that is being changed.
+pub const CHANGING_DIR: &str = ".sheaf/changing";
+/// The directory in which earlier versions prepared the changes to all files.
+pub const OLD_WORK_DIR: &str = ".sheaf/files";
 /// The directory that has one directory for each draft.
 pub const DRAFTS_DIR: &str = ".sheaf/drafts";
 /// The directory of the notes of what jobs have read in `SHEAF_FROM`.
@@ -53,6 +60,8 @@ pub const OLD_CATALOG_DIR: &str = ".sheaf/catalog";
 
 /// Added to the name of a file, this gives the directory of its checkpoints.
 pub const CHECKPOINTS_SUFFIX: &str = ".sheaf";
+/// The name of a file's [directory of work](work_dir), beside its checkpoints.
+pub const WORK: &str = ".work";
 /// Added to the name of a flat file, this gives the name of the list of its arrays.
 pub const ARRAYS_SUFFIX: &str = ".sheaf.json";
 /// The name of a checkpoint's [description](super::Description) in its directory.
@@ -83,9 +92,21 @@ pub fn file_path(file: &FileName) -> Result<&str, SheafError> {
     )))
 }
 
-/// The directory in which changes to `file` are prepared.
+/// The directory in which changes to `file` are prepared, through whichever store they come.
 pub fn work_dir(file: &FileName) -> String {
-    format!("{FILES_DIR}/{}", Digest::of_bytes(file.as_str().as_bytes()))
+    format!("{}{CHECKPOINTS_SUFFIX}/{WORK}", file.as_str())
+}
+
+/// The [`work_dir`] that `path` is, or lies in.
+pub fn work_dir_around(path: &str) -> Option<&str> {
+    let ending = format!("{CHECKPOINTS_SUFFIX}/{WORK}");
+    let (dir, rest) = path.split_at(path.find(&ending)? + ending.len());
+    (rest.is_empty() || rest.starts_with('/')).then_some(dir)
+}
+
+/// The file that says that `file` may have a [`work_dir`].
+pub fn hint_path(file: &FileName) -> String {
+    format!("{CHANGING_DIR}/{}", Digest::of_bytes(file.as_str().as_bytes()))
 }
 
 /// The note that a job has met rot in the checkpoint of `file` that `attempt` has saved as `number`.
@@ -175,16 +196,35 @@ pub fn flat_image(attempt: AttemptId) -> ObjectId {
 pub struct Ticket {
     /// The attempt.
     pub attempt: AttemptId,
-    /// A random number.
+    /// A random number. That of a change also [tells its store](Self::of_change).
     pub nonce: u64,
 }
 
 impl Ticket {
+    /// The bits of a change's nonce that are random.
+    const RANDOM_BITS: u32 = 48;
+
+    /// A ticket for a change to `file`. One store may lie inside another, and a file's names in the two
+    /// then differ in their number of directories. The top of the nonce holds that number.
+    pub fn of_change(file: &FileName, attempt: AttemptId, random: u64) -> Self {
+        let nonce = depth_of(file) << Self::RANDOM_BITS | random >> (u64::BITS - Self::RANDOM_BITS);
+        Self { attempt, nonce }
+    }
+
+    /// Whether its change has come through the store in which the file has the name `file`.
+    pub fn is_of_same_store(self, file: &FileName) -> bool {
+        self.nonce >> Self::RANDOM_BITS == depth_of(file)
+    }
+
     /// The ticket that is shown as `name`.
     pub fn parse(name: &str) -> Option<Self> {
         let (attempt, nonce) = name.split_once('.')?;
         Some(Self { attempt: parse_attempt(attempt)?, nonce: u64::from_str_radix(nonce, 16).ok()? })
     }
+}
+
+fn depth_of(file: &FileName) -> u64 {
+    file.as_str().matches('/').count() as u64
 }
 
 impl fmt::Display for Ticket {
@@ -230,6 +270,14 @@ mod tests {
         assert_eq!(object_path("d", object(255)), "d/0000000000000abc-7-255-2");
         assert_eq!(object_path("d", object(256)), "d/group-1/0000000000000abc-7-256-2");
         assert_eq!(parse_object("0000000000000abc-7-256-2"), Some(object(256)));
+    }
+
+    #[test]
+    fn a_ticket_tells_the_store_of_its_change() {
+        let ticket = Ticket::of_change(&name("run/f"), ATTEMPT, u64::MAX);
+        assert!(ticket.is_of_same_store(&name("run/f")));
+        assert!(!ticket.is_of_same_store(&name("f")));
+        assert!(!ticket.is_of_same_store(&name("me/run/f")));
     }
 
     #[test]

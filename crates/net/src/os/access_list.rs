@@ -28,34 +28,6 @@ pub fn withholds(list: &[u8], right: u16) -> bool {
     entries(list).values().any(|rights| rights & right == 0)
 }
 
-/// Who may write a directory.
-#[derive(Default)]
-pub struct Writers {
-    pub users: Vec<u32>,
-    pub groups: Vec<u32>,
-    /// The users who may not, whatever their groups.
-    pub refused: Vec<u32>,
-}
-
-impl Writers {
-    /// Those whom `list` lets write a directory that has the group `own_group`, if its mask does.
-    pub fn in_list(list: &[u8], own_group: u32) -> Self {
-        const WRITE: u16 = 2;
-        let mut writers = Self::default();
-        for (entry, rights) in entries(list) {
-            match entry {
-                (USER, user) if rights & WRITE == 0 => writers.refused.push(user),
-                _ if rights & WRITE == 0 => {}
-                (USER, user) => writers.users.push(user),
-                (GROUP, group) => writers.groups.push(group),
-                OWN_GROUP => writers.groups.push(own_group),
-                _ => {}
-            }
-        }
-        writers
-    }
-}
-
 /// What `list` becomes for a file that cannot have the `owner` or the `group` of the one that has it
 /// now: it names them. Also gives the new mask, which a mode shows in the place of the group's rights.
 pub fn naming(list: &[u8], owner: Option<u32>, group: Option<u32>) -> (Vec<u8>, u16) {

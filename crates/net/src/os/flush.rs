@@ -7,7 +7,7 @@
 use std::io;
 
 use nix::sys::statfs::{FUSE_SUPER_MAGIC, fstatfs};
-use sheaf_core::folder::{FILES_DIR, JOBS_DIR, OWN_DIR, RUNS_DIR};
+use sheaf_core::folder::{CHANGING_DIR, JOBS_DIR, OWN_DIR, RUNS_DIR, work_dir_around};
 
 use super::beneath::Dir;
 use crate::parent_dir;
@@ -15,7 +15,8 @@ use crate::parent_dir;
 /// Makes a `change` to the name `path`. No promise rests on the sync that may follow.
 pub fn flushing(root: &Dir, path: &str, change: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
     let is_fuse = || fstatfs(root).is_ok_and(|it| it.filesystem_type() == FUSE_SUPER_MAGIC);
-    let is_shared = matches!(parent_dir(path), OWN_DIR | JOBS_DIR | RUNS_DIR | FILES_DIR);
+    let is_shared = matches!(parent_dir(path), OWN_DIR | JOBS_DIR | RUNS_DIR | CHANGING_DIR)
+        || work_dir_around(path) == Some(path);
     let needs_flush = is_shared && is_fuse();
     let dir = needs_flush.then(|| root.open_dir(parent_dir(path)).ok()).flatten();
     change().inspect(|()| _ = dir.map(|dir| dir.sync_all()))

@@ -7,34 +7,49 @@
 //!
 //! For the same reason no directory of a third user's is used in a sticky folder. He could put his own
 //! files in the place of those of a save, at any moment.
+//!
+//! All this holds for `FILE.sheaf/.work` too, with `FILE.sheaf` in the folder's place.
 
 use std::io::{self, ErrorKind};
 
 use nix::unistd::geteuid;
 use rustix::fs::{self, Gid, Mode, Statx, StatxFlags, Uid};
-use sheaf_core::folder::OWN_DIR;
+use sheaf_core::folder::{OWN_DIR, work_dir_around};
 
 use super::beneath::Dir;
 use super::unmapped::{self, is_unmapped};
+use crate::parent_dir;
 
 /// The mode of a new directory, before the umask.
 const DIR_MODE: Mode = Mode::from_raw_mode(0o777);
-/// As deep as `.sheaf/files/FILE`. A deeper directory is one change's, and may become a checkpoint.
+/// As deep as `.sheaf/drafts/DRAFT`. A deeper directory is one job's.
 const SHARED_DEPTH: usize = 3;
 const DEFAULT_LIST: &str = "system.posix_acl_default";
 
 /// Makes the directory `path` in the folder `root`.
 pub fn make_dir(root: &Dir, path: &str) -> io::Result<()> {
-    let is_own = path.split('/').next() == Some(OWN_DIR);
-    if is_own {
-        check_no_stranger_keeps(root, path)?;
+    if let Some(work) = work_dir_around(path) {
+        let checkpoints = parent_dir(work);
+        check_no_stranger_keeps(root, parent_dir(checkpoints), checkpoints)?;
+        // What lies deeper is one change's, and may become a checkpoint.
+        return make_within(root, checkpoints, path, path == work);
+    }
+    if path.split('/').next() == Some(OWN_DIR) {
+        return make_within(root, "", path, path.split('/').count() <= SHARED_DEPTH);
     }
     let (parent, name) = root.parent_of(path)?;
-    let is_shared = path.split('/').count() <= SHARED_DEPTH;
-    if is_own && (is_shared || geteuid().is_root()) {
-        let folder = root.stat("", StatxFlags::UID | StatxFlags::GID | StatxFlags::MODE)?;
-        if !unmapped::is_own(root, "", folder.stx_uid)? {
-            check_group_is_kept(root, &folder)?;
+    Ok(fs::mkdirat(&parent, name, DIR_MODE)?)
+}
+
+/// Makes `path`, below the directory `home` whose owner must keep the use of it. It `is_shared` if
+/// other jobs make directories in it.
+fn make_within(root: &Dir, home: &str, path: &str, is_shared: bool) -> io::Result<()> {
+    check_no_stranger_keeps(root, home, path)?;
+    let (parent, name) = root.parent_of(path)?;
+    if is_shared || geteuid().is_root() {
+        let folder = root.stat(home, StatxFlags::UID | StatxFlags::GID | StatxFlags::MODE)?;
+        if !unmapped::is_own(root, home, folder.stx_uid)? {
+            check_group_is_kept(root, home, &folder)?;
             fs::mkdirat(&parent, name, DIR_MODE | Mode::SVTX)?;
             // The guest's own job can use the directory even if this fails.
             hand_over(&parent, name, &folder, is_shared).ok();
@@ -46,7 +61,7 @@ pub fn make_dir(root: &Dir, path: &str) -> io::Result<()> {
 
 /// Fails if the `folder` is shared through a group that this guest's directories cannot have. They would
 /// lock out the folder's owner, and all the group.
-fn check_group_is_kept(root: &Dir, folder: &Statx) -> io::Result<()> {
+fn check_group_is_kept(root: &Dir, home: &str, folder: &Statx) -> io::Result<()> {
     let mode = Mode::from_raw_mode(folder.stx_mode.into());
     let needs_group =
         mode.contains(Mode::WGRP) && !mode.intersects(Mode::WOTH | Mode::SGID | Mode::SVTX);
@@ -54,7 +69,7 @@ fn check_group_is_kept(root: &Dir, folder: &Statx) -> io::Result<()> {
         return Ok(());
     }
     // Such a list says by itself who may use a new directory.
-    if fs::fgetxattr(root.open_dir("")?, DEFAULT_LIST, &mut [0u8; 0][..]).is_ok() {
+    if fs::fgetxattr(root.open_dir(home)?, DEFAULT_LIST, &mut [0u8; 0][..]).is_ok() {
         return Ok(());
     }
     let why = "the folder's group is not mapped in this user namespace, so its owner could not use \
@@ -62,15 +77,15 @@ fn check_group_is_kept(root: &Dir, folder: &Statx) -> io::Result<()> {
     Err(io::Error::new(ErrorKind::PermissionDenied, why))
 }
 
-/// Fails if the folder is sticky, and `path` or a directory above it belongs to a third user.
-fn check_no_stranger_keeps(root: &Dir, path: &str) -> io::Result<()> {
-    let folder = root.stat("", StatxFlags::UID | StatxFlags::MODE)?;
+/// Fails if `home` is sticky, and `path` or a directory between the two belongs to a third user.
+fn check_no_stranger_keeps(root: &Dir, home: &str, path: &str) -> io::Result<()> {
+    let folder = root.stat(home, StatxFlags::UID | StatxFlags::MODE)?;
     if !Mode::from_raw_mode(folder.stx_mode.into()).contains(Mode::SVTX) {
         return Ok(());
     }
     let ends = path.match_indices('/').map(|(end, _)| end).chain([path.len()]);
     // From the top down, since a stranger could swap whatever lies below a directory of his.
-    for dir in ends.map(|end| &path[..end]) {
+    for dir in ends.filter(|end| *end > home.len()).map(|end| &path[..end]) {
         let owner = match root.stat(dir, StatxFlags::UID) {
             Err(error) if dir == path && error.kind() == ErrorKind::NotFound => break,
             found => found?.stx_uid,

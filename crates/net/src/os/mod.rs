@@ -6,7 +6,6 @@
 mod access_list;
 mod address;
 mod beneath;
-mod bind_mounts;
 mod change_lock;
 mod client_cache;
 mod cluster_file;
@@ -26,7 +25,6 @@ mod listener;
 mod location;
 mod marks;
 mod mount_check;
-mod nested_stores;
 mod no_journal;
 mod private_dir;
 mod private_file;

@@ -11,17 +11,15 @@ use rustix::fs::{
     Mode, OFlags, StatxFlags, XattrFlags, fgetxattr, fremovexattr, fsetxattr, lgetxattr,
 };
 use rustix::io::Errno;
-use sheaf_core::folder::DESCRIPTION;
 
 use super::access_list::{Access, ENTER, naming, withholds};
 use super::beneath::{Dir, FILE_MODE};
 use super::file_io::create_shared_in;
 use super::unmapped::{has_usual_group, is_unmapped};
-use crate::parent_dir;
 
-pub const ACCESS_LIST: &CStr = c"system.posix_acl_access";
+const ACCESS_LIST: &CStr = c"system.posix_acl_access";
 /// The most that Linux allows for the value of an extended attribute.
-pub const LARGEST_LIST: usize = 64 << 10;
+const LARGEST_LIST: usize = 64 << 10;
 const OWNER: u32 = 0o700;
 const GROUP: u32 = 0o070;
 const OTHERS: u32 = 0o007;
@@ -341,30 +339,4 @@ fn close(root: &Dir, new: &File, mut allowed: u32, closed: &[Closed]) -> io::Res
     }
     set_mode(new, pass_on_group(&model, new)? & allowed | kept)?;
     pass_on_owner(&model, new)
-}
-
-/// For a checkpoint's directory `dir` that [`close_like`] has closed, and that is now in its place.
-/// The directories above it keep strangers out by themselves, and to stand in for several of them
-/// it may have had to shut out colleagues too. So it gets the rights of the innermost alone.
-pub fn open_in_place(root: &Dir, dir: &str) -> io::Result<()> {
-    let closed = closed_on_the_way(root, parent_dir(dir))?;
-    let Some(innermost) = closed.last() else { return Ok(()) };
-    let is_alike = |outer: &Closed| outer.group == innermost.group && outer.list == innermost.list;
-    if closed.iter().all(is_alike) && !is_unmapped(innermost.group) {
-        return Ok(());
-    }
-    // The description still shows what its saver's umask allows.
-    let described = root.stat(&format!("{dir}/{DESCRIPTION}"), StatxFlags::MODE)?;
-    let readable = u32::from(described.stx_mode) & ALL_MAY_READ;
-    let allowed = u32::from(described.stx_mode) | readable >> 2;
-
-    let dir = root.open_dir(dir)?;
-    let kept = dir.metadata()?.mode() & (OWNER | SET_GROUP);
-    let of_innermost = match is_unmapped(innermost.group) {
-        // It cannot be given that group, so it is left as it would have been made there.
-        true => allowed,
-        false => pass_on_group(&root.open_dir(innermost.path)?, &dir)?,
-    };
-    set_mode(&dir, of_innermost & allowed & (GROUP | OTHERS) | kept)?;
-    dir.sync_all()
 }

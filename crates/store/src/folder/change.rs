@@ -15,13 +15,18 @@
 //!
 //! A turn ends only when all three are so. So a call that was delayed for however long can no longer
 //! land, and what the next holder sees of the file stays true for as long as it can itself act.
+//!
+//! All of this lies in `FILE.sheaf/.work`. So a file has one turn, even if one store lies inside
+//! another, and what is being saved is behind the same directories as the checkpoints. Only a
+//! change's outcome is recorded in its own store, which the others may be unable to reach. So whoever
+//! ends the turn of another store's commit leaves the record of that success in `.work`.
 
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, OnceLock};
 
 use futures::future::try_join;
 use parking_lot::Mutex;
-use sheaf_core::folder::{Format, Stamp, Ticket, work_dir};
+use sheaf_core::folder::{Format, Stamp, Ticket, run_dir, work_dir};
 use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
 use sheaf_net::{Backoff, InjectedBug, Step};
 
@@ -29,12 +34,15 @@ use super::afresh::{TRIES_AGAINST_TIDYING, unless_absent};
 use super::displace::is_displaced;
 use super::flat::{Commit, Staged, sort_for_deletion};
 use super::runs::{Proposal, Verdict};
+use super::work::Work;
 use super::{Checkpoints, Folder};
 
 /// In a file's directory of work, what the names of prepared directories and of trash start with.
 const PREPARED: &str = "save-";
 const TRASH: &str = "trash-";
 const TURN: &str = "turn";
+/// What the name of a success starts with that waits there for its own store to record it.
+const WON: &str = "won-";
 /// What the names of the checkpoints that a holder has removed start with.
 const REMOVED: &str = "removed-";
 /// A file that keeps a holder's directory from being empty. Someone who tidies empty directories
@@ -50,6 +58,8 @@ pub struct Change {
     pub(super) checkpoints: Checkpoints,
     pub(super) ticket: Ticket,
     work: String,
+    /// Whether `FILE.sheaf` was missing when this process began it.
+    has_made_home: bool,
     /// What it has staged for a flat file, if this process has begun it.
     pub(super) staged: Arc<OnceLock<Staged>>,
     /// The flat file as it was when this change last found that it may replace it.
@@ -61,6 +71,11 @@ pub fn prepared_tickets(names: &[String]) -> impl Iterator<Item = Ticket> {
     names.iter().filter_map(|name| Ticket::parse(name.strip_prefix(PREPARED)?))
 }
 
+/// The change whose success has this `name` in a file's directory of work.
+fn winner_in(name: &str) -> Option<Ticket> {
+    Ticket::parse(name.strip_prefix(WON)?.split_once('@')?.0)
+}
+
 impl Folder {
     pub(super) fn change(&self, file: &FileName, ticket: Ticket) -> Result<Change, SheafError> {
         let checkpoints = self.checkpoints(file)?;
@@ -69,6 +84,7 @@ impl Folder {
             checkpoints,
             ticket,
             work: work_dir(file),
+            has_made_home: false,
             staged: Arc::default(),
             vetted: Arc::default(),
         })
@@ -86,15 +102,22 @@ impl Folder {
         file: &FileName,
         attempt: AttemptId,
     ) -> Result<Change, SheafError> {
+        // Any error is met again below. In the usual case this saves making every directory on the way.
+        let made = self.files.ensure_dir(self.no_change(file)?.work()).await;
+        let has_made_home = matches!(unless_absent(made), Ok(None));
         let mut tries = 0;
         loop {
             tries += 1;
             // A rival may be what has removed the last one, so no ticket is used again.
-            let change = self.change(file, Ticket { attempt, nonce: self.host.random() })?;
+            let ticket = Ticket::of_change(file, attempt, self.host.random());
+            let change = Change { has_made_home, ..self.change(file, ticket)? };
             if let Err(error) = self.make_own_dir(&change.dir()).await {
                 return Err(change.discard(error).await);
             }
-            let Err(cause) = change.fill_dir().await else { return Ok(change) };
+            let Err(cause) = change.fill_dir().await else {
+                change.checkpoints.leave_hint().await;
+                return Ok(change);
+            };
             let error = match cause.kind() {
                 // The request was sent twice. Another try is simpler than finding out what it has left.
                 ErrorKind::AlreadyExists => Status::Unavailable.because(cause.to_string()),
@@ -113,44 +136,34 @@ impl Folder {
         Ok(names.iter().find_map(|name| Ticket::parse(name)))
     }
 
-    /// Ends the turn of a `holder` whose file is not known. Unless it has committed, it is told `why`.
+    /// Ends the turn of a `holder`. Unless it has committed, it is told `why`.
     pub(super) async fn overtake_in(
         &self,
-        work: &str,
+        work: &Work,
         holder: Ticket,
         why: SheafError,
     ) -> Result<(), SheafError> {
-        let marker = match self.read(&format!("{work}/{TURN}/{holder}/{MARKER}")).await {
-            Err(error) if error.status == Status::Corrupt => None,
-            marker => marker?,
-        };
-        let marked = marker.and_then(|bytes| FileName::new(str::from_utf8(&bytes).ok()?).ok());
-        // The marker is not synced, and may have been purged.
-        let file = match marked.filter(|file| work_dir(file) == work) {
-            Some(file) => Some(file),
-            None => self.announced_file(holder).await?.filter(|file| work_dir(file) == work),
-        };
-        match file {
-            Some(file) => {
-                let change = self.change(&file, holder)?;
-                let failure = Verdict::Decided(Err(why));
-                self.explain_abort_in(work, holder, &failure).await?;
-                change.end(failure).await
-            }
-            // No rank can be waiting for the result of a change that is not announced.
-            None => {
-                self.abort_in(work, holder).await?;
-                self.end_turn_in(work, holder, None).await
-            }
-        }
+        let Some(file) = &work.file else { return self.end_old_turn(&work.dir, holder).await };
+        let failure = Verdict::Decided(Err(why));
+        self.explain_abort_in(&work.dir, holder, &failure).await?;
+        self.change(file, holder)?.end(failure).await
     }
 
-    /// Frees the turn if `holder` has it. `checkpoints` are those of its file, if that is known.
+    /// Frees what a dead job of an earlier version has in its turn. If it has committed a flat file,
+    /// the next restart or save brings that up to date.
+    pub(super) async fn end_old_turn(&self, work: &str, holder: Ticket) -> Result<(), SheafError> {
+        self.abort_in(work, holder).await?;
+        let dir = format!("{work}/{TURN}/{holder}");
+        self.rescue_displaced(&dir).await?;
+        self.rename_once(&dir, &self.new_trash(work)).await
+    }
+
+    /// Frees the turn if `holder` has it. `checkpoints` are those of its file.
     async fn end_turn_in(
         &self,
         work: &str,
         holder: Ticket,
-        checkpoints: Option<&Checkpoints>,
+        checkpoints: &Checkpoints,
     ) -> Result<(), SheafError> {
         /// A round fails only if the holder has removed another checkpoint meanwhile.
         const ROUNDS: usize = 64;
@@ -159,31 +172,19 @@ impl Folder {
             let Some(names) = self.list_if_present(&dir).await? else { return Ok(()) };
             let (removed, mut staged): (Vec<_>, Vec<_>) =
                 names.into_iter().partition(|name| name.starts_with(REMOVED));
-            if let Some(checkpoints) = checkpoints.filter(|_| !removed.is_empty()) {
+            if !removed.is_empty() {
                 // Otherwise a power cut could bring a checkpoint back with half of its files deleted.
                 self.refresh(&checkpoints.dir).await?;
                 self.sync_unless_removed(&checkpoints.dir).await?;
             }
             for name in removed {
-                let path = format!("{dir}/{name}");
-                // The turn may be closed to others, and the trash is not. A mere file need not go there.
-                let is_closed = self.files.close_like(&path, &dir).await.is_ok();
-                if is_closed {
-                    self.rename_once(&path, &self.new_trash(work)).await?;
-                } else if self.files.remove(&path).await.is_err()
-                    && self.wrap_as_trash(work, &dir, &name).await.is_err()
-                {
-                    // There may be no room for another directory until this has gone.
-                    self.remove_tree(&path).await.ok();
-                    self.rename_once(&path, &self.new_trash(work)).await?;
-                }
+                self.rename_once(&format!("{dir}/{name}"), &self.new_trash(work)).await?;
             }
             sort_for_deletion(&mut staged);
             for name in staged {
                 let path = format!("{dir}/{name}");
                 if is_displaced(&name) {
-                    let file = checkpoints.map(|it| &it.file);
-                    self.clear_displaced(&dir, &name, file, false).await?;
+                    self.clear_displaced(&dir, &name, &checkpoints.file).await?;
                 } else if unless_absent(self.files.remove(&path).await).is_err() {
                     self.rename_once(&path, &self.new_trash(work)).await?;
                 }
@@ -198,20 +199,11 @@ impl Folder {
         Err(self.write_error("remove", &dir, &ErrorKind::DirectoryNotEmpty.into()))
     }
 
-    /// Moves `name` out of the turn `dir`, into trash that is as closed. Only the owner of a
-    /// checkpoint can close that itself.
-    async fn wrap_as_trash(&self, work: &str, dir: &str, name: &str) -> Result<(), SheafError> {
-        let trash = self.new_trash(work);
-        self.make_own_dir(&trash).await?;
-        self.files.close_like(&trash, dir).await.map_err(self.cannot("close", &trash))?;
-        self.rename_once(&format!("{dir}/{name}"), &format!("{trash}/{name}")).await
-    }
-
     fn new_trash(&self, work: &str) -> String {
         format!("{work}/{TRASH}{:016x}", self.host.random())
     }
 
-    /// Aborts a change of a file whose name is not known. Its own run still finds its outcome.
+    /// Aborts a change. Its own run still finds its outcome.
     pub(super) async fn abort_in(&self, work: &str, ticket: Ticket) -> Result<(), SheafError> {
         let trash = format!("{work}/{TRASH}{ticket}@{:016x}", self.host.random());
         self.rename_once(&format!("{work}/{PREPARED}{ticket}"), &trash).await
@@ -276,6 +268,17 @@ impl Folder {
         }
     }
 
+    /// Deletes the trash in `work`, and the successes there that no rank of this store will ask for.
+    pub(super) async fn clear_out(&self, work: &Work) -> Result<(), SheafError> {
+        for name in self.list(&work.dir).await? {
+            let Some(winner) = winner_in(&name).filter(|it| work.may_judge(*it)) else { continue };
+            if self.has_result(winner).await? || !self.exists(&run_dir(winner.attempt.run)).await? {
+                self.files.remove(&format!("{}/{name}", work.dir)).await.ok();
+            }
+        }
+        self.empty_trash(&work.dir).await
+    }
+
     /// Removes the directory of `work` if nothing is going on in it.
     pub(super) async fn remove_if_idle(&self, work: &str) {
         self.files.remove_dir(&format!("{work}/{TURN}")).await.ok();
@@ -326,13 +329,14 @@ impl Change {
     /// Removes a change that nobody else knows of, and passes on the `error` that was the reason.
     pub(super) async fn discard(&self, error: SheafError) -> SheafError {
         self.folder.remove_tree(&self.dir()).await.ok();
+        self.leave_no_trace().await;
         error
     }
 
-    /// Waits for the turn. `is_wanted` is asked about a holder before that is ended.
+    /// Waits for the turn. `is_wanted` is asked before another's turn is ended.
     pub(super) async fn take_turn<F: Future<Output = Result<(), SheafError>>>(
         &self,
-        is_wanted: impl Fn(Change) -> F,
+        is_wanted: impl Fn() -> F,
     ) -> Result<(), SheafError> {
         let Self { folder, .. } = self;
         let (own, turn) = (format!("{}/{TURN}", self.dir()), format!("{}/{TURN}", self.work));
@@ -376,14 +380,14 @@ impl Change {
             let holder = folder.change(&self.checkpoints.file, ticket)?;
             let is_decided = !folder.exists(&holder.dir()).await?;
             if is_decided || now >= since + timeouts::FOLDER_TURN {
-                is_wanted(holder.clone()).await?;
+                is_wanted().await?;
                 holder.overtake().await?;
             } else {
                 backoff.wait(&folder.host).await;
             }
         }
         folder.host.step(Step::TurnTaken).await;
-        self.wait_for_other_stores(is_wanted).await
+        Ok(())
     }
 
     /// Brings another's change to its end, and frees the turn if it has that.
@@ -396,6 +400,12 @@ impl Change {
     /// As [`Self::settle`] and [`Self::end_turn`], for a caller that need not know the outcome.
     async fn end(&self, failure: Verdict) -> Result<(), SheafError> {
         let success = self.abort_or_complete().await?;
+        if !self.ticket.is_of_same_store(&self.checkpoints.file) {
+            if success.is_some() {
+                self.leave_success().await?;
+            }
+            return self.end_turn().await;
+        }
         // A record that a dead job has left is not read, or damage to it would stop every later save.
         if !self.folder.has_result(self.ticket).await? {
             let verdict = match success {
@@ -405,6 +415,21 @@ impl Change {
             self.record(verdict).await?;
         }
         self.end_turn().await
+    }
+
+    /// Moves the record of its success out of the turn. Once another change has committed, its ranks
+    /// would otherwise be told that it has failed.
+    async fn leave_success(&self) -> Result<(), SheafError> {
+        let Self { folder, work, ticket, .. } = self;
+        let left = format!("{work}/{WON}{ticket}@{:016x}", folder.host.random());
+        folder.rename_once(&format!("{}/{SUCCESS}", self.dir_in_turn()), &left).await
+    }
+
+    /// Where [`Self::leave_success`] has put its success, if anybody has.
+    async fn left_success(&self) -> Result<Option<String>, SheafError> {
+        let names = self.folder.list(&self.work).await?;
+        let name = names.iter().find(|name| winner_in(name) == Some(self.ticket));
+        Ok(name.map(|name| format!("{}/{name}", self.work)))
     }
 
     /// Makes sure that it does not commit from now on.
@@ -467,7 +492,8 @@ impl Change {
         match self.folder.record_result(self.ticket, verdict.clone()).await {
             // It wrote that record before it committed.
             Err(error) if error.status == Status::NoSpace && is_success => {
-                let claim = format!("{}/{SUCCESS}", self.dir_in_turn());
+                let left = self.left_success().await?;
+                let claim = left.unwrap_or_else(|| format!("{}/{SUCCESS}", self.dir_in_turn()));
                 self.folder.record_linked(self.ticket, verdict, claim).await.map_err(|_| error)
             }
             recorded => recorded,
@@ -478,7 +504,11 @@ impl Change {
     async fn abort_or_complete(&self) -> Result<Option<Verdict>, SheafError> {
         // Only after the abort does the absence of its checkpoint mean that there will be none.
         self.abort().await?;
-        let Some((success, format)) = self.committed().await? else { return Ok(None) };
+        let Some((success, format)) = self.committed().await? else {
+            // This is looked for second, since it is left before any other change can commit.
+            let Some(left) = self.left_success().await? else { return Ok(None) };
+            return self.folder.read_slot(&left).await;
+        };
         let report = success.clone().into_outcome()?;
         self.complete(format, report.checkpoint, Commit::Found).await?;
         Ok(Some(success))
@@ -524,13 +554,24 @@ impl Change {
 
     /// Frees the turn, if this change has it. The change must have been [settled](Self::settle).
     pub(super) async fn end_turn(&self) -> Result<(), SheafError> {
-        self.folder.end_turn_in(&self.work, self.ticket, Some(&self.checkpoints)).await
+        self.folder.end_turn_in(&self.work, self.ticket, &self.checkpoints).await
     }
 
     /// Ends the turn and frees the space, for a change that has been settled.
     pub(super) async fn clear_up(&self) -> Result<(), SheafError> {
         self.end_turn().await?;
         self.folder.host.step(Step::Reclaiming).await;
-        self.folder.empty_trash(&self.work).await
+        self.folder.clear_out(&Work::of(&self.checkpoints.file)).await?;
+        self.leave_no_trace().await;
+        Ok(())
+    }
+
+    /// Removes the directories that were made for it, if they are empty.
+    async fn leave_no_trace(&self) {
+        self.folder.remove_if_idle(&self.work).await;
+        // A `FILE.sheaf` that its user has made may have rights or a layout that he has chosen.
+        if self.has_made_home {
+            self.folder.files.remove_dir(&self.checkpoints.dir).await.ok();
+        }
     }
 }

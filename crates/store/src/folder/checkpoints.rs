@@ -396,7 +396,7 @@ impl Checkpoints {
             synced => synced,
         };
         match synced.map_err(folder.cannot("sync", &work)) {
-            // No checkpoint may depend on `.sheaf`, which can be closed or have anything in its place.
+            // No checkpoint may depend on `.work`, which can be closed or have anything in its place.
             Err(error) if is_damage(&error) || error.status == Status::Denied => Ok(()),
             synced => synced,
         }

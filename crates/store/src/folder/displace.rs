@@ -41,6 +41,10 @@ fn expected_at(name: &str) -> &str {
     name.split('-').nth(1).unwrap_or_default()
 }
 
+fn is_expected_at(name: &str, stamp: Stamp) -> bool {
+    expected_at(name).split('.').any(|version| version == stamp.version())
+}
+
 /// Whether no try at a link or an exchange can succeed, although a rename may.
 fn needs_rename(error: &io::Error) -> bool {
     error.kind() == ErrorKind::Unsupported || is_full(error)
@@ -52,66 +56,52 @@ impl Folder {
     }
 
     /// Deletes what has this `name` in a holder's directory `dir` if it was expected there. Anything
-    /// else is moved next to the flat `file`. `is_own` says that this process is the holder.
+    /// else is moved next to the flat `file`.
     pub(super) async fn clear_displaced(
         &self,
         dir: &str,
         name: &str,
-        file: Option<&FileName>,
-        is_own: bool,
+        file: &FileName,
     ) -> Result<(), SheafError> {
-        let expected = expected_at(name);
         // Otherwise a late call could put another file there between the look and the deletion.
-        let closed = self.displaced_name(CLOSED, expected);
+        let closed = self.displaced_name(CLOSED, expected_at(name));
         let path = format!("{dir}/{closed}");
         self.rename_once(&format!("{dir}/{name}"), &path).await?;
         if !self.list(dir).await?.contains(&closed) {
             return Ok(());
         }
         let Some(stamp) = self.stamp(&path).await? else { return Ok(()) };
-        if expected.split('.').any(|version| version == stamp.version()) {
+        if is_expected_at(name, stamp) {
             let removed = unless_absent(self.files.remove(&path).await);
             return removed.map(drop).map_err(self.cannot("remove", &path));
         }
-        let place = self.place_for_displaced(dir, file, is_own).await?;
-        self.rename_once(&path, &place).await?;
+        let name_begins = file.as_str().rfind('/').map_or(0, |slash| slash + 1);
+        let (parent, own_name) = file.as_str().split_at(name_begins);
+        let stem = String::from_iter(own_name.chars().take(LONGEST_STEM));
+        self.bring_into_sight(&path, &format!("{parent}{stem}")).await
+    }
+
+    /// Moves a holder's directory `dir`, which an earlier version has left, to the top of the folder if
+    /// it has a file of the user's. It is as closed as the directory from which that file was taken.
+    pub(super) async fn rescue_displaced(&self, dir: &str) -> Result<(), SheafError> {
+        for name in self.list(dir).await?.iter().filter(|name| is_displaced(name)) {
+            let stamp = self.stamp(&format!("{dir}/{name}")).await?;
+            if stamp.is_some_and(|stamp| !is_expected_at(name, stamp)) {
+                return self.bring_into_sight(dir, "file").await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn bring_into_sight(&self, path: &str, stem: &str) -> Result<(), SheafError> {
+        let place = format!("{stem}.displaced-{:016x}", self.host.random());
+        self.rename_once(path, &place).await?;
         tracing::warn!(
             "another program put a file in a flat file's place just as Sheaf took that name. It is \
              now {}",
             self.files.show(&place)
         );
         self.sync_dir(parent_dir(&place)).await
-    }
-
-    async fn place_for_displaced(
-        &self,
-        dir: &str,
-        file: Option<&FileName>,
-        is_own: bool,
-    ) -> Result<String, SheafError> {
-        let is_known = file.is_some();
-        let file = file.map_or("file", FileName::as_str);
-        let (parent, name) = file.rsplit_once('/').unwrap_or(("", file));
-        let stem = String::from_iter(name.chars().take(LONGEST_STEM));
-        let name = format!("{stem}.displaced-{:016x}", self.host.random());
-        // A stranger's turn must not get his file into a directory that he cannot write.
-        let may_write = match (self.stamp(dir).await?, self.stamp(parent).await?) {
-            (Some(holder), Some(home)) => {
-                self.stamp("").await?.is_some_and(|top| holder.owner_rules(home, top))
-            }
-            _ => false,
-        };
-        if is_known && parent.is_empty() {
-            return Ok(name);
-        }
-        if is_known && (is_own || may_write) {
-            return Ok(format!("{parent}/{name}"));
-        }
-        // Its own directory may have kept it private, and the turn is as closed as that.
-        self.files.ensure_dir(&name).await.map_err(self.cannot("make", &name))?;
-        self.files.close_like(&name, dir).await.map_err(self.cannot("close", &name))?;
-        self.sync_dir("").await?;
-        Ok(format!("{name}/{name}"))
     }
 }
 
@@ -159,7 +149,7 @@ impl Change {
             return Ok(Err(error));
         }
         let exchanged = folder.files.exchange(&path, self.target()).await;
-        folder.clear_displaced(&dir, &name, Some(&self.checkpoints.file), true).await?;
+        folder.clear_displaced(&dir, &name, &self.checkpoints.file).await?;
         Ok(exchanged)
     }
 
@@ -170,7 +160,7 @@ impl Change {
         while let Some(Some(old)) = self.own_target().await? {
             let name = folder.displaced_name(OPEN, &old.version());
             let renamed = folder.files.rename(self.target(), &format!("{dir}/{name}")).await;
-            folder.clear_displaced(&dir, &name, Some(&self.checkpoints.file), true).await?;
+            folder.clear_displaced(&dir, &name, &self.checkpoints.file).await?;
             match renamed {
                 Ok(()) => break,
                 Err(error) if is_last_try && folder.exists(self.target()).await? => {

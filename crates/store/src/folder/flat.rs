@@ -81,7 +81,7 @@ impl Change {
         let (folder, parent) = (&self.folder, parent_dir(self.target()));
         folder.refresh(parent).await?;
         for path in [self.target(), &self.arrays_path()] {
-            // A directory that is missing is made with the file's first checkpoint.
+            // A directory that is missing is made by the file's first save.
             let checked = unless_absent(folder.files.check_replace(path).await);
             checked.map_err(folder.cannot("replace", path))?;
         }
@@ -245,11 +245,11 @@ impl Change {
         if staged.is_empty() {
             return Ok(true);
         }
-        if commit == Commit::Found && !self.may_finish(number).await? {
+        if commit == Commit::Found && !self.may_finish().await? {
             // If this user may not replace the file either, the turn is left to one who may.
             self.check_replace().await?;
             // The right may have come back between those two looks, and the holder's with it.
-            if !self.may_finish(number).await? {
+            if !self.may_finish().await? {
                 return Ok(false);
             }
         }

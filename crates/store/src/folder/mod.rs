@@ -9,13 +9,13 @@
 //! | a checkpoint is built, and committed by one rename | [`save`] |
 //! | what it inherits is checked | [`inherited`] |
 //! | one that has rotted does not count towards `keep` | [`rot`] |
-//! | one process at a time changes a file, although any may die or pause | [`change`], [`nested`] |
+//! | one process at a time changes a file, although any may die or pause | [`change`] |
 //! | all ranks get one outcome | [`runs`], [`spare`], [`refusal`] |
 //! | a flat image is written, and then never again | [`image`] |
 //! | a flat checkpoint becomes an ordinary file | [`flat`], [`displace`] |
 //! | a file of the user's is told from Sheaf's own | [`ownership`] |
 //! | the opens of a job write one file together | [`draft`], [`vouching`] |
-//! | what dead jobs have left is freed | [`sweep`], [`overdue`] |
+//! | what dead jobs have left is freed | [`sweep`], [`work`], [`overdue`] |
 //!
 //! A file system cannot refuse a writer that has been replaced, so such a writer is made harmless:
 //!
@@ -39,7 +39,6 @@ mod flat;
 mod image;
 mod inherited;
 mod job_files;
-mod nested;
 mod objects;
 mod overdue;
 mod ownership;
@@ -56,6 +55,7 @@ mod sweep;
 #[cfg(test)]
 mod tests;
 mod vouching;
+mod work;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};

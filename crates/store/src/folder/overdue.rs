@@ -6,11 +6,12 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use sheaf_core::folder::{
-    Condition, DESCRIPTION, Description, FILES_DIR, FolderOptions, Format, flat_image, object_path,
+    Condition, DESCRIPTION, Description, FolderOptions, Format, flat_image, object_path,
 };
 use sheaf_core::{Checkpoint, FileName, SheafError, Status};
 
 use super::change::Change;
+use super::work::Work;
 use super::{Folder, Save};
 
 /// Another user's file, or a damaged one, would fail every search in the same way.
@@ -27,11 +28,14 @@ impl Folder {
             folder.is_expiry_unfinished.store(true, Relaxed);
             // One file's trouble must not keep the room of the others from being freed.
             let mut has_failed = false;
-            for name in folder.list(FILES_DIR).await? {
-                let ended = folder.end_decided_turn(&format!("{FILES_DIR}/{name}")).await;
+            for work in folder.all_work().await?.iter().filter(|work| work.file.is_some()) {
+                let ended = folder.end_decided_turn(work).await;
                 has_failed |= ended.is_err_and(|why| is_worth_repeating(&why));
             }
             for file in folder.file_names().await?.names {
+                // Its hint may have been lost.
+                let swept = folder.sweep_work(&Work::of(&file)).await;
+                has_failed |= swept.is_err_and(|why| is_worth_repeating(&why));
                 if let Err(why) = folder.expire_overdue_of(&file, options).await {
                     tracing::info!("old checkpoints of {file} are left to its next save: {why}");
                     has_failed |= is_worth_repeating(&why);
@@ -49,9 +53,9 @@ impl Folder {
     }
 
     /// What a holder has removed stays in its turn, and takes room until that ends.
-    async fn end_decided_turn(&self, work: &str) -> Result<(), SheafError> {
-        let Some(holder) = self.holder_in(work).await? else { return Ok(()) };
-        if self.is_prepared_in(work, holder).await? {
+    async fn end_decided_turn(&self, work: &Work) -> Result<(), SheafError> {
+        let Some(holder) = self.holder_in(&work.dir).await? else { return Ok(()) };
+        if self.is_prepared_in(&work.dir, holder).await? {
             return Ok(());
         }
         let why = Status::NoSpace.because("the folder was full, and another job ended this save");
@@ -67,8 +71,7 @@ impl Folder {
             return Ok(());
         }
         let expire = async |change: Change| {
-            let may_end = async |holder: Change| holder.check_holder_is_decided().await;
-            change.take_turn(&may_end).await?;
+            change.take_turn(|| change.check_holder_is_decided()).await?;
             let overdue = change.overdue(options).await?;
             // A power cut must not take the newest back, and leave the others removed.
             self.sync_dir(&change.checkpoints.dir).await?;

@@ -199,7 +199,7 @@ impl Window {
 }
 
 impl Save {
-    /// Marks the image, which must be sealed, if the format has one. `FILE.sheaf` must exist.
+    /// Marks the image, which must be sealed, if the format has one.
     pub(super) async fn mark_image(&self, description: &Description) -> Result<(), SheafError> {
         if description.policy.format != Format::Flat {
             return Ok(());
@@ -293,21 +293,8 @@ impl Change {
         Ok(found.is_some_and(|found| found.owner_may_replace(stamp, home)))
     }
 
-    /// Whether the user who has staged this change has committed `number`, and could have published it.
-    pub(super) async fn may_finish(&self, number: Checkpoint) -> Result<bool, SheafError> {
-        // A stranger can name a turn after any save, also of a file in a directory that he cannot write.
-        let holder = self.folder.stamp(&self.dir_in_turn()).await?;
-        let saved = self.folder.stamp(&self.checkpoints.dir_of(number)).await?;
-        if let Some((holder, saved)) = holder.zip(saved)
-            && (holder.owner != saved.owner || holder.owner == Stamp::UNKNOWN_OWNER)
-            && let Some(top) = self.folder.stamp("").await?
-            // A job of root's may have given its turn to the folder's owner.
-            && !holder.owner_rules(saved, top)
-            // Two unknown owners are taken for colleagues, unless strangers can write the folder.
-            && (holder.owner != saved.owner || top.is_sticky)
-        {
-            return Ok(false);
-        }
+    /// Whether the user who has staged this change could have published it.
+    pub(super) async fn may_finish(&self) -> Result<bool, SheafError> {
         for path in [self.target(), &self.arrays_path()] {
             if let Some(stamp) = self.folder.stamp(path).await?
                 && !self.may_speak_for(&self.dir_in_turn(), stamp).await?

@@ -8,7 +8,9 @@ use std::future::ready;
 use std::io::ErrorKind;
 use std::num::NonZero;
 
-use sheaf_core::folder::{DESCRIPTION, Description, Format, Found, keep_note, parse_keep_note};
+use sheaf_core::folder::{
+    DESCRIPTION, Description, Format, Found, Ticket, keep_note, parse_keep_note,
+};
 use sheaf_core::records::{File, KeptCheckpoint, changed_during_removal};
 use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status};
 use sheaf_net::Step;
@@ -33,6 +35,11 @@ impl Folder {
         after: Option<Checkpoint>,
         seen: &File,
     ) -> Result<(), SheafError> {
+        let home = self.checkpoints(file)?.dir;
+        // A change would make the directories that lead to a mistyped name.
+        if *seen == File::default() && !self.exists(&home).await? {
+            return Ok(());
+        }
         let remove = async |change: Change| {
             // This is asked again in the turn. A command with nothing to do must not wait for that.
             if !change.is_removal_due(after, seen).await? {
@@ -47,6 +54,9 @@ impl Folder {
         };
         // All of it is repeated, since a flat file needs more room after the change has begun.
         let removed = self.with_room_to_remove(|| self.try_change_alone(file, &remove)).await;
+        if after.is_none() && removed.is_ok() {
+            self.files.remove_dir(&home).await.ok();
+        }
         self.refill_reserve().await;
         removed
     }
@@ -117,7 +127,6 @@ impl Folder {
             let result = work(change.clone()).await;
             change.overtake().await?;
             change.clear_up().await?;
-            self.remove_if_idle(change.work()).await;
             result
         };
         let result = carry_out.await;
@@ -145,17 +154,23 @@ impl Change {
     /// Fails if a job's save has the turn.
     async fn check_no_save_has_turn(&self) -> Result<(), SheafError> {
         let Some(holder) = self.folder.holder_in(self.work()).await? else { return Ok(()) };
-        match self.folder.announced_file(holder).await? {
-            Some(file) => Err(changed_during_removal(&file)),
-            None => Ok(()),
+        if self.may_be_save(holder).await? {
+            return Err(changed_during_removal(&self.checkpoints.file));
         }
+        Ok(())
+    }
+
+    /// Only a save is announced, and only in its own store.
+    async fn may_be_save(&self, other: Ticket) -> Result<bool, SheafError> {
+        Ok(!other.is_of_same_store(&self.checkpoints.file)
+            || self.folder.is_announced(other).await?)
     }
 
     async fn remove_all(&self, seen: &File) -> Result<(), SheafError> {
         self.check_removable(None).await?;
         // A command that has found no file only clears up, and must not abort the file's first save.
-        let may_overtake = async |holder: Change| match *seen == File::default() {
-            true => holder.check_no_save_has_turn().await,
+        let may_overtake = async || match *seen == File::default() {
+            true => self.check_no_save_has_turn().await,
             false => Ok(()),
         };
         self.take_turn(&may_overtake).await?;
@@ -177,9 +192,7 @@ impl Change {
         // The oldest first, or a crash would make an older checkpoint the newest.
         self.remove_in_order(numbers_in(&names)).await?;
         // If another has ended the turn, what has gone may have expired under a save that inherits it.
-        self.check_turn().await?;
-        self.folder.files.remove_dir(&self.checkpoints.dir).await.ok();
-        Ok(())
+        self.check_turn().await
     }
 
     async fn go_back_to(&self, number: Checkpoint, seen: &File) -> Result<(), SheafError> {
@@ -199,7 +212,7 @@ impl Change {
         } else {
             self.check_segments(&kept).await?;
         }
-        self.take_turn(|_| ready(Ok(()))).await?;
+        self.take_turn(|| ready(Ok(()))).await?;
         if !self.is_removal_due(Some(number), seen).await? {
             return Ok(());
         }
@@ -280,15 +293,15 @@ impl Change {
     async fn publish_again(&self, newest: &KeptCheckpoint) -> Result<(), SheafError> {
         let busy = || Status::Conflict.because("another job is changing the file");
         // A job that only reads must not abort one that saves.
-        let is_free = async |through: Change| {
-            let holder = through.folder.holder_in(through.work()).await?;
-            let prepared = through.folder.list(through.work()).await?;
+        let is_free = async || {
+            let holder = self.folder.holder_in(self.work()).await?;
+            let prepared = self.folder.list(self.work()).await?;
             let undecided = prepared_tickets(&prepared).find(|ticket| Some(*ticket) == holder);
             let Some(holder) = undecided else { return Ok(()) };
-            // Only a save is announced. A `sheaf rm` that has had its time is dead, or will try again.
-            through.folder.announced_file(holder).await?.map_or(Ok(()), |_| Err(busy()))
+            // A `sheaf rm` that has had its time is dead, or will try again.
+            if self.may_be_save(holder).await? { Err(busy()) } else { Ok(()) }
         };
-        is_free(self.clone()).await?;
+        is_free().await?;
         self.stage_checkpoint(newest).await?;
         self.take_turn(&is_free).await?;
         let found = self.checkpoints.newest().await?.as_ref().map(Found::identity);

@@ -391,16 +391,10 @@ impl Folder {
         }
     }
 
-    /// The file that was [announced](Self::announce) for `ticket`, if its run still has that record.
-    pub(super) async fn announced_file(
-        &self,
-        ticket: Ticket,
-    ) -> Result<Option<FileName>, SheafError> {
+    /// Whether a save was [announced](Self::announce) for `ticket`, and its run still has that record.
+    pub(super) async fn is_announced(&self, ticket: Ticket) -> Result<bool, SheafError> {
         let bytes = self.read(&slot_path(ticket.attempt)).await?;
-        Ok(match bytes.and_then(|bytes| decode(&bytes).ok()) {
-            Some(Slot::Saving(file, _)) => Some(file),
-            _ => None,
-        })
+        Ok(matches!(bytes.map(|bytes| decode(&bytes)), Some(Ok(Slot::Saving(..)))))
     }
 
     /// The result of a save, if it has one.

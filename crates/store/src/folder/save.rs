@@ -191,13 +191,7 @@ impl Save {
         let Change { folder, ticket, .. } = &self.change;
         let success = Verdict::Decided(Ok(description.checkpoint.report.clone()));
         let write = self.write_description(description);
-        let mark = async {
-            match self.base {
-                Some(_) => self.mark_image(description).await,
-                // A first save has to wait for its turn, in which it makes `FILE.sheaf`.
-                None => Ok(()),
-            }
-        };
+        let mark = self.mark_image(description);
         let propose = folder.propose_result(*ticket, success);
         let ((), success, ()) = try_join3(write, propose, mark).await?;
         self.sync_way().await?;
@@ -250,7 +244,7 @@ impl Save {
     async fn try_rename(&self, description: &Description) -> Result<(), SheafError> {
         let Change { folder, checkpoints, .. } = &self.change;
         self.announce().await?;
-        self.change.take_turn(|_| self.check_base()).await?;
+        self.change.take_turn(|| self.check_base()).await?;
         let ((), names) = try_join(self.check_base(), folder.list(self.change.work())).await?;
         let rivals = prepared_tickets(&names).filter(|ticket| *ticket != self.change.ticket);
         self.progress.lock().rivals = rivals.collect();
@@ -258,9 +252,9 @@ impl Save {
             try_join(self.check_target(), self.change.check_staged_lists()).await?;
         }
         if self.base.is_none() {
+            // They have been there since the save began, but nobody has synced their names.
             let made = folder.files.make_dirs(&checkpoints.dir).await;
             made.map_err(folder.cannot("make", &checkpoints.dir))?;
-            self.mark_image(description).await?;
         }
         let success = self.progress.lock().success.clone();
         if let Some(success) = success {
@@ -300,10 +294,6 @@ impl Save {
         let Change { folder, ticket, .. } = &self.change;
         folder.host.step(Step::Renamed).await;
         let (format, number) = (description.policy.format, description.checkpoint.number);
-        let dir = self.change.checkpoints.dir_of(number);
-        if let Err(why) = folder.files.open_in_place(&dir).await {
-            tracing::info!("{} may stay closed to colleagues: {why}", folder.files.show(&dir));
-        }
         let complete = folder.persist(|| self.change.complete(format, number, Commit::Own));
         let expiring = async {
             let numbers = self.change.checkpoints.numbers().await?;

@@ -9,17 +9,20 @@
 //! - `sheaf rm` has removed the draft's file, finds its dates a lease old, and sees them stand still.
 //!
 //! Only that one call fails. If the job is alive after all, it can go on.
+//!
+//! A run shows its life only in its own store. So a change that has come through another is left alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use sheaf_core::folder::{DRAFTS_DIR, FILES_DIR, RUNS_DIR, Ticket, parse_run, run_dir};
+use sheaf_core::folder::{DRAFTS_DIR, RUNS_DIR, Ticket, file_path, parse_run, run_dir};
 use sheaf_core::last_seen::{LastSeen, Liveness};
 use sheaf_core::{FileName, RunId, SheafError, Status, timeouts};
 
 use super::change::prepared_tickets;
 use super::objects::for_all;
 use super::runs::{ALIVE, SUSPECTED, Verdict};
+use super::work::Work;
 use super::{Folder, StoredDraft};
 
 /// A sweep looks at so many directories of a kind, drawn at random. If each of hundreds of jobs
@@ -63,10 +66,18 @@ async fn end_silent(drafts: &[StoredDraft], silent: &BTreeSet<RunId>) -> Result<
 }
 
 impl Folder {
-    /// As [`Self::sweep`], in the background.
-    pub fn sweep_soon(&self) {
+    /// As [`Self::sweep`], in the background, for a job that uses `file`.
+    pub fn sweep_soon(&self, file: &FileName) {
         let folder = self.clone();
-        self.in_background(async move { folder.sweep().await });
+        let is_stored = file.draft_owner().is_none() && file_path(file).is_ok();
+        let own = is_stored.then(|| Work::of(file));
+        self.in_background(async move {
+            // Its hint may have been lost. If anything is wrong with the file, the job's call says so.
+            if let Some(own) = own {
+                folder.sweep_work(&own).await.ok();
+            }
+            folder.sweep().await
+        });
     }
 
     /// Frees some of what dead jobs have left, and notes which runs look dead.
@@ -76,8 +87,12 @@ impl Folder {
             Err(error) if matches!(error.status, Status::Denied | Status::NoSpace) => Ok(()),
             result => result,
         };
-        for name in self.some_of(FILES_DIR).await? {
-            tolerate(self.sweep_file(&format!("{FILES_DIR}/{name}")).await)?;
+        for work in self.some_work().await? {
+            match self.sweep_work_and_hint(&work).await {
+                // Somebody has put a file or a link in its way, which concerns no other file.
+                Err(error) if matches!(error.status, Status::Invalid | Status::Corrupt) => {}
+                swept => tolerate(swept)?,
+            }
         }
         for name in self.some_of(DRAFTS_DIR).await? {
             // A record that cannot be read must not keep the rest from being swept.
@@ -123,24 +138,36 @@ impl Folder {
         Ok(names)
     }
 
-    async fn sweep_file(&self, work: &str) -> Result<(), SheafError> {
+    async fn sweep_work_and_hint(&self, work: &Work) -> Result<(), SheafError> {
+        self.sweep_work(work).await?;
+        let Some(file) = &work.file else { return Ok(()) };
+        self.checkpoints(file)?.drop_needless_hint().await
+    }
+
+    /// Frees what dead jobs have left in `work`.
+    pub(super) async fn sweep_work(&self, work: &Work) -> Result<(), SheafError> {
+        let dir = &work.dir;
         let is_dead = async |ticket: Ticket| {
-            self.is_dead(ticket.attempt.run, timeouts::FOLDER_SAVE_SILENCE).await
+            let run = ticket.attempt.run;
+            Ok::<_, SheafError>(
+                work.may_judge(ticket) && self.is_dead(run, timeouts::FOLDER_SAVE_SILENCE).await?,
+            )
         };
         let abort_if_dead = async |ticket| match is_dead(ticket).await? {
-            true => self.abort_silent(work, ticket, "for twenty minutes").await,
+            true => self.abort_silent(dir, ticket, "for twenty minutes").await,
             false => Ok(()),
         };
         // The saves are listed first: one that begins later has shown life by then. A job whose client
         // was failing may have left dozens, and a short job must get through them before it ends.
-        for_all(Vec::from_iter(prepared_tickets(&self.list(work).await?)), abort_if_dead).await?;
-        if let Some(holder) = self.holder_in(work).await?
+        let Some(names) = self.list_if_present(dir).await? else { return Ok(()) };
+        for_all(Vec::from_iter(prepared_tickets(&names)), abort_if_dead).await?;
+        if let Some(holder) = self.holder_in(dir).await?
             && is_dead(holder).await?
         {
             self.overtake_in(work, holder, ended_in_silence(holder, "for twenty minutes")).await?;
         }
-        self.empty_trash(work).await?;
-        self.remove_if_idle(work).await;
+        self.clear_out(work).await?;
+        self.remove_if_idle(dir).await;
         Ok(())
     }
 
@@ -191,8 +218,8 @@ impl Folder {
 
     /// Deletes the trash of every file, and the drafts that have ended.
     pub async fn empty_all_trash(&self) -> Result<(), SheafError> {
-        for name in self.list(FILES_DIR).await? {
-            self.empty_trash(&format!("{FILES_DIR}/{name}")).await.ok();
+        for work in self.all_work().await? {
+            self.empty_trash(&work.dir).await.ok();
         }
         self.empty_draft_trash().await
     }
@@ -201,11 +228,14 @@ impl Folder {
     /// for a `lease`, and aborts the latter. Only time in which the folder answers counts.
     pub async fn evict_silent(&self, own: RunId, lease: Duration) -> Result<(), SheafError> {
         let mut saves = Vec::new();
-        for name in self.list(FILES_DIR).await? {
-            let work = format!("{FILES_DIR}/{name}");
-            let names = self.list(&work).await?;
-            let others = prepared_tickets(&names).filter(|ticket| ticket.attempt.run != own);
-            saves.extend(others.map(|ticket| (work.clone(), ticket)));
+        for work in self.all_work().await? {
+            let mut tickets = Vec::from_iter(prepared_tickets(&self.list(&work.dir).await?));
+            // No change of this version ends such a turn, and it may hold checkpoints that have expired.
+            if work.file.is_none() {
+                tickets.extend(self.holder_in(&work.dir).await?);
+            }
+            tickets.retain(|ticket| ticket.attempt.run != own && work.may_judge(*ticket));
+            saves.extend(tickets.into_iter().map(|ticket| (work.clone(), ticket)));
         }
         let mut drafts = self.all_drafts().await?;
         drafts.retain(|draft| !draft.runs().contains(&own));
@@ -216,7 +246,10 @@ impl Folder {
             return Ok(());
         }
         for (work, ticket) in saves.iter().filter(|(_, it)| silent.contains(&it.attempt.run)) {
-            self.abort_silent(work, *ticket, "while its room was needed").await?;
+            self.abort_silent(&work.dir, *ticket, "while its room was needed").await?;
+            if work.file.is_none() {
+                self.end_old_turn(&work.dir, *ticket).await?;
+            }
         }
         end_silent(&drafts, &silent).await?;
         self.empty_all_trash().await

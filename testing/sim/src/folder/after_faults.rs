@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_core::folder::{
-    ARRAYS_SUFFIX, CHECKPOINTS_SUFFIX, DAMAGED_DIR, DESCRIPTION, DRAFTS_DIR, FILES_DIR, JOBS_DIR,
-    OWN_DIR, RESERVE_DIR, RUNS_DIR, damage_note, flat_image, object_path, parse_object,
+    ARRAYS_SUFFIX, CHANGING_DIR, CHECKPOINTS_SUFFIX, DAMAGED_DIR, DESCRIPTION, DRAFTS_DIR,
+    JOBS_DIR, OWN_DIR, RESERVE_DIR, RUNS_DIR, damage_note, flat_image, object_path, parse_object,
 };
 use sheaf_core::{Checkpoint, ObjectId};
 use sheaf_net::{Host, parent_dir};
@@ -122,7 +122,8 @@ pub fn check_kept(world: &World, file: &File) {
 /// nothing else.
 async fn examine_data(world: &World, host: &Host, files: &[File]) -> Result<(), Box<dyn Error>> {
     let folder = Folder::of(host, world.cluster.stripe).ok_or("there is no folder")?;
-    let mut needed = BTreeSet::from([OWN_DIR, JOBS_DIR, FILES_DIR, DRAFTS_DIR].map(str::to_owned));
+    let mut needed =
+        BTreeSet::from([OWN_DIR, JOBS_DIR, CHANGING_DIR, DRAFTS_DIR].map(str::to_owned));
     let mut unexamined = Vec::from([RESERVE_DIR, RUNS_DIR, DAMAGED_DIR].map(str::to_owned));
     for file in files {
         let name = &file.name;

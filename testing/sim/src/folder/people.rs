@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use sheaf_core::folder::{CHECKPOINTS_SUFFIX, DESCRIPTION, OWN_DIR, RESERVE_DIR, parse_object};
+use sheaf_core::folder::{
+    CHECKPOINTS_SUFFIX, DESCRIPTION, OWN_DIR, RESERVE_DIR, parse_object, work_dir_around,
+};
 use sheaf_net::{Host, parent_dir};
 
 use crate::check::check_copy;
@@ -59,7 +61,8 @@ pub fn between_jobs(world: &World, files: &[File]) {
             0 | 1 => delete_own_dir(world),
             2 => {
                 let odds = rng.pick(&[1, 2, 8]);
-                let purged = world.folder.tree.lock().purge(OWN_DIR, |_| rng.one_in(odds));
+                let is_purged = |path: &str| is_for_running_jobs(path) && rng.one_in(odds);
+                let purged = world.folder.tree.lock().purge("", is_purged);
                 tracing::info!("PURGED: {purged:?}");
                 world.count("purges of .sheaf");
             }
@@ -73,10 +76,22 @@ pub fn between_jobs(world: &World, files: &[File]) {
     world.follow_checkpoints(&Actor::Person);
 }
 
+fn is_for_running_jobs(path: &str) -> bool {
+    path.starts_with(OWN_DIR) || work_dir_around(path).is_some()
+}
+
+/// Deletes `.sheaf`, and some of the directories of work.
 pub fn delete_own_dir(world: &World) {
     tracing::info!("DELETED: {OWN_DIR}");
     world.count("deletions of .sheaf");
-    world.folder.tree.lock().remove_all(OWN_DIR);
+    let mut tree = world.folder.tree.lock();
+    tree.remove_all(OWN_DIR);
+    for (path, _) in tree.walk(ROOT) {
+        if work_dir_around(&path) == Some(&path) && world.rng.one_in(2) {
+            tracing::info!("DELETED: {path}");
+            tree.remove_all(&path);
+        }
+    }
 }
 
 fn remove_empty_dirs(world: &World) {
@@ -87,7 +102,7 @@ fn remove_empty_dirs(world: &World) {
     }
     // A checkpoint that has lost all its files is an empty directory too.
     let is_checkpoint = |path: &String| {
-        !path.starts_with(OWN_DIR) && parent_dir(path).ends_with(CHECKPOINTS_SUFFIX)
+        !is_for_running_jobs(path) && parent_dir(path).ends_with(CHECKPOINTS_SUFFIX)
     };
     if removed.iter().any(is_checkpoint) {
         world.folder.tree.lock().sync_all();

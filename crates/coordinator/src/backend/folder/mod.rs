@@ -169,7 +169,7 @@ impl Backend for InFolder {
         // A restart is the first chance to clear up after the run that crashed, and to set the
         // reserve aside. That must not wait for a call that succeeds: a first run's read does not.
         if attempt.id.call == Call(1) && self.why_unrecorded(attempt.id.run).is_none() {
-            self.folder.sweep_soon();
+            self.folder.sweep_soon(file);
         }
         if let Some(draft) = file.draft_owner() {
             return self.open_on_draft(attempt, draft, purpose).await;

@@ -20,14 +20,13 @@ use super::file_io::{FileIo, LUSTRE, is_lustre, lost_write};
 use super::flush::flushing;
 use super::from_folder::FromFolder;
 use super::mount_check::MountCheck;
-use super::nested_stores::TakenTurn;
 use super::no_journal::sync_removal;
 use super::readers::OsReaders;
 use super::write_turn::{Turn, wait_for_turn};
-use super::{descriptor_limit, guest, marks, nested_stores, private_file, replace, rights, way};
+use super::{descriptor_limit, guest, marks, private_file, replace, rights, way};
 use crate::{
-    Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, Readers, SharedWrites, TurnElsewhere,
-    parent_dir, within_from,
+    Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, Readers, SharedWrites, parent_dir,
+    within_from,
 };
 
 /// A call that takes longer is logged.
@@ -194,10 +193,6 @@ impl FileSystem for OsFolder {
         self.change(dir, move |root: &Dir, dir: &str| rights::close_like(root, dir, &goal)).await
     }
 
-    async fn open_in_place(&self, dir: &str) -> io::Result<()> {
-        self.change(dir, rights::open_in_place).await
-    }
-
     async fn restrict_like(&self, path: &str, model: &str) -> io::Result<()> {
         let model = model.to_owned();
         let restrict = move |root: &Dir, path: &str| rights::restrict_like(root, path, &model);
@@ -340,16 +335,6 @@ impl FileSystem for OsFolder {
         let Some(from) = self.from.clone() else { return FromSight::NotSet };
         let path = from.path.clone();
         wait_for(&self.host, &path, move || from.sight()).await
-    }
-
-    async fn turn_elsewhere(&self, file: &str) -> io::Result<Option<TurnElsewhere>> {
-        let cache = self.cache.clone();
-        let root = self.root.clone();
-        let find = move |_: &Dir, file: &str| nested_stores::taken_turn(&cache, &root, file);
-        let Some(turn) = self.look(file, find).await? else { return Ok(None) };
-        let TakenTurn { store, file, holder, is_above, is_trusted } = turn;
-        let store = Self { root: store, from: None, mount_check: Arc::default(), ..self.clone() };
-        Ok(Some(TurnElsewhere { store: Arc::new(store), file, holder, is_above, is_trusted }))
     }
 
     async fn sync_way_to(&self, path: &str) -> io::Result<()> {

@@ -32,7 +32,7 @@ fn a_holder_that_pauses_loses_its_turn_and_can_then_neither_commit_nor_remove() 
     temp.run(async {
         temp.save(1, Segments).await;
         let paused = temp.prepare(3, Segments).await;
-        paused.save.change.take_turn(|_| ready(Ok(()))).await.unwrap();
+        paused.save.change.take_turn(|| ready(Ok(()))).await.unwrap();
         temp.save(2, Segments).await;
 
         assert_eq!(paused.rename().await.unwrap_err().status, Status::Conflict);
@@ -210,7 +210,7 @@ fn a_removal_that_has_found_no_file_does_not_abort_its_first_save() {
     let temp = TempFolder::new();
     temp.run(async {
         let slow = temp.prepare(1, Segments).await;
-        slow.save.change.take_turn(|_| ready(Ok(()))).await.unwrap();
+        slow.save.change.take_turn(|| ready(Ok(()))).await.unwrap();
         temp.folder.remove(&file(), None, &temp.record().await).await.unwrap_err();
         slow.commit().await.unwrap();
     });

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::Stamp;
-use sheaf_core::folder::{CHECKPOINTS_SUFFIX, FILES_DIR, RESERVE_DIR};
+use sheaf_core::folder::{CHECKPOINTS_SUFFIX, RESERVE_DIR, work_dir_around};
 use sheaf_net::{Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, within_from};
 
 use super::cache::{Cache, Listing};
@@ -67,7 +67,7 @@ fn stale<T>() -> io::Result<T> {
 
 /// Whether `node` is one of the few small files that jobs agree by, and no checkpoint's.
 fn is_record(node: &Node) -> bool {
-    let is_bulk = [FILES_DIR, RESERVE_DIR].iter().any(|dir| node.origin.starts_with(dir));
+    let is_bulk = work_dir_around(&node.origin).is_some() || node.origin.starts_with(RESERVE_DIR);
     !is_bulk || node.origin.ends_with("/holder")
 }
 
@@ -190,7 +190,9 @@ impl Client {
 
     fn target(&self, path: &str) -> Target {
         let dir = sheaf_net::parent_dir(path);
-        let is_checkpoint = dir.ends_with(CHECKPOINTS_SUFFIX) && !dir.starts_with(".sheaf");
+        let is_checkpoint = dir.ends_with(CHECKPOINTS_SUFFIX)
+            && !dir.starts_with(".sheaf")
+            && work_dir_around(path).is_none();
         if is_checkpoint || dir.ends_with("/records") {
             self.world.fault_log.note_commit_asked(self.process.site, self.world.now());
         }

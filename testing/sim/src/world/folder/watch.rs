@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use sheaf_core::folder::{
     CHECKPOINTS_SUFFIX, DESCRIPTION, DRAFTS_DIR, Description, Ticket, parse_checkpoint,
-    parse_object, parse_run, work_dir,
+    parse_object, parse_run, work_dir, work_dir_around,
 };
 use sheaf_core::{AttemptId, ByteRange, Checkpoint, FileName, RunId, timeouts};
 use sheaf_format::Stored;
@@ -201,7 +201,8 @@ impl World {
             self.follow_turns(process, from, to, &actor);
             self.follow_draft(to);
         }
-        if paths.iter().any(|path| !path.starts_with(".sheaf/")) {
+        if paths.iter().any(|path| !path.starts_with(".sheaf/") && work_dir_around(path).is_none())
+        {
             self.follow_checkpoints(&actor);
         }
         paths.iter().for_each(|path| self.folder.flat_files.changed(self, path, &actor));
