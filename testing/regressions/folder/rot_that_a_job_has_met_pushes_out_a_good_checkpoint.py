@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Promise 41. A checkpoint in which a read or a partial save has met rot does not count towards `keep`, nor does another that holds the
-same file. It expires once enough whole ones have followed. Commands that only look leave no trace of what they find (promise 42)."""
+same file. It expires once enough whole ones have followed. Commands that only look write nothing but `verify`'s note (promise 42)."""
 from rot import *
 
 load, little = whole(MiB), layout([[(MiB - 8, 8)], []], MiB)
@@ -21,6 +21,8 @@ for format in ("segments", "flat"):
         rot(folder, "f", 2)
         before = tree(folder)
         require(folder.sheaf("verify", "f").returncode and folder.sheaf("export", "f", SCRATCH / "out").returncode, "no damage was found")
+        # From here on, only the job's own note can keep the first checkpoint.
+        shutil.rmtree(folder.dir / ".sheaf/damaged")
         if tree(folder) != before:
             wrong.append(f"a command has written in the folder, in {format}")
         # The rot has changed the flat file too, so that it counts as its user's.

@@ -97,7 +97,7 @@ pub enum Condition {
     /// Its description, and every file that this names, at full length. It stands for all the
     /// numbers from its [first](KeptCheckpoint::first_number) on.
     Whole(Checkpoint),
-    /// Its description, but a file is missing, cut short, or known to have rotted.
+    /// Its description, but a file is missing, cut short, or otherwise in doubt.
     Incomplete,
     /// Not even its description. It may be somebody else's directory, or a later version's.
     Unknown,

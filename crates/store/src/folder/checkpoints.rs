@@ -408,7 +408,19 @@ impl Checkpoints {
         let Some(Found { description: Ok(description), .. }) = self.get(number).await? else {
             return Ok(Condition::Unknown);
         };
-        match self.folder.check_lengths(&self.dir_of(number), &description.objects).await {
+        self.condition_of(&description).await
+    }
+
+    /// As [`Self::condition`], for the checkpoint that has this `description`.
+    pub(super) async fn condition_of(
+        &self,
+        description: &Description,
+    ) -> Result<Condition, SheafError> {
+        match self
+            .folder
+            .check_lengths(&description.checkpoint.root.dir, &description.objects)
+            .await
+        {
             Ok(()) => Ok(Condition::Whole(description.checkpoint.first_number())),
             Err(error) if is_damage(&error) => Ok(Condition::Incomplete),
             Err(error) => Err(error),

@@ -8,7 +8,7 @@
 //! | checkpoints are found, without writing | [`checkpoints`] |
 //! | a checkpoint is built, and committed by one rename | [`save`] |
 //! | what it inherits is checked | [`inherited`] |
-//! | one that has rotted does not count towards `keep` | [`rot`] |
+//! | one that is in doubt does not count towards `keep` | [`doubt`] |
 //! | one process at a time changes a file, although any may die or pause | [`change`] |
 //! | all ranks get one outcome | [`runs`], [`spare`], [`refusal`] |
 //! | a flat image is written, and then never again | [`image`] |
@@ -34,6 +34,7 @@ mod bad_medium;
 mod change;
 mod checkpoints;
 mod displace;
+mod doubt;
 mod draft;
 mod flat;
 mod image;
@@ -47,7 +48,6 @@ mod reads;
 mod refusal;
 mod remove;
 mod reserve;
-mod rot;
 mod runs;
 mod save;
 mod spare;

@@ -180,7 +180,7 @@ impl Change {
     async fn is_in_order(&self, newest: &Description) -> Result<bool, SheafError> {
         let kept = &newest.checkpoint;
         let rotten = self.checkpoints.rotten().await?;
-        let condition = self.checkpoints.condition_given(kept.number, &rotten).await?;
+        let condition = self.condition_given(kept.number, &rotten).await?;
         if !matches!(condition, Condition::Whole(_)) {
             return Ok(false);
         }

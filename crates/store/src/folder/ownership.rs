@@ -395,10 +395,16 @@ impl Change {
         let image = self.image_of(kept.number, kept.attempt);
         // If it has gone, the next step says so.
         let Some(stamp) = self.folder.stamp(&image).await? else { return Ok(()) };
-        if self.is_unchanged(stamp, &self.mark_on(&image).await?, &image).await? {
-            return Ok(());
+        if !self.is_as_marked(stamp, &image).await? {
+            self.check_image(kept).await?;
+            *self.compared.lock() = Some(stamp);
         }
-        self.check_image(kept).await
+        Ok(())
+    }
+
+    /// Whether `image`, which has this `stamp`, is as it was when it was sealed.
+    pub(super) async fn is_as_marked(&self, stamp: Stamp, image: &str) -> Result<bool, SheafError> {
+        self.is_unchanged(stamp, &self.mark_on(image).await?, image).await
     }
 
     /// Fails unless the image of `kept` has all its bytes. This reads it, since no mark shows rot.
@@ -579,9 +585,11 @@ impl Change {
             // Its other name may come to stand for another file, which would say nothing about `kept`.
             let path = if is_image { &image } else { self.target() };
             match self.folder.has_bytes_of(path, kept, reader).await {
-                Ok(true) => return Ok(true),
+                Ok(true) => {
+                    *self.compared.lock() = is_image.then_some(stamp);
+                    return Ok(true);
+                }
                 Err(why) if why.status != Status::Corrupt => unless_unreadable(Err(why))?,
-                _ if is_image => self.note_edit(kept.number, &image).await,
                 _ => {}
             }
         }
@@ -591,29 +599,5 @@ impl Change {
     async fn is_file_at(&self, path: &str, stamp: Stamp) -> Result<bool, SheafError> {
         let found = unless_unreadable(self.folder.stamp(path).await)?;
         Ok(found.is_some_and(|found| found.is_same_file(stamp)))
-    }
-
-    /// For an import of the flat file, which has this `stamp`. If that is an image which has changed,
-    /// this takes it for edited, since an import compares nothing.
-    pub(super) async fn note_edit_of_adopted(&self, stamp: Stamp) -> Result<(), SheafError> {
-        for kept in self.checkpoints.record().await?.checkpoints.iter().rev() {
-            let image = self.image_of(kept.number, kept.attempt);
-            if self.is_file_at(&image, stamp).await? {
-                if !self.is_unchanged(stamp, &self.mark_on(&image).await?, &image).await? {
-                    self.note_edit(kept.number, &image).await;
-                }
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    /// Keeps checkpoint `number` from counting towards `keep`, as if its `image` had rotted.
-    async fn note_edit(&self, number: Checkpoint, image: &str) {
-        let shown = self.folder.files.show(image);
-        let damage = Status::Corrupt.because(format!("{shown} has been edited"));
-        if let Err(why) = self.checkpoints.note_rot(number, &damage).await {
-            tracing::info!("cannot note that {shown} has been edited: {why}");
-        }
     }
 }

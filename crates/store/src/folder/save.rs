@@ -78,19 +78,12 @@ impl Folder {
         base: Option<&Found>,
         options: FolderOptions,
     ) -> Result<Save, SheafError> {
-        // An import is the way out of an edit, and must not depend on the old checkpoints.
-        if let Some(adopted) = options.adopts
-            && let Err(why) = self.no_change(file)?.note_edit_of_adopted(adopted).await
-        {
-            tracing::info!("cannot tell whether a checkpoint of {file} has been edited: {why}");
-        }
         let change = self.begin_change(file, attempt).await?;
         *change.vetted.lock() = options.adopts;
         Ok(Save::of(change, base.map(Found::identity), options))
     }
 
-    /// Fails if a save of the flat `file` could not replace what is at its path. Writes at most a
-    /// [note](super::rot) that an image has been edited.
+    /// Fails if a save of the flat `file` could not replace what is at its path. Writes nothing.
     pub async fn check_flat_target(
         &self,
         file: &FileName,
@@ -190,6 +183,11 @@ impl Save {
     pub async fn describe(&self, description: &Description) -> Result<(), SheafError> {
         let Change { folder, ticket, .. } = &self.change;
         let success = Verdict::Decided(Ok(description.checkpoint.report.clone()));
+        if let Err(why) = self.clear_base_of_doubt(description).await {
+            tracing::info!(
+                "the last checkpoint may not count as one of those that are kept: {why}"
+            );
+        }
         let write = self.write_description(description);
         let mark = self.mark_image(description);
         let propose = folder.propose_result(*ticket, success);
@@ -345,7 +343,7 @@ impl Save {
             age if older.len() < keep && age >= MOST_INSPECTED => {
                 Ok((number, Condition::Whole(number)))
             }
-            _ => match checkpoints.condition_given(number, &rotten).await {
+            _ => match self.change.condition_given(number, &rotten).await {
                 // What cannot be read neither expires, nor counts as one of those that are kept.
                 Err(why) => {
                     self.warn_cannot_expire(number, &why);

@@ -9,6 +9,7 @@ use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{ByteRange, FileName, SheafError, Status};
 use sheaf_store::Checkpoints;
 
+use super::opening::warn_of_unnoted_rot;
 use super::{InFolder, retrying};
 use crate::backend::Progress;
 use crate::{Context, VerifyReport};
@@ -67,6 +68,12 @@ impl InFolder {
             match has_all_files {
                 Err(error) if error.status == Status::Expired => continue,
                 checked => report.unreadable = report.unreadable.or(checked.err()),
+            }
+            if let Some(damage) =
+                report.unreadable.as_ref().filter(|it| it.status == Status::Corrupt)
+                && let Err(why) = checkpoints.note_rot_as_onlooker(kept.number, damage).await
+            {
+                warn_of_unnoted_rot(file, &why);
             }
             reports.push(report);
         }
