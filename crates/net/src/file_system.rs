@@ -31,6 +31,9 @@ pub trait Readers: Send {
     fn have_read(self: Box<Self>, ending: &str) -> bool;
 }
 
+/// The second half of [`FileSystem::take_rights`].
+pub type LateRights = BoxFuture<'static, io::Result<()>>;
+
 /// How a file is opened.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum OpenMode {
@@ -95,6 +98,11 @@ pub trait FileSystem: Send + Sync {
     /// Makes the file or the directory at `path` as private as the file `model`, whose bytes it is to hold.
     async fn restrict_like(&self, _path: &str, _model: &str) -> io::Result<()> {
         Ok(())
+    }
+    /// Gives the file at `path` the rights of `model`, which it is about to replace, as far as this user
+    /// can. What this returns is for after the replacement, and passes on a change that came before that.
+    async fn take_rights(&self, _path: &str, _model: &str) -> io::Result<Option<LateRights>> {
+        Ok(None)
     }
     /// As [`Self::write_new`], for a file that is to replace `model`, and so must be as private.
     async fn write_like(&self, path: &str, _model: &str, contents: Vec<u8>) -> io::Result<()> {

@@ -30,8 +30,8 @@ pub use buffer::{Budget, Buffer, Permit, release_buffers, retain_buffers};
 pub use durable::{DirCalls, ReadBack, make_names_durable};
 pub use fault::{DiskAccess, InjectedBug, Step};
 pub use file_system::{
-    FileKind, FileSystem, OpenFile, OpenMode, Readers, file_error, folder_error, if_present,
-    is_full, may_be_bad_medium, parent_dir, within_from,
+    FileKind, FileSystem, LateRights, OpenFile, OpenMode, Readers, file_error, folder_error,
+    if_present, is_full, may_be_bad_medium, parent_dir, within_from,
 };
 pub use headroom::{SpareMemory, ensure_room};
 pub use host::{Backoff, Host, JoinHandle, Machine, Secret};

@@ -15,12 +15,29 @@ pub const ENTER: u16 = 1;
 
 /// The rights for each tag and id, in the order that Linux demands.
 fn entries(list: &[u8]) -> BTreeMap<(u16, u32), u16> {
+    each_entry(list).collect()
+}
+
+/// All the users and groups that a user namespace does not map have one id here.
+fn each_entry(list: &[u8]) -> impl Iterator<Item = ((u16, u32), u16)> {
     let (entries, _) = list.get(VERSION..).unwrap_or_default().as_chunks::<ENTRY>();
     let parse = |entry: &[u8; ENTRY]| {
         let word = u64::from_le_bytes(*entry);
         ((word as u16, (word >> 32) as u32), (word >> 16) as u16)
     };
-    entries.iter().map(parse).collect()
+    entries.iter().map(parse)
+}
+
+/// Whether `list` names a user or a group that this user namespace does not map.
+pub fn names_unmapped(list: &[u8]) -> bool {
+    each_entry(list).any(|(entry, _)| matches!(entry, (USER | GROUP, u32::MAX)))
+}
+
+/// Whether a change of mode would make two lists look the same.
+pub fn differ_only_in_mode(one: &[u8], other: &[u8]) -> bool {
+    let beyond_mode =
+        |list| each_entry(list).filter(|(entry, _)| ![OWNER, MASK, OTHERS].contains(entry));
+    beyond_mode(one).eq(beyond_mode(other))
 }
 
 /// Whether `list` has an entry without this `right`. A mode does not show that.

@@ -57,6 +57,12 @@ impl ClientCache {
         self.type_of(root).map(is_local)
     }
 
+    /// Whether a file may be held open while it is replaced. NFS and FUSE would first move it aside,
+    /// and so leave its name free for a moment.
+    pub fn replaces_open_files(&self, root: &Dir) -> io::Result<bool> {
+        Ok(COHERENT.contains(&self.type_of(root)?))
+    }
+
     /// Has the client ask its server about each directory from `root` down to `path`.
     pub fn refresh(&self, root: &Dir, path: &str) -> io::Result<()> {
         if COHERENT.contains(&self.type_of(root)?) {

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use nix::unistd::geteuid;
@@ -68,8 +69,17 @@ fn stamp_from(found: Statx) -> Stamp {
 }
 
 pub fn set(root: &Dir, path: &str, mark: &[u8]) -> io::Result<()> {
-    let (file, _) = root.open_file(path, OFlags::RDONLY)?;
-    unless_refused(fs::fsetxattr(file, ATTRIBUTE, mark, XattrFlags::empty()))
+    let (file, found) = root.open_file(path, OFlags::RDONLY)?;
+    let attach = || fs::fsetxattr(&file, ATTRIBUTE, mark, XattrFlags::empty());
+    let mode = Mode::from_raw_mode(found.mode());
+    let mut attached = attach();
+    // An image is read-only if its user has made the flat file so. Not even its owner can mark it then.
+    let is_read_only = attached == Err(Errno::ACCESS) && !mode.contains(Mode::WUSR);
+    if is_read_only && fs::fchmod(&file, mode | Mode::WUSR).is_ok() {
+        attached = attach();
+        fs::fchmod(&file, mode)?;
+    }
+    unless_refused(attached)
 }
 
 /// Unlike [`set`], this reports a lack of room.

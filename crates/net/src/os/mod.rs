@@ -21,6 +21,7 @@ mod from_folder;
 mod frugal_threads;
 mod guest;
 mod handshake;
+mod heir;
 mod keys;
 mod layout;
 mod leases;

@@ -12,7 +12,7 @@ use rustix::fs::{
 };
 use rustix::io::Errno;
 
-use super::access_list::{Access, ENTER, naming, withholds};
+use super::access_list::{Access, ENTER, differ_only_in_mode, names_unmapped, naming, withholds};
 use super::beneath::{Dir, FILE_MODE};
 use super::unmapped::{has_usual_group, is_unmapped};
 use crate::if_present;
@@ -32,13 +32,25 @@ const ALL_MAY_ENTER: u32 = 0o011;
 /// Gives `to` the group, access control list and mode of `from`, and the owner if this is root.
 /// Where that cannot be done in full, `to` lets in fewer people, and never others.
 pub fn pass_on_rights(from: &File, to: &File) -> io::Result<()> {
-    let mode = pass_on_group(from, to)?;
+    let mode = pass_on_to_neighbour(from, to)?;
     set_mode(to, mode)?;
     pass_on_owner(from, to)
 }
 
 fn has_group_of(file: &Metadata, model: &Metadata) -> bool {
     file.gid() == model.gid() && (!is_unmapped(model.gid()) || has_usual_group(model.mode()))
+}
+
+/// As [`pass_on_group`], for a file that was made beside `from`, and so under the same default list.
+fn pass_on_to_neighbour(from: &File, to: &File) -> io::Result<u32> {
+    // A list that names users whom a container hides cannot be set, but `to` may have inherited it.
+    if let Some(list) = list_of(from)?.filter(|list| names_unmapped(list))
+        && list_of(to)?.is_some_and(|inherited| differ_only_in_mode(&list, &inherited))
+        && has_group_of(&to.metadata()?, &from.metadata()?)
+    {
+        return Ok(from.metadata()?.mode() & (OWNER | GROUP | OTHERS));
+    }
+    pass_on_group(from, to)
 }
 
 /// Passes on the group and the list, and gives the mode that `to` may then have.
@@ -106,7 +118,7 @@ fn set_mode(file: &File, mode: u32) -> io::Result<()> {
 }
 
 /// Whether another try at a change of mode would fail in the same way.
-fn is_refusal(error: &io::Error) -> bool {
+pub fn is_refusal(error: &io::Error) -> bool {
     use libc::{EACCES, EINVAL, ENOSYS, ENOTSUP, EPERM, EROFS};
     matches!(error.raw_os_error(), Some(EPERM | EACCES | ENOTSUP | ENOSYS | EINVAL | EROFS))
 }
@@ -138,9 +150,14 @@ pub fn private_rights(root: &Dir, path: &str) -> io::Result<Option<Vec<u8>>> {
         Readers::Unknown => return Ok(Some(Vec::new())),
         Readers::Like(file) => file,
     };
+    rights_of(&file).map(Some)
+}
+
+/// The owner, group, mode and list of `file`, as bytes to compare.
+pub fn rights_of(file: &File) -> io::Result<Vec<u8>> {
     let found = file.metadata()?;
     let numbers = [found.uid(), found.gid(), found.mode()].map(u32::to_le_bytes);
-    Ok(Some([numbers.concat(), list_of(&file)?.unwrap_or_default()].concat()))
+    Ok([numbers.concat(), list_of(file)?.unwrap_or_default()].concat())
 }
 
 /// The list that `get` reads, if there is one. A list that cannot be read is not taken for none, which
@@ -186,7 +203,7 @@ fn closing_list(root: &Dir, path: &str) -> io::Result<Option<Vec<u8>>> {
 
 /// Lets the readers of `model` into the new, private `file`, which its owner may go on writing.
 fn open_like(model: &File, file: &File) -> io::Result<()> {
-    set_mode(file, pass_on_group(model, file)? | READ_AND_WRITE)?;
+    set_mode(file, pass_on_to_neighbour(model, file)? | READ_AND_WRITE)?;
     pass_on_owner(model, file)
 }
 
@@ -264,7 +281,7 @@ pub fn restrict_like(root: &Dir, path: &str, model: &str) -> io::Result<()> {
 }
 
 /// Whether there is nothing at a path, or something of another kind.
-fn is_no_model(error: &io::Error) -> bool {
+pub fn is_no_model(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, InvalidFilename, NotADirectory, NotFound};
     matches!(error.kind(), NotFound | NotADirectory | InvalidData | InvalidFilename)
 }

@@ -12,6 +12,7 @@
 
 use std::io::ErrorKind;
 
+use futures::future::OptionFuture;
 use sheaf_core::arrays::Contents;
 use sheaf_core::folder::ARRAYS_SUFFIX;
 use sheaf_core::records::KeptCheckpoint;
@@ -20,7 +21,8 @@ use sheaf_net::{FileKind, InjectedBug, Step, parent_dir};
 
 use super::afresh::unless_absent;
 use super::change::Change;
-use super::{Save, arrays};
+use super::ownership::unless_unreadable;
+use super::{Save, arrays, read_array_list};
 
 /// The staged names, in the order in which they are renamed.
 const ARRAYS_BETWEEN: &str = "arrays-between";
@@ -147,13 +149,16 @@ impl Change {
             return Ok(());
         }
         let (folder, dir) = (&self.folder, self.dir_in_turn());
+        // This comes first, since it takes its rights from the list that is about to go.
+        if let Some(list) = arrays::replacements(None, arrays).after {
+            let private = format!("{dir}/{:016x}", folder.host.random());
+            let written = folder.files.write_like(&private, &self.arrays_path(), list).await;
+            written.map_err(folder.cannot("write to", &dir))?;
+            folder.rename_once(&private, &format!("{dir}/{ARRAYS_AFTER}")).await?;
+        }
         self.remove(&self.arrays_path(), "arrays").await?;
         folder.sync_unless_removed(parent_dir(self.target())).await?;
-        self.remove(&format!("{dir}/{ARRAYS_BETWEEN}"), ARRAYS_BETWEEN).await?;
-        let Some(list) = arrays::replacements(None, arrays).after else { return Ok(()) };
-        let private = format!("{dir}/{:016x}", folder.host.random());
-        folder.files.write_new(&private, list).await.map_err(folder.cannot("write to", &dir))?;
-        folder.rename_once(&private, &format!("{dir}/{ARRAYS_AFTER}")).await
+        self.remove(&format!("{dir}/{ARRAYS_BETWEEN}"), ARRAYS_BETWEEN).await
     }
 
     /// Whether the flat file or its list is behind the `newest` checkpoint, so that a job that only reads
@@ -224,13 +229,14 @@ impl Change {
         folder.host.step(Step::Publishing).await;
         let staged = folder.list(&self.dir_in_turn()).await?;
         let has_image = staged.iter().any(|name| name == IMAGE);
-        let is_published = self.rename_staged(staged, number, commit).await?;
+        let image = self.image_of(number, attempt);
+        let is_published = self.rename_staged(staged, number, &image, commit).await?;
         folder.host.step(Step::Published).await;
         if !folder.host.has_bug(InjectedBug::UnsyncedRename) {
             // Even if nothing was staged any more, since whoever renamed it may not have synced yet.
             folder.sync_unless_removed(parent_dir(self.target())).await?;
         }
-        self.withdraw_claim(&self.image_of(number, attempt), has_image && is_published).await?;
+        self.withdraw_claim(&image, has_image && is_published).await?;
         Ok(is_published)
     }
 
@@ -238,10 +244,9 @@ impl Change {
         &self,
         mut staged: Vec<String>,
         number: Checkpoint,
+        image: &str,
         commit: Commit,
     ) -> Result<bool, SheafError> {
-        let (folder, dir, parent) = (&self.folder, self.dir_in_turn(), parent_dir(self.target()));
-        let list = self.arrays_path();
         if staged.is_empty() {
             return Ok(true);
         }
@@ -270,15 +275,51 @@ impl Change {
             // A power cut may undo one rename and keep a later one, which would pair a file with the
             // list of another.
             if has_lists && name != ARRAYS_BETWEEN {
-                folder.sync_dir(parent).await?;
+                self.folder.sync_dir(parent_dir(self.target())).await?;
             }
-            if name != IMAGE {
-                folder.rename_once(&format!("{dir}/{name}"), &list).await?;
-            } else if !self.put_image_in_place().await? {
+            if !self.replace_with(name, image).await? {
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// Gives what is staged as `name` the place and the rights of the file that it replaces. Gives false
+    /// if that is somebody else's. `image` is the path of the checkpoint's image.
+    async fn replace_with(&self, name: &str, image: &str) -> Result<bool, SheafError> {
+        let folder = &self.folder;
+        let staged = format!("{}/{name}", self.dir_in_turn());
+        let target = if name == IMAGE { self.target().to_owned() } else { self.arrays_path() };
+        let mut late_rights = None;
+        if self.is_as_staged(name, image).await? {
+            // Another process may be publishing it too.
+            let taken = unless_absent(folder.files.take_rights(&staged, &target).await);
+            late_rights = taken.map_err(folder.cannot("replace", &target))?.flatten();
+        }
+        let replaced = match name {
+            IMAGE => self.put_image_in_place().await,
+            _ => folder.rename_once(&staged, &target).await.map(|()| true),
+        };
+        // Even after an error, since the rename may have been made.
+        if let Some(Err(why)) = OptionFuture::from(late_rights).await {
+            tracing::warn!(
+                "{} may have missed a change of its rights: {why}",
+                folder.files.show(&target)
+            );
+        }
+        replaced
+    }
+
+    /// Whether `name` still stands for the `image` or for a list. Whoever may write the turn could put
+    /// a private file there, in order to have it opened to him.
+    async fn is_as_staged(&self, name: &str, image: &str) -> Result<bool, SheafError> {
+        let staged = format!("{}/{name}", self.dir_in_turn());
+        if name != IMAGE {
+            let list = unless_unreadable(self.folder.read(&staged).await)?;
+            return Ok(list.is_some_and(|list| read_array_list(&list).is_ok()));
+        }
+        let is_same = self.folder.files.is_same_file(&staged, image).await;
+        unless_unreadable(is_same.map_err(self.folder.files.error("look at", image)))
     }
 
     /// Whether the image of checkpoint `number` has been edited.

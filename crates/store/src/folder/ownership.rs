@@ -38,7 +38,9 @@ use crate::{Image, SegmentReader};
 const MARK_BESIDE: &str = "image-mark";
 
 /// What is missing, closed or no regular file is evidence of nothing. Any other error may pass.
-fn unless_unreadable<T: Default>(result: Result<T, SheafError>) -> Result<T, SheafError> {
+pub(super) fn unless_unreadable<T: Default>(
+    result: Result<T, SheafError>,
+) -> Result<T, SheafError> {
     match result {
         Err(error) if matches!(error.status, Status::Corrupt | Status::Denied) => Ok(T::default()),
         result => result,

@@ -20,6 +20,7 @@ use super::dir_sync::sync_dir_with;
 use super::file_io::FileIo;
 use super::flush::flushing;
 use super::from_folder::FromFolder;
+use super::heir::Heir;
 use super::layout::create_image;
 use super::mount_check::MountCheck;
 use super::no_journal::sync_removal;
@@ -28,8 +29,8 @@ use super::write_turn::{Turn, wait_for_turn};
 use super::{descriptor_limit, guest, marks, private_file, replace, rights, way};
 use crate::durable::lost_write;
 use crate::{
-    Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, Readers, SharedWrites, parent_dir,
-    within_from,
+    Buffer, FileKind, FileSystem, Host, LateRights, OpenFile, OpenMode, Readers, SharedWrites,
+    parent_dir, within_from,
 };
 
 /// A call that takes longer is logged.
@@ -211,6 +212,27 @@ impl FileSystem for OsFolder {
         let model = model.to_owned();
         let restrict = move |root: &Dir, path: &str| rights::restrict_like(root, path, &model);
         self.change(path, restrict).await
+    }
+
+    async fn take_rights(&self, path: &str, model: &str) -> io::Result<Option<LateRights>> {
+        let shown = self.full_path(model);
+        let model = model.to_owned();
+        let cache = self.cache.clone();
+        let inherit = move |root: &Dir, path: &str| {
+            let may_hold = cache.replaces_open_files(root)?;
+            Ok(Heir::inherit(root, path, &model)?.filter(|_| may_hold))
+        };
+        let heir = match self.change(path, inherit).await {
+            // A colleague has made the file, or all files have one mode. No other try would go better.
+            Err(error) if rights::is_refusal(&error) => {
+                tracing::warn!("{} may not keep all its rights: {error}", shown.display());
+                None
+            }
+            heir => heir?,
+        };
+        let Some(heir) = heir else { return Ok(None) };
+        let host = self.host.clone();
+        Ok(Some(Box::pin(async move { wait_for(&host, &shown, move || heir.catch_up()).await })))
     }
 
     async fn write_closed_like(&self, path: &str, goal: &str, contents: Vec<u8>) -> io::Result<()> {
