@@ -10,7 +10,7 @@
 //! | what it inherits is checked | [`inherited`] |
 //! | one that is in doubt does not count towards `keep` | [`doubt`] |
 //! | one process at a time changes a file, although any may die or pause | [`change`] |
-//! | all ranks get one outcome | [`runs`], [`spare`], [`refusal`] |
+//! | all ranks get one outcome | [`runs`], [`messages`], [`spare`], [`refusal`] |
 //! | a flat image is written, and then never again | [`image`] |
 //! | a flat checkpoint becomes an ordinary file | [`flat`], [`displace`] |
 //! | a file of the user's is told from Sheaf's own | [`ownership`] |
@@ -40,6 +40,7 @@ mod flat;
 mod image;
 mod inherited;
 mod job_files;
+mod messages;
 mod objects;
 mod overdue;
 mod ownership;

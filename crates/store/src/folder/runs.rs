@@ -15,6 +15,7 @@
 //! | `CALL.NONCE.why` | why a save was aborted, if no rival was the cause |
 //! | `CALL.stop` | that a save to a draft must begin no further try at revising it |
 //! | `CALL.refused` | whether the call was [refused](super::refusal) for want of any other record |
+//! | `*.message` | the [message](super::messages) of a failure in one of those |
 //! | `spare-*` | [failures](super::spare) that can fill a slot when there is no room |
 //! | `lost` | why the run is lost. It is only a hint |
 //! | `alive-DATE-NONCE` | the run's last sign of life |
@@ -22,7 +23,7 @@
 //!
 //! None of these names is synced. A power cut that takes them has taken all who would ask.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use futures::future::join;
@@ -84,6 +85,9 @@ impl From<Verdict> for Slot {
 
 /// What some kind of slot holds.
 pub(super) trait Record: Clone + Serialize + DeserializeOwned + From<Verdict> {
+    /// Its error, if it is the record of a call that has failed.
+    fn error_mut(&mut self) -> Option<&mut SheafError>;
+
     /// The file whose save it announces. Only those may read it who can get to that file.
     fn announced_file(&self) -> Option<&FileName> {
         None
@@ -91,6 +95,13 @@ pub(super) trait Record: Clone + Serialize + DeserializeOwned + From<Verdict> {
 }
 
 impl Record for Slot {
+    fn error_mut(&mut self) -> Option<&mut SheafError> {
+        match self {
+            Self::Ended(verdict) => verdict.error_mut(),
+            _ => None,
+        }
+    }
+
     fn announced_file(&self) -> Option<&FileName> {
         match self {
             Self::Saving(file, _) => Some(file),
@@ -99,7 +110,14 @@ impl Record for Slot {
     }
 }
 
-impl Record for Verdict {}
+impl Record for Verdict {
+    fn error_mut(&mut self) -> Option<&mut SheafError> {
+        match self {
+            Self::Decided(Err(error)) => Some(error),
+            _ => None,
+        }
+    }
+}
 
 /// A record that is synced under a private name, and can be linked to a slot.
 #[derive(Clone)]
@@ -412,8 +430,10 @@ impl Folder {
         &self,
         ticket: Ticket,
     ) -> Result<Option<Verdict>, SheafError> {
-        let bytes = self.read(&reason_path(ticket)).await?;
-        Ok(bytes.and_then(|bytes| decode(&bytes).ok()))
+        let path = reason_path(ticket);
+        let reason = self.read(&path).await?.and_then(|bytes| decode(&bytes).ok());
+        let Some(reason) = reason else { return Ok(None) };
+        self.with_message(&path, reason).await.map(Some)
     }
 
     /// Whether a save has a result, readable or not.
@@ -526,16 +546,12 @@ impl Folder {
         slot: &str,
         record: T,
     ) -> Result<Option<Proposal<T>>, SheafError> {
-        let bytes = encode(&record);
         let checkpoints = record.announced_file().map(|file| self.checkpoints(file)).transpose()?;
         let write = async || {
             let private = format!("{slot}-{:016x}", self.host.random());
-            let written = match &checkpoints {
-                Some(goal) => self.files.write_closed_like(&private, &goal.dir, bytes.clone()),
-                None => self.files.write_new(&private, bytes.clone()),
-            };
-            let Err(error) = written.await else { return Ok(Some(private)) };
-            self.files.remove(&private).await.ok();
+            let goal = checkpoints.as_ref().map(|checkpoints| &*checkpoints.dir);
+            let written = self.write_record(&private, slot, record.clone(), goal).await;
+            let Err(error) = written else { return Ok(Some(private)) };
             if may_be_stale(&error) && !self.exists(sheaf_net::parent_dir(slot)).await? {
                 return Ok(None);
             }
@@ -543,6 +559,38 @@ impl Folder {
         };
         let private = self.with_room(&write).await?;
         Ok(private.map(|private| Proposal { record, private }))
+    }
+
+    /// Writes a `record` for `slot` at `path`, closed like the directory `goal` if there is one.
+    async fn write_record(
+        &self,
+        path: &str,
+        slot: &str,
+        mut record: impl Record,
+        goal: Option<&str>,
+    ) -> io::Result<()> {
+        let message = match record.error_mut() {
+            Some(error) => Some(self.hide_message(slot, error).await?),
+            None => None,
+        };
+        let written = match goal {
+            Some(goal) => self.files.write_closed_like(path, goal, encode(&record)).await,
+            None => self.files.write_new(path, encode(&record)).await,
+        };
+        if written.is_err() {
+            // The next try may need the room.
+            for made in [path].into_iter().chain(message.as_deref()) {
+                self.files.remove(made).await.ok();
+            }
+        }
+        written
+    }
+
+    async fn with_message<T: Record>(&self, slot: &str, mut record: T) -> Result<T, SheafError> {
+        if let Some(error) = record.error_mut() {
+            self.restore_message(slot, error).await?;
+        }
+        Ok(record)
     }
 
     async fn link_first<T: Record>(
@@ -573,7 +621,7 @@ impl Folder {
         let Some(bytes) = self.read(path).await? else { return Ok(None) };
         match Spare::parse(&bytes) {
             Some(spare) => Ok(Some(spare.verdict().into())),
-            None => decode(&bytes).map(Some).map_err(unreadable),
+            None => self.with_message(path, decode(&bytes).map_err(unreadable)?).await.map(Some),
         }
     }
 

@@ -77,6 +77,18 @@ fn a_save_that_was_given_up_cannot_commit() {
 }
 
 #[test]
+fn a_rank_that_gives_up_gets_the_whole_error_that_the_others_got() {
+    let temp = TempFolder::new();
+    temp.run(async {
+        let failed = temp.prepare(1, Segments).await;
+        let outcome = temp.fail(failed.id, Status::Invalid.because("out/f is amiss")).await;
+        let told = temp.folder.give_up(failed.id, "its coordinator has died", None).await;
+        assert_eq!(told.decided.unwrap().1, outcome);
+        assert_eq!(outcome.unwrap_err().message, "out/f is amiss");
+    });
+}
+
+#[test]
 fn a_rank_that_gives_up_after_the_rename_finishes_the_commit() {
     let temp = TempFolder::new();
     temp.run(async {
