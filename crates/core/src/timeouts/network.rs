@@ -10,6 +10,10 @@ pub fn link_silence(cluster: &Cluster) -> Duration {
     suspect_after(cluster)
 }
 
+/// A link whose other end has gone gets this long to take in what had arrived. It closes as soon as
+/// it has, so this matters only to one that has stopped reading for lack of memory.
+pub const LINK_DRAIN: Duration = Duration::from_secs(1);
+
 /// How often a link that may hear nothing for `limit` looks whether it has heard anything, and
 /// sends a ping. The link may close up to one tick before its limit, or one tick after it.
 pub fn link_tick(limit: Duration) -> Duration {

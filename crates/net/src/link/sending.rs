@@ -3,6 +3,10 @@
 //! Frames leave in the order in which they were posted. Posting never waits: the memory of a frame
 //! is bounded by whoever made it, whose permit is kept until the frame has been sent.
 
+use std::io::ErrorKind;
+
+use sheaf_core::timeouts;
+
 use super::{Label, Link, LinkError};
 use crate::{Frame, Permit, Sender};
 
@@ -55,7 +59,13 @@ impl Link {
             } else {
                 // A peer that stops reading must not hold our buffers for ever.
                 let _keep_alive = has_message.then(|| self.keep_alive());
-                sender.send(frames).await?;
+                let sent = sender.send(frames).await;
+                // The other end may have answered before it went, as to a rank that was paused. If a
+                // ping closed the link now, that answer would be lost, although it has arrived.
+                if sent.as_ref().is_err_and(|error| error.kind() == ErrorKind::BrokenPipe) {
+                    self.0.host.sleep(timeouts::LINK_DRAIN).await;
+                }
+                sent?;
             }
         }
     }
