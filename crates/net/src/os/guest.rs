@@ -31,8 +31,8 @@ pub fn make_dir(root: &Dir, path: &str) -> io::Result<()> {
     if let Some(work) = work_dir_around(path) {
         let checkpoints = parent_dir(work);
         check_no_stranger_keeps(root, parent_dir(checkpoints), checkpoints)?;
-        // What lies deeper is one change's, and may become a checkpoint.
-        return make_within(root, checkpoints, path, path == work);
+        // Anybody who may change the file may have to end this change, and to delete what it has made.
+        return make_within(root, checkpoints, path, true);
     }
     if path.split('/').next() == Some(OWN_DIR) {
         return make_within(root, "", path, path.split('/').count() <= SHARED_DEPTH);
@@ -42,7 +42,7 @@ pub fn make_dir(root: &Dir, path: &str) -> io::Result<()> {
 }
 
 /// Makes `path`, below the directory `home` whose owner must keep the use of it. It `is_shared` if
-/// other jobs make directories in it.
+/// other jobs change it too.
 fn make_within(root: &Dir, home: &str, path: &str, is_shared: bool) -> io::Result<()> {
     check_no_stranger_keeps(root, home, path)?;
     let (parent, name) = root.parent_of(path)?;

@@ -313,10 +313,6 @@ impl Change {
         let (files, inner) = (&self.folder.files, self.dir_before_turn());
         files.ensure_dir(&format!("{}/{TURN}", self.dir())).await?;
         files.ensure_dir(&inner).await?;
-        // Both will hold the file's bytes, outside the directories that may keep those private.
-        for dir in [&self.dir(), &inner] {
-            files.close_like(dir, &self.checkpoints.dir).await?;
-        }
         let name = self.checkpoints.file.as_str().into();
         files.write_unsynced(&format!("{inner}/{MARKER}"), name).await
     }
