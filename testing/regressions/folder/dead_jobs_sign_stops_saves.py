@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-"""Promises 9, 23 and 38. A job dies in its commit of `run/f`, and must leave no sign of its turn in run/f.sheaf. Whatever then becomes of the folder,
-the next save must succeed, and leave only checkpoints there. So must a first save, and `sheaf rm` must leave nothing.
-It guards against a fix that was undone: see journal/bugs/nested-stores-guessed-at-rights.md."""
+"""Promises 9, 23 and 38. A job dies in its commit of `run/f`, and leaves its turn in run/f.sheaf. Whatever then becomes of the folder,
+the next save must succeed, and its job must leave only checkpoints there. So must a first save, and `sheaf rm` must leave nothing."""
 from trap import *
 
 load = whole(MiB)
@@ -29,8 +28,8 @@ def trouble(befall, numbers):
     folder, file = befall(first)
     with Job(folder, 2) as job:
         saved = job.save(load, file, 3)
-        left = sorted(os.listdir(folder.dir / f"{file}.sheaf"))
         job.leave()
+        left = sorted(os.listdir(folder.dir / f"{file}.sheaf"))
     removed = folder.sheaf("rm", file)
     if saved.status != OK or left != [*map(str, numbers), "3"] or removed.returncode or (folder.dir / f"{file}.sheaf").exists():
         return f"{befall.__name__}: the save gave {name(saved.status)} and left {left}, and rm said {removed.stderr!r}"

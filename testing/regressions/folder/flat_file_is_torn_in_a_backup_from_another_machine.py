@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Promises 3 and 9: in a copy taken under a running job, "each checkpoint is whole or says that it is not". `tar` is given several paths,
-and so takes any inode that it meets again for a link. It reads the empty image in .sheaf, and DIR/FILE after the commit.
-Its reading leaves no time of access, and the job's kernel hears nothing of it, as if it ran on another machine."""
+and so takes any inode that it meets again for a link. It reads the empty image in .work, and DIR/FILE after the commit.
+Its reading leaves no time of access, and the job's kernel hears nothing of it, as if it ran on another machine. Nothing can keep
+its DIR/FILE whole then. But each FILE.sheaf/N in the copy must be whole or say that it is not, and the original must be unharmed."""
 from trap import *
 
 SIZE = 16 * MiB
@@ -14,7 +15,7 @@ with Job(folder, 2, **trap.env, TRAP_NO_INOTIFY="1") as job:
     job.call("load", load), job.call("fill", 2), job.start("write", "f", 2)
     trap.wait()
     time.sleep(0.1)  # Times of access have the grain of the kernel's clock.
-    tar = subprocess.Popen(["tar", "--atime-preserve=system", "-C", folder.dir, "-cf", "-", ".sheaf", "a-log", "f", "f.sheaf"], stdout=subprocess.PIPE)
+    tar = subprocess.Popen(["tar", "--atime-preserve=system", "-C", folder.dir, "-cf", "-", "f.sheaf/.work", "a-log", "f", "f.sheaf"], stdout=subprocess.PIPE)
     archive = b""
     while b"a-log\0" not in archive[-70000:]:  # tar now waits, in the middle of the log, for its reader.
         archive += tar.stdout.read1(65536) or missed("tar ended early")
@@ -22,4 +23,8 @@ with Job(folder, 2, **trap.env, TRAP_NO_INOTIFY="1") as job:
     require(job.finish().status == OK, "the save failed")
     archive += tar.communicate()[0]
 subprocess.run(["tar", "-C", copy.dir, "-xf", "-"], input=archive, check=True)
-verdict((copy.dir / "f").read_bytes() == image(SIZE, 2), f"tar exited with {tar.returncode}, and its DIR/f is compared with checkpoint 2")
+require(kept(copy, "f") == [1, 2], "the copy lacks a checkpoint")
+older, newer = restart(copy, load, "f", 1, 1), restart(copy, load, "f", 2, 2)
+is_honest = older[:3] == (OK, 1, 0) and (newer.status == CORRUPT or newer[:3] == (OK, 2, 0))
+verdict(is_honest and (folder.dir / "f").read_bytes() == image(SIZE, 2),
+        f"in the copy, checkpoint 1 gives {name(older.status)}, and 2 gives {name(newer.status)}")

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Promises 3 and 9: in a copy taken under a running job, "each checkpoint is whole or says that it is not". `tar` is given several paths,
-and so takes any inode that it meets again for a link. It reads the empty image in .sheaf, and DIR/FILE after the commit."""
+and so takes any inode that it meets again for a link. It reads the empty image in .work, and DIR/FILE after the commit."""
 from trap import *
 
 SIZE = 16 * MiB
@@ -15,7 +15,7 @@ with Job(folder, 2, **trap.env) as job:
     job.call("load", load), job.call("fill", 2), job.start("write", "f", 2)
     trap.wait()
     time.sleep(0.1)  # Times of access have the grain of the kernel's clock.
-    tar = subprocess.Popen(["tar", "-C", folder.dir, "-cf", "-", ".sheaf", "a-log", "f", "f.sheaf"], stdout=subprocess.PIPE)
+    tar = subprocess.Popen(["tar", "-C", folder.dir, "-cf", "-", "f.sheaf/.work", "a-log", "f", "f.sheaf"], stdout=subprocess.PIPE)
     archive = b""
     while b"a-log\0" not in archive[-70000:]:  # tar now waits, in the middle of the log, for its reader.
         archive += tar.stdout.read1(65536) or missed("tar ended early")

@@ -15,6 +15,6 @@ long syscall(long number, ...) {
     va_start(list, number);
     for (int i = 0; i < 6; i++) a[i] = va_arg(list, long);
     va_end(list);
-    if (number == SYS_openat2 && !fnmatch("f.sheaf/*/*", (char *)a[1], 0) && !strstr((char *)a[1], "description")) sleep(2);
+    if (number == SYS_openat2 && !fnmatch("f.sheaf/[0-9]*/*", (char *)a[1], 0) && !strstr((char *)a[1], "description")) sleep(2);
     return real(number, a[0], a[1], a[2], a[3], a[4], a[5]);
 }

@@ -33,9 +33,9 @@ def save(uid, number, **env):
 save(OWNER, 1)
 (folder.dir / "private").chmod(0o2770)
 save(COLLEAGUE, 2, **NO_DELETING)
-trash = [path for path in folder.dir.glob(".sheaf/files/*/trash-*/**/*") if path.is_file() and path.stat().st_size > 100000]
+trash = [path for path in folder.dir.glob("private/sea.sheaf/.work/trash-*/**/*") if path.is_file() and path.stat().st_size > 100000]
 require(trash, "the trash has no checkpoint")
 readable = [path for path in trash if attempt(*as_user(STRANGER), "head", "-c1", path).returncode == 0]
 save(OWNER, 3)
-left = list(folder.dir.glob(".sheaf/files/*/trash-*"))
+left = list(folder.dir.glob("private/sea.sheaf/.work/trash-*"))
 verdict(not readable and not left, f"a stranger can read {len(readable)} files of it, and the owner's next save leaves {len(left)} in the trash")

@@ -36,7 +36,7 @@ def bytes_read(format, prefix):
     with Job(folder, 2, wrap=lambda rank: as_user(OWNER) + prefix, **trap.env) as job:
         job.call("load", load), job.call("fill", 1), job.start("write", "secret/sea", 1)
         trap.wait()
-        seen = subprocess.run([*STRANGERS, "find", folder.dir / ".sheaf/files", "-type", "f", "-size", "+60k", "-exec", "cat", "{}", "+"], capture_output=True, cwd="/").stdout
+        seen = subprocess.run([*STRANGERS, "find", folder.dir, "-type", "f", "-size", "+60k", "-exec", "cat", "{}", "+"], capture_output=True, cwd="/").stdout
         trap.go()
         require(job.finish().status == OK, "the save failed")
         job.leave()

@@ -16,7 +16,7 @@ import glob, os, sys
 store, stop = sys.argv[1:]
 print(flush=True)
 while not os.path.exists(stop):
-    for path in glob.glob(f"{store}/.sheaf/files/*/*/*"):
+    for path in glob.glob(f"{store}/.sheaf/*/*/*/*") + glob.glob(f"{store}/private/sea.sheaf/.work/*/*"):
         try:
             if len(open(path, "rb").read()) > 100000:
                 sys.exit(7)

@@ -1,13 +1,13 @@
 #!/usr/bin/python3
 """The folder's permissions say who may write. The owner keeps a flat file in a directory of his own, inside a sticky folder.
-A stranger plants a turn in .sheaf, in the name of the save that made the newest checkpoint, with an image of his own.
+A stranger plants a turn in .sheaf, where earlier versions kept it, in the name of the save that made the newest checkpoint, with an image of his own.
 The owner's restart must not put that image in the file's place."""
 import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
-from kit import *
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "folder"))
+from trap import *
 from common import *
 
 owner, stranger = as_user(OWNER), as_user(STRANGER)
@@ -21,11 +21,7 @@ with Job(folder, wrap=lambda rank: owner) as job:
 sea = folder.dir / "own/sea"
 require(attempt(*stranger, "rm", "-f", sea).returncode != 0, "the stranger can remove the file himself")
 
-# In a folder of his own he sees what Sheaf calls the file's directory of work.
-his = Folder(directory("his", STRANGER, 0o755), SHEAF_FORMAT="flat")
-run(*stranger, "sh", "-c", f"echo planted > {his.dir}/bytes")
-run(*stranger, RELEASE / "sheaf", "import", his.dir / "bytes", "own/sea", **his.env)
-[work] = os.listdir(his.dir / ".sheaf/files")
+work = digest_of("own/sea")
 [sealed] = (folder.dir / "own/sea.sheaf/1").glob("*-0-0")
 turn = f"{work}/turn/{sealed.name.removesuffix('-0-0')}.0000000000000001"
 run(*stranger, "sh", "-ec", f"""umask 0; cd {folder.dir}/.sheaf/files; test ! -e {work} || mv {work} aside; mkdir -p {turn}

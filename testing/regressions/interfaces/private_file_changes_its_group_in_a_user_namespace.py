@@ -30,7 +30,13 @@ def may_read(path):
     return attempt(*OUTSIDER, "head", "-c1", path).returncode == 0
 
 
-def opened_by(prefix):
+def looks_different(path):
+    """Whether its rights have changed in a way that shows in the namespace, or it has a group that neither it nor its directory had."""
+    found = path.stat()
+    return (found.st_uid, found.st_mode & 0o777) != (OWNER, MODE) or found.st_gid not in (PROJECT, TEAM)
+
+
+def opened_by(prefix, is_wrong=may_read):
     folder = Folder(directory(new_name(), OWNER, 0o755), SHEAF_FORMAT="flat")
     os.chown(folder.dir, OWNER, PROJECT), folder.dir.chmod(0o2775)
     require(save(folder, load, "sea", 1, wrap=lambda rank: USER).status == OK, "the first save failed")
@@ -41,9 +47,12 @@ def opened_by(prefix):
     saved = save(folder, load, "sea", 2, wrap=lambda rank: prefix)
     require(saved.status == OK, f"the second save: {saved.error}")
     run(*prefix, RELEASE / "sheaf", "export", "sea", out, **folder.env)
-    return [how for how, path in (("a flat save", sea), ("an export", out)) if may_read(path)]
+    return [how for how, path in (("a flat save", sea), ("an export", out)) if is_wrong(path)]
 
 
 require(not opened_by(USER), "the control failed")
+if globals().get("IS_GROUP_HIDDEN"):
+    changed = opened_by(USER + CONTAINER, looks_different)
+    verdict(not changed, f"rights that the saver could see have changed after: {changed}")
 opened = opened_by(USER + CONTAINER)
 verdict(not opened, f"a user outside the team can read a file of mode {MODE:o} after: {opened}")

@@ -15,12 +15,7 @@ if attempt(*as_user(OWNER), *CONTAINER, "true").returncode:
     print("skipped: users may not make user namespaces", flush=True)
     sys.exit(77)
 owner, stranger, load = as_user(OWNER), as_user(STRANGER), small_load()
-
-# In a folder of his own he sees what Sheaf calls the file's directory of work.
-his = Folder(directory("his", STRANGER, 0o755), SHEAF_FORMAT="flat")
-run(*stranger, "sh", "-c", f"echo planted > {his.dir}/bytes")
-run(*stranger, RELEASE / "sheaf", "import", his.dir / "bytes", "own/sea", **his.env)
-[work] = os.listdir(his.dir / ".sheaf/files")
+work = digest_of("own/sea")
 
 
 def is_kept(prefix):

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The folder's permissions say who may write. In a sticky folder a stranger is the first to make .sheaf, so he can rename what
+"""The folder's permissions say who may write. In a sticky folder a stranger is the first to make FILE.sheaf, so he can rename what
 is in it. While the owner's flat save is between its commit and its rename, he puts a turn of his own in the place of the save's."""
 import sys
 from pathlib import Path
@@ -11,7 +11,7 @@ from common import *
 
 owner, stranger = as_user(OWNER), as_user(STRANGER)
 folder, load = Folder(directory("shared", 0, 0o1777), SHEAF_FORMAT="flat"), small_load()
-sea, files, trap = folder.dir / "sea", folder.dir / ".sheaf/files", Trap(folder)
+sea, files, trap = folder.dir / "sea", folder.dir / "sea.sheaf", Trap(folder)
 run("chown", "-R", OWNER, trap.dir)
 run(*stranger, "sh", "-c", f"umask 0; mkdir -p {files}")
 with Job(folder, wrap=lambda rank: owner + trap.only(rank)(rank)) as job:
@@ -21,7 +21,7 @@ with Job(folder, wrap=lambda rank: owner + trap.only(rank)(rank)) as job:
     trap.on("rename */save-* -> sea.sheaf/2", "holdafter")
     job.call("fill", 2), job.start("write", "sea", 2)
     trap.wait()
-    [turn] = files.glob("*/turn/*")
+    [turn] = files.glob(".work/turn/*")
     attempt(*stranger, "sh", "-ec", f"umask 0; mv {turn.parents[1]} {files}/aside; mkdir -p {turn}; echo planted > {turn}/image")
     trap.go()
     saved = job.finish()

@@ -30,11 +30,7 @@ def trouble(top, prefix):
     sea = folder.dir / "sea"
     require(attempt(*stranger, "rm", "-f", sea).returncode != 0, "the stranger can remove the file himself")
 
-    # In a folder of his own he sees what a store above would call the file's directory of work.
-    his = Folder(directory(f"{top}-his", STRANGER, 0o755), SHEAF_FORMAT="flat")
-    run(*stranger, "sh", "-c", f"echo planted > {his.dir}/bytes")
-    run(*stranger, RELEASE / "sheaf", "import", his.dir / "bytes", "run/sea", **his.env)
-    [work] = os.listdir(his.dir / ".sheaf/files")
+    work = digest_of("run/sea")
     [sealed] = (folder.dir / "sea.sheaf/1").glob("*-0-0")
     turn = f"{scratch}/.sheaf/files/{work}/turn/{sealed.name.removesuffix('-0-0')}.0000000000000001"
     run(*stranger, "sh", "-ec", f"umask 0; mkdir -p {turn}; printf run/sea > {turn}/holder; echo planted > {turn}/image")

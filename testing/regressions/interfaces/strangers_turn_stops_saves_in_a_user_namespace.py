@@ -19,10 +19,8 @@ if attempt(*as_user(OWNER), *CONTAINER, "true").returncode:
 
 
 def turn_of(file):
-    """It depends only on the name, so anybody learns it in a folder of his own."""
-    own = Folder()
-    killed_save(own, load, file, 1, "rename * -> */turn", "killafter")
-    return next(own.dir.glob(".sheaf/files/*/turn/*")).relative_to(own.dir)
+    """Where earlier versions looked for the turn of a store above."""
+    return f".sheaf/files/{digest_of(file)}/turn/0000000000000abc-1.0000000000000001"
 
 
 def owners_save(name, prefix, has_stranger=True):

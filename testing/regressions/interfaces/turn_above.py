@@ -3,8 +3,8 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
-from kit import *
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "folder"))
+from trap import *
 from common import *
 
 
@@ -17,11 +17,11 @@ def judge_turn_planted_by(user, inherits_group=False):
     folder = Folder(directory("above/store", OWNER, 0o775))
     require(attempt(*stranger, "touch", folder.dir / "x").returncode != 0, "the stranger may write the store")
 
-    # In a folder of his own he sees what a store above would call the file's directory of work.
+    # In a folder of his own he sees what the name of a save looks like.
     his = Folder(directory("his", user, 0o755))
     run(*stranger, "sh", "-c", f"echo planted > {his.dir}/bytes")
     run(*stranger, RELEASE / "sheaf", "import", his.dir / "bytes", "store/sea", **his.env)
-    [work] = os.listdir(his.dir / ".sheaf/files")
+    work = digest_of("store/sea")
     attempt_name = next((his.dir / "store/sea.sheaf/1").glob("*-*-*-*")).name.rsplit("-", 2)[0]
     run(*stranger, "mkdir", "-p", above / f".sheaf/files/{work}/turn/{attempt_name}.0000000000000001")
     if inherits_group:
