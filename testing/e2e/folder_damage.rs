@@ -329,10 +329,7 @@ fn a_file_in_the_place_of_the_turn_fails_a_save_and_does_not_hang_it() {
     in_both_formats(|format| {
         let rig = rig(format);
         let image = rig.save_whole("f", 1, SIZE);
-        shell(
-            &rig,
-            "mkdir store/f.sheaf/.work; touch store/f.sheaf/.work/turn",
-        );
+        shell(&rig, "mkdir store/f.sheaf/.work; touch store/f.sheaf/.work/turn");
         refused(rig.save("f", 2, SIZE, &whole(SIZE, 1)), Status::Invalid);
         rig.expect("f", &image);
     });

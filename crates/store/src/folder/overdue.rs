@@ -11,6 +11,7 @@ use sheaf_core::folder::{
 use sheaf_core::{Checkpoint, FileName, SheafError, Status};
 
 use super::change::Change;
+use super::objects::for_all;
 use super::work::Work;
 use super::{Folder, Save};
 
@@ -27,15 +28,16 @@ impl Folder {
         self.in_background(async move {
             folder.is_expiry_unfinished.store(true, Relaxed);
             // One file's trouble must not keep the room of the others from being freed.
-            let mut has_failed = false;
-            for work in folder.all_work().await?.iter().filter(|work| work.file.is_some()) {
-                let ended = folder.end_decided_turn(work).await;
-                has_failed |= ended.is_err_and(|why| is_worth_repeating(&why));
-            }
-            for file in folder.file_names().await?.names {
-                // Its hint may have been lost.
-                let swept = folder.sweep_work(&Work::of(&file)).await;
-                has_failed |= swept.is_err_and(|why| is_worth_repeating(&why));
+            let fails = async |work: Work| {
+                let freed =
+                    folder.sweep_work(&work).await.and(folder.end_decided_turn(&work).await);
+                Ok(freed.is_err_and(|why| is_worth_repeating(&why)))
+            };
+            // This goes by no hint, since some may have been lost.
+            let files = folder.file_names().await?.names;
+            let all_work = Vec::from_iter(files.iter().map(Work::of));
+            let mut has_failed = for_all(all_work, fails).await?.contains(&true);
+            for file in files {
                 if let Err(why) = folder.expire_overdue_of(&file, options).await {
                     tracing::info!("old checkpoints of {file} are left to its next save: {why}");
                     has_failed |= is_worth_repeating(&why);

@@ -218,25 +218,24 @@ impl Folder {
 
     /// Deletes the trash of every file, and the drafts that have ended.
     pub async fn empty_all_trash(&self) -> Result<(), SheafError> {
-        for work in self.all_work().await? {
-            self.empty_trash(&work.dir).await.ok();
-        }
+        let empty = async |work: Work| self.empty_trash(&work.dir).await.or(Ok(()));
+        for_all(self.all_work().await?, empty).await?;
         self.empty_draft_trash().await
     }
 
     /// Watches the saves and drafts of other runs than `own`, until each run has shown life or has been silent
     /// for a `lease`, and aborts the latter. Only time in which the folder answers counts.
     pub async fn evict_silent(&self, own: RunId, lease: Duration) -> Result<(), SheafError> {
-        let mut saves = Vec::new();
-        for work in self.all_work().await? {
+        let saves_in = async |work: Work| {
             let mut tickets = Vec::from_iter(prepared_tickets(&self.list(&work.dir).await?));
             // No change of this version ends such a turn, and it may hold checkpoints that have expired.
             if work.file.is_none() {
                 tickets.extend(self.holder_in(&work.dir).await?);
             }
             tickets.retain(|ticket| ticket.attempt.run != own && work.may_judge(*ticket));
-            saves.extend(tickets.into_iter().map(|ticket| (work.clone(), ticket)));
-        }
+            Ok(Vec::from_iter(tickets.into_iter().map(|ticket| (work.clone(), ticket))))
+        };
+        let saves = for_all(self.all_work().await?, saves_in).await?.concat();
         let mut drafts = self.all_drafts().await?;
         drafts.retain(|draft| !draft.runs().contains(&own));
         let of_saves = saves.iter().map(|(_, ticket)| ticket.attempt.run);
