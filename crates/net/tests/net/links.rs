@@ -2,9 +2,11 @@
 
 use std::convert::Infallible;
 use std::future::{Future, Ready, pending};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use nix::sys::resource::{RLIM_INFINITY, Resource, setrlimit};
@@ -12,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use sheaf_core::message::Identify;
 use sheaf_net::{
     Address, Answer, Budget, Bulk, Frame, Host, Incoming, JoinHandle, Link, LinkError, MAX_BULK,
-    Peer, Router, Service, Watched, serve,
+    Peer, Pipe, Receiver, Router, Sender, Service, Watched, serve,
 };
 
 use crate::process::in_own_process;
@@ -282,5 +284,53 @@ fn bulk_data_without_memory_fails_its_request_and_not_the_link() {
             let vital = Bulk { is_reply_vital: true, ..Bulk::default() };
             assert_eq!(link.exchange(&Fetch, vital).await.unwrap().1, FETCHED[..]);
         });
+    });
+}
+
+/// Half of the pipe of a process that is paused after it has sent a request. When it resumes, a send
+/// fails before anything is read.
+struct Paused<T> {
+    half: T,
+    host: Host,
+    has_resumed: Arc<Watched<bool>>,
+}
+
+#[async_trait]
+impl Sender for Paused<Box<dyn Sender>> {
+    async fn send(&mut self, frames: Vec<Frame>) -> io::Result<()> {
+        self.half.send(frames).await?;
+        self.host.sleep(SILENCE / 4).await;
+        self.has_resumed.update(|has_resumed| *has_resumed = true);
+        Err(io::ErrorKind::BrokenPipe.into())
+    }
+}
+
+#[async_trait]
+impl Receiver for Paused<Box<dyn Receiver>> {
+    async fn head(&mut self) -> io::Result<(Vec<u8>, usize)> {
+        self.has_resumed.wait_until(|has_resumed| *has_resumed).await;
+        self.half.head().await
+    }
+
+    async fn bulk(&mut self, into: &mut [u8]) -> io::Result<()> {
+        self.half.bulk(into).await
+    }
+
+    async fn skip_bulk(&mut self) -> io::Result<()> {
+        self.half.skip_bulk().await
+    }
+}
+
+#[test]
+fn a_reply_that_has_arrived_is_not_lost_to_a_broken_pipe() {
+    let rig = Rig::new("");
+    let server = Server::plain(&rig);
+    rig.run(async {
+        let Pipe { sender, receiver, progress } = rig.host.dial(&server.address).await.unwrap();
+        let sender = Paused { half: sender, host: rig.host.clone(), has_resumed: Arc::default() };
+        let has_resumed = sender.has_resumed.clone();
+        let receiver = Paused { half: receiver, host: rig.host.clone(), has_resumed };
+        let pipe = Pipe { sender: Box::new(sender), receiver: Box::new(receiver), progress };
+        assert_echoes(&Link::open(&rig.host, pipe, Service::default(), FOR_EVER), 0, 10).await;
     });
 }
