@@ -12,7 +12,7 @@ DEATHS = [("rename * -> f.sheaf/3", "kill", 2), ("rename * -> f.sheaf/3", "killa
 
 def trouble(death):
     step, action, newest = death
-    with mounted("-t", "tmpfs", "-o", "size=30m", "tmpfs") as place:
+    with mounted("-t", "tmpfs", "-o", "size=32m", "tmpfs") as place:
         folder = Folder(place, SHEAF_FORMAT="flat")
         saves(folder, load, "f", 1, 2)
         killed_save(folder, whole(SIZE, 1), "f", 3, step, action)

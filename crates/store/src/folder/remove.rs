@@ -71,7 +71,7 @@ impl Folder {
     }
 
     /// Makes the `newest` checkpoint of a flat `file` its ordinary file, if something has come between
-    /// the two: a power cut, a `sheaf rm` that died, or the deletion of `.sheaf`.
+    /// the two: a power cut, a `sheaf rm` that died, or the deletion of `.work`.
     pub async fn catch_up(&self, file: &FileName, newest: &KeptCheckpoint) {
         if let Err(why) = self.try_catch_up(file, newest).await {
             tracing::info!("{file} is left as it is until its next save: {why}");

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::Stamp;
-use sheaf_core::folder::{CHECKPOINTS_SUFFIX, RESERVE_DIR, work_dir_around};
+use sheaf_core::folder::{CHECKPOINTS_SUFFIX, DAMAGED_DIR, OWN_DIR, RESERVE_DIR, work_dir_around};
 use sheaf_net::{Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, within_from};
 
 use super::cache::{Cache, Listing};
@@ -141,6 +141,22 @@ impl Client {
         if is_change && self.world.folder.onlookers.lock().contains(&self.process.site) {
             self.world.violate(Promise::LookingOnly, "a process that only looks tries to write");
         }
+        self.send(is_change, work).await
+    }
+
+    /// As [`Self::call`], for `work` that makes `path`. Verifying may leave a note of damage.
+    async fn make<T: Send + 'static>(&self, path: &str, work: impl Work<T>) -> io::Result<T> {
+        let is_for_note =
+            [OWN_DIR, DAMAGED_DIR].contains(&path) || sheaf_net::parent_dir(path) == DAMAGED_DIR;
+        // The driver verifies the copies of the folder.
+        let verifies = self.process.name == "verify" || self.process.site == Site::Driver;
+        match is_for_note && verifies {
+            true => self.send(true, work).await,
+            false => self.call(true, work).await,
+        }
+    }
+
+    async fn send<T: Send + 'static>(&self, is_change: bool, work: impl Work<T>) -> io::Result<T> {
         let (client, delivery, (sender, reply)) =
             (self.clone(), self.draw_delivery(is_change), oneshot::channel());
         let carry_out = async move {
@@ -279,7 +295,7 @@ impl Client {
             client.edit(inode, &Edit::Write(0, contents.clone()), syncs && written.is_ok());
             written
         };
-        self.call(true, write).await
+        self.make(path, write).await
     }
 
     async fn unlink(&self, path: &str, is_dir: bool) -> io::Result<()> {
@@ -585,7 +601,7 @@ impl FileSystem for Client {
     async fn make_dir(&self, dir: &str) -> io::Result<()> {
         let target = self.target(dir);
         let like = Node { is_dir: true, ..Node::default() };
-        self.call(true, move |client: &Self| client.create(&target, &like)).await.map(drop)
+        self.make(dir, move |client: &Self| client.create(&target, &like)).await.map(drop)
     }
 
     async fn remove_dir(&self, dir: &str) -> io::Result<()> {
