@@ -12,7 +12,4 @@
 
 **Cost.** Two more opens of `DIR/FILE` for each flat save, and one copy of the image after such a change. Not measured.
 
-## What remains
-
-A change between the seal and the rename is still undone: `folder/flat_commit_undoes_a_change_of_rights`. So is one to the list of arrays during a save, and one that opens a private file to everybody.
-A fix was not tried. It belongs in the publishing of a staged image, which any other user's job may have to finish, and only the image's owner can change its rights.
+A change after the seal was still undone, until [the rights were taken at the rename](../flat-rights.md).
