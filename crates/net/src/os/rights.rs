@@ -11,16 +11,14 @@ use rustix::fs::{
     Mode, OFlags, StatxFlags, XattrFlags, fgetxattr, fremovexattr, fsetxattr, getxattr, lgetxattr,
 };
 use rustix::io::Errno;
-use sheaf_core::folder::DESCRIPTION;
 
-use super::access_list::{Access, ENTER, naming, withholds};
+use super::access_list::{Access, ENTER, differ_only_in_mode, names_unmapped, naming, withholds};
 use super::attribute;
 use super::beneath::{Dir, FILE_MODE};
 use super::unmapped::{has_usual_group, is_unmapped};
-use crate::{if_present, parent_dir};
+use crate::if_present;
 
-pub const ACCESS_LIST: &CStr = c"system.posix_acl_access";
-pub const LARGEST_LIST: usize = attribute::LARGEST;
+const ACCESS_LIST: &CStr = c"system.posix_acl_access";
 const OWNER: u32 = 0o700;
 const GROUP: u32 = 0o070;
 const OTHERS: u32 = 0o007;
@@ -33,13 +31,25 @@ const ALL_MAY_ENTER: u32 = 0o011;
 /// Gives `to` the group, access control list and mode of `from`, and the owner if this is root.
 /// Where that cannot be done in full, `to` lets in fewer people, and never others.
 pub fn pass_on_rights(from: &File, to: &File) -> io::Result<()> {
-    let mode = pass_on_group(from, to)?;
+    let mode = pass_on_to_neighbour(from, to)?;
     set_mode(to, mode)?;
     pass_on_owner(from, to)
 }
 
 fn has_group_of(file: &Metadata, model: &Metadata) -> bool {
     file.gid() == model.gid() && (!is_unmapped(model.gid()) || has_usual_group(model.mode()))
+}
+
+/// As [`pass_on_group`], for a file that was made beside `from`, and so under the same default list.
+fn pass_on_to_neighbour(from: &File, to: &File) -> io::Result<u32> {
+    // A list that names users whom a container hides cannot be set, but `to` may have inherited it.
+    if let Some(list) = list_of(from)?.filter(|list| names_unmapped(list))
+        && list_of(to)?.is_some_and(|inherited| differ_only_in_mode(&list, &inherited))
+        && has_group_of(&to.metadata()?, &from.metadata()?)
+    {
+        return Ok(from.metadata()?.mode() & (OWNER | GROUP | OTHERS));
+    }
+    pass_on_group(from, to)
 }
 
 /// Passes on the group and the list, and gives the mode that `to` may then have.
@@ -107,7 +117,7 @@ fn set_mode(file: &File, mode: u32) -> io::Result<()> {
 }
 
 /// Whether another try at a change of mode would fail in the same way.
-fn is_refusal(error: &io::Error) -> bool {
+pub fn is_refusal(error: &io::Error) -> bool {
     use libc::{EACCES, EINVAL, ENOSYS, ENOTSUP, EPERM, EROFS};
     matches!(error.raw_os_error(), Some(EPERM | EACCES | ENOTSUP | ENOSYS | EINVAL | EROFS))
 }
@@ -139,9 +149,14 @@ pub fn private_rights(root: &Dir, path: &str) -> io::Result<Option<Vec<u8>>> {
         Readers::Unknown => return Ok(Some(Vec::new())),
         Readers::Like(file) => file,
     };
+    rights_of(&file).map(Some)
+}
+
+/// The owner, group, mode and list of `file`, as bytes to compare.
+pub fn rights_of(file: &File) -> io::Result<Vec<u8>> {
     let found = file.metadata()?;
     let numbers = [found.uid(), found.gid(), found.mode()].map(u32::to_le_bytes);
-    Ok(Some([numbers.concat(), list_of(&file)?.unwrap_or_default()].concat()))
+    Ok([numbers.concat(), list_of(file)?.unwrap_or_default()].concat())
 }
 
 /// A list that cannot be read is not taken for none, which would let in those whom it keeps out.
@@ -174,7 +189,7 @@ fn closing_list(root: &Dir, path: &str) -> io::Result<Option<Vec<u8>>> {
 
 /// Lets the readers of `model` into the new, private `file`, which its owner may go on writing.
 fn open_like(model: &File, file: &File) -> io::Result<()> {
-    set_mode(file, pass_on_group(model, file)? | READ_AND_WRITE)?;
+    set_mode(file, pass_on_to_neighbour(model, file)? | READ_AND_WRITE)?;
     pass_on_owner(model, file)
 }
 
@@ -252,7 +267,7 @@ pub fn restrict_like(root: &Dir, path: &str, model: &str) -> io::Result<()> {
 }
 
 /// Whether there is nothing at a path, or something of another kind.
-fn is_no_model(error: &io::Error) -> bool {
+pub fn is_no_model(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, InvalidFilename, NotADirectory, NotFound};
     matches!(error.kind(), NotFound | NotADirectory | InvalidData | InvalidFilename)
 }
@@ -352,30 +367,4 @@ fn close(root: &Dir, new: &File, mut allowed: u32, closed: &[Closed]) -> io::Res
     }
     set_mode(new, pass_on_group(&model, new)? & allowed | kept)?;
     pass_on_owner(&model, new)
-}
-
-/// For a checkpoint's directory `dir` that [`close_like`] has closed, and that is now in its place.
-/// The directories above it keep strangers out by themselves, and to stand in for several of them
-/// it may have had to shut out colleagues too. So it gets the rights of the innermost alone.
-pub fn open_in_place(root: &Dir, dir: &str) -> io::Result<()> {
-    let closed = closed_on_the_way(root, parent_dir(dir))?;
-    let Some(innermost) = closed.last() else { return Ok(()) };
-    let is_alike = |outer: &Closed| outer.group == innermost.group && outer.list == innermost.list;
-    if closed.iter().all(is_alike) && !is_unmapped(innermost.group) {
-        return Ok(());
-    }
-    // The description still shows what its saver's umask allows.
-    let described = root.stat(&format!("{dir}/{DESCRIPTION}"), StatxFlags::MODE)?;
-    let readable = u32::from(described.stx_mode) & ALL_MAY_READ;
-    let allowed = u32::from(described.stx_mode) | readable >> 2;
-
-    let dir = root.open_dir(dir)?;
-    let kept = dir.metadata()?.mode() & (OWNER | SET_GROUP);
-    let of_innermost = match is_unmapped(innermost.group) {
-        // It cannot be given that group, so it is left as it would have been made there.
-        true => allowed,
-        false => pass_on_group(&root.open_dir(innermost.path)?, &dir)?,
-    };
-    set_mode(&dir, of_innermost & allowed & (GROUP | OTHERS) | kept)?;
-    dir.sync_all()
 }
