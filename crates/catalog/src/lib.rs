@@ -20,7 +20,8 @@ pub use error::CatalogError;
 pub use etcd::decode_as_etcd;
 pub use kv::{Catalog, IsSound, Item, Selector, Swap, Version};
 pub use ledger::{
-    CopyUpdate, Ledger, Opened, Ranks, Recollection, RecordedIn, Recovery, Replicas, checkpoints_in,
+    CopyCheckpoints, CopyUpdate, Ledger, Opened, Ranks, Recollection, RecordedIn, Recovery,
+    Replicas,
 };
 pub use member::{REMAINS_OF_A_FORMAT, connect, format, probe_member, run_member};
 pub use memory::MemoryCatalog;

@@ -11,6 +11,7 @@ mod logging;
 mod metrics;
 mod mount;
 mod output;
+mod purge;
 mod recover;
 mod replacement;
 mod role;
@@ -66,6 +67,7 @@ enum Command {
     Rm(files::Remove),
     Verify(files::Verify),
     Recover(recover::Recover),
+    Purge(purge::Args),
     Keep(recover::Keep),
     Export(export::Args),
     Import(import::Args),
@@ -98,6 +100,7 @@ impl Command {
             Self::Rm(args) => args.run(),
             Self::Verify(args) => args.run(),
             Self::Recover(args) => args.run(),
+            Self::Purge(args) => args.run(),
             Self::Keep(args) => args.run(),
             Self::Export(args) => args.run(),
             Self::Import(args) => args.run(),

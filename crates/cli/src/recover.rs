@@ -19,10 +19,12 @@ use crate::show;
 /// to that on one machine, and `sheaf catalog --format` elsewhere. Running jobs wait meanwhile.
 /// A call that was in progress fails with SHEAF_UNAVAILABLE, and can be made again.
 /// The command refuses while servers that are away may be the only ones with a saved checkpoint.
+/// It also refuses if the copies conflict, and then names each choice. It deletes nothing: the servers
+/// set aside all that they have, which takes room until you run `sheaf purge`.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  sheaf up /tmp/cluster && sheaf recover")]
 pub struct Recover {
-    /// Go on without these servers, whose disks are gone for ever. What only they had is lost
+    /// Go on without these servers, whose disks are gone or whose copies are not wanted. What only they have is left out
     #[arg(long, value_name = "NUMBERS", value_delimiter = ',')]
     without: Vec<u16>,
     #[command(flatten)]
@@ -39,6 +41,8 @@ impl Recover {
             client.runtime.block_on(client.store.recover(&given_up))?;
         let files = client.runtime.block_on(client.store.files())?;
         let checkpoints: usize = files.values().map(|file| file.checkpoints.len()).sum();
+        let healths = client.runtime.block_on(client.store.server_health());
+        let set_aside = source.is_some() || healths.values().any(|health| health.has_set_aside);
         drop(spinner);
         let done = match source {
             Some(server) => format!("Rebuilt the catalog from the copy on server {server}"),
@@ -48,8 +52,13 @@ impl Recover {
         for server in &missing {
             text += &format!("\nServer {server} did not answer.");
         }
+        if set_aside {
+            text += "\nThe servers keep all that they had, even once it expires. When you have checked \
+                     your checkpoints, `sheaf purge` frees that room.";
+        }
         let findings = json!({
             "source": source, "missing": missing, "files": files.len(), "checkpoints": checkpoints,
+            "set_aside": set_aside,
         });
         self.output.print(&findings, text)
     }

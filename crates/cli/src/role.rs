@@ -122,17 +122,11 @@ async fn serve_storage(host: &Host, site: &Site, process: Process) -> Result<Inf
     let ledger = Ledger::new(host, sheaf_catalog::connect(host, site));
     let cluster = site.cluster.clone();
     let server = Server::start(host, cluster.clone(), id, Arc::new(disk), ledger.clone()).await?;
-    server.require_own_number().await?;
     let rebuilding = sheaf_aggregator::in_server(host, cluster.clone(), id);
     let _warning =
         host.task(warn_of_ignored_settings(host.clone(), cluster.clone(), ledger.clone()));
-    let _keeping = host.task(keep(host.clone(), cluster.clone(), ledger, id, server.clone()));
-    let listening = Box::pin(sheaf_server::listen(server.clone(), &rebuilding));
-    let replaced = Box::pin(with_latest(host, cluster, |latest| server.until_replaced(latest)));
-    match select(listening, replaced).await {
-        Either::Left((ended, _)) => Ok(ended?),
-        Either::Right((error, _)) => Err(error.into()),
-    }
+    let _keeping = host.task(keep(host.clone(), cluster, ledger, id, server.clone()));
+    Ok(sheaf_server::listen(server, &rebuilding).await?)
 }
 
 /// The catalog may start later than this server, so it is asked until it answers.

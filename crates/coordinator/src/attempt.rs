@@ -7,6 +7,7 @@ use std::time::Duration;
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::folder::{FilePolicy, Format};
 use sheaf_core::image::{Manifest, Root};
+use sheaf_core::numbers::Confirmers;
 use sheaf_core::{
     AttemptId, Checkpoint, Epoch, ObjectId, Report, ServerId, SheafError, Status, timeouts,
 };
@@ -36,6 +37,8 @@ pub struct Attempt<'a> {
     pub has_new_roster: bool,
     /// The servers that had been retired when the last round of making durable began.
     pub retired: BTreeSet<ServerId>,
+    /// The servers on whose confirmations the commit is to count.
+    pub confirmers: Confirmers,
     /// The attempts that wrote what it may inherit. On servers, that is read before the commit.
     pub inherits_from: BTreeSet<AttemptId>,
     /// The policy of its file, once it has been opened in a folder.
@@ -80,6 +83,7 @@ impl<'a> Attempt<'a> {
             policy,
             has_new_roster: false,
             retired: BTreeSet::new(),
+            confirmers: Confirmers::new(),
             inherits_from: BTreeSet::new(),
             file_policy: None,
             source: String::new(),

@@ -133,7 +133,12 @@ impl Attempt<'_> {
     }
 
     async fn store(&mut self, manifests: &[Manifest]) -> Result<Vec<Root>, SheafError> {
-        self.retired = self.find_retired().await;
+        // A server that this host's file has in service may have joined since the attempt was opened.
+        if self.find_retired().iter().any(|server| !self.context.is_retired(*server)) {
+            // The round that a new list calls for is only just beginning.
+            self.follow_roster().await.ok();
+        }
+        self.retired = self.find_retired();
         let (first, mut roots) = (self.new_object(), Vec::new());
         for (serial, manifest) in (0..).zip(manifests) {
             let object = ObjectId { serial, ..first };
@@ -169,7 +174,7 @@ impl Attempt<'_> {
 
     /// Inherited parts are also read, unless an earlier round has put them in `found_intact`.
     async fn confirm(
-        &self,
+        &mut self,
         machine: &MakeDurable,
         parts: Vec<&Part>,
         found_intact: &mut BTreeSet<Part>,
@@ -180,10 +185,10 @@ impl Attempt<'_> {
         if !host.has_bug(InjectedBug::CommitBeforeSync) {
             host.step(Step::Sealed).await;
             let confirm = || servers.confirm_after(parts.iter().map(|part| **part), spent);
-            let mut unconfirmed = confirm().await;
+            let (mut unconfirmed, confirmers) = confirm().await;
             if unconfirmed.is_empty() {
                 unconfirmed = self.crowded(machine, &parts).await;
-                unconfirmed.extend(self.on_retired_servers(&parts, machine.is_repair()));
+                unconfirmed.extend(self.count_on(confirmers, &parts, machine.is_repair()).await);
             }
             let is_inherited = |part: &Part| self.inherits_from.contains(&part.object.attempt);
             let mut unread = Vec::from_iter(parts.iter().map(|part| **part).filter(is_inherited));
@@ -208,7 +213,9 @@ impl Attempt<'_> {
                 };
                 // A server may have lost its disk while the others were reading.
                 if unconfirmed.is_empty() {
-                    unconfirmed = confirm().await;
+                    let (refused, confirmers) = confirm().await;
+                    unconfirmed = self.count_on(confirmers, &parts, machine.is_repair()).await;
+                    unconfirmed.extend(refused);
                 }
             }
             lacking = self.unless_ignored(unconfirmed);
@@ -225,7 +232,8 @@ impl Attempt<'_> {
             // A server that has done its reading is asked nothing else, so its death would not show.
             host.timeout(tick, servers.health()).await;
             if servers.are_short(self.policy.parity) {
-                let lacking = servers.confirm_after(parts.iter().map(|part| **part), spent).await;
+                let (lacking, _) =
+                    servers.confirm_after(parts.iter().map(|part| **part), spent).await;
                 if !lacking.is_empty() {
                     return lacking;
                 }

@@ -41,8 +41,8 @@ mod testing;
 mod tree;
 
 pub use client::{
-    Departure, Draft, DraftAccess, DraftChange, DraftSegment, DraftTicket, OpenCheckpoint,
-    RecoveryReport, StoreClient, VerifyReport, Vouching,
+    AsideSurvey, Departure, Draft, DraftAccess, DraftChange, DraftSegment, DraftTicket,
+    OpenCheckpoint, RecoveryReport, StoreClient, VerifyReport, Vouching,
 };
 pub use context::Context;
 pub use coordinator::Coordinator;

@@ -5,21 +5,18 @@
 
 use std::collections::BTreeSet;
 
-use futures::future::join_all;
 use sheaf_catalog::CatalogError;
+use sheaf_core::catalog_log::Policy;
 use sheaf_core::durable::UnconfirmedParts;
 use sheaf_core::image::Part;
-use sheaf_core::message::server::{LocateCopy, ServerError};
+use sheaf_core::message::server::ServerError;
+use sheaf_core::numbers::Confirmers;
 use sheaf_core::{ServerId, SheafError, Status};
 
 use crate::attempt::Attempt;
 
 impl Attempt<'_> {
-    /// Adopts the catalog's policy.
-    ///
-    /// # Errors
-    /// If that has another list, by which the parts must be confirmed in another round.
-    pub(crate) async fn follow_roster(&mut self) -> Result<(), SheafError> {
+    async fn latest_policy(&self) -> Option<Policy> {
         let ledger = &self.context.ledger;
         let ask = || async {
             match ledger.peek_policy().await {
@@ -28,43 +25,58 @@ impl Attempt<'_> {
                 answer => answer,
             }
         };
-        let Some(latest) = self.retry.watch(ledger.retry_forever(ask)).await else { return Ok(()) };
+        self.retry.watch(ledger.retry_forever(ask)).await
+    }
+
+    /// Adopts the catalog's policy.
+    ///
+    /// # Errors
+    /// If that has another list, or has replaced a server that has confirmed. The parts must then be
+    /// confirmed in another round.
+    pub(crate) async fn follow_roster(&mut self) -> Result<(), SheafError> {
+        let Some(latest) = self.latest_policy().await else { return Ok(()) };
         let former = std::mem::replace(&mut self.policy, latest);
         if former.roster == self.policy.roster {
-            return Ok(());
+            return self.policy.require_in_service(&self.confirmers);
         }
         self.has_new_roster = true;
         Err(Status::Unavailable.because("the cluster's list of servers has just changed"))
     }
 
-    /// The servers that have been retired, whatever this host's cluster file says of them.
-    pub(crate) async fn find_retired(&self) -> BTreeSet<ServerId> {
+    /// The servers that the cluster's list lacks, whatever this host's cluster file says of them, and
+    /// those that have confirmed from an address at which they are not in service.
+    pub(crate) fn find_retired(&self) -> BTreeSet<ServerId> {
         let in_service = BTreeSet::from_iter(self.policy.roster.servers());
         let listed = self.context.cluster.servers.iter().map(|server| server.id);
-        let unless_joining = async |server| (!self.is_joining(server).await).then_some(server);
-        let checks =
-            Vec::from_iter(listed.filter(|id| !in_service.contains(id)).map(unless_joining));
-        join_all(checks).await.into_iter().flatten().collect()
+        let retired = listed.filter(|id| !in_service.contains(id));
+        retired.chain(self.policy.out_of_service(&self.confirmers)).collect()
     }
 
-    /// Whether a `server` that the cluster's list lacks is in service by this host's file and its own.
-    async fn is_joining(&self, server: ServerId) -> bool {
-        if self.context.is_retired(server) {
-            return false;
+    /// Takes note of who has confirmed the `parts`, and gives those that must not be committed where
+    /// they are: a retired server may have been found drained, and nobody looks on a replaced one.
+    ///
+    /// That includes the parts that a save inherits, or it would undo a repair that has moved them
+    /// meanwhile. A repair has its own rule for the parts that it finds.
+    pub(crate) async fn count_on(
+        &mut self,
+        mut confirmers: Confirmers,
+        parts: &[&Part],
+        is_repair: bool,
+    ) -> UnconfirmedParts {
+        let id = self.id;
+        let counted = || parts.iter().filter(|part| !is_repair || part.object.attempt == id);
+        let holders = BTreeSet::from_iter(counted().map(|part| part.server));
+        confirmers.retain(|(server, _)| holders.contains(server));
+        self.confirmers = confirmers;
+        let mut out = self.policy.out_of_service(&self.confirmers);
+        // They may have come into service since the attempt was opened.
+        if !out.is_empty()
+            && let Some(latest) = self.latest_policy().await
+        {
+            out = latest.out_of_service(&self.confirmers);
         }
-        match self.context.servers.ask(server, LocateCopy).await {
-            Some(Ok(answer)) => answer.listed.servers().any(|listed| listed == server),
-            _ => false,
-        }
-    }
-
-    /// Those of the `parts` that must not be committed where they are, since their servers may have
-    /// been found drained. That includes those that a save inherits, or it would undo a repair that
-    /// has moved them meanwhile. A repair has its own rule for the parts that it finds.
-    pub(crate) fn on_retired_servers(&self, parts: &[&Part], is_repair: bool) -> UnconfirmedParts {
-        let counts = |part: &Part| !is_repair || part.object.attempt == self.id;
-        let found = parts.iter().filter(|part| counts(part) && self.retired.contains(&part.server));
-        let why = ServerError::Failed("it has been retired".into());
-        found.map(|part| ((part.server, part.object), Some(why.clone()))).collect()
+        let why = ServerError::Failed("it is not in service at that address".into());
+        let misplaced = counted().filter(|part| out.contains(&part.server));
+        misplaced.map(|part| ((part.server, part.object), Some(why.clone()))).collect()
     }
 }

@@ -16,7 +16,7 @@
 //! - A server that has objects and no copy is never new. No empty catalog is verified against it.
 //!   If more servers are like it than parity covers, nothing shows that a catalog is the newest, so
 //!   they set their objects aside before they follow one.
-//! - So do servers that lack a durable change, if too few others have it. Their disks are a backup.
+//! - So does every server after a recovery, and one whose disk may be a backup.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{at_most, checked};
 use crate::roster::Roster;
 use crate::tally::Tally;
-use crate::{AttemptId, Cluster};
+use crate::{AttemptId, Cluster, ServerId};
 
 /// How many of the newest changes the log, and every [`History`], keeps at least.
 pub const KEPT_CHANGES: usize = 256;
@@ -66,6 +66,8 @@ pub struct Policy {
     pub roster: Roster,
     /// The list that it is taking the place of, which counts too until the change is durable.
     pub former_roster: Option<Roster>,
+    /// Where the one process listens that has each [number](crate::numbers).
+    pub addresses: BTreeMap<ServerId, String>,
 }
 
 checked! {
@@ -86,6 +88,7 @@ impl Policy {
             parity: cluster.parity,
             roster: Roster::of(cluster),
             former_roster: None,
+            addresses: cluster.servers.iter().map(|one| (one.id, one.address.clone())).collect(),
         }
     }
 
@@ -130,6 +133,9 @@ pub struct Head {
     pub verified: Option<u64>,
     /// A random number that each recovery draws, or zero before the first.
     pub recovery: u64,
+    /// A random number that `sheaf recover` draws whenever it changes anything, even if it rebuilds
+    /// nothing. A server whose copy has another sets all that it has aside.
+    pub aside_mark: u64,
     /// That of all the records of files. A catalog from an earlier build lacks it at first.
     pub tally: Option<Tally>,
     /// The size of all the records of runs, as a [`Tally`] counts it. It too may be lacking at first.
@@ -232,6 +238,13 @@ impl History {
         index <= self.index && self.nonce_at(index).is_none_or(|own| own == nonce)
     }
 
+    /// Whether the copy has had a change since it was at `position`, as far as it can tell.
+    pub fn has_passed(&self, position: LogPosition) -> bool {
+        position.generation <= self.generation
+            && position.index < self.index
+            && self.may_include((position.index, position.nonce))
+    }
+
     /// Adds the changes that come straight after it.
     pub fn extend(&mut self, later: &Self) {
         (self.generation, self.index) = (later.generation, later.index);
@@ -249,6 +262,8 @@ pub struct Changes {
     pub history: History,
     /// The policy in the new state.
     pub policy: Option<Policy>,
+    /// The [`Head::aside_mark`] in the new state.
+    pub aside_mark: u64,
     /// Each record that changed, as the catalog stores it, or `None` if it was removed.
     pub records: BTreeMap<String, Option<Vec<u8>>>,
 }
@@ -266,6 +281,7 @@ impl Changes {
     pub fn extend(&mut self, later: Self) {
         self.history.extend(&later.history);
         self.policy = later.policy;
+        self.aside_mark = later.aside_mark;
         for (key, value) in later.records {
             match (value, self.since) {
                 (None, None) => self.records.remove(&key),
@@ -278,6 +294,18 @@ impl Changes {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_copy_has_passed_only_earlier_states_of_its_own_history() {
+        let at = |generation, index, nonce| LogPosition { generation, index, nonce };
+        let history = History { generation: 2, index: 9, nonces: [70, 80, 90].into() };
+        assert!(history.has_passed(at(2, 8, 80)));
+        assert!(history.has_passed(at(1, 3, 30)));
+        // A server that started here may have done so after the copy was backed up.
+        assert!(!history.has_passed(at(2, 9, 90)));
+        assert!(!history.has_passed(at(2, 8, 81)));
+        assert!(!history.has_passed(at(3, 3, 30)));
+    }
 
     #[test]
     fn a_copy_follows_only_its_own_history_or_a_later_generation() {

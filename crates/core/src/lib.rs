@@ -25,6 +25,7 @@ pub mod layers;
 pub mod listing;
 pub mod memory;
 pub mod message;
+pub mod numbers;
 pub mod open_file;
 pub mod placement;
 pub mod plan;

@@ -41,6 +41,7 @@ impl LocalCluster {
             let CommandClient { store, runtime, .. } = &CommandClient::new(self.site().clone(), 1)?;
             let (host, caught_up) = (runtime.host(), store.until_servers_have_caught_up());
             runtime.block_on(host.timeout(CATCH_UP_LIMIT, caught_up));
+            runtime.block_on(host.timeout(CATCH_UP_LIMIT, store.until_servers_have_numbers()));
         }
         Ok(started)
     }

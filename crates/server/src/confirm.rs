@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use sheaf_core::disk_health::Moment;
 use sheaf_core::image::Part;
-use sheaf_core::message::server::{PartErrors, ServerError};
+use sheaf_core::message::server::{Confirmation, PartErrors, ServerError};
 use sheaf_net::InjectedBug;
 
 use crate::disk::{Stat, damage};
@@ -22,12 +22,13 @@ use crate::objects::{Object, Seen, State};
 use crate::server::Server;
 
 impl Server {
-    pub(crate) async fn confirm(self: Arc<Self>, parts: Vec<Part>) -> PartErrors {
+    pub(crate) async fn confirm(self: Arc<Self>, parts: Vec<Part>) -> Confirmation {
         let arrived = self.moment();
         let has_evidence =
             self.host.has_bug(InjectedBug::TrustsStat) || self.read_samples(&parts).await;
         let looks_since = if has_evidence { Moment::default() } else { arrived };
-        self.confirm_looked_at(parts, looks_since).await
+        let refused = self.clone().confirm_looked_at(parts, looks_since).await;
+        Confirmation { address: self.address.clone(), refused }
     }
 
     /// As [`Self::confirm`], for parts whose sync has just shown that the disk answers.

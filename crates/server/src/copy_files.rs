@@ -345,7 +345,7 @@ mod tests {
     fn change(index: u64, since: Option<LogPosition>, bytes: usize) -> Changes {
         let history = History { generation: 1, index, nonces: [index].into() };
         let records = [(format!("files/{index}"), Some(vec![index as u8; bytes]))].into();
-        Changes { since, history, policy: None, records }
+        Changes { since, history, records, ..Changes::default() }
     }
 
     #[test]

@@ -242,6 +242,13 @@ impl Objects {
         }
     }
 
+    /// Adds a sealed object that has come back from being set aside, although it counts as deleted.
+    pub fn add_returned(&mut self, id: ObjectId) {
+        if !self.present.contains_key(&id) {
+            self.insert(id, State::Sealed { damaged: false, seen: None });
+        }
+    }
+
     /// Adds an object whose mark of damage was found at the start.
     pub fn add_damaged(&mut self, id: ObjectId) {
         self.insert(id, State::Sealed { damaged: true, seen: None });

@@ -12,6 +12,7 @@ use sheaf_core::message::server::{Read, ServerError};
 use sheaf_core::{ByteRange, ObjectId};
 use sheaf_net::{Budget, Buffer, DiskAccess, Permit};
 
+use crate::aside;
 use crate::disk::damage;
 use crate::format::{Checksums, Kind, Trailer};
 use crate::model::Charge;
@@ -38,7 +39,13 @@ impl Server {
             return Err(ServerError::Failed("a read must stay within one stripe".into()));
         }
         let wanted = Wanted { slot, range: Some(range), checksum: read.checksum };
-        let found = self.fetch(read.object, wanted, &self.outgoing).await?;
+        let found = match self.fetch(read.object, wanted, &self.outgoing).await {
+            // A recovery forgets who holds what, and may bring back a checkpoint that was dropped.
+            Err(ServerError::Missing) if !self.copy.set_aside.lock().is_empty() => {
+                self.fetch_aside(read.object, wanted).await?
+            }
+            found => found?,
+        };
         self.counters.lock().bytes_read += range.len();
         Ok(found)
     }
@@ -56,15 +63,47 @@ impl Server {
             Ok(false) => return Err(ServerError::Missing),
             Err(_) => None,
         };
-        let range = wanted.range.unwrap_or(ByteRange::new(0, self.geometry.stripe));
-        self.costs.pay(Charge::transfer(range.len())).await;
-        let blocks = self.geometry.blocks(range).len().max(self.geometry.block);
-        let permit = budget.reserve(Buffer::footprint(blocks as usize)).await;
+        let permit = self.pay_for(wanted, budget).await;
         self.on_disk_to(DiskAccess::Read, move |server| {
             let _lock = lock;
             Ok((server.read_stripe(&object, wanted)?, permit))
         })
         .await
+    }
+
+    async fn pay_for(&self, wanted: Wanted, budget: &Budget) -> Permit {
+        let range = wanted.range.unwrap_or(ByteRange::new(0, self.geometry.stripe));
+        self.costs.pay(Charge::transfer(range.len())).await;
+        let blocks = self.geometry.blocks(range).len().max(self.geometry.block);
+        budget.reserve(Buffer::footprint(blocks as usize)).await
+    }
+
+    /// As [`Self::fetch`], for an object that is [set aside](crate::aside).
+    async fn fetch_aside(
+        self: &Arc<Self>,
+        id: ObjectId,
+        wanted: Wanted,
+    ) -> Result<(Bytes, Permit), ServerError> {
+        let permit = self.pay_for(wanted, &self.outgoing).await;
+        self.on_disk_to(DiskAccess::Read, move |server| {
+            Ok((server.read_aside(id, wanted).ok_or(ServerError::Missing)?, permit))
+        })
+        .await
+    }
+
+    /// Nothing repairs such an object, so a damaged one is as good as missing.
+    fn read_aside(&self, id: ObjectId, wanted: Wanted) -> Option<Bytes> {
+        let _no_purge = self.copy.aside_files.read();
+        // A purge may just have given it its own name back.
+        let names = [aside::name_of(id), Kind::Sealed.name(id)];
+        let name = names.iter().find(|name| self.disk.stat(name).is_ok())?;
+        let (trailer, _) = self.read_trailer(id, name).ok()?;
+        let checksums = trailer.stripes.get(&wanted.slot)?;
+        if wanted.checksum.is_some_and(|known| known != checksums.whole()) {
+            return None;
+        }
+        let range = wanted.range.filter(|range| range.end <= checksums.length())?;
+        self.read_blocks(name, wanted.slot, checksums, range).ok()
     }
 
     fn read_stripe(&self, object: &Object, wanted: Wanted) -> Result<Bytes, ServerError> {

@@ -32,8 +32,8 @@ impl Server {
         &self,
         object: &Object,
     ) -> Result<(Arc<Trailer>, Seen), ServerError> {
-        let (trailer, now) =
-            self.read_trailer(object.id).map_err(|error| self.handle_disk_error(object, &error))?;
+        let read = self.read_trailer(object.id, &Kind::Sealed.name(object.id));
+        let (trailer, now) = read.map_err(|error| self.handle_disk_error(object, &error))?;
         if let State::Sealed { seen, .. } = &mut *object.state.lock() {
             // It stays as it was first seen, so that a confirmation notices a changed file.
             seen.get_or_insert(now);
@@ -68,12 +68,13 @@ impl Server {
         self.trailers.lock().get_or_insert(trailer.object, weight, || Arc::new(trailer)).clone()
     }
 
-    fn read_trailer(&self, id: ObjectId) -> io::Result<(Trailer, Seen)> {
-        let (name, alignment) = (Kind::Sealed.name(id), self.geometry.alignment);
-        let stat = self.disk.stat(&name)?;
+    /// Reads the trailer of the object `id` from the file `name`.
+    pub(crate) fn read_trailer(&self, id: ObjectId, name: &str) -> io::Result<(Trailer, Seen)> {
+        let alignment = self.geometry.alignment;
+        let stat = self.disk.stat(name)?;
         let last = |length: u64| match stat.length.checked_sub(length) {
             Some(start) if start.is_multiple_of(alignment) && length <= Trailer::MAX_LENGTH => {
-                self.disk.read(&name, start, length)
+                self.disk.read(name, start, length)
             }
             _ => Err(Unreadable::Damaged.into()),
         };

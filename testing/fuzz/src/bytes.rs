@@ -93,7 +93,7 @@ const DECODERS: &[fn(&[u8])] = decoders! {
         server::Write, server::Read, server::Seal, server::Confirm, server::Scrub, server::Fence,
         server::Replicate, server::ExpectServer, server::DescribeCopy, server::FetchCopy,
         server::LocateCopy, server::Inventory, server::Delete, server::Probe, Swap,
-        server::GiveUp, server::Testify, server::FindServer,
+        server::ListAside, server::ReleaseAside, server::Testify, server::FindServer,
         watch::ProbeAggregator, watch::ProbeCatalog;
     values: Extents, Manifest, Vec<Entry>, Items, Selector,
         records::Rendezvous, records::Run, records::OpenAttempt, records::MaintenanceOwner, records::File

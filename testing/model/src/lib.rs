@@ -10,9 +10,11 @@
 //! state machines' actions, are abstractions that have to be kept true to the product by hand.
 //!
 //! [`tree`] is a separate model, of how ranks and node leaders agree on the outcome of a call.
+//! [`numbers`] is another, of a commit that races the replacement of a server.
 
 mod catalog;
 mod job;
+pub mod numbers;
 mod promises;
 mod reclaimer;
 mod server;

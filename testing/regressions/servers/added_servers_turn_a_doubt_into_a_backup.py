@@ -1,11 +1,13 @@
 #!/usr/bin/python3
 """Promise 8. No disk is lost or restored. Two pairs of six servers are down in turns, the first pair is restarted, and three servers are
-added while the second is away. Once all are back, nothing may be set aside. The control adds two."""
+added while the second is away. Only the second returns with an expired checkpoint, so only it may set anything aside, and a purge must free that.
+The control adds two."""
 import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
 from kit import *
+from operating import having_set_aside, is_purged
 
 IS_CONTROL = sys.argv[1:] == ["control"]
 
@@ -44,8 +46,9 @@ with Cluster(servers=6, aggregators=0, flags=["--parity", 1]) as cluster:
         time.sleep(20)
         start(4, 5), save(4)
         time.sleep(10)
-        aside = {file.parent.name for file in found_in(cluster.dir, "data/*/aside.*")}
+        aside = having_set_aside(cluster)
+        is_freed = is_purged(cluster)
     finally:
         for server in by_hand:
             server.kill(), server.wait()
-verdict(not aside, f"{len(aside)} servers have set objects aside")
+verdict(aside == {4, 5} and is_freed, f"servers {sorted(aside)} have set objects aside. A purge frees them: {is_freed}")

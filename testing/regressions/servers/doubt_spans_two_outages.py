@@ -1,11 +1,12 @@
 #!/usr/bin/python3
-"""Promise 8. No disk is lost or restored. Two pairs of seven servers are down in turns while saves go on, so each pair waits for witnesses
-of what it has missed, and the first is restarted meanwhile. Once all are back, nothing may be set aside, and expired objects must go."""
+"""Promise 8. No disk is lost or restored. Two pairs of seven servers are down in turns while saves go on, so no quorum has run without a
+break when they return. They must set their objects aside, and the other three nothing. After a purge, expired objects must be gone."""
 import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
 from kit import *
+from operating import having_set_aside, is_purged
 
 FIRST, SECOND = (0, 1), (5, 6)
 
@@ -42,8 +43,10 @@ with Cluster(servers=7, aggregators=0, flags=["--parity", 1]) as cluster:
         end(FIRST), start(SECOND), save(4)
         start(FIRST), save(5)
         is_reclaimed = eventually(lambda: not any(file.exists() for file in objects), 180)
-        aside = {file.parent.name for file in found_in(cluster.dir, "data/*/aside.*")}
+        aside = having_set_aside(cluster)
+        is_freed = is_purged(cluster)
     finally:
         for server in by_hand:
             server.kill(), server.wait()
-verdict(is_reclaimed and not aside, f"{len(aside)} servers have set objects aside, and the first save is {'' if is_reclaimed else 'not '}reclaimed")
+is_gone = is_reclaimed and is_freed
+verdict(is_gone and aside == {*FIRST, *SECOND}, f"servers {sorted(aside)} have set objects aside. The first save is gone after a purge: {is_gone}")

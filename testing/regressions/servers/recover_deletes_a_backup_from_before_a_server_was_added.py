@@ -1,12 +1,14 @@
 #!/usr/bin/python3
 """Promise 8. A server is added after a backup. The operator restores that backup as the guide says: he stops the cluster, puts back
-the folders of all servers that it has, moves the catalog away and runs `sheaf recover`. The backup must then be readable.
+the folders of all servers that it has, moves the catalog away and runs `sheaf recover`. The backup must then be readable,
+at the latest once he has answered a refusal as it says.
 Arguments: how many servers there are at first, how many are added (the control is 0), and how many are not put back."""
 import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
 from kit import *
+from operating import BACKUP, recover
 
 SERVERS, ADDED, LEFT_OUT = map(int, sys.argv[1:] or (4, 1, 0))
 
@@ -55,7 +57,7 @@ with Cluster(servers=SERVERS, aggregators=0) as cluster:
     objects = [file for folder in folders for file in folder.glob("*.sealed")]
     require(objects, "the backup has no objects")
     run(RELEASE / "sheaf", "up", cluster.dir)
-    said = run(RELEASE / "sheaf", "recover", **cluster.env).strip()
+    said = recover(cluster, BACKUP)
     is_read = reads_the_backup()
     count_deleted = lambda: sum(not file.exists() and not file.with_name(f"aside.{file.name}").exists() for file in objects)
     if not is_read:

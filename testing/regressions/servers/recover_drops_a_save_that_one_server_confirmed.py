@@ -1,11 +1,13 @@
 #!/usr/bin/python3
 """Promise 29. Three of four servers lose touch with the catalog just before a commit. They are given up, and so the save succeeds.
-The catalog is then lost, and the three return. `sheaf recover` must find that save, which only the fourth knows of."""
+The catalog is then lost, and the three return. `sheaf recover` must find that save, which only the fourth knows of,
+or refuse and name the `--without` that does."""
 import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
 from kit import *
+from operating import NEWEST, recover
 
 
 def start(*words):
@@ -48,6 +50,6 @@ with Cluster(servers=4, aggregators=0) as cluster:
     cluster.sheaf("down", cluster.dir)
     shutil.rmtree(cluster.dir / "data/catalog-0")
     run(RELEASE / "sheaf", "up", cluster.dir)
-    said = run(RELEASE / "sheaf", "recover", **cluster.env).strip()
+    said = recover(cluster, NEWEST)
     is_read = cluster.sheaf("export", "f", SCRATCH / "out").returncode == 0 and (SCRATCH / "out").read_bytes() == image(2 * MiB, 2)
 verdict(is_read, f"{said} The last save can be read: {is_read}")

@@ -7,6 +7,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
 from kit import *
+from operating import NEWEST, recover
 
 EARLY, LEFT_OUT = map(int, sys.argv[1:] or (1, 0))
 
@@ -49,13 +50,12 @@ with Cluster(servers=4, aggregators=0) as cluster:
     require(objects, "the backup has no objects")
     for number, folder in enumerate(folders[:EARLY]):
         follow_and_end(number, folder)
-    doubts = len(found_in(cluster.dir, "data/*/doubt.*"))
     cluster.sheaf("down", cluster.dir)
     for member in cluster.role("catalog"):
         shutil.rmtree(cluster.dir / member["dir"])
     cluster.sheaf("up", cluster.dir)
-    require(eventually(lambda: cluster.sheaf("recover").returncode == 0, 60), "the recovery fails")
+    recover(cluster, NEWEST)
     if not reads_the_backup():
         require(eventually(lambda: not any(file.exists() for file in objects), 180), "nothing is reclaimed")
     deleted = sum(not file.exists() and not file.with_name(f"aside.{file.name}").exists() for file in objects)
-verdict(deleted == 0, f"{deleted} of the backup's {len(objects)} objects are deleted, after {doubts} servers had stored their doubt")
+verdict(deleted == 0, f"{deleted} of the backup's {len(objects)} objects are deleted")

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Promise 8. The servers' folders are copied while the cluster is down. Later their disks are lost, and the folders are put back beside the
 newer catalog. The servers start together, or one by one while the catalog runs. They must set the backup's checkpoint aside, so that it
-can be brought back as docs/deploy.md says. In the control one folder is put back, which parity covers, and nothing may be set aside."""
+can be brought back as docs/deploy.md says. One folder alone is too little to read, but must be set aside too."""
 import sys
 from pathlib import Path
 
@@ -65,6 +65,10 @@ def restore(count, is_one_by_one=False):
         cluster.sheaf("down", cluster.dir)
         if not found_in(cluster.dir, "data/*/aside.*"):
             return "deleted"
+        if not all(file.with_name(f"aside.{file.name}").exists() for file in objects):
+            return "partly deleted"
+        if count == 1:
+            return "set aside"
         for folder in found_in(cluster.dir, "data/*"):
             if folder not in folders:
                 shutil.rmtree(folder)
@@ -77,6 +81,6 @@ def restore(count, is_one_by_one=False):
         return "read" if is_read else "unreadable"
 
 
-control = restore(1)
+alone = restore(1)
 found = {"all": restore(4), "three": restore(3), "all, one by one": restore(4, is_one_by_one=True)}
-verdict(control == "deleted" and set(found.values()) == {"read"}, f"the backup of one server is {control}, and that of {found}")
+verdict(alone == "set aside" and set(found.values()) == {"read"}, f"the backup of one server is {alone}, and that of {found}")

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Promise 31. No disk is lost or restored. A server that has missed a save starts with a file that lacks three of the nine servers. Later
-those three are retired while they are down, and two others that have missed a save start. None may go on doubting, or set anything aside."""
+those three are retired while they are down, and two others that have missed a save start. None may set anything aside."""
 import re
 import sys
 from pathlib import Path
@@ -22,13 +22,11 @@ def miss_a_save(*numbers):
 
 
 def start(*numbers, file):
-    """What the servers make of their objects. Each stores its doubt before it follows the catalog."""
+    """What the servers make of their objects. Each decides that before it follows the catalog."""
     copy = lambda number: [one.read_bytes() for one in sorted(found_in(cluster.dir, f"data/server-{number}/catalog.[01]"))]
     former = {number: copy(number) for number in numbers}
     cluster.start("server", *numbers, file=file)
     require(eventually(lambda: all(copy(number) != former[number] for number in numbers), 60), "a server does not follow the catalog")
-    if not eventually(lambda: not found_in(cluster.dir, "data/*/doubt.*"), 90):
-        return "doubted"
     return "set aside" if found_in(cluster.dir, "data/*/aside.*") else "in order"
 
 

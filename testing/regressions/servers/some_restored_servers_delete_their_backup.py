@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Promise 8. The disks of two of three servers are lost, and their folders are put back from a backup beside the newer catalog. Parity
 does not cover that, and those two folders are enough to read the backup. It must be set aside, not deleted, whether they start together or
-one by one. In the control one folder is put back and the other server was only away. That leaves the same copies of the catalog,
-but the newest checkpoint is whole, so nothing may be set aside."""
+one by one. If one folder is put back and the other server was only away, the copies of the catalog are the same, so both
+must set their objects aside too."""
 import sys
 from pathlib import Path
 
@@ -73,9 +73,11 @@ def restore(count, is_one_by_one=False):
             return "deleted"
         if not all(file.with_name(f"aside.{file.name}").exists() for file in objects):
             return "partly deleted"
+        if count == 1:
+            return "set aside"
         return "read" if is_brought_back(cluster, folders) else "unreadable"
 
 
-control = restore(1)
+alone = restore(1)
 found = {"together": restore(2), "one by one": restore(2, is_one_by_one=True)}
-verdict(control == "deleted" and set(found.values()) == {"read"}, f"the backup of one server is {control}, and that of two {found}")
+verdict(alone == "set aside" and set(found.values()) == {"read"}, f"the backup of one server is {alone}, and that of two {found}")

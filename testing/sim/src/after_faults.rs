@@ -16,7 +16,7 @@ use crate::Promise;
 use crate::check::{Image, check_durability};
 use crate::fault_log::Assured;
 use crate::job::{Job, Script};
-use crate::operator::{recover, while_outdated};
+use crate::operator::{has_set_aside, purge, recover, while_outdated};
 use crate::pattern::{File, Plan, Verb};
 use crate::world::World;
 
@@ -69,6 +69,10 @@ async fn examine(
     host: &Host,
     client: &StoreClient,
 ) -> Result<(), Box<dyn std::error::Error>> {
+    purge(world, host).await?;
+    if has_set_aside(world) {
+        return Err("something is still set aside after a purge".into());
+    }
     let (servers, snapshot) = (Servers::new(host, &world.cluster, 0, 1), world.snapshot(host));
     require_nothing_open(&snapshot)?;
     let degraded = client.degraded_bytes().await?;

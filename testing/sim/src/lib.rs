@@ -85,6 +85,8 @@ pub enum Scenario {
     NoQuorum,
     /// The catalog loses a change that too few servers had, or that the operator gives up.
     LostChanges,
+    /// Some or all servers go back to a backup, beside the newer catalog or an empty one.
+    Backups,
     /// The catalog has started anew, and servers that could verify it are away or slow.
     Unverified,
     /// More servers than parity covers die, hang or rot. Every call must still end.

@@ -137,10 +137,15 @@ fn jobs_with_a_stopped_rank_hold_up_no_other() {
 #[test]
 fn every_promise_holds_while_the_catalog_is_lost_and_recovered() {
     let listed = "\
-        lost catalogs, restored catalogs, recoveries, recoveries without a server, \
+        lost catalogs, restored catalogs, recoveries, recoveries without a server, purges, \
         fault Disk(Wiped), removed files, files gone back, status Ok, status PeerLost, \
         status Unavailable";
     holds(Recovery, SEEDS / 4, listed);
+}
+
+#[test]
+fn only_a_purge_deletes_a_restored_backup() {
+    holds(Scenario::Backups, 300, "lost catalogs, newer catalogs, recoveries, purges");
 }
 
 #[test]

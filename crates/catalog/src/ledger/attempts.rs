@@ -148,6 +148,32 @@ impl Ledger {
         .await
     }
 
+    /// Opens an attempt that holds a checkpoint which is no longer kept. A round of reclaiming that
+    /// is under way may still delete it, so it must be used only for reading.
+    pub async fn hold_expired(
+        &self,
+        id: AttemptId,
+        file: &FileName,
+        held: &KeptCheckpoint,
+        lease: Duration,
+    ) {
+        self.change(&[Key::open(id.run).into()], |transaction| {
+            let open = OpenAttempt {
+                id,
+                purpose: Purpose::Load(Some(held.number)),
+                file: file.clone(),
+                holds: vec![held.clone()],
+                fenced: BTreeSet::new(),
+                lease,
+                renewals: 0,
+                renewed_in: transaction.era()?,
+            };
+            transaction.put(&Key::open(id.run), &open);
+            Ok(())
+        })
+        .await
+    }
+
     /// The fenced epochs of an attempt, or `None` if it is not open.
     pub async fn fences(
         &self,

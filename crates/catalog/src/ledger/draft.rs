@@ -261,6 +261,9 @@ impl Ledger {
                 }
                 _ => Err(given_up(owner)),
             });
+            // An attempt that is over has the outcome that was recorded, whatever has happened since.
+            let outcome =
+                if is_open { self.unless_replaced(transaction, outcome)? } else { outcome };
             let outcome = transaction.unless_full(real, &file, outcome)?;
             let era = transaction.era()?;
             // As in `Self::commit`, a swap that this incarnation was sent earlier has lost its race.

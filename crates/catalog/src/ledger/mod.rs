@@ -17,6 +17,7 @@
 mod attempts;
 mod change;
 mod claim;
+mod copy_checkpoints;
 mod damage;
 mod draft;
 mod feed;
@@ -38,12 +39,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sheaf_core::AttemptId;
 use sheaf_core::catalog_log::LogPosition;
+use sheaf_core::numbers::Confirmers;
 #[cfg(doc)]
 use sheaf_core::records::{File, MaintenanceOwner, OpenAttempt, Rendezvous, Run};
 use sheaf_net::Host;
 
 pub use self::attempts::Opened;
-pub use self::feed::{CopyUpdate, checkpoints_in};
+pub use self::copy_checkpoints::CopyCheckpoints;
+pub use self::feed::CopyUpdate;
 pub use self::outcomes::Recollection;
 use self::proposing::Proposer;
 pub use self::proposing::Ranks;
@@ -71,6 +74,8 @@ pub struct Ledger {
     proposer: Option<Arc<Proposer>>,
     /// The attempt whose outcome is being recorded, if one is. Nothing else renews its lease then.
     deciding: Option<AttemptId>,
+    /// The servers on whose confirmations a commit [counts](Self::counting_on).
+    confirmers: Arc<Confirmers>,
 }
 
 impl Ledger {
@@ -85,6 +90,7 @@ impl Ledger {
             reading_whole: Arc::default(),
             proposer: None,
             deciding: None,
+            confirmers: Arc::default(),
         }
     }
 

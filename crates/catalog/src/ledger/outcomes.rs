@@ -92,6 +92,7 @@ impl Ledger {
             let mut record = transaction.get(&Key::file(file))?.unwrap_or_default();
             let keep = transaction.head()?.policy.map_or(u32::MAX, |policy| policy.keep);
             let outcome = apply(&mut record, keep);
+            let outcome = self.unless_replaced(transaction, outcome)?;
             let outcome = transaction.unless_full(file, &record, outcome)?;
             Ok((record, outcome))
         };

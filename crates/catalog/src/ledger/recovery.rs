@@ -158,12 +158,10 @@ impl Recovery<'_> {
     }
 
     /// Continues the copy's `history` in a generation after `newest`, and puts the catalog back in
-    /// use. `incarnation` is the one in which the recovery began. The changes up to `copied` are known
-    /// to have been durable.
+    /// use. `incarnation` is the one in which the recovery began.
     pub async fn finish(
         &self,
         history: &History,
-        copied: u64,
         policy: Option<Policy>,
         newest: u64,
         incarnation: u64,
@@ -179,8 +177,8 @@ impl Recovery<'_> {
             }
             let (policy, verified) = (policy.clone(), Some(incarnation));
             let mut head = Head { position, trimmed, verified, policy, ..Head::default() };
-            head.copied = copied.min(history.index);
             head.recovery = recovery;
+            head.aside_mark = recovery;
             head.tally = Some(restored.tally_of_files());
             head.run_bytes = Some(restored.run_bytes());
             // The prefix stands for every file: none may be shown before this change is durable.

@@ -1,15 +1,18 @@
 //! The records of the cluster as a whole: its policy, and its maintenance owner.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use sheaf_core::ServerId;
 use sheaf_core::catalog_log::{Head, Policy};
 use sheaf_core::message::server::CopyPosition;
+use sheaf_core::numbers::Confirmers;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::MaintenanceOwner;
 use sheaf_core::roster::Roster;
+use sheaf_core::{Outcome, ServerId};
 
 use super::Ledger;
+use super::transaction::Transaction;
 use crate::CatalogError;
 use crate::keys::Key;
 
@@ -83,6 +86,22 @@ impl Ledger {
         .await?;
         tracing::info!(event = "servers_changed", "quorums now count in the new list of servers");
         Ok(())
+    }
+
+    /// The same ledger, whose commits fail unless all the `confirmers` are still in service.
+    pub fn counting_on(&self, confirmers: &Confirmers) -> Self {
+        Self { confirmers: Arc::new(confirmers.clone()), ..self.clone() }
+    }
+
+    /// Refuses a commit that counts on a server which has been retired or replaced. A commit's swap
+    /// expects the head that is read here, so the policy cannot change in between.
+    pub(super) fn unless_replaced(
+        &self,
+        transaction: &Transaction,
+        outcome: Outcome,
+    ) -> Result<Outcome, CatalogError> {
+        let Some(policy) = transaction.head()?.policy else { return Ok(outcome) };
+        Ok(outcome.and_then(|report| policy.require_in_service(&self.confirmers).map(|()| report)))
     }
 
     /// Makes `server` the maintenance owner, or renews its record. Another server is replaced only

@@ -87,11 +87,35 @@ impl Ledger {
     }
 
     /// Verifies an `incarnation` for a recovery that has checked it, but has not heard all servers.
+    /// Unless it was verified already, the servers then set aside all that they have.
     pub async fn mark_verified(&self, incarnation: u64) -> Result<(), CatalogError> {
         self.try_change(&[Key::head().into()], |transaction| {
-            mark(transaction, incarnation, Some(0), self.host.date())
+            if transaction.head()?.verified == Some(incarnation) {
+                return Ok(());
+            }
+            self.verify_for_operator(transaction, incarnation)
         })
         .await
+    }
+
+    /// As [`Self::mark_verified`], for a recovery that gives servers up. That is a change in any case:
+    /// what too few servers have may count as durable from then on.
+    pub async fn mark_given_up(&self, incarnation: u64) -> Result<(), CatalogError> {
+        let rule =
+            |transaction: &mut Transaction| self.verify_for_operator(transaction, incarnation);
+        self.try_change(&[Key::head().into()], rule).await
+    }
+
+    fn verify_for_operator(
+        &self,
+        transaction: &mut Transaction,
+        incarnation: u64,
+    ) -> Result<(), CatalogError> {
+        // In one swap, since a server may delete as soon as it finds the catalog verified.
+        let head = Head { aside_mark: self.host.random(), ..transaction.head()? };
+        transaction.put(&Key::head(), &head);
+        transaction.log();
+        mark(transaction, incarnation, Some(0), self.host.date())
     }
 }
 

@@ -324,7 +324,7 @@ pub async fn a_damaged_record_is_never_believed_and_a_recovery_replaces_it(rig: 
 
         let recovery = ledger.begin_recovery().await.unwrap();
         recovery.clear().await.unwrap();
-        recovery.finish(&Default::default(), 0, None, 0, 0).await.unwrap();
+        recovery.finish(&Default::default(), None, 0, 0).await.unwrap();
         assert_eq!(ledger.is_current("test", 0, &[]).await, Ok(true));
     }
 }

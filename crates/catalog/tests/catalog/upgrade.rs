@@ -136,7 +136,7 @@ pub async fn a_recovery_gives_old_records_their_checksums(rig: &Rig) {
     let recovery = ledger.begin_recovery().await.unwrap();
     recovery.clear().await.unwrap();
     recovery.restore(&Vec::from_iter(copy)).await.unwrap();
-    recovery.finish(&Default::default(), 0, None, 0, 0).await.unwrap();
+    recovery.finish(&Default::default(), None, 0, 0).await.unwrap();
     let items = everything(&*catalog).await;
     assert!(items.iter().any(|item| item.key.starts_with("runs/")));
     assert!(!items.iter().any(|item| checked::is_bare(&item.value)));

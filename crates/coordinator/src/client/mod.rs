@@ -9,6 +9,7 @@ mod draft_segment;
 mod extents;
 mod following;
 mod open_checkpoint;
+mod purge;
 mod recover;
 mod redundancy;
 #[cfg(test)]
@@ -25,6 +26,7 @@ pub use draft_access::{DraftAccess, DraftChange, DraftTicket};
 pub use draft_segment::DraftSegment;
 use futures::FutureExt;
 pub use open_checkpoint::OpenCheckpoint;
+pub use purge::AsideSurvey;
 pub use recover::RecoveryReport;
 pub(crate) use redundancy::DegradedFile;
 use sheaf_catalog::Ledger;
@@ -126,12 +128,16 @@ impl StoreClient {
         file: &FileName,
         purpose: Purpose,
     ) -> Result<(Attempt<'_>, Vec<KeptCheckpoint>), SheafError> {
-        let id = AttemptId { run: RunId(self.context.host.random()), call: Call(1) };
+        let id = self.new_attempt_id();
         let mut attempt = self.resume_attempt(id);
         match self.context.backend.open_alone(&mut attempt, file, purpose).await {
             Ok(holds) => Ok((attempt, holds)),
             Err(error) => self.end_attempt(id, Err(error)).await,
         }
+    }
+
+    fn new_attempt_id(&self) -> AttemptId {
+        AttemptId { run: RunId(self.context.host.random()), call: Call(1) }
     }
 
     /// An attempt that [`Self::begin_attempt`] has opened, perhaps in another process.

@@ -16,7 +16,7 @@ use sheaf_net::{Budget, JoinHandle};
 use sheaf_store::{Image, SegmentReader};
 use tokio::sync::OnceCell;
 
-use super::StoreClient;
+use super::{JOB_NAME, StoreClient};
 use crate::Context;
 use crate::retry::{Retries, RetryPolicy};
 
@@ -119,7 +119,11 @@ async fn keep_holding(current: Arc<Mutex<Arc<HeldCheckpoint>>>) {
         match client.hold(&file, Some((checkpoint.number, checkpoint.attempt))).await {
             Ok(held) => *current.lock() = Arc::new(held),
             Err(error) if error.status == Status::Expired => {
-                return tracing::warn!("the hold on an open file has lapsed, and {error}");
+                let lapsed = current.lock().clone();
+                let Some(held) = lapsed.hold_expired().await else {
+                    return tracing::warn!("the hold on an open file has lapsed, and {error}");
+                };
+                *current.lock() = Arc::new(held);
             }
             Err(error) => tracing::warn!("cannot hold {file} again yet: {error}"),
         }
@@ -201,6 +205,29 @@ impl HeldCheckpoint {
         let context = renewed.as_ref().unwrap_or(&self.client.context);
         let Some(parts) = context.manifest_parts(&now.root).await else { return false };
         parts.iter().all(|part| context.cluster.server(part.server).is_some())
+    }
+
+    /// A fresh hold on a checkpoint that is no longer kept, if the servers still have it. They do
+    /// after a recovery, which ends every hold, and a purge must then leave it alone.
+    async fn hold_expired(&self) -> Option<Self> {
+        let Self { client, file, checkpoint, reader, .. } = self;
+        let Context { backend, cluster, ledger, .. } = &client.context;
+        if !backend.has_repair() {
+            return None;
+        }
+        client.context.manifest_parts(&checkpoint.root).await?;
+        let holder = client.new_attempt_id();
+        ledger.retry_forever(|| ledger.start_run(JOB_NAME, holder.run, None)).await;
+        let lease = timeouts::lease(timeouts::silence_without_job(cluster));
+        ledger.hold_expired(holder, file, checkpoint, lease).await;
+        Some(Self {
+            client: client.clone(),
+            holder,
+            file: file.clone(),
+            checkpoint: checkpoint.clone(),
+            reader: reader.clone(),
+            image: OnceCell::new(),
+        })
     }
 
     /// A fresh hold on the same checkpoint, if it has been repaired or the cluster file has

@@ -281,9 +281,11 @@ impl MakeDurable {
 /// What the ranks are told if no later round succeeds.
 fn not_confirmed(server: ServerId, error: Option<&ServerError>) -> SheafError {
     let why = error.map_or("it does not answer".into(), ServerError::to_string);
-    let status = match error {
-        Some(ServerError::NoSpace) => Status::NoSpace,
-        _ => Status::Unavailable,
-    };
-    status.because(format!("server {server} cannot confirm what it was given: {why}"))
+    let message = format!("server {server} cannot confirm what it was given: {why}");
+    match error {
+        Some(ServerError::NoSpace) => {
+            Status::NoSpace.because(format!("{message}. {}", ServerError::HOW_TO_FREE_SPACE))
+        }
+        _ => Status::Unavailable.because(message),
+    }
 }

@@ -131,8 +131,8 @@ pub fn read_after_refusal(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 2
 }
 
-/// How often a server asks whether it has been replaced, and how long it waits for each answer. One
-/// that was paused or cut off can take stripes for about this long.
+/// How often a server checks that its copy of the catalog has it at its own address. One that is new
+/// at an address is out of service for about this long.
 pub fn replacement_check(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 4
 }

@@ -54,16 +54,32 @@ pub struct PolicySchema {
     roster: Option<RosterSchema>,
     #[prost(message, optional, tag = 5)]
     former_roster: Option<RosterSchema>,
+    /// A list of [`AddressSchema`].
+    #[prost(bytes, tag = 6)]
+    addresses: Vec<u8>,
+}
+
+#[derive(Message)]
+struct AddressSchema {
+    #[prost(uint32, tag = 1)]
+    server: u32,
+    #[prost(string, tag = 2)]
+    address: String,
 }
 
 impl From<&Policy> for PolicySchema {
     fn from(policy: &Policy) -> Self {
+        let addresses = policy.addresses.iter().map(|(server, address)| AddressSchema {
+            server: server.0.into(),
+            address: address.clone(),
+        });
         Self {
             cluster: policy.cluster.clone(),
             keep: policy.keep,
             parity: policy.parity.into(),
             roster: Some((&policy.roster).into()),
             former_roster: policy.former_roster.as_ref().map(Into::into),
+            addresses: encode_list(addresses),
         }
     }
 }
@@ -72,12 +88,17 @@ impl TryFrom<PolicySchema> for Policy {
     type Error = Malformed;
 
     fn try_from(policy: PolicySchema) -> Result<Self, Malformed> {
+        let address = |AddressSchema { server, address }| {
+            let server = u16::try_from(server).map_err(|_| Malformed("server's number"))?;
+            Ok((ServerId(server), address))
+        };
         checked(Self {
             cluster: policy.cluster,
             keep: policy.keep,
             parity: policy.parity.try_into().map_err(|_| Malformed("parity"))?,
             roster: crate::fields::required(policy.roster, "list of servers")?,
             former_roster: optional(policy.former_roster, "former list of servers")?,
+            addresses: decode_list(&policy.addresses, UNLIMITED, address)?.into_iter().collect(),
         })
     }
 }
@@ -139,6 +160,8 @@ pub struct HeadSchema {
     tally: Option<TallySchema>,
     #[prost(uint64, optional, tag = 9)]
     run_bytes: Option<u64>,
+    #[prost(fixed64, tag = 10)]
+    aside_mark: u64,
 }
 
 #[derive(Clone, Copy, Message)]
@@ -161,6 +184,7 @@ impl Stored for Head {
             copied: self.copied,
             verified: self.verified,
             recovery: self.recovery,
+            aside_mark: self.aside_mark,
             run_bytes: self.run_bytes,
             tally: self.tally.map(|Tally { bytes, digest }| TallySchema { bytes, digest }),
             policy: self.policy.as_ref().map(Into::into),
@@ -180,6 +204,7 @@ impl Stored for Head {
             copied: head.copied,
             verified: head.verified,
             recovery: head.recovery,
+            aside_mark: head.aside_mark,
             run_bytes: head.run_bytes,
             tally: head.tally.map(|TallySchema { bytes, digest }| Tally { bytes, digest }),
             policy,
@@ -239,6 +264,8 @@ pub struct CopyRecordSchema {
     /// A list of [`KeyValueSchema`].
     #[prost(bytes = "bytes", tag = 7)]
     records: Bytes,
+    #[prost(fixed64, tag = 8)]
+    aside_mark: u64,
 }
 
 impl CopyRecord {
@@ -247,13 +274,15 @@ impl CopyRecord {
     pub(crate) fn encode_after(&self, prefix: &[u8]) -> Vec<u8> {
         let mut schema = self.to_schema();
         let mut encoded = Vec::from(std::mem::take(&mut schema.records));
+        let aside_mark = std::mem::take(&mut schema.aside_mark);
         let mut front = [prefix, &with_header::<Self>(&schema)].concat();
-        // The records are the last field, which is left out if it is empty.
+        // A field is left out if it is empty.
         if !encoded.is_empty() {
             encode_key(7, WireType::LengthDelimited, &mut front);
             encode_varint(encoded.len() as u64, &mut front);
         }
         encoded.splice(..0, front);
+        encoded.extend(CopyRecordSchema { aside_mark, ..Default::default() }.encode_to_vec());
         encoded
     }
 }
@@ -264,7 +293,7 @@ impl Stored for CopyRecord {
     type Schema = CopyRecordSchema;
 
     fn to_schema(&self) -> CopyRecordSchema {
-        let Changes { since, history, policy, records } = &self.changes;
+        let Changes { since, history, policy, aside_mark, records } = &self.changes;
         // One at a time, since the whole catalog takes tens of megabytes.
         let records = records
             .iter()
@@ -277,17 +306,28 @@ impl Stored for CopyRecord {
             nonces: history.nonces.iter().copied().collect(),
             policy: policy.as_ref().map(Into::into),
             records: encode_list(records).into(),
+            aside_mark: *aside_mark,
         }
     }
 
     fn from_schema(copy: CopyRecordSchema) -> Result<Self, Malformed> {
-        let CopyRecordSchema { serial, since, generation, index, nonces, policy, records } = copy;
+        let CopyRecordSchema {
+            serial,
+            since,
+            generation,
+            index,
+            nonces,
+            policy,
+            records,
+            aside_mark,
+        } = copy;
         let nonces = nonces[nonces.len().saturating_sub(KEPT_CHANGES)..].iter().copied().collect();
         let pair = |KeyValueSchema { key, value }| Ok((key, value));
         let changes = Changes {
             since: optional(since, "position")?,
             history: checked(History { generation, index, nonces })?,
             policy: optional(policy, "policy")?,
+            aside_mark,
             records: decode_list(&records, UNLIMITED, pair)?.into_iter().collect(),
         };
         (serial < u64::MAX / 2).then_some(Self { serial, changes }).ok_or(Malformed("serial"))

@@ -109,12 +109,14 @@ impl Golden {
             parity: 2,
             roster: Roster([domain(&[0, 2]), domain(&[1]), domain(&[300])].into()),
             former_roster: Some(Roster([domain(&[0, 2]), domain(&[1])].into())),
+            addresses: [].into(),
         });
         let outdated = Some("why".into());
         self.check(
             "head",
             Head {
                 recovery: 0,
+                aside_mark: 0,
                 tally: None,
                 run_bytes: None,
                 position,
@@ -134,7 +136,8 @@ impl Golden {
 
         let history = History { generation: 2, index: 70_002, nonces: [3, 1 << 63].into() };
         let records = [("files/f".into(), Some(vec![1, 2, 3])), ("runs/7".into(), None)].into();
-        let changes = Changes { since: Some(position), history, policy, records };
+        let changes = Changes { since: Some(position), history, policy, aside_mark: 0, records };
+        self.check_addresses_and_aside_mark(changes.clone());
         let copy = CopyRecord { serial: 9, changes };
         let stored = self.read("copy-framed", &copy.frame(GEOMETRY.alignment));
         let found: Vec<_> =
@@ -145,6 +148,18 @@ impl Golden {
         let value = samples::file().encode();
         let stored = self.read("file-checked", &sheaf_format::checked::wrap("files/f", &value));
         assert_eq!(sheaf_format::checked::unwrap("files/f", &stored), Ok(&value[..]));
+    }
+
+    fn check_addresses_and_aside_mark(&mut self, changes: Changes) {
+        let addresses = [(ServerId(0), "s0:7400".into()), (ServerId(300), "[::1]:1".into())].into();
+        let policy = changes.policy.clone().map(|policy| Policy { addresses, ..policy });
+        let aside_mark = u64::MAX - 7;
+        let head = Head { policy: policy.clone(), aside_mark, ..Head::default() };
+        self.check("head-with-addresses", head);
+        let copy = CopyRecord { serial: 9, changes: Changes { policy, aside_mark, ..changes } };
+        let framed = copy.frame(GEOMETRY.alignment);
+        assert!(framed[CopyRecord::HEADER..].starts_with(&copy.encode()));
+        self.check("copy-with-addresses", copy);
     }
 
     fn check_folder(&mut self) {

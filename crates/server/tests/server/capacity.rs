@@ -42,13 +42,16 @@ async fn an_object_that_is_not_in_memory_is_found_on_the_disk() {
     for _life in 0..2 {
         assert!(rig.put(0, 0, 1).await.is_err(), "a sealed object was begun again");
         rig.get(0, 0, STRIPE).await.unwrap();
-        assert_eq!(rig.ask(Confirm(parts.clone())).await.0, [(object(1), ServerError::Damaged)]);
+        assert_eq!(
+            rig.ask(Confirm(parts.clone())).await.refused.0,
+            [(object(1), ServerError::Damaged)]
+        );
         assert_eq!(rig.inventory().await.len(), parts.len());
         rig = rig.restart().await;
     }
     rig.delete(Vec::from_iter((0..MANY).map(object))).await.unwrap();
     assert_eq!(rig.inventory().await, []);
-    assert_eq!(rig.ask(Confirm(parts)).await.0.len(), MANY as usize);
+    assert_eq!(rig.ask(Confirm(parts)).await.refused.0.len(), MANY as usize);
 }
 
 #[tokio::test(start_paused = true)]

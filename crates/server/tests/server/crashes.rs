@@ -49,7 +49,7 @@ impl Promises {
             STRIPES.map(|(slot, length)| server.get(part.object.serial, slot, length))
         });
         join_all(stripes).await.iter().all(Result::is_ok)
-            && server.ask(Confirm(self.sealed.clone())).await.0.is_empty()
+            && server.ask(Confirm(self.sealed.clone())).await.refused.0.is_empty()
             && self.deleted.iter().all(|part| !listed.contains(&part.object))
             && server.health().await.position.index >= self.copied
             // Nor may a crash leave anything that passes for sealed and is not whole.

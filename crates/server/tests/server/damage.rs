@@ -43,7 +43,7 @@ async fn damage_is_counted_once_and_remembered_and_spares_good_stripes() {
 
     rig.site.disk.crash(0);
     let rig = rig.restart().await;
-    assert_eq!(rig.ask(Confirm(vec![part])).await.0, damaged);
+    assert_eq!(rig.ask(Confirm(vec![part])).await.refused.0, damaged);
     assert_eq!(rig.get(0, 1, STRIPE).await, Ok(()));
     rig.delete([object(0)]).await.unwrap();
     assert_eq!(rig.site.disk.names(), ["catalog.0", "catalog.1", "catalog.m", "probe", "stamp"]);
@@ -85,7 +85,7 @@ async fn confirming_looks_at_the_disk_afresh() {
         [ServerError::Missing, ServerError::Damaged, ServerError::Damaged, ServerError::Damaged];
     let expected: Vec<_> = (0..).map(object).zip(expected).collect();
     for _ in 0..2 {
-        assert_eq!(rig.ask(Confirm(parts.clone())).await.0, expected);
+        assert_eq!(rig.ask(Confirm(parts.clone())).await.refused.0, expected);
         assert_eq!(rig.health().await.damage_found, 4);
     }
 }
@@ -133,7 +133,7 @@ async fn the_patrol_finds_rot_soon_after_a_start_and_then_in_every_period() {
         copy.rot(*seed) == Some(sealed(1))
     };
     rig.site.disk.rot((0..).find(rots_it).unwrap());
-    assert_eq!(rig.ask(Confirm(vec![part])).await.0, []);
+    assert_eq!(rig.ask(Confirm(vec![part])).await.refused.0, []);
     rig.site.host.sleep(seconds(610.0)).await;
-    assert_eq!(rig.ask(Confirm(vec![part])).await.0, [(object(1), ServerError::Damaged)]);
+    assert_eq!(rig.ask(Confirm(vec![part])).await.refused.0, [(object(1), ServerError::Damaged)]);
 }

@@ -20,7 +20,7 @@ async fn rig_with_parts() -> (Rig, Vec<Part>) {
 }
 
 async fn refused(rig: &Rig, parts: &[Part]) -> usize {
-    rig.ask(Confirm(parts.to_vec())).await.0.len()
+    rig.ask(Confirm(parts.to_vec())).await.refused.0.len()
 }
 
 /// Sets the disk's failure, and gives the server time to notice.
@@ -148,5 +148,5 @@ async fn a_disk_that_works_again_is_not_trusted_for_its_objects_or_its_copy() {
     rig.site.disk.rot((0..).find(rots_an_object).unwrap());
     rig.site.disk.fail(None);
     sleep(seconds(10.0)).await;
-    assert_eq!(rig.ask(Confirm(parts)).await.0, [(object(3), ServerError::Damaged)]);
+    assert_eq!(rig.ask(Confirm(parts)).await.refused.0, [(object(3), ServerError::Damaged)]);
 }

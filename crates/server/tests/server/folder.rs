@@ -44,8 +44,8 @@ async fn a_life_ends_with_its_disk_and_the_next_claims_only_what_it_has() {
     let (old, snapshot) = (server.store(0, &[STRIPE]).await, site.disk.snapshot());
     let new = server.store(1, &[STRIPE]).await;
     site.disk.restore(&snapshot);
-    assert_eq!(server.ask(Confirm(vec![old, new])).await.0.len(), 2);
+    assert_eq!(server.ask(Confirm(vec![old, new])).await.refused.0.len(), 2);
     assert_eq!(server.serving.await.status, Status::Unavailable);
-    let confirmed = site.start().await.ask(Confirm(vec![old, new])).await.0;
+    let confirmed = site.start().await.ask(Confirm(vec![old, new])).await.refused.0;
     assert_eq!(confirmed, [(object(1), ServerError::Missing)]);
 }

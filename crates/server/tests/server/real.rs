@@ -80,7 +80,7 @@ fn saves_and_restarts(machine: &Machine) {
             (server.inventory().await, server.health().await.position),
             (vec![object(0)], position)
         );
-        assert_eq!(server.ask(Confirm(vec![part])).await.0, []);
+        assert_eq!(server.ask(Confirm(vec![part])).await.refused.0, []);
         for (slot, length) in stripes {
             assert_eq!(server.get(0, slot, length).await, Ok(()));
         }
@@ -129,7 +129,7 @@ fn files_that_were_changed_cut_or_removed_are_noticed() {
         assert_eq!(server.get(0, 0, STRIPE).await, Err(ServerError::Damaged));
         assert_eq!(server.ask(Scrub(vec![object(1)])).await.0.len(), 1);
         assert_eq!(server.get(2, 0, STRIPE).await, Err(ServerError::Damaged));
-        assert_eq!(server.ask(Confirm(parts)).await.0.len(), 4);
+        assert_eq!(server.ask(Confirm(parts)).await.refused.0.len(), 4);
         assert_eq!(server.health().await.damage_found, 4);
     });
 }
@@ -146,7 +146,7 @@ fn a_copy_of_the_folder_is_not_the_same_disk() {
         }
         // The server may have left already, which confirms nothing either.
         assert_ne!(
-            server.link.call(&Confirm(vec![part])).await.map(|refused| refused.0),
+            server.link.call(&Confirm(vec![part])).await.map(|answer| answer.refused.0),
             Ok(vec![])
         );
         assert!(server.serving.await.message.contains("removed or replaced"));

@@ -15,7 +15,7 @@ async fn sealing_twice_is_harmless_and_a_late_write_is_refused() {
     let rig = Rig::new().await;
     rig.put(0, 0, 9).await.unwrap();
     let part = rig.part(0, 9);
-    assert_eq!(rig.ask(Confirm(vec![part])).await.0, [(object(0), ServerError::Missing)]);
+    assert_eq!(rig.ask(Confirm(vec![part])).await.refused.0, [(object(0), ServerError::Missing)]);
     let twice = tokio::join!(rig.ask(Seal(vec![part, part])), rig.ask(Seal(vec![part])));
     assert_eq!((twice.0.0, twice.1.0), (vec![], vec![]));
     assert!(rig.put(0, 1, 9).await.is_err());
@@ -24,7 +24,7 @@ async fn sealing_twice_is_harmless_and_a_late_write_is_refused() {
     let rig = rig.restart().await;
     assert!(rig.put(0, 1, 9).await.is_err());
     assert_eq!(rig.ask(Seal(vec![part])).await.0, [(object(0), ServerError::Missing)]);
-    assert_eq!(rig.ask(Confirm(vec![part])).await.0, []);
+    assert_eq!(rig.ask(Confirm(vec![part])).await.refused.0, []);
 }
 
 #[tokio::test(start_paused = true)]
@@ -38,9 +38,9 @@ async fn a_boot_confirms_only_the_writes_that_it_took() {
     rig.put(0, 1, STRIPE).await.unwrap();
     assert_eq!(rig.ask(Seal(vec![earlier])).await.0, missing);
     assert_eq!(rig.ask(Seal(vec![rig.part(0, STRIPE)])).await.0, []);
-    assert_eq!(rig.ask(Confirm(vec![earlier])).await.0, missing);
+    assert_eq!(rig.ask(Confirm(vec![earlier])).await.refused.0, missing);
     assert_eq!(
-        rig.ask(Confirm(vec![Part { bytes: 2 * STRIPE, ..rig.part(0, 0) }])).await.0,
+        rig.ask(Confirm(vec![Part { bytes: 2 * STRIPE, ..rig.part(0, 0) }])).await.refused.0,
         missing
     );
 }
@@ -71,7 +71,7 @@ async fn whatever_is_confirmed_during_a_withdrawn_seal_is_durable() {
         rig.put(0, 0, 9).await.unwrap();
         let part = rig.part(0, 9);
         rig.site.host.timeout(Duration::from_millis(seed % 10), rig.ask(Seal(vec![part]))).await;
-        if rig.ask(Confirm(vec![part])).await.0.is_empty() {
+        if rig.ask(Confirm(vec![part])).await.refused.0.is_empty() {
             confirmed += 1;
         } else {
             assert_eq!(rig.ask(Seal(vec![part])).await.0, []);

@@ -23,9 +23,10 @@ use sheaf_core::durable::UnconfirmedParts;
 use sheaf_core::image::Part;
 use sheaf_core::message::Request;
 use sheaf_core::message::server::{
-    Confirm, CopyPosition, ExpectServer, Fence, Health, LocateCopy, MAX_BATCH, PartErrors, Probe,
-    Replicate, Scrub, Seal, ServerError, Testify,
+    Confirm, Confirmation, CopyPosition, ExpectServer, Fence, FindServer, Health, LocateCopy,
+    MAX_BATCH, PartErrors, Probe, Replicate, Scrub, Seal, ServerError, Testify,
 };
+use sheaf_core::numbers::Confirmers;
 use sheaf_core::placement::Placement;
 use sheaf_core::quorum::Copies;
 use sheaf_core::{AttemptId, Cluster, Epoch, ServerId, SheafError, Status, timeouts};
@@ -203,6 +204,21 @@ impl Servers {
         positions
     }
 
+    /// Where the cluster files have `server`, of the servers that answer within `limit` and list it.
+    pub async fn listings_of(
+        &self,
+        server: ServerId,
+        limit: Duration,
+    ) -> BTreeMap<ServerId, String> {
+        let mut listings = BTreeMap::new();
+        let note = |id, address: Option<String>| {
+            listings.extend(address.map(|address| (id, address)));
+            false
+        };
+        self.host.timeout(limit, self.ask_all(FindServer(server), note)).await;
+        listings
+    }
+
     /// Has the servers copy the catalog, until it is durable or all that can have. Once `limit` has
     /// passed, the `needed` copies will do. They are counted by the catalog's `policy`, and the
     /// servers that are `given_up` count as having them.
@@ -284,7 +300,7 @@ impl Servers {
         parts: impl Iterator<Item = Part>,
         spent: Duration,
     ) -> UnconfirmedParts {
-        self.check(parts, Seal, spent).await
+        self.check(parts, Seal, |_, errors| errors, spent).await
     }
 
     /// As [`Self::seal_after`], but gives each server's answer as it comes.
@@ -294,56 +310,66 @@ impl Servers {
         spent: Duration,
     ) -> impl Stream<Item = (ServerId, UnconfirmedParts)> + Unpin {
         let seal = |(server, parts)| {
-            self.check_on(server, parts, &Seal, spent).map(move |lacking| (server, lacking))
+            self.check_on(server, parts, &Seal, &|_, errors| errors, spent)
+                .map(move |lacking| (server, lacking))
         };
         by_server(parts).into_iter().map(seal).collect::<FuturesUnordered<_>>()
     }
 
     /// Has each server confirm afresh that it holds its `parts`. Returns the parts for which that failed.
     pub async fn confirm(&self, parts: impl Iterator<Item = Part>) -> UnconfirmedParts {
-        self.confirm_after(parts, Duration::ZERO).await
+        self.confirm_after(parts, Duration::ZERO).await.0
     }
 
-    /// As [`Self::confirm`], for a save that has `spent` so long.
+    /// As [`Self::confirm`], for a save that has `spent` so long. Also says who has answered.
     pub async fn confirm_after(
         &self,
         parts: impl Iterator<Item = Part>,
         spent: Duration,
-    ) -> UnconfirmedParts {
-        self.check(parts, Confirm, spent).await
+    ) -> (UnconfirmedParts, Confirmers) {
+        let confirmers = Mutex::new(Confirmers::new());
+        let note = |server, Confirmation { address, refused }| {
+            confirmers.lock().insert((server, address));
+            refused
+        };
+        let unconfirmed = self.check(parts, Confirm, note, spent).await;
+        (unconfirmed, confirmers.into_inner())
     }
 
     /// Has each server read its `parts` against their checksums, and returns those that fail.
     pub async fn scrub(&self, parts: impl Iterator<Item = Part>) -> UnconfirmedParts {
         let scrub = |parts: Vec<Part>| Scrub(parts.iter().map(|part| part.object).collect());
-        self.check(parts, scrub, Duration::ZERO).await
+        self.check(parts, scrub, |_, errors| errors, Duration::ZERO).await
     }
 
     /// Sends each server a `request` about its `parts`, and gives those that it does not confirm.
-    async fn check<R: Request<Reply = PartErrors>>(
+    async fn check<R: Request>(
         &self,
         parts: impl Iterator<Item = Part>,
         request: impl Fn(Vec<Part>) -> R,
+        errors_in: impl Fn(ServerId, R::Reply) -> PartErrors,
         spent: Duration,
     ) -> UnconfirmedParts {
-        let ask = |(server, parts)| self.check_on(server, parts, &request, spent);
+        let ask = |(server, parts)| self.check_on(server, parts, &request, &errors_in, spent);
         let asked: Vec<_> = by_server(parts).into_iter().map(ask).collect();
         join_all(asked).await.into_iter().flatten().collect()
     }
 
     /// Sends one batch at a time, so that neither the server's memory nor a request's deadline
     /// limits the number of parts.
-    async fn check_on<R: Request<Reply = PartErrors>>(
+    async fn check_on<R: Request>(
         &self,
         server: ServerId,
         parts: Vec<Part>,
         request: &impl Fn(Vec<Part>) -> R,
+        errors_in: &impl Fn(ServerId, R::Reply) -> PartErrors,
         spent: Duration,
     ) -> UnconfirmedParts {
         let deadline_ticks = timeouts::commit_deadline_ticks::<R>(&self.cluster, spent);
         let mut unconfirmed = UnconfirmedParts::new();
         for batch in parts.chunks(MAX_BATCH) {
             let answer = self.ask_within(server, request(batch.to_vec()), deadline_ticks).await;
+            let answer = answer.map(|reply| errors_in(server, reply));
             unconfirmed.extend(self.unconfirmed_of(server, batch, answer));
         }
         unconfirmed

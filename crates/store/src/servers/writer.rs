@@ -259,12 +259,15 @@ impl Writer {
     fn too_few_servers(&self) -> SheafError {
         let full = self.full_servers();
         let (all, needed) = (self.servers.cluster.servers.len(), self.parity + 1);
-        let status = if full > 0 { Status::NoSpace } else { Status::Unavailable };
-        status.because(format!(
+        let message = format!(
             "too few storage servers can take writes: {needed} failure domains are needed, and of \
              {all} servers {} are down and {full} are full",
             self.servers.down().union(&self.avoid).count()
-        ))
+        );
+        match full {
+            0 => Status::Unavailable.because(message),
+            _ => Status::NoSpace.because(format!("{message}. {}", ServerError::HOW_TO_FREE_SPACE)),
+        }
     }
 }
 

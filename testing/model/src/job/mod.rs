@@ -9,7 +9,7 @@ mod grants;
 
 use std::collections::BTreeSet;
 
-use sheaf_core::image::Part;
+use sheaf_core::image::{Part, Root};
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{
     AttemptId, Call, Checkpoint, Epoch, FileName, ObjectId, Outcome, Report, RunId, ServerId,
@@ -92,7 +92,21 @@ pub struct JobContext<'a> {
     pub strays: bool,
 }
 
-fn file() -> FileName {
+pub fn checkpoint_of(attempt: AttemptId, number: Checkpoint, root: Root) -> KeptCheckpoint {
+    KeptCheckpoint {
+        number,
+        attempt,
+        size: 1,
+        declared: 1,
+        time: 0,
+        report: Default::default(),
+        root,
+        arrays: Default::default(),
+        replaces: 0,
+    }
+}
+
+pub fn file() -> FileName {
     FileName::new("f").expect("it is a good name")
 }
 
@@ -305,17 +319,7 @@ impl Job {
     fn commit(&mut self, context: &mut JobContext<'_>) -> Option<()> {
         let (id, number, name) = (self.id, self.number, file());
         let root = self.durability.as_ref()?.root()?;
-        let new = KeptCheckpoint {
-            number,
-            attempt: id,
-            size: 1,
-            declared: 1,
-            time: 0,
-            report: Default::default(),
-            root,
-            arrays: Default::default(),
-            replaces: 0,
-        };
+        let new = checkpoint_of(id, number, root);
         let (base, any_base) = (self.base, context.scenario.has(Bug::AnyBase));
         let apply = |record: &mut File, _keep| {
             // Even this bug keeps the numbers in order, since no other record would decode.

@@ -1,6 +1,7 @@
 //! Scenarios that random faults would take too long to reach. The seed still decides the cluster,
 //! the file and the order of events.
 
+pub mod backups;
 pub mod crawling;
 pub mod dead_aggregators;
 pub mod disk_losses;

@@ -19,7 +19,7 @@ use crate::after_faults::check_after_faults;
 use crate::fault_log::Effect;
 use crate::faults::FaultInjector;
 use crate::job::{Job, Script};
-use crate::operator::{recover, while_outdated};
+use crate::operator::{purge, recover, while_outdated};
 use crate::pattern::File;
 use crate::phase::Phase;
 use crate::rng::SharedRng;
@@ -62,6 +62,10 @@ pub async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
                     rollback_with_old_disks(world, host, roles, &jobs_are_over).await;
                 }
                 _ => back_up_and_roll_back(world, host, &jobs_are_over).await,
+            }
+            // It may fail, but must not take what the running jobs need.
+            if world.rng.one_in(2) {
+                purge(world, host).await.ok();
             }
         }
     };

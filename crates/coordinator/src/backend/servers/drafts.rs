@@ -167,7 +167,8 @@ impl Drafts for OnServers {
             let new = KeptCheckpoint { number, replaces, report: report.clone(), ..new.clone() };
             record.commit(file, base.attempt, new, keep, File::stored_size).map(|()| report)
         };
-        let report = context.ledger.commit_draft(owner.id, (file, &revision), add).await?;
+        let ledger = context.ledger.counting_on(&owner.confirmers);
+        let report = ledger.commit_draft(owner.id, (file, &revision), add).await?;
         if report.checkpoint > Checkpoint(0) {
             events::committed(owner.id, file, &report);
         }

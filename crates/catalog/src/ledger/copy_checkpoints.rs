@@ -1,0 +1,73 @@
+//! The checkpoints that a server's copy of the catalog names.
+
+use std::collections::BTreeMap;
+
+use sheaf_core::catalog_log::Changes;
+use sheaf_core::codec::scramble;
+use sheaf_core::records::File;
+use sheaf_core::{AttemptId, Checkpoint, FileName, ObjectId};
+use sheaf_format::Stored;
+
+use super::damage::value_of;
+use crate::keys::{Key, file_of};
+
+/// The checkpoints in a copy, by the attempts that saved them. Drafts are left out.
+#[derive(Default)]
+pub struct CopyCheckpoints(BTreeMap<AttemptId, Named>);
+
+#[derive(PartialEq, Eq)]
+struct Named {
+    file: FileName,
+    number: Checkpoint,
+    /// The object that has its manifest. Every repair stores another.
+    manifest: Option<ObjectId>,
+}
+
+impl CopyCheckpoints {
+    /// The checkpoints in the records of `copy`.
+    pub fn of(copy: &Changes) -> Self {
+        let mut found = BTreeMap::new();
+        for (key, stored) in &copy.records {
+            let name = file_of(key).filter(|name| name.draft_owner().is_none());
+            let Some((name, stored)) = name.zip(stored.as_ref()) else { continue };
+            let record = value_of(key, stored).ok().and_then(|value| File::decode(value).ok());
+            for kept in record.unwrap_or_default().checkpoints {
+                let manifest = kept.root.parts.first().map(|part| part.object);
+                found.insert(
+                    kept.attempt,
+                    Named { file: name.clone(), number: kept.number, manifest },
+                );
+            }
+        }
+        Self(found)
+    }
+
+    /// Whether every one is still kept after `changes`, in the same objects. One that has been
+    /// repaired is not: its new objects may have been on the disks that a backup has replaced.
+    pub fn all_outlast(&self, changes: &Changes) -> bool {
+        let changed = Self::of(changes);
+        let is_untouched =
+            |file| changes.since.is_some() && !changes.records.contains_key(&Key::file(file).0);
+        self.0
+            .iter()
+            .all(|(attempt, ours)| is_untouched(&ours.file) || changed.0.get(attempt) == Some(ours))
+    }
+
+    /// The attempts that saved them, and those that last repaired them.
+    pub fn attempts(&self) -> impl Iterator<Item = AttemptId> {
+        let manifests = self.0.values().filter_map(|named| named.manifest);
+        self.0.keys().copied().chain(manifests.map(|object| object.attempt))
+    }
+
+    /// The files and numbers of those that `other` lacks.
+    pub fn lacking_in(&self, other: &Self) -> impl Iterator<Item = (FileName, Checkpoint)> {
+        let lacking = self.0.iter().filter(|(attempt, _)| !other.0.contains_key(attempt));
+        lacking.map(|(_, named)| (named.file.clone(), named.number))
+    }
+
+    /// A number that is the same for copies which name the same checkpoints.
+    pub fn digest(&self) -> u64 {
+        let add = |digest, id: &AttemptId| scramble(scramble(digest ^ id.run.0) ^ id.call.0);
+        self.0.keys().fold(0, add)
+    }
+}

@@ -1,0 +1,66 @@
+//! Listing what the servers have set aside, and removing it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::join_all;
+use sheaf_core::message::server::{ListAside, ReleaseAside, SetAside};
+use sheaf_core::{ServerId, SheafError, Status};
+
+use super::StoreClient;
+use crate::Context;
+
+/// What the servers have set aside.
+#[derive(Debug, Clone, Default)]
+pub struct AsideSurvey {
+    /// The servers that have anything.
+    pub found: BTreeMap<ServerId, SetAside>,
+    /// The servers that did not say.
+    pub missing: BTreeSet<ServerId>,
+}
+
+impl StoreClient {
+    /// How much room a purge would free on `server`, if that answers.
+    pub async fn bytes_set_aside(&self, server: ServerId) -> Option<u64> {
+        let answer = self.context.servers.ask(server, ListAside { with_checkpoints: false }).await;
+        Some(answer?.ok()?.bytes)
+    }
+
+    /// Asks every server what it has set aside.
+    ///
+    /// # Errors
+    /// If the catalog cannot be used. Nothing then says what would be lost.
+    pub async fn survey_aside(&self) -> Result<AsideSurvey, SheafError> {
+        let Context { cluster, servers, .. } = &self.context;
+        self.context.snapshot().await?;
+        let ask = async |id| (id, servers.ask(id, ListAside { with_checkpoints: true }).await);
+        let mut survey = AsideSurvey::default();
+        for (id, answer) in join_all(cluster.servers.iter().map(|server| ask(server.id))).await {
+            match answer {
+                Some(Ok(aside)) if aside == SetAside::default() => {}
+                Some(Ok(aside)) => _ = survey.found.insert(id, aside),
+                Some(Err(_)) | None => _ = survey.missing.insert(id),
+            }
+        }
+        Ok(survey)
+    }
+
+    /// Removes what the `survey` has found, except what a kept checkpoint or a running call needs.
+    ///
+    /// # Errors
+    /// If a server fails, or has set more aside since. It is always safe to try again.
+    pub async fn purge(&self, survey: &AsideSurvey) -> Result<(), SheafError> {
+        let release = async |(server, aside): (&ServerId, &SetAside)| {
+            let why =
+                match self.context.servers.ask(*server, ReleaseAside(aside.copies.clone())).await {
+                    Some(Ok(())) => return Ok(()),
+                    Some(Err(error)) => error.to_string(),
+                    None => "it does not answer".to_owned(),
+                };
+            let message = format!("server {server} was not purged: {why}. Run `sheaf purge` again");
+            Err(Status::Unavailable.because(message))
+        };
+        let released = join_all(survey.found.iter().map(release)).await;
+        self.reclaim().await?;
+        released.into_iter().collect()
+    }
+}

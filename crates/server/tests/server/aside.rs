@@ -1,0 +1,122 @@
+//! Setting aside, and purging.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use sheaf_core::message::server::{ListAside, ReleaseAside, ServerError, SetAside};
+use sheaf_core::records::{File, KeptCheckpoint, Purpose};
+use sheaf_core::{AttemptId, Checkpoint, FileName, Report, RunId};
+
+use crate::rig::{ATTEMPT, Rig, STRIPE, Site, object, seconds};
+
+async fn listed(rig: &Rig) -> SetAside {
+    rig.ask(ListAside { with_checkpoints: true }).await.unwrap()
+}
+
+/// Changes the catalog as `sheaf recover --without` does.
+async fn recover(rig: &Rig) {
+    rig.site.catalog.ledger(&rig.site.host).mark_given_up(0).await.unwrap();
+    rig.copy_a_change().await.unwrap();
+}
+
+/// A server with one object that reclaiming has asked it to delete since a recovery.
+async fn with_an_object_aside() -> Rig {
+    let rig = Rig::new().await;
+    rig.store(0, &[STRIPE]).await;
+    recover(&rig).await;
+    rig.delete([object(0)]).await.unwrap();
+    rig
+}
+
+/// Commits an open attempt in the place of `base`.
+async fn commit(site: &Site, attempt: AttemptId, number: u64, base: Option<AttemptId>) {
+    let file = FileName::new("file").unwrap();
+    let new = KeptCheckpoint {
+        number: Checkpoint(number),
+        attempt,
+        size: STRIPE,
+        declared: STRIPE,
+        time: 0,
+        report: Report::default(),
+        root: Default::default(),
+        arrays: Default::default(),
+        replaces: 0,
+    };
+    let add = |record: &mut File, _| {
+        record.commit(&file, base, new.clone(), 1, |_| 0).map(|()| Report::default())
+    };
+    site.catalog.ledger(&site.host).commit(attempt, &file, add).await.unwrap();
+}
+
+/// Saves checkpoint 2, by which the one of [`ATTEMPT`] expires.
+async fn save_over(site: &Site) {
+    let next = AttemptId { run: RunId(2), ..ATTEMPT };
+    let ledger = site.catalog.ledger(&site.host);
+    let file = FileName::new("file").unwrap();
+    ledger.start_run("next", next.run, None).await.unwrap();
+    ledger.open(next, &file, Purpose::Save(Checkpoint(2)), seconds(20.0)).await.unwrap();
+    commit(site, next, 2, Some(ATTEMPT)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_what_the_server_had_at_a_recovery_is_kept_and_it_can_still_be_read() {
+    let rig = with_an_object_aside().await.restart().await;
+    assert_eq!(rig.inventory().await, []);
+    assert_eq!(listed(&rig).await.objects, 1);
+    assert_eq!(rig.get(0, 0, STRIPE).await, Ok(()));
+
+    let rig = Rig::new().await;
+    recover(&rig).await;
+    rig.store(0, &[STRIPE]).await;
+    rig.delete([object(0)]).await.unwrap();
+    assert_eq!(rig.get(0, 0, STRIPE).await, Err(ServerError::Missing));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_leaves_it_to_reclaiming_to_delete_objects() {
+    let rig = with_an_object_aside().await;
+    rig.ask(ReleaseAside(listed(&rig).await.copies)).await.unwrap();
+    assert_eq!(rig.inventory().await, [object(0)]);
+    assert_eq!(rig.get(0, 0, STRIPE).await, Ok(()));
+    rig.delete([object(0)]).await.unwrap();
+    assert_eq!(rig.get(0, 0, STRIPE).await, Err(ServerError::Missing));
+    assert!(rig.site.disk.names().iter().all(|name| !name.starts_with("aside.")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_is_refused_if_more_was_set_aside_than_it_has_listed() {
+    let rig = with_an_object_aside().await;
+    let copies = listed(&rig).await.copies;
+    recover(&rig).await;
+    assert!(rig.ask(ReleaseAside(copies)).await.is_err());
+    assert_eq!(listed(&rig).await.objects, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_starts_with_a_dropped_checkpoint_keeps_it_even_if_it_missed_the_commit() {
+    for has_seen_commit in [true, false] {
+        let rig = Rig::new().await;
+        rig.store(0, &[STRIPE]).await;
+        commit(&rig.site, ATTEMPT, 1, None).await;
+        if has_seen_commit {
+            rig.copy_a_change().await.unwrap();
+        }
+        rig.site.catalog.down.store(true, Relaxed);
+        let rig = rig.restart().await;
+        save_over(&rig.site).await;
+        rig.site.catalog.down.store(false, Relaxed);
+        rig.copy_a_change().await.unwrap();
+        rig.delete([object(0)]).await.unwrap();
+        let aside = listed(&rig).await;
+        assert_eq!((aside.objects, aside.checkpoints.len()), (1, has_seen_commit.into()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_an_earlier_version_held_back_in_doubt_is_set_aside() {
+    let rig = Rig::new().await;
+    rig.store(0, &[STRIPE]).await;
+    ["doubt.3-9", "missed.1-2"].iter().for_each(|name| rig.files.create(name).unwrap());
+    let rig = rig.restart().await;
+    rig.delete([object(0)]).await.unwrap();
+    assert_eq!(listed(&rig).await.objects, 1);
+}
