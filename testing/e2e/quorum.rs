@@ -343,5 +343,7 @@ fn servers_that_were_given_up_set_aside_what_only_they_had() {
     rig.up().unwrap();
     succeeds(&mut rig.sheaf("recover"));
     rig.expect("f", &image);
+    succeeds(&mut rig.sheaf("purge --yes"));
+    rig.expect("f", &image);
     assert!(!succeeds(&mut rig.sheaf("status")).contains("set aside"));
 }
