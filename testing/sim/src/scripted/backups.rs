@@ -32,9 +32,11 @@ pub async fn play(world: &Arc<World>, host: &Host, file: &File) {
 
     save(world, file, 1).await;
     host.sleep(SETTLING).await;
-    let back_up = || Vec::from_iter(restored.iter().map(|id| world.disk(*id).snapshot()));
-    let backup = while_down(world, back_up).await;
-    let objects = sealed_on(world, &restored);
+    let back_up = || {
+        let disks = Vec::from_iter(restored.iter().map(|id| world.disk(*id).snapshot()));
+        (disks, sealed_on(world, &restored))
+    };
+    let (backup, objects) = while_down(world, back_up).await;
     client().remove(&file.key()).await.expect("nothing is wrong");
 
     world.history.ignore_catalog(true);
