@@ -91,9 +91,18 @@ static void note_failed_write(int descriptor) {
     }
 }
 
+/* After a call that has failed with errno, says whether Sheaf has just given up room that it lacked. */
+static bool has_freed_room(void) {
+    int number = errno;
+    bool has_freed = (number == ENOSPC || number == EDQUOT) && path_free_room();
+    errno = number;
+    return has_freed;
+}
+
 /* After a call that has failed with errno, pauses and says whether to make it again. */
 static bool is_worth_repeating(int *pauses) {
-    if ((errno != EINTR && errno != EAGAIN) || ++*pauses > MOST_PAUSES) return false;
+    bool may_pass = errno == EINTR || errno == EAGAIN || has_freed_room();
+    if (!may_pass || ++*pauses > MOST_PAUSES) return false;
     usleep(PAUSE_MICROSECONDS);
     return true;
 }
@@ -144,6 +153,11 @@ static ssize_t finish(struct write asked, ssize_t written) {
     ssize_t watched_##function parameters __asm__(#function);                                      \
     ssize_t watched_##function parameters {                                                        \
         ssize_t written = NEXT(function) arguments;                                                \
+        /* The versions that Sheaf keeps must not take the room of any other file either. */      \
+        while (written < 0 && has_freed_room()) {                                                  \
+            usleep(PAUSE_MICROSECONDS);                                                            \
+            written = NEXT(function) arguments;                                                    \
+        }                                                                                          \
         written = finish((struct write){file, parts, count, at}, written);                         \
         if (watches && written > 0) bytes_written += written;                                      \
         return written;                                                                            \
@@ -170,7 +184,8 @@ static void note_loss(int descriptor) {
 /* For a call that gives zero or fails: says whether it must be made again. */
 static bool must_repeat(int descriptor, int result, int *pauses, void note_failure(int descriptor)) {
     if (result == 0 || !is_draft(descriptor)) return false;
-    if (is_worth_repeating(pauses)) return true;
+    /* A sync that has found no room has dropped its pages, and would succeed the next time. */
+    if (errno != ENOSPC && errno != EDQUOT && is_worth_repeating(pauses)) return true;
     /* These are the caller's mistakes, and lose nothing. */
     if (errno != EINVAL && errno != EBADF) note_failure(descriptor);
     return false;
@@ -239,6 +254,11 @@ static void count_end(struct watch *watch, int descriptor) {
         if (number == EINPROGRESS || !IS_WRITE(block)) return number;                              \
         struct iovec part = {(void *)block->aio_buf, block->aio_nbytes};                           \
         struct write asked = {block->aio_fildes, &part, 1, block->aio_offset};                     \
+        errno = number;                                                                            \
+        if (has_freed_room() && finish(asked, -1) == (ssize_t)part.iov_len) {                      \
+            block->__return_value = part.iov_len;                                                  \
+            number = block->__error_code = 0;                                                      \
+        }                                                                                          \
         if (number) visit_watches(asked.descriptor, spoil);                                        \
         else block->__return_value = finish(asked, block->__return_value);                         \
         return number;                                                                             \

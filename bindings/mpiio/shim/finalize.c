@@ -8,6 +8,7 @@ static int at_finalize(MPI_Comm comm __attribute__((unused)), int key __attribut
                        void *value __attribute__((unused)), void *state __attribute__((unused))) {
     finalize_files();
     print_summary();
+    remove_replaced_at_exit();
     return MPI_SUCCESS;
 }
 

@@ -338,7 +338,7 @@ EXPORT(File_close, (MPI_File *handle)) {
     /* An exit handler may come after MPI_Finalize, when any call to MPI would abort. */
     int class = file->core             ? close_stored(file, is_one_of_several)
                 : file->path           ? close_path(file, is_one_of_several)
-                : file->is_left_to_mpi ? close_left_to_mpi(file)
+                : file->is_left_to_mpi ? NATIVE(File_close)(handle)
                                        : close_after_finalize(file);
     if (file->is_nameless) count_nameless_open(-1);
     just_aborted = is_by_pnetcdf_abort ? file->tally : 0;

@@ -8,6 +8,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 /* Only this many open files keep a descriptor for their syncs, and the others open one each time.
  * Otherwise a program could have only half as many files open as without this library. */
@@ -134,10 +135,8 @@ int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info,
     }
     struct stat found;
     path = without_driver(path);
-    if (!file->path && request.writes && native.code == MPI_SUCCESS && stat(path, &found) == 0) {
+    if (!file->path && request.writes && native.code == MPI_SUCCESS && stat(path, &found) == 0)
         file->watch = (struct watch){.device = found.st_dev, .inode = found.st_ino};
-        file->real_path = realpath(path, NULL);
-    }
     return call_deferred_handler(native.code, false);
 }
 
@@ -275,44 +274,24 @@ int close_path(struct file *file, bool is_one_of_several) {
     return class;
 }
 
-/* Whether other ranks have made a draft of the inode that this handle writes, and a copy has its name. */
-static bool has_become_draft(const struct file *file) {
-    char draft[4096];
-    struct stat found;
-    if (!file->real_path || !file->job || file->mode & MPI_MODE_DELETE_ON_CLOSE) return false;
-    return path_of_draft(file->real_path, file->job, draft) && stat(draft, &found) == 0 &&
-           found.st_dev == file->watch.device && found.st_ino == file->watch.inode;
-}
-
-/* Joins that draft as a handle that has written, and closes it. */
-static int commit_draft(const struct file *file, MPI_Errhandler handler) {
-    struct file joined = {.mode = MPI_MODE_WRONLY, .job = file->job, .tally = file->tally};
-    joined.ranks.size = 1;
-    int code = open_path(&joined, MPI_COMM_SELF, file->real_path, MPI_INFO_NULL, NO_CLOBBER);
-    if (code != MPI_SUCCESS) return code;
-    free(joined.real_path);
-    if (!joined.path) return NATIVE(File_close)(&joined.handle);
-    /* If this fails, so does the close. */
-    path_before(joined.path, NULL, true, NULL);
-    PMPI_File_set_errhandler(joined.handle, handler);
-    return close_path(&joined, false);
-}
-
-int close_left_to_mpi(struct file *file) {
-    MPI_Errhandler handler;
-    PMPI_File_get_errhandler(file->handle, &handler);
-    int code = NATIVE(File_close)(&file->handle);
-    if (code == MPI_SUCCESS && has_become_draft(file)) code = commit_draft(file, handler);
-    PMPI_Errhandler_free(&handler);
-    free(file->real_path);
-    return code;
-}
-
 /* MPI's own I/O may have shut down by now. It is not needed, since only a file that is synced counts. */
 int finalize_path(struct file *file) {
     begin_collective(file);
     /* A handle that was never closed must not delete what has been saved under its name since. */
     return end_path(file, WITH_OTHERS);
+}
+
+static pid_t finalized_process;
+
+static void remove_replaced(int status, void *unused __attribute__((unused))) {
+    /* A child that was forked since has this handler too. */
+    if (status == 0 && getpid() == finalized_process) path_exit_with_success();
+}
+
+void remove_replaced_at_exit(void) {
+    if (is_aborting) return;
+    finalized_process = getpid();
+    on_exit(remove_replaced, NULL);
 }
 
 int delete_path(const char *path, MPI_Info info) {

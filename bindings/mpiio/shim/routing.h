@@ -69,6 +69,10 @@ int path_after_sync(struct path_handle *handle, struct comm ranks);
 /* Frees the handle. Only the first rank is told what became of the file. */
 int path_end(struct path_handle *handle, struct comm ranks, enum ending ending,
              bool *has_committed, bool *has_written_in_place);
+/* Removes the versions that closes have replaced. Says whether a write that found no room may now. */
+bool path_free_room(void);
+/* Says that this process has finalized MPI, and is exiting with 0. */
+void path_exit_with_success(void);
 int path_delete(const char *path, uint64_t job, bool *had_draft);
 /* Whether the job has a draft of the file. Its name is asked for only if some job has one. */
 bool path_is_open(const char *path, uint64_t job(void));

@@ -58,8 +58,6 @@ struct file {
     bool is_nameless;
     /* An ordinary path that is left to MPI has only the device and the inode, and only if it writes. */
     struct watch watch;
-    /* Only such a file has this. */
-    char *real_path;
     bool keeps_descriptor;
     /* Of an ordinary path: see repeated_writes.c. */
     struct path_view {
@@ -153,7 +151,8 @@ int open_stored(struct file *file, MPI_Comm comm, const char *name, MPI_Info inf
 int open_path(struct file *file, MPI_Comm comm, const char *path, MPI_Info info, enum clobber);
 int close_stored(struct file *file, bool is_one_of_several);
 int close_path(struct file *file, bool is_one_of_several);
-int close_left_to_mpi(struct file *file);
+/* Has an exit with status 0 remove the versions of ordinary files that closes have replaced. */
+void remove_replaced_at_exit(void);
 int finalize_stored(struct file *file);
 int finalize_path(struct file *file);
 int resize_path(struct file *file, MPI_Offset size);

@@ -159,6 +159,7 @@ unsafe extern "C" fn path_open(
             sheaf_paths::open(comm.into(), &place, request, &mut native).map_err(translate)?;
         name_leftovers(&place, opened.leftovers);
         say_unprotected(&place, opened.obstacle);
+        opened.notice.into_iter().for_each(say_once);
         *handle = opened.handle.map(|handle| Box::new(handle.into()));
         Ok(())
     })
@@ -203,6 +204,7 @@ extern "C" fn path_before(
         let ready = handle.before(comm.map(|comm| (*comm).into()), access);
         let obstacle = handle.obstacle.take();
         say_unprotected(handle.place(), obstacle);
+        handle.notice.take().into_iter().for_each(say_once);
         ready.map_err(translate)
     })
 }
@@ -283,6 +285,16 @@ extern "C" fn path_end(
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn path_free_room() -> bool {
+    sheaf_paths::free_room_for_write()
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn path_exit_with_success() {
+    sheaf_paths::exit_with_success();
+}
+
+#[unsafe(no_mangle)]
 unsafe extern "C" fn path_delete(path: *const c_char, job: u64, had_draft: &mut bool) -> c_int {
     guarded(|| {
         // SAFETY: MPI requires a terminated string.
@@ -307,6 +319,10 @@ unsafe extern "C" fn path_of_draft(path: *const c_char, job: u64, draft: &mut [u
     // PnetCDF then gives up before MPI's open, which would name them.
     if found.is_none() && place.is_missing() {
         name_leftovers(&place, sheaf_paths::leftovers(&place, job));
+    }
+    // So it does if a job that died in place has left the file without a format.
+    if let Err(refusal) = sheaf_paths::check_no_other_copy(&place, job) {
+        refusal.message.into_iter().for_each(|why| say_once(format!("{place} may be torn: {why}")));
     }
     found.inspect(|found| copy_out(found.as_os_str().as_bytes(), draft)).is_some()
 }

@@ -1,24 +1,20 @@
 //! Whether an open can begin a draft, and of which kind.
 
-use std::ffi::OsStr;
 use std::{fs, io};
 
 use rustix::fs::{AtFlags, CWD, OFlags, StatxAttributes, StatxFlags, statx};
 use rustix::process::geteuid;
-use sheaf_core::comm::Comm;
-use sheaf_net::os::{has_no_writers, is_coherent};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use sheaf_net::os::is_coherent;
 
-use crate::descriptors::{self, Descriptor};
 use crate::entry::{Entry, Status};
 use crate::error::{insist, may_pass};
-use crate::permissions::{
-    Heritage, can_pass_for, can_replace, can_take_owner, make_file_like, mode_of_new_file,
-};
+use crate::permissions::{Heritage, can_give_owner, make_file_like, mode_of_new_file};
 use crate::place::{Note, Place, random};
-use crate::record::{Draft, Stage};
+use crate::reading::has_reader;
+use crate::record::{Draft, Reason, Record, Stage};
 use crate::rights::Rights;
-use crate::{rivals, stranded};
+use crate::room;
+use crate::survey::Survey;
 
 /// What a library was about to do to the file before this open, and has been kept from doing.
 #[repr(C)]
@@ -54,69 +50,6 @@ pub struct Request {
     pub clobber: Clobber,
 }
 
-/// What the ranks know together before the leader decides, if they are the whole job. Otherwise they
-/// assume the worst of the ranks outside, unless the kernel can speak for those.
-#[derive(Clone, Copy)]
-pub struct Survey {
-    /// Whether any rank has a descriptor of the file already, such as a `FILE*` or a reader's handle.
-    has_descriptor: bool,
-    /// Whether any of those can write, which Sheaf is not told of.
-    has_writing_descriptor: bool,
-    is_whole_job: bool,
-    /// Whether all ranks reach the file through one mount on one machine.
-    has_one_client: bool,
-    /// A draft whose close has failed, and on which the job may still have descriptors, or zero.
-    pub failed_draft: u64,
-}
-
-impl Survey {
-    pub fn take(comm: Comm, place: &Place, request: Request) -> Self {
-        if !(request.writes && request.is_whole_job) {
-            return Self {
-                has_descriptor: true,
-                has_writing_descriptor: true,
-                is_whole_job: false,
-                has_one_client: false,
-                failed_draft: 0,
-            };
-        }
-        let machine = fs::read("/proc/sys/kernel/random/boot_id").ok();
-        let mount = place.dir.status().ok().flatten().map(|dir| dir.device);
-        let client =
-            machine.zip(mount).map_or_else(random, |(id, dev)| xxh3_64_with_seed(&id, dev));
-        let own = descriptors_of(place);
-        let has_any = own.as_ref().is_none_or(|own| !own.is_empty());
-        let may_write = own.is_none_or(|own| own.iter().any(Descriptor::may_write));
-        let failed_draft = stranded::failed_draft(place);
-        let [has_any, may_write, highest, not_lowest, failed_draft] =
-            comm.max_each([has_any.into(), may_write.into(), client, !client, failed_draft]);
-        Self {
-            has_descriptor: has_any > 0,
-            has_writing_descriptor: may_write > 0,
-            is_whole_job: true,
-            has_one_client: highest == !not_lowest,
-            failed_draft,
-        }
-    }
-
-    /// Whether a descriptor may change the file. It must be asked before MPI has opened that.
-    pub fn may_be_written(self, place: &Place) -> bool {
-        let open = || place.file().open_as(OFlags::RDONLY | OFlags::NONBLOCK);
-        self.has_writing_descriptor && (self.is_whole_job || !open().is_ok_and(has_no_writers))
-    }
-}
-
-/// This process's descriptors of the file. `None` if it cannot tell.
-fn descriptors_of(place: &Place) -> Option<Vec<Descriptor>> {
-    let Some(file) = place.file().status().ok()? else { return Some(Vec::new()) };
-    // One that was opened on an earlier draft has that draft's name.
-    let may_be_of_file =
-        |name: &OsStr, is_deleted| is_deleted || file.links > 1 || name == place.name();
-    let mut found = descriptors::list(may_be_of_file).ok()?;
-    found.retain(|it| (it.device, it.inode) == (file.device, file.version.inode));
-    Some(found)
-}
-
 /// Why this open must not begin a draft.
 ///
 /// # Errors
@@ -137,6 +70,9 @@ pub fn find_obstacle(
         return Ok(Some("the path of a draft would be too long for MPI, or have a colon".into()));
     }
     insist(|| place.dir.open_dir())?;
+    if survey.has_failed {
+        return Err(io::Error::other("a rank cannot find out whether it has the file open"));
+    }
     if request.job == 0 {
         let why = "only some ranks open it, or have another handle open, and the job has no name \
                    service of its own through which they could find the others. \
@@ -163,8 +99,54 @@ fn make_new_if_rights_differ(place: &Place, draft: u64) -> io::Result<()> {
     made.rename_to(&place.draft(draft)).inspect_err(|_| _ = made.remove())
 }
 
-/// Makes a draft with no handles yet. Gives `None` if MPI is going to refuse the open.
-pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Option<Draft>> {
+/// Why the job could tell if another inode took the name of the `file`.
+fn reason_to_keep_inode(
+    place: &Place,
+    file: &Status,
+    job: u64,
+    survey: Survey,
+    record: &Record,
+) -> io::Result<Option<Reason>> {
+    if place.has_second_name()? {
+        return Ok(Some(Reason::SecondLink));
+    }
+    if !can_give_owner(&place.file(), file)? {
+        return Ok(Some(Reason::Rights));
+    }
+    let inode = file.version.inode;
+    let is_open = survey.has_descriptor
+        || record.drafts.iter().any(|draft| draft.inode == inode)
+        || has_reader(place, job, inode)?
+        // If the file still has the name of another job's draft, the writer is that job.
+        || (file.links == 1 && survey.has_writer_outside(place));
+    Ok(is_open.then_some(Reason::AlreadyOpen))
+}
+
+/// Makes a hole at `entry` that can pass for the `file`, and gives its inode. `None` if this user cannot.
+fn make_hollow(place: &Place, file: &Status, entry: &Entry) -> io::Result<Option<u64>> {
+    use io::ErrorKind::{InvalidInput, NotFound, PermissionDenied, Unsupported};
+    let make = || -> io::Result<u64> {
+        let model = place.file().open_inode(file.version.inode, OFlags::RDONLY)?.ok_or(NotFound)?;
+        Ok(Status::of(make_file_like(entry, &model)?)?.version.inode)
+    };
+    match make() {
+        // A container refuses a list with a user that it hides as invalid.
+        Err(error) if matches!(error.kind(), PermissionDenied | InvalidInput | Unsupported) => {
+            entry.remove().map(|()| None)
+        }
+        // A fault is no reason to write in place.
+        made => made.map(Some),
+    }
+}
+
+/// Makes a draft with no handles yet, for the job's `record`. Gives `None` if MPI is going to refuse
+/// the open.
+pub fn begin(
+    place: &Place,
+    request: Request,
+    survey: Survey,
+    record: &Record,
+) -> io::Result<Option<Draft>> {
     let old = place.file().status()?;
     let kept = old.as_ref().filter(|_| request.clobber != Clobber::Remove);
     match kept {
@@ -173,32 +155,19 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
         None if !request.creates => return Ok(None),
         None => {}
     }
-    let needed = old.as_ref().map_or(0, |old| old.room);
-    let measure = || if needed > 0 { place.room() } else { Ok(u64::MAX) };
-    let mut room = measure()?;
-    // Without a file, no copy of it is of use to anybody.
-    if old.is_none() || room / 2 < needed {
-        rivals::free_room(place, request.job).ok();
-        room = measure()?;
-    }
-    if room < needed {
-        return Err(io::Error::new(io::ErrorKind::StorageFull, "there is no room for it twice"));
-    }
+    room::make(place, request.job, old.map_or(0, |old| old.room))?;
 
     let mut draft = Draft {
         id: random().max(1),
         inode: 0,
         stage: Stage::Apart,
         base: old.map(|old| old.version),
-        original: None,
+        keeps_inode: None,
+        copy: None,
         rights: None,
-        has_lost_original: false,
-        is_resting: false,
-        is_nameless: false,
         handles: 0,
         writers: 0,
         members: Vec::new(),
-        has_stand_in: false,
         has_orphaned_changes: false,
         is_spoiled: false,
         is_unprotected: false,
@@ -220,31 +189,17 @@ pub fn begin(place: &Place, request: Request, survey: Survey) -> io::Result<Opti
             read => read?,
         };
         let Some(old) = kept else { return make_new_if_rights_differ(place, draft.id) };
-        // A new inode is cheaper if the file is emptied, and leaves other programs the version that
-        // they have open. But it must not be possible for the job to tell.
-        // If others take the room for the copy, only a draft that is the file itself can carry on.
-        let has_room = room / 2 >= needed;
-        let keeps_original = !(place.is_only_name_of(old) && can_pass_for(old));
-        // What is written to a file that the close deletes must still reach its other names.
-        // The kernel may refuse a link to another user's file, which the commit would need.
-        let can_link = || place.file().link_to(&entry).and_then(|()| entry.remove()).is_ok();
-        let can_copy_back =
-            || !request.deletes && can_replace(&place.file(), old, &place.dir) && can_link();
-        let may_be_new = !survey.has_descriptor && has_room && (!keeps_original || can_copy_back());
-        let make_hollow = || {
-            let model = place.file().open_inode(old.version.inode, OFlags::RDONLY).ok()??;
-            let made = make_file_like(&entry, &model).and_then(Status::of).ok()?;
-            // This user owns the draft, and the file's owner may have fewer rights than others.
-            (can_take_owner(old) || entry.check_writable().is_ok()).then_some(made)
-        };
-        if may_be_new && let Some(made) = make_hollow() {
+        let reason = reason_to_keep_inode(place, old, request.job, survey, record)?;
+        if reason.is_none()
+            && let Some(inode) = make_hollow(place, old, &entry)?
+        {
             draft.stage = Stage::Hollow;
-            draft.inode = made.version.inode;
-            draft.original = keeps_original.then_some(old.version);
+            draft.inode = inode;
         } else {
-            insist(|| entry.remove().and_then(|()| place.file().link_to(&entry)))?;
-            draft.stage = Stage::Linked;
-            draft.inode = entry.version()?.ok_or(io::ErrorKind::NotFound)?.inode;
+            draft.stage = Stage::Uncopied;
+            draft.inode = old.version.inode;
+            draft.keeps_inode = reason.or(Some(Reason::Rights));
+            draft.rights = None;
         }
         Ok(())
     };

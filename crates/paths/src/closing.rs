@@ -2,10 +2,9 @@
 //!
 //! Invariants:
 //! - A close that succeeds has seen the handle's changes synced, and at the file's name.
-//! - A close that fails leaves the previous file at that name, or says that it could not.
+//! - A close that fails leaves the previous file at that name or in the job's copy, or says that it could not.
 //! - A draft that lacks a write is never committed. It stays in sight, like a dead job's.
 
-use std::cell::Cell;
 use std::{fs, io, thread};
 
 use rustix::fs::OFlags;
@@ -15,11 +14,11 @@ use sheaf_core::timeouts;
 use crate::copy::{Copy, copy_share};
 use crate::departures::{Departure, Unsaved};
 use crate::entry::{Status, Version};
-use crate::error::{Error, ErrorKind, Result, if_present, insist, may_pass};
+use crate::error::{Error, ErrorKind, Result, if_present, insist, may_pass, outlast_faults};
 use crate::place::{Note, Place};
-use crate::record::{Access, Draft, Locked, Member, Record, Stage, Wait};
-use crate::rivals::{self, Overtaken, conflict, is_base};
-use crate::{original, rights, stranded};
+use crate::record::{Access, Draft, Locked, Member, PreviousCopy, Reason, Record, Stage, Wait};
+use crate::rivals::{self, Overtaken, Own, conflict};
+use crate::{previous, replaced, rights, undo};
 
 /// How a handle ends.
 #[repr(C)]
@@ -55,7 +54,9 @@ pub const IN_PLACE: &str =
 pub struct Ended {
     /// Whether it has replaced the file.
     pub has_committed: bool,
-    /// Whether the handle has changed a file that was not protected.
+    /// Whether the previous version has been kept as the [replaced](crate::replaced) one.
+    pub(crate) has_kept_replaced: bool,
+    /// Whether the handle has changed the file itself.
     pub has_written_in_place: bool,
     /// Why it was not, unless the user has been told.
     pub obstacle: Option<String>,
@@ -89,7 +90,7 @@ pub fn leave(
             try_to_record(place, job);
         })?;
         let is_flawed = matches!(changes, Changes::Flawed(..));
-        let own = [locked.record.ids(), vec![job]].concat();
+        let own = Own { job, drafts: locked.record.ids() };
         let Some(draft) = locked.record.draft(id) else {
             // Another job's commit has removed the record, and has spared a draft with no bytes.
             if place.find_note(id, Note::Spent)?.is_some() {
@@ -100,52 +101,30 @@ pub fn leave(
         };
         let before = draft.clone();
         draft.remove(member);
-        if draft.has_stand_in {
-            discard_if_unlinked(place, draft).ok();
-            place.note(id, Note::Copy).remove().ok();
-        }
-        // If the original cannot have its name back now, it stays in sight, as after a crash.
-        let is_displaced = draft.stage == Stage::Linked
-            && draft.handles == 0
-            && undo_separation(place, draft, &own)
-                .is_err_and(|error| error.kind != ErrorKind::Conflict);
         if draft.stage == Stage::InPlace && changes != Changes::None {
             // The handle may have made all its changes before another committed them.
             let has_changed = || place.version().is_ok_and(|found| found != draft.base);
-            if !draft.is_unprotected && has_changed() {
+            if draft.copy.is_none() && !draft.is_unprotected && has_changed() {
                 draft.is_unprotected = true;
                 ended.obstacle = Some(IN_PLACE.into());
             }
-            ended.has_written_in_place = draft.is_unprotected;
+            ended.has_written_in_place = draft.is_unprotected || draft.copy.is_some();
         }
         let outcome = settle(place, draft, ending, changes, &own);
         // A close that has failed must not be made good, in part, by another handle's.
         draft.is_spoiled |= outcome.is_err();
-        let outcome = if draft.stage == Stage::InPlace {
-            let has_committed = matches!(outcome, Ok(true));
-            let has_written = changes != Changes::None && !ending.leaves_changes_to_others();
-            let updated = original::update(place, draft, has_committed, has_written);
-            outcome.and(updated.map(|notice| ended.notice = notice)).map(|()| has_committed)
-        } else {
-            outcome
-        };
-        if ended.notice.is_none() {
-            ended.notice = rights::notice_of_lost_group(place, &before, draft);
+        ended.notice = rights::notice_of_lost_group(place, &before, draft);
+        let has_replaced = matches!(outcome, Ok(true)) || before.copy != draft.copy;
+        ended.has_kept_replaced = has_replaced && place.replaced(id).is_file();
+        if draft.handles == 0 {
+            clear_up(place, draft, ending);
+        } else if outcome.is_err() && draft.stage.awaits_rename() {
+            place.make_note(id, Note::Failed).ok();
+        } else if draft.stage == Stage::InPlace && draft.writers == 0 && !draft.is_spoiled {
+            leave_to_readers(draft);
         }
-        if draft.handles == 0 && draft.original.is_some() {
-            place.note(id, Note::Copy).remove().ok();
-        }
-        let is_failed_save = draft.is_spoiled && ending != Ending::Abort;
-        let is_worth_keeping = is_displaced || (draft.stage == Stage::Apart && is_failed_save);
-        if draft.handles == 0 && draft.has_stand_in && is_worth_keeping {
-            stranded::note_failure(place, draft);
-        }
-        if draft.handles == 0 && !is_worth_keeping {
-            place.note(id, Note::StandIn).remove().ok();
-            place.remove_draft(id);
-        }
-        let awaits_commit = draft.stage == Stage::Apart && !draft.is_resting;
-        let is_left_to_others = awaits_commit && changes != Changes::None;
+        let is_unfinished = draft.stage == Stage::Apart || draft.copy.is_some();
+        let is_left_to_others = is_unfinished && changes != Changes::None;
         let outcome = match (&place.link, ending) {
             (Some(link), Ending::Delete) => {
                 insist(|| if_present(fs::remove_file(link))).map_err(Error::from).and(outcome)
@@ -171,10 +150,39 @@ pub fn leave(
     };
     leave().map(|has_committed| Ended { has_committed, ..ended }).map_err(|error| {
         let draft = place.draft(id);
-        let advice =
-            draft.is_file().then(|| format!(". What was written is in {}", draft.path().display()));
-        error.explained(|why| format!("cannot commit {place}: {why}{}", advice.unwrap_or_default()))
+        let advice = if draft.is_file() {
+            format!(". What was written is in {}", draft.path().display())
+        } else if place.previous(job).is_file() {
+            format!(
+                ". It was written in place. Save it again, or else: {}",
+                previous::advice(place, job)
+            )
+        } else {
+            String::new()
+        };
+        error.explained(|why| format!("cannot commit {place}: {why}{advice}"))
     })
+}
+
+/// Follows the end of a `draft`'s last handle. A failed save stays in sight.
+fn clear_up(place: &Place, draft: &Draft, ending: Ending) {
+    if draft.is_spoiled {
+        place.note(draft.id, Note::Failed).remove().ok();
+    }
+    let is_failed_save = draft.stage == Stage::Apart && draft.is_spoiled && ending != Ending::Abort;
+    if !is_failed_save {
+        place.remove_draft(draft.id);
+    }
+}
+
+/// The save is over, and only readers have the file. They must see the job's next save, which therefore
+/// keeps the inode, and needs a copy like any other.
+fn leave_to_readers(draft: &mut Draft) {
+    draft.stage = Stage::Uncopied;
+    draft.keeps_inode.get_or_insert(Reason::AlreadyOpen);
+    draft.copy = None;
+    draft.has_orphaned_changes = false;
+    draft.is_unprotected = false;
 }
 
 /// Follows a close that could not change the record of the draft `id`.
@@ -182,6 +190,7 @@ fn leave_unrecorded(place: &Place, id: u64, departure: Departure) {
     if departure.spoils {
         // The job's other processes have only this note to keep them from a commit.
         place.make_note(id, Note::Flawed).ok();
+        place.make_note(id, Note::Failed).ok();
     }
     departure.remember();
 }
@@ -196,18 +205,23 @@ fn settle(
     draft: &mut Draft,
     ending: Ending,
     changes: Changes,
-    own: &[u64],
+    own: &Own,
 ) -> Result<bool> {
     let has_changes = changes == Changes::Synced || draft.has_orphaned_changes;
     match (draft.stage, changes) {
-        (Stage::Removed, _) if draft.has_lost_original && changes != Changes::None => {
-            Err(ErrorKind::Conflict
-                .because("it has been replaced, and its other names lack the changes"))
+        // The file's other names lack the changes too.
+        (Stage::Removed, Changes::Flawed(kind, why))
+            if draft.keeps_inode == Some(Reason::SecondLink) =>
+        {
+            Err(kind.because(why))
         }
         (Stage::Removed, _) => Ok(false),
         _ if ending == Ending::Delete && place.link.is_none() => {
-            remove_file(place, draft)?;
+            remove_file(place, own.job, draft)?;
             Ok(false)
+        }
+        _ if draft.copy.is_some() => {
+            settle_beside_copy(place, draft, ending, changes, own).map(|()| false)
         }
         (Stage::Apart, _) if ending == Ending::Abort => {
             draft.is_spoiled = true;
@@ -217,8 +231,6 @@ fn settle(
         (Stage::InPlace, _) if ending == Ending::WithOthers => Ok(false),
         (_, Changes::Flawed(kind, why)) => Err(kind.because(why)),
         (Stage::InPlace, _) if ending == Ending::HandOver => Ok(false),
-        // Whatever has the name now is another file. The copy back decides this close.
-        (Stage::InPlace, _) if draft.is_nameless && draft.original.is_some() => Ok(false),
         (Stage::InPlace, Changes::Synced) => {
             // A commit that has failed may have left the name unsynced, or have taken it back.
             if draft.is_spoiled {
@@ -227,7 +239,7 @@ fn settle(
                 }
                 place.dir.sync_dir()?;
             }
-            rivals::confirm(place, draft.inode, own)?.clear(place, own);
+            rivals::confirm(place, draft.inode, own)?.clear(place, draft.inode, own);
             Ok(false)
         }
         (Stage::Apart, _) if ending.leaves_changes_to_others() && draft.handles > 0 => {
@@ -235,58 +247,55 @@ fn settle(
             Ok(false)
         }
         (Stage::Apart, _) if has_changes => commit(place, draft, own).map(|()| true),
-        (Stage::Apart, _) if draft.has_stand_in && draft.handles == 0 && !draft.is_spoiled => {
-            give_back(place, draft, own)
-        }
         _ => Ok(false),
     }
 }
 
-/// Ends a draft that is the file's own inode, and that MPI has not changed. Descriptors and hard
-/// links need it to have the name again. Says whether that was a commit.
-fn give_back(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<bool> {
-    let entry = place.draft(draft.id);
-    let versions = entry.version()?.zip(draft.base);
-    if versions.is_some_and(|(found, stand_in)| !found.looks_like(stand_in)) {
-        // A descriptor has written.
-        return commit(place, draft, own).map(|()| true);
+/// Ends a handle on a file that is written in place. The last writer retires the copy of the previous
+/// version, unless the file may be torn.
+fn settle_beside_copy(
+    place: &Place,
+    draft: &mut Draft,
+    ending: Ending,
+    changes: Changes,
+    own: &Own,
+) -> Result<()> {
+    let is_last = draft.writers == 0;
+    if ending == Ending::Abort {
+        let is_alone = is_last && !draft.has_orphaned_changes && !draft.is_spoiled;
+        let (Some(PreviousCopy::Own { inode }), true) = (draft.copy, is_alone) else {
+            draft.is_spoiled = true;
+            return Ok(());
+        };
+        undo::restore_previous(place, own.job, draft, inode)?;
+    } else if let Changes::Flawed(kind, why) = changes {
+        return Err(kind.because(why));
+    } else if changes == Changes::Synced {
+        check_lacks_no_write(place, draft)?;
+        rivals::confirm(place, draft.inode, own)?.clear(place, draft.inode, own);
+        draft.has_orphaned_changes = true;
+    } else if is_last && !draft.is_spoiled {
+        check_lacks_no_write(place, draft)?;
     }
-    if let Ok(Some(opened)) = entry.open_inode(draft.inode, OFlags::RDONLY) {
-        rights::before_rename(place, draft, &opened)?;
+    let is_still_torn = draft.copy == Some(PreviousCopy::Inherited) && !draft.has_orphaned_changes;
+    if is_last && !draft.is_spoiled && !is_still_torn {
+        previous::retire(place, own.job, draft.id)?;
+        draft.copy = None;
     }
-    // A rival's commit over the original must not part its links, or change its owner.
-    if let (Ok(Some(original)), Ok(Some(found))) = (entry.status(), place.file().status())
-        && (original.links, original.owner) == (1, found.owner)
-        && Some(found.version) == draft.base
-    {
-        rivals::note_return(place, own, draft.inode, found.version.inode);
-    }
-    match rivals::replace_with_draft(place, draft, own, |found| found == draft.base) {
-        Ok(_) => place.dir.sync_dir()?,
-        // Whatever has happened to the file meanwhile, this job has nothing to add to it.
-        Err(error) if error.kind == ErrorKind::Conflict => {}
-        Err(error) => return Err(error),
-    }
-    Ok(false)
+    Ok(())
 }
 
-/// A copy may have taken the file's name just before a fault, of which the record knows nothing. The
-/// draft is about to go, and is the only name here of the inode that has the file's links and owner.
-fn undo_separation(place: &Place, draft: &Draft, own: &[u64]) -> Result<()> {
-    let Some((copy, _)) = rivals::stand_in_of(place, draft.id) else { return Ok(()) };
-    let original = place.draft(draft.id).version()?.ok_or_else(conflict)?;
-    let is_copy = |found: Option<Version>| {
-        found.is_some_and(|it| it.inode == copy && it.looks_like(original))
-    };
-    rivals::replace_with_draft(place, draft, own, is_copy)?;
-    Ok(place.dir.sync_dir()?)
-}
-
-/// Gives the draft the file's name. `own` has the numbers of the job and of its drafts.
-fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
+fn check_lacks_no_write(place: &Place, draft: &Draft) -> Result<()> {
     if draft.is_spoiled || !place.flaws(draft.id)?.is_empty() {
         return Err(ErrorKind::Io.because("another of this job's handles on it has failed"));
     }
+    Ok(())
+}
+
+/// Gives the draft the file's name.
+fn commit(place: &Place, draft: &mut Draft, own: &Own) -> Result<()> {
+    check_lacks_no_write(place, draft)?;
+    let has_failed_in_place = previous::exists(place, own.job)?;
     let entry = place.draft(draft.id);
     let gone = || conflict().explained(|why| format!("its draft is gone, or {why}"));
     // While this is open, no other file can get the number of its inode.
@@ -295,19 +304,11 @@ fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
     // A handle that has changed nothing has not synced, and may be committing for others.
     opened.sync_all()?;
     let committed = Status::of(&opened)?;
-    if draft.has_stand_in && committed.links > 1 {
-        original::check_own_inode(&opened)?;
-    }
-    if let Some(Version { inode, .. }) = draft.original
-        && let Ok(Some(file)) = place.file().open_inode(inode, OFlags::RDONLY | OFlags::NONBLOCK)
-    {
-        original::check_no_copy_back(&file)?;
-    }
     rights::before_rename(place, draft, &opened)?;
-    original::hold(place, draft, &committed)?;
     let previous = place.note(draft.id, Note::Previous);
     let kept =
         insist(|| previous.remove().and_then(|()| if_present(place.file().link_to(&previous))));
+    let has_previous = matches!(kept, Ok(Some(())));
     let published = match kept {
         // The file system is failing, and a rename could not be taken back.
         Err(error) if may_pass(&error) => Err(error.into()),
@@ -315,12 +316,19 @@ fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
     };
     // ceph-fuse loses sight of the other names of a file that is renamed over.
     place.hidden_dir().find_lost_names();
-    rights::after_rename(place, draft, &previous, &opened);
+    rights::after_rename(draft, &previous, &opened);
+    if published.is_ok() && has_previous {
+        // The commit stands anyway.
+        replaced::keep(place, draft.id, &previous).ok();
+    }
     previous.remove().ok();
-    published?.clear(place, own);
+    published?.clear(place, draft.inode, own);
     draft.base = Some(committed.version);
     if draft.handles > 0 {
         place.note_in_place(draft.id);
+    }
+    if has_failed_in_place {
+        outlast_faults(|| Ok(previous::retire(place, own.job, draft.id)?))?;
     }
     Ok(())
 }
@@ -330,19 +338,12 @@ fn commit(place: &Place, draft: &mut Draft, own: &[u64]) -> Result<()> {
 fn publish(
     place: &Place,
     draft: &mut Draft,
-    own: &[u64],
+    own: &Own,
     has_previous: io::Result<bool>,
 ) -> Result<Overtaken> {
-    let replaced = Cell::new(None);
-    let is_expected = |found: Option<Version>| {
-        replaced.set(found);
-        found.is_none_or(|found| is_base(place, found, draft.base))
-    };
-    let overtaken = rivals::replace_with_draft(place, draft, own, is_expected)?;
-    // A rival that has put a copy in the original's place may write to the original at any time.
-    if draft.original.is_some() && replaced.get() != draft.original {
-        draft.has_lost_original = true;
-    }
+    let is_expected = |found: Option<Version>| found.is_none() || found == draft.base;
+    let source = place.draft(draft.id);
+    let overtaken = rivals::replace(place, draft.id, &source, draft.inode, own, is_expected)?;
     // Until the new name is durable, the draft's may be the only one that a loss of power leaves.
     let Err(error) = place.dir.sync_dir().map_err(Error::from) else {
         draft.stage = Stage::InPlace;
@@ -350,7 +351,8 @@ fn publish(
     };
     // The fault may pass. Either way out is better than an error that leaves the new file in place.
     for pause in timeouts::PATH_FAULT_PAUSES {
-        if has_previous.as_ref().is_ok_and(|&has_one| take_back(place, draft, has_one).is_ok()) {
+        if has_previous.as_ref().is_ok_and(|&has_one| take_back(place, draft, own, has_one).is_ok())
+        {
             place.dir.sync_dir().ok();
             return Err(error);
         }
@@ -369,13 +371,13 @@ fn publish(
     Err(error.explained(|why| format!("{why}. {advice}")))
 }
 
-fn take_back(place: &Place, draft: &Draft, has_previous: bool) -> Result<()> {
+fn take_back(place: &Place, draft: &Draft, own: &Own, has_previous: bool) -> Result<()> {
     let previous = place.note(draft.id, Note::Previous);
     let is_draft = |found: Option<Version>| found.is_some_and(|it| it.inode == draft.inode);
     if has_previous {
         place.hidden_dir().find_lost_names();
         let inode = previous.version()?.ok_or_else(conflict)?.inode;
-        rivals::replace(place, draft.id, &previous, inode, is_draft)?;
+        rivals::replace(place, draft.id, &previous, inode, own, is_draft)?;
         place.incomplete_dir().find_lost_names();
         return Ok(());
     }
@@ -394,63 +396,54 @@ fn take_back(place: &Place, draft: &Draft, has_previous: bool) -> Result<()> {
 /// The handles of a hollow `draft` can still read, and soon there is no file to copy.
 fn fill_for_handles(place: &Place, draft: &mut Draft) -> Result<()> {
     if draft.stage == Stage::Hollow && draft.handles > 0 {
-        let copy = Copy::begin(place, draft, Access::Read)?;
-        copy_share(Comm::ALONE, place, draft.id, Stage::Hollow, copy.work)?;
-        copy.finish(place, draft)?;
-        draft.stage = Stage::Apart;
+        let copy = Copy::begin(place, draft, Access::Read, None)?;
+        copy_share(Comm::ALONE, place, draft.id, Stage::Hollow, copy.work, None)?;
+        copy.finish_draft(place, draft)?;
     }
     Ok(())
 }
 
-/// Removes the file, and its `draft` too unless the file has other names. Those must still get what its
-/// handles write. The draft changes last, so that it can still be committed if the file has to stay.
-fn remove_file(place: &Place, draft: &mut Draft) -> Result<()> {
+/// Removes the file, and the `job`'s `draft` of it. The draft changes last, so that it can still be
+/// committed if the file has to stay.
+fn remove_file(place: &Place, job: u64, draft: &mut Draft) -> Result<()> {
     fill_for_handles(place, draft)?;
-    let is_linked = draft.stage != Stage::Hollow && original::is_linked(place, draft)?;
-    if draft.is_spoiled || !is_linked {
-        place.file().remove()?;
-        unname(place, draft, is_linked);
-        return Ok(());
-    }
-    if draft.stage == Stage::Apart {
-        let status = place.draft(draft.id).status()?.ok_or_else(conflict)?;
-        original::hold(place, draft, &status)?;
-    }
     place.file().remove()?;
-    if draft.stage == Stage::Apart {
-        draft.stage = Stage::InPlace;
-        place.note_in_place(draft.id);
-    }
-    draft.is_nameless = true;
+    remove_own_copy(place, job, draft)?;
+    unname(place, draft);
     Ok(())
+}
+
+/// The copy would keep other jobs from a name that the program has freed. One that an earlier failure
+/// has left stays, since the user has been told where to find it.
+fn remove_own_copy(place: &Place, job: u64, draft: &Draft) -> io::Result<()> {
+    match draft.copy {
+        Some(PreviousCopy::Own { .. }) => previous::remove(place, job),
+        _ => Ok(()),
+    }
 }
 
 /// Takes its name away from a `draft`, whose file is about to be removed. The caller has the lock.
 pub fn discard(place: &Place, draft: &mut Draft) -> Result<()> {
     fill_for_handles(place, draft)?;
-    let is_linked = draft.handles > 0 && original::is_linked(place, draft)?;
-    unname(place, draft, is_linked);
+    unname(place, draft);
     Ok(())
 }
 
-fn unname(place: &Place, draft: &mut Draft, is_linked: bool) {
-    draft.has_lost_original = is_linked && draft.handles > 0;
+fn unname(place: &Place, draft: &mut Draft) {
     draft.stage = Stage::Removed;
-    place.note(draft.id, Note::StandIn).remove().ok();
+    draft.copy = None;
     place.remove_draft(draft.id);
 }
 
-/// Discards a `draft` that is the file's own inode, if the copy that stands in for it has been unlinked
-/// before any change. If that has only been renamed, the draft is still to be committed.
-pub fn discard_if_unlinked(place: &Place, draft: &mut Draft) -> Result<()> {
-    if !(draft.stage == Stage::Apart && draft.has_stand_in && place.is_missing()) {
-        return Ok(());
+/// Notes that a `draft` which is the file's own inode has lost its name, if it has, and says so.
+pub fn follow_unlink(place: &Place, job: u64, draft: &mut Draft) -> Result<bool> {
+    let is_named = draft.keeps_inode.is_some() && draft.stage != Stage::Removed;
+    if !is_named || draft.is_spoiled || !place.is_missing() {
+        return Ok(false);
     }
-    let copy = place.note(draft.id, Note::Copy);
-    if copy.status()?.is_some_and(|copy| copy.links == 1) {
-        discard(place, draft)?;
-    }
-    Ok(())
+    remove_own_copy(place, job, draft)?;
+    unname(place, draft);
+    Ok(true)
 }
 
 /// Removes the `job`'s draft of the file, if it has one, and the file with it. Says whether it had.
@@ -466,9 +459,9 @@ pub fn delete(place: &Place, job: u64) -> Result<bool> {
         }
         let mut locked = Locked::take(place, job)?;
         let Some(draft) = locked.record.current(place)? else { return Ok(false) };
-        remove_file(place, draft)?;
-        // If the record lacks this, a close brings the file back, and its other names get no write.
-        original::outlast_faults(|| Ok(locked.save()?))?;
+        remove_file(place, job, draft)?;
+        // If the record lacks this, a close brings the file back.
+        outlast_faults(|| Ok(locked.save()?))?;
         Ok(true)
     };
     delete().map_err(|error| error.explained(|why| format!("cannot delete {place}: {why}")))

@@ -11,12 +11,11 @@ use sheaf_core::comm::Comm;
 
 use crate::entry::{Entry, Status, Version};
 use crate::error::{Result, if_present, insist};
-use crate::original;
-use crate::permissions::make_file_like;
+use crate::permissions::make_file_for_copy;
 use crate::place::{Note, Place};
-use crate::record::{Access, Draft, Stage};
-use crate::rights::Rights;
-use crate::rivals::{self, conflict};
+use crate::previous::{self, check_no_other_copy};
+use crate::record::{Access, Draft, PreviousCopy, Stage};
+use crate::rivals::{self, Own, conflict};
 
 /// How much goes through memory at a time. With the test for zeros, this is the smallest hole that
 /// is kept on a file system that does not say where its holes are.
@@ -24,7 +23,7 @@ const STEP: u64 = 1 << 20;
 /// Ranks share a copy in multiples of this, so that no two write to one stripe or object.
 const LEAST_SHARE: u64 = 4 << 20;
 
-/// The leader's part in copying the file: into a hollow draft, or beside a linked one.
+/// The leader's part in copying the file: into a hollow draft, or beside a file that keeps its inode.
 pub struct Copy {
     source: File,
     target: File,
@@ -44,30 +43,30 @@ pub struct Work {
 }
 
 impl Copy {
-    pub fn begin(place: &Place, draft: &Draft, access: Access) -> Result<Self> {
-        let source = insist(|| if_present(place.file().open()))?.ok_or_else(conflict)?;
-        let Status { version: found, links, .. } = Status::of(&source)?;
-        // A linked draft is itself one of the file's names.
-        if links > 1 + u64::from(draft.stage == Stage::Linked) {
-            original::check_no_copy_back(&source)?;
-        }
+    /// `held` is this rank's descriptor of the file from the open, if it has one.
+    pub fn begin(
+        place: &Place,
+        draft: &Draft,
+        access: Access,
+        held: Option<&File>,
+    ) -> Result<Self> {
+        let is_hollow = draft.stage == Stage::Hollow;
+        let inode = draft.base.filter(|_| is_hollow).map_or(draft.inode, |base| base.inode);
+        let source = open_source(place, inode, held)?;
+        let found = Status::of(&source)?.version;
         let kept = match access {
             Access::Resize(size) => size.min(found.size),
             _ => found.size,
         };
-        let (target, length) = if draft.stage == Stage::Hollow {
+        let (target, length) = if is_hollow {
             // The draft has the size of the base, so it can stand for no other version.
-            if kept > 0 && !rivals::is_base(place, found, draft.base) {
+            if kept > 0 && draft.base != Some(found) {
                 return Err(conflict());
             }
             (open(&place.draft(draft.id), draft.inode, OFlags::WRONLY)?, kept)
         } else {
-            let target = make_file_like(&place.note(draft.id, Note::Copy), &source)?;
-            // Only now: a rival that changes the inode after this check finds the copy, and removes it.
-            if found.inode != draft.inode || !place.holds(draft.inode)? {
-                return Err(conflict());
-            }
-            // The file may have had another size until just now.
+            let target = make_file_for_copy(&place.note(draft.id, Note::Copy), &source)?;
+            // Only now: a rival that closes the file after this look finds the copy, and removes it.
             let size = source.metadata()?.len();
             target.set_len(size)?;
             (target, size)
@@ -79,47 +78,77 @@ impl Copy {
         Ok(Self { source, target, found, kept, work })
     }
 
-    /// Follows the ranks' shares. Afterwards the draft and the file are apart.
-    pub fn finish(self, place: &Place, draft: &mut Draft) -> Result<()> {
+    /// Follows the ranks' shares of a copy into a hollow draft. That is then apart from the file.
+    pub fn finish_draft(self, place: &Place, draft: &mut Draft) -> Result<()> {
         if !place.change_note(draft.id, Note::Blank, Note::Unsynced)? {
             return Err(conflict());
         }
-        if draft.stage == Stage::Hollow {
-            // Another program may have changed the file while the ranks read it.
-            let is_whole = self.kept == 0 || place.version()? == Some(self.found);
-            return if is_whole { Ok(()) } else { Err(conflict()) };
+        let source = Status::of(&self.source)?;
+        // Another program may have changed the file while the ranks read it.
+        if self.kept > 0 && place.version()?.unwrap_or(source.version) != self.found {
+            return Err(conflict());
         }
-        // The file has had the name all the while, and a crash would leave the copy for good.
-        if let Some(mut rights) = draft.rights.clone() {
-            rights.pass_changes(&self.source, &self.target).ok();
-        }
-        let rights = Rights::of(&self.target).ok().or_else(|| draft.rights.clone());
-        self.target
-            .set_times(FileTimes::new().set_modified(self.source.metadata()?.modified()?))?;
+        // A program may remove the name of a scratch file just after the open. It must then stay gone.
+        let is_unlinked = source.links == 0 && place.version()?.is_none();
+        draft.stage = if is_unlinked { Stage::Removed } else { Stage::Apart };
+        Ok(())
+    }
+
+    /// Follows the ranks' shares of a copy of the previous version. The file may then be changed.
+    pub fn finish_previous(self, place: &Place, draft: &mut Draft, own: &Own) -> Result<()> {
+        let modified = self.source.metadata()?.modified()?;
+        self.target.set_times(FileTimes::new().set_modified(modified))?;
         self.target.sync_all()?;
-        let copy = place.note(draft.id, Note::Copy);
-        let is_expected = |found: Option<Version>| found.is_some_and(|it| it.inode == draft.inode);
-        draft.base = Some(Status::of(&self.target)?.version);
-        rivals::note_stand_in(place, draft.id, self.work.target_inode, draft.inode);
-        rivals::replace(place, draft.id, &copy, self.work.target_inode, is_expected)
-            .inspect_err(|_| _ = place.note(draft.id, Note::StandIn).remove())?;
-        draft.has_stand_in = true;
-        draft.rights = rights;
-        place.incomplete_dir().find_lost_names();
-        // Otherwise a loss of power could give the name back to the inode that is about to change.
-        Ok(place.dir.sync_dir()?)
+        // If another job is changing the file, this copy is torn, and must never be offered to the user.
+        check_no_other_copy(place, own.job)?;
+        let inode = self.work.target_inode;
+        let named = place.previous(own.job);
+        let publish = || -> Result<()> {
+            // A loss of power must leave no changed file without its copy, or no copy without its note.
+            place.make_note(own.job, Note::InPlace)?;
+            place.hidden_dir().sync_dir()?;
+            insist(|| if_present(place.note(draft.id, Note::Copy).rename_to(&named)))?;
+            if !named.leads_to(inode)? {
+                return Err(conflict());
+            }
+            rivals::confirm(place, draft.inode, own)?;
+            place.incomplete_dir().sync_dir()?;
+            Ok(place.dir.sync_dir()?)
+        };
+        publish().inspect_err(|_| _ = previous::remove(place, own.job))?;
+        draft.copy = Some(PreviousCopy::Own { inode });
+        draft.stage = Stage::InPlace;
+        Ok(())
     }
 }
 
-/// Copies this rank's share of the `work`.
-pub fn copy_share(comm: Comm, place: &Place, id: u64, stage: Stage, work: Work) -> Result<()> {
+/// Opens the file's `inode` for reading, unless another file has its name.
+fn open_source(place: &Place, inode: u64, held: Option<&File>) -> Result<File> {
+    let by_name = insist(|| place.file().open_as(OFlags::RDONLY | OFlags::NONBLOCK));
+    let source = match (by_name, held) {
+        // The user may have removed the name since the open, or the right to read.
+        (Err(_), Some(held)) => held.try_clone()?,
+        (by_name, _) => if_present(by_name)?.ok_or_else(conflict)?,
+    };
+    if Status::of(&source)?.version.inode == inode { Ok(source) } else { Err(conflict()) }
+}
+
+/// Copies this rank's share of the `work`. `held` is as for [`Copy::begin`].
+pub fn copy_share(
+    comm: Comm,
+    place: &Place,
+    id: u64,
+    stage: Stage,
+    work: Work,
+    held: Option<&File>,
+) -> Result<()> {
     let share = share_of(work.length, comm);
     if share.is_empty() {
         return Ok(());
     }
     let target = if stage == Stage::Hollow { place.draft(id) } else { place.note(id, Note::Copy) };
     let target = open(&target, work.target_inode, OFlags::WRONLY)?;
-    let source = open(&place.file(), work.source_inode, OFlags::RDONLY)?;
+    let source = open_source(place, work.source_inode, held)?;
     bypass_stale_cache(place, &source, &target);
     Ok(copy_range(&source, &target, share)?)
 }
@@ -131,41 +160,6 @@ fn bypass_stale_cache(place: &Place, source: &File, target: &File) {
         fcntl_setfl(source, OFlags::DIRECT).ok();
         fcntl_setfl(target, OFlags::DIRECT).ok();
     }
-}
-
-/// Gives `target` the bytes of `source`, and syncs it. Somebody may be reading `target`, so what is
-/// the same in both stays untouched. But a call that `is_repeated` writes all: after a failed sync,
-/// the page cache shows bytes that the disk lacks.
-pub fn make_equal(
-    place: &Place,
-    source: &File,
-    target: &File,
-    is_repeated: bool,
-) -> io::Result<()> {
-    bypass_stale_cache(place, source, target);
-    let size = source.metadata()?.len();
-    target.set_len(size)?;
-    let mut wanted = vec![0; STEP as usize];
-    let mut found = vec![0; STEP as usize];
-    let next_of_either = |start| {
-        let data = [source, target].map(|file| next_data(file, start..size));
-        data.into_iter().flatten().min_by_key(|data| data.start)
-    };
-    let mut start = 0;
-    while let Some(data) = next_of_either(start) {
-        for offset in data.clone().step_by(STEP as usize) {
-            let length = STEP.min(data.end - offset) as usize;
-            source.read_exact_at(&mut wanted[..length], offset)?;
-            let is_equal = !is_repeated
-                && target.read_exact_at(&mut found[..length], offset).is_ok()
-                && found[..length] == wanted[..length];
-            if !is_equal {
-                target.write_all_at(&wanted[..length], offset)?;
-            }
-        }
-        start = data.end;
-    }
-    target.sync_all()
 }
 
 /// Gives an empty `target` the bytes of `source`, and syncs it. It may be repeated after a failure.

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
+use std::fs::File;
+use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::{fs, io};
 
 use crate::place::INCOMPLETE;
@@ -24,7 +27,41 @@ pub struct Descriptor {
     pub inode: u64,
 }
 
+/// Sheaf's own descriptor of a file as an open has found it. Like MPI's, it outlasts a `chmod`, a
+/// rename and a removal. It is not the program's, so [`list`] leaves it out.
+#[derive(Debug)]
+pub struct Held(File);
+
+fn held() -> MutexGuard<'static, BTreeSet<RawFd>> {
+    static HELD: Mutex<BTreeSet<RawFd>> = Mutex::new(BTreeSet::new());
+    HELD.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Held {
+    /// `None` if the process has too many already. The program may need the rest.
+    pub fn new(file: File) -> Option<Self> {
+        const MOST: usize = 32;
+        let mut held = held();
+        (held.len() < MOST && held.insert(file.as_raw_fd())).then(|| Self(file))
+    }
+
+    pub fn file(&self) -> &File {
+        &self.0
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        held().remove(&self.0.as_raw_fd());
+    }
+}
+
 impl Descriptor {
+    /// Opens the same file for reading, even if it has lost its name.
+    pub fn open_again(&self) -> io::Result<File> {
+        File::open(&self.link)
+    }
+
     /// False only if it is known not to.
     pub fn may_write(&self) -> bool {
         !fs::symlink_metadata(&self.link).is_ok_and(|link| link.mode() & WRITES == 0)
@@ -46,7 +83,11 @@ pub fn list(is_wanted: impl Fn(&OsStr, bool) -> bool) -> io::Result<Vec<Descript
     };
     let mut descriptors = Vec::new();
     for entry in fs::read_dir("/proc/self/fd")? {
-        descriptors.extend(describe(entry?.path()));
+        let entry = entry?;
+        let number = entry.file_name().to_str().and_then(|name| name.parse().ok());
+        if !number.is_some_and(|number| held().contains(&number)) {
+            descriptors.extend(describe(entry.path()));
+        }
     }
     Ok(descriptors)
 }

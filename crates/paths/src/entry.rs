@@ -37,13 +37,6 @@ pub struct Version {
     modified: (i64, i64),
 }
 
-impl Version {
-    /// Whether the two differ at most in their inodes, as a file and its copy do.
-    pub fn looks_like(self, other: Self) -> bool {
-        (self.size, self.modified) == (other.size, other.modified)
-    }
-}
-
 /// What is known of an inode.
 #[derive(Debug, Clone, Copy)]
 pub struct Status {
@@ -203,7 +196,7 @@ impl Entry {
         self.top.path.iter().chain(&self.below).collect()
     }
 
-    fn name(&self) -> &OsStr {
+    pub fn name(&self) -> &OsStr {
         self.below.file_name().unwrap_or(OsStr::new("."))
     }
 

@@ -1,8 +1,9 @@
 //! Why a call fails.
 
-use std::io;
+use std::{io, thread};
 
 use sheaf_core::comm::Failure;
+use sheaf_core::timeouts;
 
 /// The result of a call.
 pub type Result<T> = std::result::Result<T, Error>;
@@ -80,12 +81,30 @@ pub(crate) fn insist<T>(mut call: impl FnMut() -> io::Result<T>) -> io::Result<T
     call().or_else(|_| call()).or_else(|_| call())
 }
 
+/// Makes a call that is safe to repeat until it succeeds, or a fault has lasted for 20 s.
+pub(crate) fn outlast_faults<T>(mut call: impl FnMut() -> Result<T>) -> Result<T> {
+    for pause in timeouts::PATH_OUTAGE_PAUSES {
+        match call() {
+            Err(Error { kind: ErrorKind::Io | ErrorKind::NoSpace, .. }) => thread::sleep(pause),
+            outcome => return outcome,
+        }
+    }
+    call()
+}
+
+/// Whether the error shows that this user can keep nothing beside the file.
+pub(crate) fn is_unusable_place(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidFilename, NotADirectory, PermissionDenied};
+    matches!(error.kind(), InvalidFilename | NotADirectory | PermissionDenied)
+}
+
 /// False if the error comes of how the directory, the file system or the user's rights are.
 pub(crate) fn may_pass(error: &io::Error) -> bool {
     use io::ErrorKind::*;
     let lasting = [
         CrossesDevices,
         InvalidFilename,
+        InvalidInput,
         NotADirectory,
         PermissionDenied,
         QuotaExceeded,

@@ -1,6 +1,6 @@
 //! One open of a draft, on one rank.
 //!
-//! Invariant: MPI changes a draft only once that is apart from the file, or has been committed.
+//! Invariant: MPI changes a draft only once the previous version is safe from that, or has been replaced.
 
 use std::fs::File;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,21 +10,47 @@ use rustix::fs::OFlags;
 use sheaf_core::comm::Comm;
 use sheaf_core::timeouts;
 
+use crate::beginning::Request;
 use crate::closing::{self, Changes, Ended, Ending, IN_PLACE};
 use crate::copy::{Copy, Work, copy_share};
 use crate::debts::{Debts, Span};
 use crate::departures::Departure;
+use crate::descriptors::{self, Held};
+use crate::entry::Status;
 use crate::error::{Error, ErrorKind, Result, if_present, insist};
-use crate::flush::Flusher;
-use crate::original;
 use crate::place::{Note, Place, random};
-use crate::record::{Access, Draft, Locked, Member, Record, Stage, Wait};
-use crate::rivals::{self, conflict};
+use crate::reading::ReaderNote;
+use crate::record::{Access, Draft, Locked, Member, PreviousCopy, Record, Stage, Wait};
+use crate::rivals::{self, Own, conflict};
 use crate::undo::Undo;
 use crate::writers::Writer;
+use crate::{previous, replaced};
 
-/// How many handles this process has ended. Any of those may have committed a draft that others share.
+/// How many handles this process has ended. Any of those may have committed or spoiled a draft that others share.
 static ENDS: AtomicU64 = AtomicU64::new(0);
+
+/// What one rank has of the file itself, from just before MPI's open.
+#[derive(Debug, Default)]
+pub struct Found {
+    /// Whether the file is its own draft.
+    keeps_inode: bool,
+    /// Its device and inode, if so.
+    identity: Option<(u64, u64)>,
+    /// What the file is copied through, if it can no longer be opened by then.
+    held: Option<Held>,
+}
+
+impl Found {
+    pub fn at(place: &Place, stage: Stage, keeps_inode: bool) -> Self {
+        let file = place.file();
+        let hold = || Held::new(file.open_as(OFlags::RDONLY | OFlags::NONBLOCK).ok()?);
+        Self {
+            keeps_inode,
+            identity: keeps_inode.then(|| file.identity()).flatten(),
+            held: (!stage.allows(Access::Write)).then(hold).flatten(),
+        }
+    }
+}
 
 /// One rank's part in an open. The methods that take ranks of `comm` are collective over those of the open.
 #[derive(Debug)]
@@ -32,8 +58,11 @@ pub struct Handle {
     place: Place,
     job: u64,
     draft: u64,
-    /// False for a reader of the file itself, which is here only to delete that at the close.
+    /// False for a reader of the file itself, which is here only for its note, or to delete the file.
     has_draft: bool,
+    _reader_note: Option<ReaderNote>,
+    found: Found,
+    is_whole_job: bool,
     /// What the record knows this open by.
     number: u64,
     writes: bool,
@@ -58,16 +87,18 @@ pub struct Handle {
     /// Whether the draft has been left without the file's tail, for a resize that is yet to be made.
     has_cut_early: bool,
     is_kept_for_user: bool,
-    /// Whether the draft is the file's own inode, and this rank has changed nothing yet.
-    must_announce_alone: bool,
-    /// The same for a collective change. It decides whether the ranks communicate, so they must agree.
-    must_announce_together: bool,
+    /// Whether this rank has seen that another handle's close has failed.
+    is_stranded: bool,
+    /// What [`ENDS`] was when this rank last looked for that.
+    ends_at_last_check: Option<u64>,
     /// What [`ENDS`] was when this rank last looked whether the draft had been committed.
     ends_at_last_look: Option<u64>,
     /// On the leader, what an abort has to put back.
     undo: Option<Undo>,
     /// Why the file has had to be left unprotected, until the caller takes it.
     pub obstacle: Option<String>,
+    /// What else the user must be told, until the caller takes it.
+    pub notice: Option<String>,
 }
 
 /// Keeps the job's other handles from committing a draft that lacks a write.
@@ -84,13 +115,24 @@ impl Alarm {
 }
 
 impl Handle {
-    pub(crate) fn new(place: &Place, job: u64, draft: u64, member: Member, stage: Stage) -> Self {
+    pub(crate) fn new(
+        place: &Place,
+        request: Request,
+        draft: u64,
+        member: Member,
+        stage: Stage,
+        found: Found,
+    ) -> Self {
+        let Request { job, is_whole_job, .. } = request;
         let Member { number, writes } = member;
         Self {
             place: place.clone(),
             job,
             draft,
             has_draft: true,
+            _reader_note: None,
+            found,
+            is_whole_job,
             number,
             writes,
             listing: writes.then(|| Writer::list(place, job, draft)),
@@ -106,24 +148,25 @@ impl Handle {
             has_excused_loss: false,
             has_cut_early: false,
             is_kept_for_user: false,
-            must_announce_alone: false,
-            must_announce_together: false,
+            is_stranded: false,
+            ends_at_last_check: None,
             ends_at_last_look: None,
             undo: None,
             obstacle: None,
+            notice: None,
         }
     }
 
     /// `number` stands in for the draft's, and is the same on all ranks.
-    pub(crate) fn without_draft(place: &Place, job: u64, number: u64) -> Self {
+    pub(crate) fn without_draft(
+        place: &Place,
+        request: Request,
+        number: u64,
+        note: Option<ReaderNote>,
+    ) -> Self {
         let member = Member { number, writes: false };
-        Self { has_draft: false, ..Self::new(place, job, number, member, Stage::Removed) }
-    }
-
-    /// Notes that the draft is the file's own inode.
-    pub(crate) fn note_own_inode(&mut self) {
-        self.must_announce_alone = true;
-        self.must_announce_together = true;
+        let handle = Self::new(place, request, number, member, Stage::Removed, Found::default());
+        Self { has_draft: false, _reader_note: note, ..handle }
     }
 
     /// Comes before a library's emptying of a draft that is in place.
@@ -155,7 +198,10 @@ impl Handle {
     /// The draft's device and inode, as this node sees them. A caller that cannot know those cannot
     /// watch for failed writes, so the close of a handle that writes then fails.
     pub fn identify(&mut self) -> Option<(u64, u64)> {
-        let found = self.place.draft(self.draft).identity();
+        let found = match self.found.keeps_inode {
+            true => self.found.identity,
+            false => self.place.draft(self.draft).identity(),
+        };
         self.is_unwatched = found.is_none();
         self.after(false, false);
         found
@@ -174,11 +220,7 @@ impl Handle {
         // MPI refuses a change through a handle that only reads.
         let mut access = if self.writes { access } else { Access::Read };
         if let (Access::Resize(size), Some(comm)) = (access, comm) {
-            let has_size = || {
-                let found = self.place.draft(self.draft).version();
-                found.is_ok_and(|found| found.is_some_and(|found| found.size == size))
-            };
-            let differs = comm.rank == 0 && !has_size();
+            let differs = comm.rank == 0 && self.size() != Some(size);
             match comm.max_each([differs.into(), size, !size]) {
                 // Some libraries set the size that the file has, at every close.
                 [0, ..] => return Ok(()),
@@ -197,14 +239,13 @@ impl Handle {
         if changes {
             self.note_change();
         }
-        let ready = match comm {
+        let ready = self.check_for_failed_close(comm).and_then(|()| match comm {
             Some(comm) if !self.agreed_stage.allows(access) => {
                 self.separate(comm, access).map(|()| self.agreed_stage = self.stage)
             }
             None if !self.stage.allows(access) => self.separate(Comm::ALONE, access),
             _ => Ok(()),
-        };
-        let ready = ready.and_then(|()| if changes { self.announce_change(comm) } else { Ok(()) });
+        });
         if changes && let Err(error) = &ready {
             self.note_loss(error.kind);
         }
@@ -214,38 +255,39 @@ impl Handle {
         ready.map_err(|error| error.explained(|why| format!("cannot use {}: {why}", self.place)))
     }
 
-    /// Comes before each change, and acts before the first to a draft that is the file's own inode.
-    fn announce_change(&mut self, comm: Option<Comm>) -> Result<()> {
-        let is_due =
-            if comm.is_some() { self.must_announce_together } else { self.must_announce_alone };
-        if is_due {
-            let announce = || match &self.descriptor {
-                Some(kept) => original::announce_change(kept),
-                None => self.open_descriptor().map_or(Ok(()), |it| original::announce_change(&it)),
-            };
-            comm.unwrap_or(Comm::ALONE).lead(|| announce().map(|()| _ = self.follow_unlink()))?;
-            self.must_announce_alone = false;
-            self.must_announce_together &= comm.is_none();
-        }
-        Ok(())
+    /// The draft's size, if its name still leads to it.
+    fn size(&self) -> Option<u64> {
+        let found = match self.found.keeps_inode {
+            true => self.place.file().status().ok()?.filter(|found| self.is_own_inode(found)),
+            false => self.place.draft(self.draft).status().ok()?,
+        };
+        Some(found?.version.size)
     }
 
-    /// A program may remove the name of a scratch file just after the open. It must then stay gone.
-    fn follow_unlink(&self) -> Result<()> {
-        let copy = self.place.note(self.draft, Note::Copy);
-        if matches!(copy.status(), Ok(None)) {
+    fn is_own_inode(&self, found: &Status) -> bool {
+        self.found.identity == Some((found.device, found.version.inode))
+    }
+
+    /// Fails once another handle's close has. The draft will then never be the file, so a read would
+    /// give bytes that the file does not have, and a write would miss it.
+    fn check_for_failed_close(&mut self, comm: Option<Comm>) -> Result<()> {
+        if !self.agreed_stage.awaits_rename() {
             return Ok(());
         }
-        if self.place.is_missing() {
-            let mut locked = Locked::take(&self.place, self.job)?;
-            if let Some(draft) = locked.record.draft(self.draft) {
-                closing::discard_if_unlinked(&self.place, draft)?;
-            }
-            locked.save()?;
+        let ends = Some(ENDS.load(Ordering::Relaxed));
+        let has_ended_any = std::mem::replace(&mut self.ends_at_last_check, ends) != ends;
+        let is_due = match comm {
+            Some(comm) => comm.rank == 0,
+            // A whole job's writes must not each ask the server of names. Their close fails anyway.
+            None => has_ended_any || !(self.is_whole_job && self.writes),
+        };
+        if is_due && !self.is_stranded {
+            self.is_stranded =
+                matches!(self.place.note(self.draft, Note::Failed).status(), Ok(Some(_)));
         }
-        // From now on the draft has bytes that only the job's own deletion may drop.
-        let _flusher = Flusher::start(&self.place.hidden_dir());
-        Ok(copy.remove()?)
+        let why = "the close of another of this job's handles on it has failed. Open it again";
+        let verdict = if self.is_stranded { Err(ErrorKind::Io.because(why)) } else { Ok(()) };
+        comm.unwrap_or(Comm::ALONE).agree(verdict)
     }
 
     /// Has the user told before a change in place, since the job may not live to close the file. To
@@ -255,7 +297,9 @@ impl Handle {
         if std::mem::replace(&mut self.ends_at_last_look, ends) == ends {
             return Ok(());
         }
-        let is_news = |draft: &&mut Draft| draft.stage == Stage::InPlace && !draft.is_unprotected;
+        let is_news = |draft: &&mut Draft| {
+            draft.stage == Stage::InPlace && draft.copy.is_none() && !draft.is_unprotected
+        };
         if Record::read(&self.place, self.job)?.draft(self.draft).filter(is_news).is_none() {
             return Ok(());
         }
@@ -349,7 +393,7 @@ impl Handle {
         Ok(())
     }
 
-    /// Copies the file, so that the draft and the file are apart, unless another process has done so.
+    /// Copies the file, so that its previous version is safe from changes, unless another process has done so.
     fn separate(&mut self, comm: Comm, access: Access) -> Result<()> {
         for pause in timeouts::PATH_FAULT_PAUSES {
             self.try_to_separate(comm, access, true)?;
@@ -361,7 +405,7 @@ impl Handle {
         self.try_to_separate(comm, access, false)
     }
 
-    /// If it `may_repeat`, a fault leaves a linked draft as it was.
+    /// If it `may_repeat`, a fault leaves a file that keeps its inode uncopied.
     fn try_to_separate(&mut self, comm: Comm, access: Access, may_repeat: bool) -> Result<()> {
         // A rank that is still in an independent call may need the lock before it can come here.
         comm.barrier();
@@ -369,62 +413,114 @@ impl Handle {
         let mut locked = None;
         let mut copy = Err(conflict());
         let [stage, length, source_inode, target_inode] = comm.lead(|| -> Result<_> {
-            let mut held = match self.lock_unless_ready(access)? {
-                Ok(held) => held,
+            let mut lock = match self.lock_unless_ready(access)? {
+                Ok(lock) => lock,
                 Err(stage) => return Ok([stage as u64, 0, 0, 0]),
             };
-            let draft = held.record.draft(self.draft).ok_or_else(conflict)?;
+            let draft = lock.record.draft(self.draft).ok_or_else(conflict)?;
+            if draft.stage.allows(access) {
+                return Ok([draft.stage as u64, 0, 0, 0]);
+            }
+            let needs_copy = self.needs_copy(draft)?;
             let stage = draft.stage;
-            if stage.allows(access) {
+            if !needs_copy {
+                lock.save()?;
                 return Ok([stage as u64, 0, 0, 0]);
             }
-            copy = Copy::begin(place, draft, access);
-            locked = Some(held);
+            copy = Copy::begin(place, draft, access, self.held());
+            locked = Some(lock);
             let work = copy.as_ref().map(|copy| copy.work).unwrap_or_default();
             Ok([stage as u64, work.length, work.source_inode, work.target_inode])
         })?;
-        self.stage = Stage::ALL[stage as usize];
+        self.reach(Stage::ALL[stage as usize]);
         if self.stage.allows(access) {
             return Ok(());
         }
 
         let work = Work { length, source_inode, target_inode };
-        let copied = comm.agree(copy_share(comm, place, self.draft, self.stage, work));
+        let copied = comm.agree(copy_share(comm, place, self.draft, self.stage, work, self.held()));
         self.has_cut_early = self.stage == Stage::Hollow && matches!(access, Access::Resize(_));
-        let [stage] = comm.lead(|| {
+        let [stage] = comm.lead(|| -> Result<_> {
             let mut locked = locked.take().expect("the leader has the lock");
+            let own = Own { job: self.job, drafts: locked.record.ids() };
             let draft = locked.record.draft(self.draft).expect("it was there under this lock");
-            let finished = copy.and_then(|copy| copied.and_then(|()| copy.finish(place, draft)));
-            // A copy keeps this second name until the first change, to show an unlink from a rename.
-            if draft.stage == Stage::Linked && finished.is_err() {
-                place.note(draft.id, Note::Copy).remove().ok();
+            let copy = copy.and_then(|copy| copied.map(|()| copy));
+            if draft.stage == Stage::Hollow {
+                copy?.finish_draft(place, draft)?;
+            } else {
+                let finished = copy.and_then(|copy| copy.finish_previous(place, draft, &own));
+                self.after_copy_of_previous(draft, finished, may_repeat)?;
             }
-            draft.stage = match finished {
-                Ok(()) => Stage::Apart,
-                Err(error) if draft.stage == Stage::Hollow => return Err(error),
-                // The draft is the file's own inode, so the program can go on as without Sheaf.
-                Err(error) if error.kind != ErrorKind::Conflict && place.holds(draft.inode)? => {
-                    if may_repeat && error.kind == ErrorKind::Io {
-                        return Ok([Stage::Linked as u64]);
-                    }
-                    self.obstacle = error.message.or_else(|| Some("a rank cannot copy it".into()));
-                    draft.is_unprotected = true;
-                    Stage::InPlace
-                }
-                Err(_) if place.version()?.is_none() => Stage::Removed,
-                Err(error) => return Err(error),
-            };
             let stage = draft.stage;
             locked.save()?;
-            match stage {
-                Stage::InPlace => place.note_in_place(self.draft),
-                Stage::Removed => place.remove_draft(self.draft),
-                _ => {}
+            if stage == Stage::Removed {
+                place.remove_draft(self.draft);
             }
             Ok([stage as u64])
         })?;
-        self.stage = Stage::ALL[stage as usize];
+        self.reach(Stage::ALL[stage as usize]);
         Ok(())
+    }
+
+    fn held(&self) -> Option<&File> {
+        self.found.held.as_ref().map(Held::file)
+    }
+
+    fn reach(&mut self, stage: Stage) {
+        self.stage = stage;
+        if stage.allows(Access::Write) {
+            self.found.held = None;
+        }
+    }
+
+    /// Says whether the file has to be copied for `draft`. If not, that is now ready for changes.
+    fn needs_copy(&self, draft: &mut Draft) -> Result<bool> {
+        if draft.stage == Stage::Hollow {
+            return Ok(true);
+        }
+        if closing::follow_unlink(&self.place, self.job, draft)? {
+            return Ok(false);
+        }
+        // The file has what a failed save has left, so a new copy would replace the only whole version.
+        let is_inherited = previous::exists(&self.place, self.job)?;
+        if is_inherited {
+            draft.copy = Some(PreviousCopy::Inherited);
+            draft.stage = Stage::InPlace;
+        }
+        Ok(!is_inherited)
+    }
+
+    fn after_copy_of_previous(
+        &mut self,
+        draft: &mut Draft,
+        finished: Result<()>,
+        may_repeat: bool,
+    ) -> Result<()> {
+        let place = &self.place;
+        let Err(error) = finished else {
+            let copy = place.previous(self.job).path();
+            self.notice = draft.keeps_inode.map(|reason| {
+                format!(
+                    "{place} is written in place, since {}. \
+                     Until it is closed, its previous version is in {}",
+                    reason.as_str(),
+                    copy.display()
+                )
+            });
+            return Ok(());
+        };
+        place.note(draft.id, Note::Copy).remove().ok();
+        match error.kind {
+            ErrorKind::Io if may_repeat => Ok(()),
+            ErrorKind::Io | ErrorKind::Conflict => Err(error),
+            // No copy can be made here, and the program can go on as without Sheaf.
+            ErrorKind::NoSpace | ErrorKind::Denied => {
+                self.obstacle = error.message.or_else(|| Some("a rank cannot copy it".into()));
+                draft.is_unprotected = true;
+                draft.stage = Stage::InPlace;
+                Ok(())
+            }
+        }
     }
 
     /// Gives the lock, or else a stage that allows `access`. The ranks that wait for one rank's copy
@@ -445,9 +541,15 @@ impl Handle {
     }
 
     /// Begins a close with this `ending`, and says whether the ranks must sync.
-    pub fn begin_close(&self, comm: Comm, ending: Ending) -> bool {
+    pub fn begin_close(&mut self, comm: Comm, ending: Ending) -> bool {
         // MPI's descriptor, which is about to go, may be all that leads to a renamed directory.
         self.place.dir.hold_top();
+        if self.found.keeps_inode && self.writes {
+            // It may be all that leads to the file, too.
+            self.descriptor = self.descriptor.take().or_else(|| self.open_descriptor().ok());
+            // A descriptor of the program's may have written, and other names outlast a deletion.
+            return true;
+        }
         let is_doomed = ending == Ending::Delete && self.place.link.is_none();
         comm.any(self.is_unsynced && !is_doomed)
     }
@@ -461,10 +563,19 @@ impl Handle {
     }
 
     fn open_descriptor(&self) -> io::Result<File> {
-        let draft = self.place.draft(self.draft);
+        let keeps_inode = self.found.keeps_inode;
+        let draft = if keeps_inode { self.place.file() } else { self.place.draft(self.draft) };
         // Whoever may write the folder can put a pipe in the draft's place.
         let open = |access: OFlags| draft.open_as(access | OFlags::NONBLOCK);
-        insist(|| open(OFlags::RDONLY).or_else(|_| open(OFlags::WRONLY)))
+        let by_name = insist(|| open(OFlags::RDONLY).or_else(|_| open(OFlags::WRONLY)));
+        let is_own = |file: &File| Status::of(file).is_ok_and(|found| self.is_own_inode(&found));
+        if !keeps_inode || by_name.as_ref().is_ok_and(is_own) {
+            return by_name;
+        }
+        // The program has removed the name, and MPI's descriptor still leads to the file.
+        let listed = descriptors::list(|name, is_deleted| is_deleted || name == self.place.name())?;
+        let of_mpi = listed.iter().find(|it| self.found.identity == Some((it.device, it.inode)));
+        of_mpi.ok_or(io::ErrorKind::NotFound)?.open_again()
     }
 
     /// Syncs what this rank has changed. MPI's sync cannot be trusted with that: MPICH's skips a rank
@@ -495,7 +606,7 @@ impl Handle {
     /// # Errors
     /// If that cannot be promised.
     pub fn after_sync(&mut self, comm: Comm) -> Result<()> {
-        if self.is_kept_for_user || !comm.any(self.has_changed) {
+        if self.found.keeps_inode || self.is_kept_for_user || !comm.any(self.has_changed) {
             return Ok(());
         }
         let keep = || {
@@ -514,8 +625,7 @@ impl Handle {
 
     /// Whether the program has emptied the draft after a failure only to free its room. That is no save.
     fn is_given_up(&self) -> bool {
-        let found = || self.place.draft(self.draft).version().ok().flatten();
-        self.has_excused_loss && found().is_none_or(|found| found.size == 0)
+        self.has_excused_loss && self.size().is_none_or(|size| size == 0)
     }
 
     /// Ends the open, once it has been synced for the last time.
@@ -550,7 +660,15 @@ impl Handle {
         let member = Member { number: self.number, writes: self.writes };
         let leave = || closing::leave(&self.place, self.job, self.draft, member, ending, changes);
         let mut ended = Ended::default();
-        if let Err(error) = comm.lead(|| leave().map(|found| ended = found)) {
+        let left = comm.lead(|| -> Result<u64> {
+            ended = leave()?;
+            Ok(ended.has_kept_replaced.into())
+        });
+        ENDS.fetch_add(1, Ordering::Relaxed);
+        if let Ok(1) = left {
+            replaced::remember(comm, &self.place, self.draft);
+        }
+        if let Err(error) = left {
             // The fault may have kept the leader from the record, and any rank may lead the next open.
             let spoils = changes != Changes::None;
             Departure { member, spoils, unsaved: None }.remember();
@@ -561,7 +679,6 @@ impl Handle {
             comm.barrier();
             return Err(error);
         }
-        ENDS.fetch_add(1, Ordering::Relaxed);
         Ok(ended)
     }
 }

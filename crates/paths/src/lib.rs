@@ -8,8 +8,9 @@
 //!   `record` of it, under a lock.
 //! - A [`Handle`] is told of each access, sync and close. Before the first change to a file that is
 //!   not emptied it has to `copy` the file, so that the previous version stays whole.
-//! - `original` keeps the inode of a file that has a second hard link, or another owner.
-//! - `stranded` brings back the descriptors that a failed close has left on its draft.
+//! - A file that must keep its inode is its own draft. It is written in place, beside a copy of its
+//!   `previous` version. The first open decides, so a file is renamed or written in place, never both.
+//! - The version that a close has `replaced` stays for a while.
 //! - `rivals` decides between jobs, and deals with what dead ones have left.
 //!
 //! Rank zero of an open is its *leader*, which alone changes directories.
@@ -18,7 +19,6 @@
 //! job ever takes another's draft for its own, and nobody has to decide whether a job is alive.
 
 mod beginning;
-mod change_mark;
 mod closing;
 mod copy;
 mod debts;
@@ -29,15 +29,17 @@ mod error;
 mod flush;
 mod handle;
 mod opening;
-mod original;
 mod permissions;
 mod place;
+mod previous;
 mod reading;
 mod record;
+mod replaced;
 mod rights;
 mod rivals;
+mod room;
 mod routes;
-mod stranded;
+mod survey;
 #[cfg(test)]
 mod tests;
 mod undo;
@@ -50,6 +52,8 @@ pub use self::error::{Error, ErrorKind, Result};
 pub use self::handle::{Alarm, Handle};
 pub use self::opening::{MpiFile, Opened, draft_path, is_open_in, open};
 pub use self::place::Place;
+pub use self::previous::check_no_other_copy;
 pub use self::record::Access;
+pub use self::replaced::{exit_with_success, free_room_for_write};
 pub use self::rivals::leftovers;
 pub use self::routes::{Route, Routes};

@@ -7,19 +7,24 @@ use std::{io, thread};
 use sheaf_core::comm::Comm;
 use sheaf_core::timeouts;
 
-use crate::beginning::{Clobber, Request, Survey, begin, find_obstacle};
-use crate::closing::{Ending, discard, discard_if_unlinked};
+use crate::beginning::{Clobber, Request, begin, find_obstacle};
+use crate::closing::{Ending, discard, follow_unlink};
 use crate::departures::{self, Departure};
+use crate::entry::Version;
 use crate::error::{Error, ErrorKind, Result, insist, may_pass};
-use crate::handle::Handle;
-use crate::original;
+use crate::handle::{Found, Handle};
 use crate::place::{Note, Place, random};
-use crate::reading::Witness;
+use crate::previous::check_no_other_copy;
+use crate::reading::{ReaderNote, Witness};
 use crate::record::{Draft, Locked, Member, Record, Stage};
 use crate::rivals::{self, conflict};
-use crate::{stranded, writers};
+use crate::survey::Survey;
+use crate::{replaced, writers};
 
 const OUT_OF_REACH: &str = "some ranks do not find its draft. They should all give the same path";
+
+const MISSED_DESCRIPTOR: &str = "is going to be replaced, so what a rank writes through its own \
+    descriptor will miss it. Have that rank take part in the job's first open of the file";
 
 /// MPI's own open and close of the file. Both are collective.
 pub trait MpiFile {
@@ -43,6 +48,8 @@ pub struct Opened {
     pub handle: Option<Handle>,
     /// On the leader, why the file could not be protected.
     pub obstacle: Option<String>,
+    /// On the leader, what else the user must be told.
+    pub notice: Option<String>,
     /// On the leader, the drafts of the file that other jobs have left.
     pub leftovers: Vec<PathBuf>,
 }
@@ -88,12 +95,12 @@ struct Plan {
 ///
 /// # Errors
 /// If the job may have a draft of the file, and this open can neither join it nor rule that out.
-/// Or if other jobs replace the file during every try to open it.
+/// If another job has not finished writing the file in place. Or if the file system fails, or other jobs
+/// replace the file, during every try to open it.
 pub fn open(comm: Comm, place: &Place, request: Request, mpi: &mut dyn MpiFile) -> Result<Opened> {
-    // A library that removes the file before it opens it means only the name that it has given.
-    let is_followed = request.clobber != Clobber::Remove;
-    let first = is_followed.then(|| original::follow_hard_link(place, || request.job)).flatten();
-    let place = first.as_ref().unwrap_or(place);
+    if request.writes {
+        replaced::forget(place);
+    }
     let explain = |error: Error| error.explained(|why| format!("cannot open {place}: {why}"));
     let mut setbacks = Setbacks::default();
     for _ in 0..timeouts::PATH_READ_TRIES {
@@ -119,15 +126,14 @@ fn open_once(
     if request.writes && request.is_whole_job && comm.rank != 0 {
         departures::store(place, request.job);
     }
-    let mut survey = Survey::take(comm, place, request);
-    if survey.failed_draft != 0 {
-        stranded::bring_back(comm, place, request.job, survey.failed_draft)?;
-        survey = Survey::take(comm, place, request);
-    }
+    let survey = match request.writes {
+        true => Survey::take(comm, place, request.is_whole_job),
+        false => Survey::default(),
+    };
     let mut opened = Opened::default();
     let mut plan = None;
     let mut readers_lock = None;
-    let [id, stage, is_new, has_created, is_made, copies_at_once, has_stand_in, is_fault] = comm
+    let [id, stage, is_new, has_created, is_made, copies_at_once, keeps_inode, is_fault] = comm
         .lead(|| {
             // An open by all of several ranks is a save of its own, whatever handle the job has leaked.
             let may_be_a_part = request.writes && !(request.is_whole_job && comm.size > 1);
@@ -147,8 +153,15 @@ fn open_once(
             };
             opened.leftovers.retain(|path| *path != place.draft(draft.id).path());
             let is_made = draft.is_unborn() && place.draft(draft.id).is_file();
+            let may_be_written = || {
+                survey.has_writing_descriptor
+                    || (draft.writers == 0 && survey.has_writer_outside(place))
+            };
             let copies_at_once =
-                request.writes && draft.stage == Stage::Linked && survey.may_be_written(place);
+                request.writes && draft.stage == Stage::Uncopied && may_be_written();
+            if survey.has_writing_descriptor && !*is_new && draft.stage.awaits_rename() {
+                opened.notice = Some(format!("{place} {MISSED_DESCRIPTOR}"));
+            }
             Ok([
                 draft.id,
                 draft.stage as u64,
@@ -156,7 +169,7 @@ fn open_once(
                 draft.is_unborn().into(),
                 is_made.into(),
                 copies_at_once.into(),
-                draft.has_stand_in.into(),
+                draft.keeps_inode.is_some().into(),
                 0,
             ])
         })?;
@@ -170,13 +183,15 @@ fn open_once(
         if is_made > 0 {
             mpi.expect_draft();
         }
-        if is_new > 0 && stage == Stage::Hollow {
-            original::remember(place);
-        }
+        let keeps_inode = keeps_inode > 0;
+        // Once any rank has come back from this open, the program may take the file's name away.
+        let found = Found::at(place, stage, keeps_inode);
         // A rank may have given another hard link of the file. OMPIO hangs if only some ranks' opens fail.
-        let is_missing = has_created == 0 && matches!(place.draft(id).status(), Ok(None));
+        let sign = if keeps_inode { place.note(request.job, Note::Lock) } else { place.draft(id) };
+        let is_missing = has_created == 0 && matches!(sign.status(), Ok(None));
         let is_in_reach = !comm.any(is_missing);
-        let is_open = is_in_reach && !comm.any(!mpi.open(Some(&place.draft_for_mpi(id)), true));
+        let path = (!keeps_inode).then(|| place.draft_for_mpi(id));
+        let is_open = is_in_reach && !comm.any(!mpi.open(path.as_deref(), true));
         let member = Member { number: comm.broadcast(random()), writes: request.writes };
         let mut may_have_lost = false;
         let entered = comm.lead(|| {
@@ -185,10 +200,7 @@ fn open_once(
         });
         match entered {
             Ok(()) if is_open => {
-                let mut handle = Handle::new(place, request.job, id, member, stage);
-                if has_stand_in > 0 || stage == Stage::Linked {
-                    handle.note_own_inode();
-                }
+                let mut handle = Handle::new(place, request, id, member, stage, found);
                 if has_created > 0 {
                     handle.note_change();
                 }
@@ -213,6 +225,7 @@ fn open_once(
                         };
                     }
                     opened.obstacle = handle.obstacle.take();
+                    opened.notice = handle.notice.take();
                 }
                 return Ok(Some(Opened { is_open, handle: Some(handle), ..opened }));
             }
@@ -229,16 +242,13 @@ fn open_once(
                 comm.agree(Err(ErrorKind::Conflict.because(OUT_OF_REACH)))
             };
         }
-        // MPI does not say why its open has failed. It may be for a bad argument, so that gets one more try.
-        let is_fault = match &entered {
-            Ok(()) => setbacks.faults == 0,
-            Err(error) => error.kind == ErrorKind::Io && setbacks.allows_a_fault(),
-        };
-        if is_fault {
+        // MPI does not say why its open has failed, so that may be a fault too.
+        let is_own_fault = entered.as_ref().is_err_and(|error| error.kind == ErrorKind::Io);
+        if (is_own_fault || entered.is_ok()) && setbacks.allows_a_fault() {
             setbacks.pause_after_fault();
             return Ok(None);
         }
-        if comm.any(may_have_lost) {
+        if is_own_fault || comm.any(may_have_lost) {
             entered.clone()?;
         }
         let why = entered.err().and_then(|error| error.message);
@@ -246,22 +256,40 @@ fn open_once(
         opened.obstacle = Some(why.unwrap_or_else(|| otherwise.into()));
         comm.lead(|| carry_out(request.clobber, place))?;
     }
+    open_file_itself(comm, place, request, opened, readers_lock, mpi)
+}
+
+/// The end of [`open_once`] for a reader, or for a writer that is left to MPI.
+fn open_file_itself(
+    comm: Comm,
+    place: &Place,
+    request: Request,
+    mut opened: Opened,
+    readers_lock: Option<Locked>,
+    mpi: &mut dyn MpiFile,
+) -> Result<Option<Opened>> {
     let witness = (!request.writes).then(|| Witness::before_open(comm, place));
     // MPI would delete the file when a reader closes it to try again, and would leave any draft of
     // it to bring it back.
-    let needs_handle = !request.writes && request.deletes;
-    opened.is_open = !comm.any(!mpi.open(None, needs_handle));
+    let deletes = !request.writes && request.deletes;
+    opened.is_open = !comm.any(!mpi.open(None, deletes));
     // If MPI cannot open the file either, its own error says more.
     opened.obstacle.take_if(|_| !opened.is_open || comm.rank != 0);
-    if !opened.is_open {
-        return Ok(Some(opened));
+    let Some(witness) = witness.filter(|_| opened.is_open) else { return Ok(Some(opened)) };
+
+    let needs_note = request.job != 0
+        && (!request.is_whole_job || comm.any(witness.new_descriptors(place).is_empty()));
+    let mut note = None;
+    if needs_note {
+        let mut make = || ReaderNote::make(place, request.job).map(|made| note = made);
+        comm.lead(|| make().map_err(Error::from)).inspect_err(|_| mpi.close())?;
     }
-    if witness.is_some_and(|witness| !witness.confirms(comm, place, request, readers_lock)) {
+    if !witness.confirms(comm, place, request.job, readers_lock) {
         mpi.close();
         return Ok(None);
     }
-    if needs_handle {
-        opened.handle = Some(Handle::without_draft(place, request.job, comm.broadcast(random())));
+    if deletes || needs_note {
+        opened.handle = Some(Handle::without_draft(place, request, comm.broadcast(random()), note));
     }
     Ok(Some(opened))
 }
@@ -289,11 +317,21 @@ fn decide(
         Ok(())
     };
     check_for_loss()?;
-    let is_passing = |error: &io::Error| setbacks.allows_a_fault() && may_pass(error);
+    match check_no_other_copy(place, request.job) {
+        Err(error) if error.kind == ErrorKind::Io && setbacks.allows_a_fault() => {
+            return Ok(Decision::TryAgain);
+        }
+        checked => checked?,
+    }
+    let is_fault = |error: &io::Error| may_pass(error) && !place.lacks_dir();
+    // However long a fault lasts, it is no reason to write without protection.
+    let after_fault = |error: io::Error| {
+        if setbacks.allows_a_fault() { Ok(Decision::TryAgain) } else { Err(error.into()) }
+    };
     let obstacle = match request.writes.then(|| find_obstacle(place, request, survey)) {
         None => None,
         Some(Ok(obstacle)) => obstacle,
-        Some(Err(error)) if is_passing(&error) && place.has_dir() => return Ok(Decision::TryAgain),
+        Some(Err(error)) if is_fault(&error) => return after_fault(error),
         Some(Err(error)) => {
             Some(format!("its directory cannot be opened in order to sync it: {error}"))
         }
@@ -311,18 +349,20 @@ fn decide(
         Err(error) if Record::may_exist(place, request.job) => return Err(error.into()),
         Err(error) => {
             place.remove_empty_dirs();
-            if may_begin && is_passing(&error) && place.has_dir() {
-                return Ok(Decision::TryAgain);
+            if may_begin && is_fault(&error) {
+                return after_fault(error);
             }
             return Ok(Decision::LeaveToMpi(request.writes.then(|| error.to_string())));
         }
     };
-    // Otherwise an open that creates the file anew would join a draft that is about to be discarded.
-    if let Some(draft) = locked.record.drafts.last_mut().filter(|draft| draft.has_stand_in) {
-        discard_if_unlinked(place, draft)?;
-        if draft.stage == Stage::Removed {
-            locked.save()?;
-        }
+    // Otherwise the old handles would take a file that this open creates for a rival's.
+    if let Some(draft) = locked.record.drafts.last_mut()
+        && follow_unlink(place, request.job, draft)?
+    {
+        locked.save()?;
+    }
+    if request.writes && !request.is_exclusive {
+        replaced::remove_all(place).ok();
     }
     match locked.record.current(place)? {
         Some(draft) if request.clobber == Clobber::Remove => {
@@ -343,7 +383,7 @@ fn decide(
     if !may_begin {
         return Ok(Decision::LeaveToMpi(obstacle));
     }
-    let begun = begin(place, request, survey);
+    let begun = begin(place, request, survey, &locked.record);
     if let Ok(Some(draft)) = begun {
         return Ok(Decision::Use(Box::new(Plan { locked, draft, is_new: true })));
     }
@@ -351,12 +391,11 @@ fn decide(
     match locked.is_held() {
         Ok(true) => {}
         Ok(false) => return Err(conflict()),
-        Err(error) if is_passing(&error) => return Ok(Decision::TryAgain),
-        Err(error) => return Err(error.into()),
+        Err(error) => return after_fault(error),
     }
     Ok(match begun {
         Ok(_) => Decision::LeaveToMpi(None),
-        Err(error) if is_passing(&error) => Decision::TryAgain,
+        Err(error) if is_fault(&error) => after_fault(error)?,
         // In place, the job would destroy the file, and might then lack the room that Sheaf has taken.
         Err(error) if error.kind() == io::ErrorKind::StorageFull => {
             if let Some(leftover) = rivals::leftovers(place, request.job).first() {
@@ -385,13 +424,10 @@ impl Plan {
                 }
                 draft.inode = place.draft(id).version()?.ok_or_else(conflict)?.inode;
             }
-            if draft.is_resting && member.writes {
-                // A draft without a name has no commit ahead, which would make its note spent again.
-                let awaits_commit = draft.stage != Stage::InPlace;
-                if awaits_commit && !place.change_note(id, Note::Spent, Note::Unsynced)? {
-                    return Err(conflict());
-                }
-                draft.is_resting = false;
+            // MPI has opened it by its name, which a rival's commit may have taken meanwhile.
+            let is_replaced = |found: Version| found.inode != draft.inode;
+            if draft.keeps_inode.is_some() && place.version()?.is_some_and(is_replaced) {
+                return Err(conflict());
             }
             draft.add(member);
             match locked.record.draft(id) {
@@ -417,22 +453,13 @@ impl Plan {
 
 /// Where the file's bytes are for the `job`, if they are not at its path.
 pub fn draft_path(place: &Place, job: u64) -> Option<PathBuf> {
-    let first = original::follow_hard_link(place, || job);
-    let place = first.as_ref().unwrap_or(place);
     let mut record = Record::read(place, job).ok()?;
-    // Another rank may be copying the file, under the lock. The copy may lack the caller's last writes.
-    if record.drafts.last().is_some_and(|draft| draft.stage == Stage::Linked) {
-        record = Locked::take(place, job).ok()?.record.clone();
-    }
     let draft = record.current(place).ok()?.filter(|draft| draft.stage == Stage::Apart)?;
     Some(place.draft(draft.id).path())
 }
 
 /// Whether a job has a draft of the file. `job` gives its name, and is asked only if some job has one.
 pub fn is_open_in(place: &Place, job: impl Fn() -> u64) -> bool {
-    if original::follow_hard_link(place, &job).is_some() {
-        return true;
-    }
     let notes = insist(|| place.notes()).unwrap_or_default();
     notes.iter().any(|(_, note)| *note == Note::Record) && Record::may_exist(place, job())
 }

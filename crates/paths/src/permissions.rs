@@ -10,13 +10,14 @@ use rustix::io::Errno;
 use rustix::process::{getegid, geteuid, getgroups};
 use sheaf_net::os::is_unmapped;
 
-use crate::change_mark;
 use crate::entry::{Entry, Status};
+use crate::error::may_pass;
 
 /// The most that Linux allows for the value of an extended attribute, or for a list of their names.
 pub const LARGEST_ATTRIBUTE: usize = 64 << 10;
 pub const ACCESS_LIST: &CStr = c"system.posix_acl_access";
 const DEFAULT_LIST: &CStr = c"system.posix_acl_default";
+const WHOLE_MODE: u32 = 0o7777;
 const STICKY: u32 = 0o1000;
 const SET_GROUP: u32 = 0o2000;
 const WRITABLE_BY_OTHERS: u32 = 0o022;
@@ -116,7 +117,7 @@ fn share(dir: &Entry, model: &Entry) -> io::Result<()> {
     let opened = dir.open_dir()?;
     // Somebody may have given this name to a private directory meanwhile.
     if awaits_its_rights(&Status::of(&opened)?) {
-        copy_rights(&model.open_dir()?, &opened)?;
+        copy_rights(&model.open_dir()?, &opened, WHOLE_MODE)?;
     }
     Ok(())
 }
@@ -165,7 +166,7 @@ fn is_root_over(id: u32) -> bool {
 ///
 /// The order matters. A mode's group bits are the list's mask if there is a list, so with another
 /// group, or without the list, they would let in people whom `from` keeps out.
-fn copy_rights(from: &File, to: &File) -> io::Result<()> {
+fn copy_rights(from: &File, to: &File, mode_mask: u32) -> io::Result<()> {
     let wanted = from.metadata()?;
     let found = to.metadata()?;
     if found.gid() != wanted.gid() {
@@ -186,7 +187,7 @@ fn copy_rights(from: &File, to: &File) -> io::Result<()> {
         Err(Errno::NOTSUP) => {}
         Err(error) => return Err(error.into()),
     }
-    to.set_permissions(Permissions::from_mode(wanted.mode()))
+    to.set_permissions(Permissions::from_mode(wanted.mode() & mode_mask))
 }
 
 fn remove_list(file: &File) -> io::Result<()> {
@@ -200,21 +201,31 @@ fn remove_list(file: &File) -> io::Result<()> {
 pub fn make_file_like(entry: &Entry, model: &File) -> io::Result<File> {
     let made = entry.create(0o600)?;
     copy_attributes(model, &made)?;
-    copy_rights(model, &made)?;
+    copy_rights(model, &made, WHOLE_MODE)?;
     made.set_len(model.metadata()?.len())?;
     Ok(made)
 }
 
+/// Makes an empty file at `entry`, for a copy of `model`. Whoever may read that can read the copy, if
+/// this user can see to it. Otherwise only this user can.
+pub fn make_file_for_copy(entry: &Entry, model: &File) -> io::Result<File> {
+    let made = entry.create(0o600)?;
+    // Without the bits that would have a colleague's program run as this user.
+    match copy_rights(model, &made, 0o777) {
+        Err(error) if may_pass(&error) => Err(error),
+        _ => Ok(made),
+    }
+}
+
 /// The user's own attributes, and the access control lists of NFS 4 and GPFS.
 fn is_copied(name: &[u8]) -> bool {
-    let is_mark = name.starts_with(change_mark::PREFIX.as_bytes());
-    (name.starts_with(b"user.") && !is_mark) || name == b"system.nfs4_acl"
+    name.starts_with(b"user.") || name == b"system.nfs4_acl"
 }
 
 fn copy_attributes(from: &File, to: &File) -> io::Result<()> {
     // A list that `to` has inherited would take the room that the attributes need.
     remove_list(to)?;
-    for (name, mut value) in attributes(from, is_kept)? {
+    for (name, mut value) in kept_attributes(from)? {
         if name == ACCESS_LIST.to_bytes() {
             // This only keeps the list's place in the order, until `to` has the right group.
             close_list(&mut value);
@@ -239,14 +250,8 @@ pub fn is_kept(name: &[u8]) -> bool {
     is_copied(name) || name == ACCESS_LIST.to_bytes()
 }
 
-/// Whether two files agree in the attributes and access control lists that a close keeps.
-pub fn have_same_attributes(one: &File, other: &File) -> io::Result<bool> {
-    let (one, other) = (attributes(one, is_kept)?, attributes(other, is_kept)?);
-    Ok(one.len() == other.len() && one.iter().all(|it| other.contains(it)))
-}
-
 /// Names and values, as listed. In another order they may not fit into an inode of ext4.
-fn attributes(file: &File, is_wanted: fn(&[u8]) -> bool) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
+fn kept_attributes(file: &File) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
     let mut names = vec![0; LARGEST_ATTRIBUTE];
     let listed = match flistxattr(file, &mut names[..]) {
         Err(Errno::NOTSUP) => 0,
@@ -254,27 +259,23 @@ fn attributes(file: &File, is_wanted: fn(&[u8]) -> bool) -> io::Result<Vec<(Vec<
     };
     let mut found = Vec::new();
     let mut value = vec![0; LARGEST_ATTRIBUTE];
-    for name in names[..listed].split(|byte| *byte == 0).filter(|name| is_wanted(name)) {
+    for name in names[..listed].split(|byte| *byte == 0).filter(|name| is_kept(name)) {
         let length = fgetxattr(file, name, &mut value[..])?;
         found.push((name.to_vec(), value[..length].to_vec()));
     }
     Ok(found)
 }
 
-/// Whether a file that this process makes can have the owner of `model`.
-pub fn can_take_owner(model: &Status) -> bool {
-    is_root_over(model.owner) || geteuid().as_raw() == model.owner
+/// Whether a file that this process makes can have the owner of `file`, where this has been `found`.
+pub fn can_give_owner(file: &Entry, found: &Status) -> io::Result<bool> {
+    Ok(is_root_over(found.owner) || is_own(file, found)?)
 }
 
-/// Whether such a file is sure to have the owner of `model`, if it seems to have that.
-pub fn can_pass_for(model: &Status) -> bool {
-    can_take_owner(model) && !is_unmapped(model.owner)
-}
-
-/// Whether this process is sure to be allowed to rename another file over `file`, which is in `dir`.
-pub fn can_replace(file: &Entry, found: &Status, dir: &Entry) -> bool {
-    let rules =
-        |entry, found: &Status| is_root_over(found.owner) || is_own(entry, found).unwrap_or(false);
-    let is_open = |found: Status| found.mode & STICKY == 0 || rules(dir, &found);
-    rules(file, found) || dir.status().is_ok_and(|dir| dir.is_some_and(is_open))
+/// False if `user` is known to be unable to change or replace `file`, which is in `dir`.
+pub fn could_have_written(user: u32, file: &Entry, dir: &Entry) -> io::Result<bool> {
+    let is_guarded = dir.status()?.is_some_and(|dir| dir.mode & STICKY != 0 && dir.owner != user);
+    if !is_guarded || user == 0 || user == geteuid().as_raw() {
+        return Ok(true);
+    }
+    Ok(file.status()?.is_some_and(|file| file.owner == user || file.mode & WRITABLE_BY_OTHERS != 0))
 }

@@ -3,13 +3,17 @@
 //! | in `D/sheaf-incomplete/` | is |
 //! | --- | --- |
 //! | `NAME.DRAFT` | the draft, which MPI has open |
-//! | `.NAME/DRAFT.blank` | a symbolic link to it: the draft's *note*, while the draft has no bytes of its own |
+//! | `NAME.JOB.previous` | a copy of the [previous](crate::previous) version, while the file is written in place |
+//! | `NAME.DRAFT.replaced` | the version that a close has [replaced](crate::replaced) |
+//! | `.NAME/DRAFT.blank` | a symbolic link: the draft's *note*, while the draft has no bytes of its own |
 //! | `.NAME/DRAFT.TAG.unsynced`, then `.synced` | the note, once it has |
 //! | `.NAME/DRAFT.TAG.spent` | the note, once the draft has become the file, or a blank one has lost to a rival |
 //! | `.NAME/DRAFT.flawed` | the same, from a rank whose write has failed. One that may yet be repeated has a number of its own |
 //! | `.NAME/DRAFT.next` | what is about to be renamed to `D/NAME` |
-//! | `.NAME/DRAFT.copy` | a copy of the previous version that is being made, or the [original](crate::original) |
-//! | `.NAME/DRAFT.standin` | a symbolic link whose text is two inodes: of that copy, and of the file for which it stands in |
+//! | `.NAME/DRAFT.failed` | a note that a close has failed, for the draft's other handles |
+//! | `.NAME/DRAFT.copy` | a copy of the previous version that is being made |
+//! | `.NAME/JOB.inplace`, `.NAME/DRAFT.replaced` | the notes by which an open finds the second and the third above |
+//! | `.NAME/JOB.INODE-TAG.reader` | a note that the job is [reading](crate::reading) the file itself |
 //! | `.NAME/DRAFT.previous` | the previous version, until the commit that replaces it is durable |
 //! | `.NAME/JOB.record`, `.lock` and `.new` | the job's [record](crate::record) |
 //!
@@ -19,18 +23,20 @@
 //! ceph-fuse never answers a lookup of the destination again. So each try has a `TAG` of its own, and
 //! such a name is used only if a listing has it.
 
-use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::hash::{BuildHasher, RandomState};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
 
-use crate::entry::{Entry, Status, Version};
+use sheaf_core::timeouts;
+
+use crate::entry::{Entry, Version};
 use crate::error::{if_present, insist};
 use crate::{flush, permissions};
 
 pub(crate) const INCOMPLETE: &str = "sheaf-incomplete";
+const REPLACED: &str = ".replaced";
 /// What ROMIO lets a program put before a path, to name the file system. It also takes capitals.
 const DRIVERS: [&str; 8] =
     ["ufs:", "nfs:", "lustre:", "gpfs:", "xfs:", "panfs:", "pvfs2:", "beegfs:"];
@@ -52,14 +58,17 @@ pub(crate) enum Note {
     Flawed,
     Next,
     Copy,
-    StandIn,
+    Failed,
+    InPlace,
+    Replaced,
+    Reader,
     Previous,
     Record,
     Lock,
     NewRecord,
 }
 
-const SUFFIXES: [(Note, &str); 12] = [
+const SUFFIXES: [(Note, &str); 15] = [
     (Note::Blank, "blank"),
     (Note::Unsynced, "unsynced"),
     (Note::Synced, "synced"),
@@ -67,7 +76,10 @@ const SUFFIXES: [(Note, &str); 12] = [
     (Note::Flawed, "flawed"),
     (Note::Next, "next"),
     (Note::Copy, "copy"),
-    (Note::StandIn, "standin"),
+    (Note::Failed, "failed"),
+    (Note::InPlace, "inplace"),
+    (Note::Replaced, "replaced"),
+    (Note::Reader, "reader"),
     (Note::Previous, "previous"),
     (Note::Record, "record"),
     (Note::Lock, "lock"),
@@ -82,6 +94,14 @@ pub(crate) struct Listed {
     pub entry: Entry,
 }
 
+impl Listed {
+    /// Whether this is the note of a reader of `inode`.
+    pub fn is_reader_of(&self, inode: u64) -> bool {
+        let name = self.entry.name().to_string_lossy();
+        self.note == Note::Reader && name.contains(&format!(".{inode}-"))
+    }
+}
+
 /// An ordinary file, which need not exist.
 #[derive(Debug, Clone)]
 pub struct Place {
@@ -92,9 +112,8 @@ pub struct Place {
     pub(crate) given: PathBuf,
     /// The directory that has the file.
     pub(crate) dir: Entry,
-    /// The program's own path, if that is a symbolic link, or another hard link.
+    /// The program's own path, if that is a symbolic link.
     pub(crate) link: Option<PathBuf>,
-    pub(crate) is_by_hard_link: bool,
     /// The file's directory as MPI is to be given it: with the program's prefix, and relative if the
     /// program's path was. ROMIO refuses an absolute path if the working directory has a colon.
     dir_for_mpi: OsString,
@@ -121,21 +140,11 @@ impl Place {
                     let link = std::path::absolute(given).ok().filter(|given| *given != path);
                     let dir = Entry::top(path.parent()?);
                     let given = given.to_owned();
-                    let is_by_hard_link = false;
-                    return Some(Self { path, given, dir, link, is_by_hard_link, dir_for_mpi });
+                    return Some(Self { path, given, dir, link, dir_for_mpi });
                 }
             }
         }
         None
-    }
-
-    /// This file, for a program that has given the path of `other`, which is a hard link of it.
-    pub(crate) fn reached_by(self, other: &Self) -> Self {
-        let (driver, _) = Self::split_driver(other.dir_for_mpi.as_bytes());
-        let mut dir_for_mpi = OsStr::from_bytes(driver).to_owned();
-        dir_for_mpi.push(&self.dir_for_mpi);
-        let link = Some(other.link.clone().unwrap_or_else(|| other.path.clone()));
-        Self { given: other.given.clone(), link, is_by_hard_link: true, dir_for_mpi, ..self }
     }
 
     /// The prefix that names a file system, which may be empty, and the rest.
@@ -175,6 +184,30 @@ impl Place {
         self.dir.join(self.draft_from_dir(draft))
     }
 
+    fn old_version(&self, number: u64, suffix: &str) -> Entry {
+        let mut path = self.draft_from_dir(number).into_os_string();
+        path.push(suffix);
+        self.dir.join(path)
+    }
+
+    pub(crate) fn previous(&self, job: u64) -> Entry {
+        self.old_version(job, ".previous")
+    }
+
+    pub(crate) fn replaced(&self, draft: u64) -> Entry {
+        self.old_version(draft, REPLACED)
+    }
+
+    /// The files of this directory that have a replaced version.
+    pub(crate) fn neighbours_with_replaced_versions(&self) -> io::Result<Vec<Self>> {
+        let neighbour = |name: &OsString| {
+            let draft = OsStr::from_bytes(name.as_bytes().strip_suffix(REPLACED.as_bytes())?);
+            let path = self.path.with_file_name(Path::new(draft).file_stem()?);
+            Some(Self { given: path.clone(), path, link: None, ..self.clone() })
+        };
+        Ok(self.incomplete_dir().list()?.iter().filter_map(neighbour).collect())
+    }
+
     pub(crate) fn draft_for_mpi(&self, draft: u64) -> OsString {
         let mut path = self.dir_for_mpi.clone();
         path.push(self.draft_from_dir(draft));
@@ -200,6 +233,16 @@ impl Place {
         debug_assert!(!matches!(note, Note::Unsynced | Note::Synced | Note::Spent));
         let (_, suffix) = SUFFIXES[note as usize];
         self.hidden_dir().join(format!("{number:016x}.{suffix}"))
+    }
+
+    pub(crate) fn tagged_note(&self, number: u64, tag: &str, note: Note) -> Entry {
+        let (_, suffix) = SUFFIXES[note as usize];
+        self.hidden_dir().join(format!("{number:016x}.{tag}.{suffix}"))
+    }
+
+    /// A new name for the note that the `job` is reading `inode`.
+    pub(crate) fn new_reader_note(&self, job: u64, inode: u64) -> Entry {
+        self.tagged_note(job, &format!("{inode}-{:016x}", random()), Note::Reader)
     }
 
     /// All that is in the hidden directory, of every job.
@@ -242,9 +285,28 @@ impl Place {
         Ok(insist(|| if_present(change(&entry)))?.is_some())
     }
 
-    /// Whether its user has given `file` no second name. Jobs give it names too, which a crash leaves.
-    pub(crate) fn is_only_name_of(&self, file: &Status) -> bool {
-        file.links == 1 || file.links == 1 + self.count_own_names(file.version.inode)
+    /// Whether its user has given the file a second name. Jobs give it names too, which a crash leaves.
+    pub(crate) fn has_second_name(&self) -> io::Result<bool> {
+        const LOOKS_THAT_MUST_AGREE: u32 = 3;
+        let look = || io::Result::Ok(self.file().status()?.map(|it| (it.version.inode, it.links)));
+        let mut agreeing = 0;
+        // A rival's commit makes and removes names between any two calls.
+        for _ in 0..timeouts::PATH_READ_TRIES {
+            let Some((inode, links @ 2..)) = look()? else { return Ok(false) };
+            let own = self.count_own_names(inode)?;
+            if look()? != Some((inode, links)) {
+                agreeing = 0;
+                continue;
+            }
+            if links <= 1 + own {
+                return Ok(false);
+            }
+            agreeing += 1;
+            if agreeing == LOOKS_THAT_MUST_AGREE {
+                return Ok(true);
+            }
+        }
+        Err(io::Error::other("its hard links keep changing"))
     }
 
     /// How many bytes are free beside the file.
@@ -256,16 +318,20 @@ impl Place {
     }
 
     /// How many names jobs have given to `inode`, other than the file's.
-    fn count_own_names(&self, inode: u64) -> u64 {
-        let name = |(number, note)| match note {
-            Note::Blank | Note::Unsynced | Note::Synced | Note::Spent => Some(self.draft(number)),
-            Note::Next | Note::Copy | Note::Previous => Some(self.note(number, note)),
-            _ => None,
-        };
-        let names = self.notes().unwrap_or_default().into_iter().filter_map(name);
-        let links = names.filter(|name| name.leads_to(inode).unwrap_or(false));
-        // A listing may show a note twice if that is renamed meanwhile.
-        links.map(|link| link.path()).collect::<BTreeSet<_>>().len() as u64
+    fn count_own_names(&self, inode: u64) -> io::Result<u64> {
+        let mut draft_prefix = self.name().to_owned();
+        draft_prefix.push(".");
+        let mut count = 0;
+        // The notes are not asked, since a fault or a loss of power can leave a draft without one.
+        for (dir, prefix) in
+            [(self.incomplete_dir(), draft_prefix), (self.hidden_dir(), OsString::new())]
+        {
+            for name in insist(|| if_present(dir.list()))?.unwrap_or_default() {
+                let is_of_file = name.as_bytes().starts_with(prefix.as_bytes());
+                count += u64::from(is_of_file && dir.join(name).leads_to(inode)?);
+            }
+        }
+        Ok(count)
     }
 
     /// Whether the file is known not to exist.
@@ -282,9 +348,9 @@ impl Place {
         self.file().leads_to(inode)
     }
 
-    /// Whether the file's directory exists. One that has been removed can still be looked at.
-    pub(crate) fn has_dir(&self) -> bool {
-        self.dir.status().is_ok_and(|found| found.is_some_and(|found| found.links > 0))
+    /// Whether the file's directory is known to be gone. One that has been removed can still be looked at.
+    pub(crate) fn lacks_dir(&self) -> bool {
+        self.dir.status().is_ok_and(|found| found.is_none_or(|found| found.links == 0))
     }
 
     /// Until something is in them, anybody may remove the directories again.
@@ -308,6 +374,14 @@ impl Place {
             if let Ok(true) = self.take_note(draft, note, Entry::unlink) {
                 break;
             }
+        }
+    }
+
+    /// Removes another job's draft, unless its `note` has been renamed since it was listed.
+    pub(crate) fn remove_rivals_draft(&self, note: &Listed) {
+        // If the draft's job is alive and syncs just now, only one of us gets the note.
+        if note.entry.unlink().is_ok() {
+            self.draft(note.number).remove().ok();
         }
     }
 
@@ -366,8 +440,7 @@ impl Place {
 
     /// Says whether this very call has renamed the note.
     fn rename_note(&self, draft: u64, from: Note, to: Note) -> io::Result<bool> {
-        let (_, suffix) = SUFFIXES[to as usize];
-        let new = || self.hidden_dir().join(format!("{draft:016x}.{:016x}.{suffix}", random()));
+        let new = || self.tagged_note(draft, &format!("{:016x}", random()), to);
         self.take_note(draft, from, |old| old.rename_to(&new()))
     }
 }

@@ -20,8 +20,8 @@ use sheaf_core::timeouts;
 use sheaf_net::os::{block_signals, thread_builder};
 
 use crate::departures;
-use crate::entry::{Status, Version};
-use crate::error::{if_present, insist};
+use crate::entry::{Entry, Status, Version};
+use crate::error::{if_present, insist, is_unusable_place};
 use crate::flush::{self, Flusher};
 use crate::permissions::only_seems_own;
 use crate::place::{Note, Place, random};
@@ -48,9 +48,9 @@ pub enum Access {
 pub enum Stage {
     /// The draft is a new inode, and one hole. The file must be copied into it before any access.
     Hollow,
-    /// The draft is a second name of the file's own inode, which keeps descriptors working. A copy
-    /// must take the file's name before any change, and at once if a descriptor can make one.
-    Linked,
+    /// The draft is the file, which must keep its inode. That must be copied before any change, and at
+    /// once if a descriptor can make one.
+    Uncopied,
     /// The draft and the file are apart, and a commit will rename one onto the other.
     Apart,
     /// The draft is the file, and writes change that in place.
@@ -61,16 +61,48 @@ pub enum Stage {
 
 impl Stage {
     pub const ALL: [Self; 5] =
-        [Self::Hollow, Self::Linked, Self::Apart, Self::InPlace, Self::Removed];
+        [Self::Hollow, Self::Uncopied, Self::Apart, Self::InPlace, Self::Removed];
+
+    /// Whether the draft has yet to take the file's name.
+    pub fn awaits_rename(self) -> bool {
+        matches!(self, Self::Hollow | Self::Apart)
+    }
 
     /// Whether MPI may make the access with no copy before it.
     pub fn allows(self, access: Access) -> bool {
         match self {
             Self::Hollow => false,
-            Self::Linked => access == Access::Read,
+            Self::Uncopied => access == Access::Read,
             Self::Apart | Self::InPlace | Self::Removed => true,
         }
     }
+}
+
+/// Why a file must keep its inode.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    SecondLink,
+    Rights,
+    AlreadyOpen,
+}
+
+impl Reason {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::SecondLink => "it has a second hard link",
+            Self::Rights => "this user cannot give its owner, group or rights to a new file",
+            Self::AlreadyOpen => "it was open already",
+        }
+    }
+}
+
+/// The job's copy of the previous version, as a draft that is written in place stands to it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PreviousCopy {
+    /// It was made for this draft.
+    Own { inode: u64 },
+    /// An earlier close has failed and left it, so the file is not whole until it has been written again.
+    Inherited,
 }
 
 /// One open of a draft, by however many ranks.
@@ -89,24 +121,17 @@ pub struct Draft {
     pub stage: Stage,
     /// What a commit expects to replace. After the commit, what that has left.
     pub base: Option<Version>,
-    /// The file's own inode, if that must get the committed bytes, as the job has last seen it.
-    pub original: Option<Version>,
-    /// Those of the inode that has the file's name, as of when the other last had them all.
+    /// Set if the draft is the file's own inode, which MPI then opens by the program's path.
+    pub keeps_inode: Option<Reason>,
+    pub copy: Option<PreviousCopy>,
+    /// Those of the file, as of when the draft last had them all.
     pub rights: Option<Rights>,
-    /// Whether the original must not get its bytes, as when something else had its name at the commit.
-    pub has_lost_original: bool,
-    /// Whether it has only readers, and its original has all its bytes, and the name unless that is gone.
-    pub is_resting: bool,
-    /// Whether the job has removed the file's name, so that its bytes go only to the original's others.
-    pub is_nameless: bool,
     /// How many opens have it.
     pub handles: u32,
     /// How many of those can write.
     pub writers: u32,
     /// The numbers of those opens.
     pub members: Vec<u64>,
-    /// Whether it is the file's own inode, whose name a copy has taken.
-    pub has_stand_in: bool,
     /// Whether a handle has ended, and has left its changes for another to commit.
     pub has_orphaned_changes: bool,
     /// Whether it must never be committed, because it lacks writes.
@@ -135,13 +160,13 @@ impl Draft {
         self.inode == 0
     }
 
-    /// Whether the file's name has been removed, even if a new file has it now.
-    pub fn has_no_name(&self, place: &Place) -> bool {
-        self.is_nameless || place.is_missing()
+    /// The name by which it is opened.
+    pub fn entry(&self, place: &Place) -> Entry {
+        if self.keeps_inode.is_some() { place.file() } else { place.draft(self.id) }
     }
 }
 
-/// A job's drafts of one file. By the file's own name, only the last can be joined.
+/// A job's drafts of one file. Only the last can be joined.
 #[derive(Debug, Default, Clone, Serialize, Deserialize)]
 pub struct Record {
     pub drafts: Vec<Draft>,
@@ -189,20 +214,13 @@ impl Record {
 
     /// The draft that stands for the file's name within the job.
     pub fn current(&mut self, place: &Place) -> io::Result<Option<&mut Draft>> {
-        // A new file that has since got the first name is nothing to the original's other names.
-        let is_meant = |draft: &&mut Draft| !place.is_by_hard_link || draft.original.is_some();
-        let Some(draft) = self.drafts.iter_mut().rfind(is_meant) else { return Ok(None) };
+        let Some(draft) = self.drafts.last_mut() else { return Ok(None) };
         let is_current = match draft.stage {
-            // Since the job's last close, other programs have been free to change the file.
-            Stage::Apart if draft.is_resting => {
-                !draft.is_spoiled
-                    && place.version()? == draft.base
-                    && place.draft(draft.id).leads_to(draft.inode)?
-            }
-            Stage::Hollow | Stage::Apart => !draft.is_spoiled,
-            // The file's other names outlast the removal of this one.
-            Stage::InPlace if place.is_by_hard_link && draft.has_no_name(place) => true,
-            Stage::Linked | Stage::InPlace => place.holds(draft.inode)?,
+            _ if draft.is_spoiled => false,
+            // The program has taken the name away before any access, so an open means a new file.
+            Stage::Hollow => place.version()?.is_some(),
+            Stage::Apart => true,
+            Stage::Uncopied | Stage::InPlace => place.holds(draft.inode)?,
             Stage::Removed => false,
         };
         Ok(is_current.then_some(draft))
@@ -233,11 +251,6 @@ fn is_own(place: &Place, record: &File) -> io::Result<bool> {
         sample.create(RECORD_MODE & (mode | PRIVATE_RECORD_MODE)).and_then(|file| look(&file));
     sample.remove().ok();
     made.map(|made| made == found)
-}
-
-fn is_unusable_place(error: &io::Error) -> bool {
-    use ErrorKind::{InvalidFilename, NotADirectory, PermissionDenied};
-    matches!(error.kind(), InvalidFilename | NotADirectory | PermissionDenied)
 }
 
 /// A job's record, with the right to change it.
@@ -283,7 +296,9 @@ impl Locked {
                 // A request that was sent twice reports a failure although it has made the link.
                 Err(_) if lock.read_link().is_ok_and(|found| found == token) => Ok(true),
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
-                Err(error) if error.kind() == ErrorKind::NotFound && place.has_dir() => Ok(false),
+                Err(error) if error.kind() == ErrorKind::NotFound && !place.lacks_dir() => {
+                    Ok(false)
+                }
                 Err(error) => Err(error),
             }
         };

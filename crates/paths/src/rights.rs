@@ -1,11 +1,11 @@
-//! Changes to a file's rights and attributes while two inodes stand for it.
+//! Changes to a file's rights and attributes while it has a draft.
 //!
-//! A `chmod` reaches the inode that has the name, and an `fchmod` may reach the other. So before the
-//! name goes from one to the other, what has *changed* in the first is changed in the second too.
+//! A `chmod` reaches the inode that has the name. So before the draft takes the name, what has
+//! *changed* in the file is changed in the draft too.
 //!
 //! Invariants:
 //! - Nothing is taken from a file that the draft is not entitled to replace. Nor from one that another user
-//!   may have made: its size, its time, its inode's number and a stand-in's note can all be forged.
+//!   may have made: its size, its time and its inode's number can all be forged.
 //! - If nothing has changed, nothing is written.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,10 +22,9 @@ use sheaf_net::os::is_unmapped;
 
 use crate::entry::{Entry, Status};
 use crate::error::{ErrorKind, Result, if_present, insist};
-use crate::permissions::{ACCESS_LIST, LARGEST_ATTRIBUTE, can_take_owner, is_kept, only_seems_own};
+use crate::permissions::{ACCESS_LIST, LARGEST_ATTRIBUTE, is_kept, only_seems_own};
 use crate::place::Place;
 use crate::record::Draft;
-use crate::rivals::is_base;
 
 const SET_USER_OR_GROUP: u32 = 0o6000;
 const OWNER_READS: u32 = 0o400;
@@ -45,7 +44,7 @@ pub struct Rights {
 }
 
 impl Rights {
-    pub fn of(file: &File) -> io::Result<Self> {
+    fn of(file: &File) -> io::Result<Self> {
         let born = insist(|| file.metadata())?.created().ok();
         insist(|| Self { born, ..Self::default() }.read_again(file))
     }
@@ -93,7 +92,7 @@ impl Rights {
     }
 
     /// These were the rights of `from`. Gives `to` what has changed since, durably, and catches up.
-    pub fn pass_changes(&mut self, from: &File, to: &File) -> io::Result<()> {
+    fn pass_changes(&mut self, from: &File, to: &File) -> io::Result<()> {
         let now = insist(|| self.read_again(from))?;
         if now != *self {
             let own = insist(|| self.read_again(to))?;
@@ -211,22 +210,18 @@ fn open(entry: &Entry) -> io::Result<File> {
 }
 
 /// Gives the `draft`, which is `opened`, the changes to the file that it replaces. That is at `entry`.
-fn take_changes(place: &Place, draft: &mut Draft, entry: &Entry, opened: &File) -> io::Result<()> {
+fn take_changes(draft: &mut Draft, entry: &Entry, opened: &File) -> io::Result<()> {
     let Some(rights) = &mut draft.rights else { return Ok(()) };
     let Some(file) = insist(|| if_present(open(entry)))? else { return Ok(()) };
     let found = insist(|| Status::of(&file))?;
-    if !is_base(place, found.version, draft.base) {
+    if draft.base != Some(found.version) {
         return Ok(());
     }
     let has_same_owner = found.owner == rights.owner && !only_seems_own(&file, &found);
-    if !has_same_owner && draft.original != Some(found.version) {
-        // A rival's stand-in may be that rival's.
-        if draft.base != Some(found.version) {
-            return Ok(());
-        }
-        if rights.born.is_none() || insist(|| file.metadata())?.created().ok() != rights.born {
-            return Err(Errno::PERM.into());
-        }
+    if !has_same_owner
+        && (rights.born.is_none() || insist(|| file.metadata())?.created().ok() != rights.born)
+    {
+        return Err(Errno::PERM.into());
     }
     rights.pass_changes(&file, opened)
 }
@@ -236,19 +231,9 @@ fn take_changes(place: &Place, draft: &mut Draft, entry: &Entry, opened: &File) 
 /// # Errors
 /// If that would undo a change.
 pub fn before_rename(place: &Place, draft: &mut Draft, opened: &File) -> Result<()> {
-    let taken = take_changes(place, draft, &place.file(), opened);
-    if draft.original.is_some() {
-        // The original has these changes, and will need those that the draft gets while it has the name.
-        draft.rights = Rights::of(opened).ok();
-        return Ok(());
-    }
-    let Err(error) = taken else { return Ok(()) };
+    let Err(error) = take_changes(draft, &place.file(), opened) else { return Ok(()) };
     if error.kind() != io::ErrorKind::PermissionDenied {
         return Err(error.into());
-    }
-    // The stand-in for another's file is this user's, and so has allowed what the file would have refused.
-    if draft.has_stand_in && !can_take_owner(&Status::of(opened)?) {
-        return Ok(());
     }
     let why = "its owner, rights or attributes have been changed in a way that this user cannot";
     Err(ErrorKind::Conflict.because(why))
@@ -271,16 +256,6 @@ pub fn notice_of_lost_group(place: &Place, before: &Draft, draft: &Draft) -> Opt
 }
 
 /// Looks for a change that came just before the rename, in the `previous` file. The commit stands anyway.
-pub fn after_rename(place: &Place, draft: &mut Draft, previous: &Entry, opened: &File) {
-    if draft.original.is_none() {
-        take_changes(place, draft, previous, opened).ok();
-    }
-}
-
-/// Comes before the `draft`'s original, which is `waiting`, gets the name back. It must get that anyway.
-pub fn before_return(place: &Place, draft: &mut Draft, waiting: &Entry) -> Option<()> {
-    let from = insist(|| open(&place.draft(draft.id))).ok()?;
-    let to = waiting.open_inode(draft.original?.inode, OFlags::RDONLY).ok()??;
-    let is_draft = Status::of(&from).ok()?.version.inode == draft.inode;
-    draft.rights.as_mut().filter(|_| is_draft)?.pass_changes(&from, &to).ok()
+pub fn after_rename(draft: &mut Draft, previous: &Entry, opened: &File) {
+    take_changes(draft, previous, opened).ok();
 }

@@ -1,7 +1,8 @@
 //! Taking back the emptying of a file that the job writes in place, for [`Ending::Abort`].
 //!
 //! The job's other handles have the file's own inode, so that is emptied, and no previous version is
-//! left at the name. The leader keeps a copy, from the open until its first write.
+//! left at the name. A handle that is alone has the job's copy of that. The leader of one that joins
+//! others keeps a copy of its own, from the open until its first write.
 //!
 //! [`Ending::Abort`]: crate::Ending::Abort
 
@@ -12,10 +13,20 @@ use rustix::fs::OFlags;
 
 use crate::copy::fill_empty;
 use crate::entry::Status;
-use crate::error::{Result, insist, may_pass};
-use crate::original::outlast_faults;
+use crate::error::{Result, insist, may_pass, outlast_faults};
 use crate::place::{Note, Place, random};
-use crate::record::Record;
+use crate::record::{Draft, Record};
+use crate::rivals::conflict;
+
+/// Gives the `draft` the bytes of the `job`'s copy of the previous version, whose inode is `copy`.
+pub fn restore_previous(place: &Place, job: u64, draft: &Draft, copy: u64) -> Result<()> {
+    let source = place.previous(job).open_inode(copy, OFlags::RDONLY)?.ok_or_else(conflict)?;
+    let target = place.file().open_inode(draft.inode, OFlags::WRONLY)?.ok_or_else(conflict)?;
+    outlast_faults(|| {
+        target.set_len(0)?;
+        Ok(fill_empty(place, &source, &target)?)
+    })
+}
 
 /// What a draft had before it was emptied.
 #[derive(Debug)]
@@ -36,9 +47,10 @@ impl Undo {
     }
 
     fn try_to_prepare(place: &Place, job: u64, id: u64) -> io::Result<Option<Self>> {
-        let inode = Record::read(place, job)?.draft(id).map(|draft| draft.inode);
-        let Some(inode) = inode else { return Ok(None) };
-        let Some(draft) = place.draft(id).open_inode(inode, OFlags::RDWR)? else { return Ok(None) };
+        let mut record = Record::read(place, job)?;
+        let Some(listed) = record.draft(id) else { return Ok(None) };
+        let opened = listed.entry(place).open_inode(listed.inode, OFlags::RDWR)?;
+        let Some(draft) = opened else { return Ok(None) };
         if place.room()? < Status::of(&draft)?.room {
             return Ok(None);
         }

@@ -40,6 +40,13 @@ impl Drop for Writer {
     }
 }
 
+/// A file from each directory in which this process is writing.
+pub fn one_in_each_dir() -> Vec<Place> {
+    let by_dir = |it: &Listed| (it.place.dir.path(), it.place.clone());
+    let places: BTreeMap<_, _> = writers().values().map(by_dir).collect();
+    places.into_values().collect()
+}
+
 /// Whether this process is writing a draft of the file that is no longer in the `job`'s record.
 pub fn has_lost(place: &Place, job: u64) -> io::Result<bool> {
     let is_namesake = |(_, it): &(&u64, &Listed)| it.job == job && it.place.name() == place.name();

@@ -46,13 +46,16 @@ pub const PATH_READ_TRIES: u32 = 64;
 pub const PATH_REPLACE_TRIES: u32 = 64;
 
 /// The pauses between a job's tries to protect an ordinary file, while the file system fails in a way
-/// that may pass. After the last the file is left to MPI, since the program must run as without Sheaf.
+/// that may pass. After the last the call fails.
 pub const PATH_FAULT_PAUSES: [Duration; 3] =
     [Duration::from_millis(10), Duration::from_millis(100), Duration::from_secs(1)];
 
-/// The pauses between a close's tries to bring a file's own inode up to date: 20 s in all. To give up
-/// parts the file's links and may leave them torn, which is worse than a late close.
-pub const PATH_COPY_BACK_PAUSES: [Duration; 6] = [
+/// How long a write that finds no room is tried again after replaced versions have been removed.
+pub const PATH_ROOM_RETURN: Duration = Duration::from_secs(5);
+
+/// The pauses between tries to finish a change to an ordinary file that cannot be taken back: 20 s in
+/// all. To give up may leave the file torn, which is worse than a late call.
+pub const PATH_OUTAGE_PAUSES: [Duration; 6] = [
     Duration::from_millis(10),
     Duration::from_millis(100),
     Duration::from_secs(1),

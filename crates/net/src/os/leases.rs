@@ -2,13 +2,16 @@
 
 use std::fs::File;
 
+use nix::errno::Errno;
 use nix::sys::statfs::fstatfs;
 
 use super::client_cache::is_local;
 use super::sys::take_read_lease;
 
-/// Whether it is certain that no process has a descriptor that can write `file`, which is open for
+/// Whether it is certain that some process has a descriptor that can write `file`, which is open for
 /// reading. Only the owner can tell, on a local disk.
-pub fn has_no_writers(file: File) -> bool {
-    fstatfs(&file).is_ok_and(|found| is_local(found.filesystem_type())) && take_read_lease(&file)
+pub fn has_writers(file: File) -> bool {
+    fstatfs(&file).is_ok_and(|found| is_local(found.filesystem_type()))
+        && !take_read_lease(&file)
+        && Errno::last() == Errno::EAGAIN
 }

@@ -1,0 +1,82 @@
+//! Finding room for a file's new version beside its old one.
+
+use std::io;
+
+use rustix::fs::OFlags;
+use sheaf_net::os::has_writers;
+
+use crate::place::{Listed, Note, Place};
+use crate::record::Record;
+use crate::replaced;
+
+/// Frees room for the `job`'s next version of a file whose old one takes `needed` bytes.
+///
+/// # Errors
+/// `StorageFull` if the file cannot fit twice.
+pub fn make(place: &Place, job: u64, needed: u64) -> io::Result<()> {
+    let own = Record::read(place, job)?.ids();
+    let mut others = place.list_notes()?;
+    others.retain(|listed| !own.contains(&listed.number) && listed.number != job);
+    if needed == 0 && others.is_empty() {
+        return Ok(());
+    }
+    let unsynced = unsynced_drafts(place, &others)?;
+    let largest = unsynced.iter().map(|(_, room)| *room).max().unwrap_or(0);
+    let mut room = place.room()?;
+    // Without a file, no copy of it is of use to anybody.
+    if needed == 0 || room / 2 < needed {
+        remove_copies(place, &others).ok();
+    }
+    // A dead job that had outgrown the old file shows that the new one is larger, but not by how much.
+    let wanted = if largest > needed { largest.saturating_mul(2) } else { needed };
+    if room < wanted {
+        replaced::free_room(place);
+        room = place.room()?;
+    }
+    let held: u64 = unsynced.iter().map(|(_, room)| room).sum();
+    if room.saturating_add(held) < needed {
+        return Err(io::Error::new(io::ErrorKind::StorageFull, "there is no room for it twice"));
+    }
+    // The room is not measured again. It may come back late, and the file must not be left unprotected.
+    if room < wanted {
+        for (listed, _) in unsynced {
+            place.remove_rivals_draft(listed);
+        }
+    }
+    Ok(())
+}
+
+/// Among the notes of `others`, those of drafts that may go, each with the room that it takes.
+fn unsynced_drafts<'a>(place: &Place, others: &'a [Listed]) -> io::Result<Vec<(&'a Listed, u64)>> {
+    let mut found = Vec::new();
+    for listed in others.iter().filter(|listed| listed.note == Note::Unsynced) {
+        let draft = place.draft(listed.number);
+        let Some(status) = draft.status()? else { continue };
+        // Only a local disk shows that the job is alive. Elsewhere it loses, as it would to a commit.
+        let is_alive = draft.open_as(OFlags::RDONLY | OFlags::NONBLOCK).is_ok_and(has_writers);
+        if status.links == 1 && !is_alive {
+            found.push((listed, status.room));
+        }
+    }
+    Ok(found)
+}
+
+/// Removes other jobs' copies of the file, which take room although nothing names them to the user.
+/// They hold nothing that a job wrote. If such a job is alive, it loses as it would to a commit.
+fn remove_copies(place: &Place, others: &[Listed]) -> io::Result<()> {
+    for Listed { number, note, entry } in others {
+        match note {
+            Note::Copy | Note::Next | Note::Previous => entry.remove()?,
+            Note::Blank | Note::Spent => {
+                let draft = place.draft(*number);
+                let takes_room = draft.status()?.is_some_and(|it| it.room > 0 && it.links == 1);
+                // If the draft's job is alive and about to write, only one of us gets the note.
+                if takes_room && place.change_note(*number, Note::Blank, Note::Spent)? {
+                    draft.remove()?;
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
