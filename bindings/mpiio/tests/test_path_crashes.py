@@ -33,6 +33,14 @@ class Trial:
         holder = ["sh", "-c", 'exec "$@" 9<"$0"', self.file] * rig.has_descriptor
         self.job = rig.launch(mpi, 2, *holder, "env", *settings, "./client", self.file, *arguments)
 
+    def copies(self):
+        return list(self.dir.glob("sheaf-incomplete/file.*.previous"))
+
+    def move_copy_back(self):
+        for copy in self.copies():
+            self.file.write_bytes(copy.read_bytes())
+            copy.unlink()
+
     def calls(self):
         return [line.split() for line in self.log.read_text().splitlines()]
 
@@ -42,9 +50,9 @@ class Trial:
 
 
 class Trials(PathRig):
-    # A file with a second name keeps its inode, and another has its name for a while.
+    # A file with a second name keeps its inode, and is written in place beside a copy.
     keeps_inode = False
-    # If the job has a descriptor of it, that inode is the draft too.
+    # So is one of which the job has a descriptor.
     has_descriptor = False
 
     def setUp(self):
@@ -133,9 +141,10 @@ class Updates(Trials):
         for rank, expected in [(1, "^o{3,}$"), (0, "^o{10,}n+$")]:
             self.assertRegex("".join(self.at_each_step("mpich", rank, "kill", UPDATE, check)), expected)
         self.assertTrue(self.whole.file.read_bytes() == UPDATED)
+        self.assert_outlasts_a_loss_of_power([(call, os.path.basename(path)) for call, path, _ in self.whole.calls()])
 
-        # A loss of power also needs these in order: the last write, a sync, the rename, a sync.
-        calls = [(call, os.path.basename(path)) for call, path, _ in self.whole.calls()]
+    def assert_outlasts_a_loss_of_power(self, calls):
+        """That needs these in order: the last write, a sync, the rename, a sync."""
         at = len(calls) - 1 - calls[::-1].index(("renameat", "file"))
         changes = ["pwrite", "pwrite64", "copy_file_range", "ftruncate64", "fchmod", "fsync"]
         self.assertEqual([call for call, _ in calls[:at] if call in changes][-1], "fsync")
@@ -190,7 +199,46 @@ class Updates(Trials):
 class UpdatesThatKeepTheInode(Updates):
     keeps_inode = True
 
+    def survivor(self, trial):
+        trial.job.wait()
+        if trial.copies():
+            self.assertFalse(self.other_job(trial))
+            trial.move_copy_back()
+        self.assertTrue(trial.file.samefile(trial.twin), trial.dir)
+        return super().survivor(trial)
+
+    def assert_outlasts_a_loss_of_power(self, calls):
+        """The copy and its name are synced before the first change. The file is before the copy goes, and that is synced too."""
+        def name(call, path):
+            return f"{call.removesuffix('64')}:{path.rpartition('.')[2] if path != '.file' else 'notes'}"
+
+        story = " ".join(name(*call) for call in calls)
+        before, _, after = story.partition("pwrite:file")
+        self.assertRegex(before, r"fsync:copy (?!.*pwrite:copy).*fsync:notes renameat:previous .*fsync:sheaf-incomplete fsync:0--1-kill")
+        self.assertRegex(after, r"fsync:file (?!.*pwrite:file).*renameat:replaced .*fsync:sheaf-incomplete")
+
+    def test_an_update_is_paused_while_another_job_writes(self):
+        def check(trial):
+            self.eventually("the job stopped", trial.is_stopped)
+            try:
+                is_refused = bool(trial.copies())
+                self.assertEqual(self.other_job(trial), not is_refused, trial.dir)
+            finally:
+                os.kill(int(trial.calls()[-1][2]), signal.SIGCONT)
+            (outcome,), said = self.said(trial.job)
+            self.assertIn(outcome, ["success"] if is_refused else ["success", "in-use"], (trial.dir, said))
+            expected = {"success": UPDATED, "in-use": OLD}[outcome]
+            self.assert_holds(trial, expected if is_refused else b"bb" + expected[2:])
+            self.assertEqual(os.listdir(trial.dir), ["file"], trial.dir)
+            return "r" if is_refused else outcome[0]
+
+        self.compile("mpicc.mpich", "path_writer.c")
+        self.assertRegex("".join(self.at_each_step("mpich", 0, "stop", UPDATE, check)), "^s+i+r+s+$")
+
     def outcome(self, trial):
+        trial.job.wait()
+        # After a close that has succeeded, this would undo the update.
+        trial.move_copy_back()
         outcome = super().outcome(trial)
         self.assertTrue(trial.file.samefile(trial.twin), trial.dir)
         return outcome

@@ -297,7 +297,7 @@ class Promises(Writers):
         self.file.write_text("before")
         os.link(self.file, self.dir / "twin")
         job, _ = self.begin("state", "a", 0, 2)
-        self.assertEqual(self.file.read_text(), "before")
+        self.assertEqual([copy.read_text() for copy in self.dir.glob("sheaf-incomplete/state.*.previous")], ["before"])
         self.assertEqual(self.close(job), {"success"})
         self.assertEqual((self.file.read_text(), self.leftovers()), ("aafore", []))
         self.assertTrue(self.file.samefile(self.dir / "twin"))

@@ -643,6 +643,8 @@ impl Handle {
         let [has_changed, is_unsynced] = comm.any_each([self.has_changed, self.is_unsynced]);
         let loss = comm.agree(self.loss().map_or(Ok(()), |kind| Err(kind.because(""))));
         let undo = self.undo.take().filter(|_| ending == Ending::Abort);
+        // Once the bytes are back, nothing is left to abort.
+        let ending = if undo.is_some() { Ending::Commit } else { ending };
         let undone = undo.map_or(Ok(()), |undo| undo.apply(&self.place));
         let changes = if let Err(Error { kind, .. }) = undone {
             Changes::Flawed(kind, "it was emptied in place, and its bytes could not be put back")

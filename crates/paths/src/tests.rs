@@ -6,7 +6,8 @@ use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
-use std::thread;
+use std::process::Command;
+use std::{env, thread};
 
 use sheaf_core::comm::Comm;
 
@@ -31,7 +32,7 @@ impl MpiFile for Descriptor {
     }
 }
 
-/// Plays MPI for a reader. The name leads to a copy for just as long as each of its first opens takes.
+/// Plays MPI for a reader. Another job's commit follows each of its first opens.
 struct Overtaken {
     mpi: Descriptor,
     times: u32,
@@ -90,7 +91,9 @@ impl Open {
     }
 
     fn end(mut self, ending: Ending) -> Result<bool> {
+        self.handle.begin_close(Comm::ALONE, ending);
         self.handle.sync()?;
+        drop(self.file);
         Ok(self.handle.end(Comm::ALONE, ending)?.has_committed)
     }
 }
@@ -102,6 +105,19 @@ fn file_with(text: &str) -> (tempfile::TempDir, PathBuf) {
     (dir, path)
 }
 
+/// What the old versions with this `suffix` beside the file at `path` have.
+fn old_versions(path: &Path, suffix: &str) -> Vec<String> {
+    let entries = fs::read_dir(path.with_file_name("sheaf-incomplete")).into_iter().flatten();
+    let paths = entries.map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension() == Some(suffix.as_ref())).map(|path| text(&path)).collect()
+}
+
+/// Whether nothing is left beside the file, once an open has removed the version that was replaced last.
+fn is_tidy(path: &Path) -> bool {
+    Open::new(path, 1, true).unwrap().end(Ending::Commit).unwrap();
+    !path.with_file_name("sheaf-incomplete").exists()
+}
+
 fn text(path: &Path) -> String {
     fs::read_to_string(path).unwrap()
 }
@@ -110,7 +126,7 @@ fn text(path: &Path) -> String {
 fn a_jobs_opens_in_any_order_lose_no_write() {
     const THREADS: u64 = 8;
     const TURNS: u64 = 25;
-    let (dir, path) = file_with("");
+    let (_dir, path) = file_with("");
     thread::scope(|scope| {
         for thread in 0..THREADS {
             let path = &path;
@@ -126,29 +142,40 @@ fn a_jobs_opens_in_any_order_lose_no_write() {
         }
     });
     assert_eq!(text(&path), "x".repeat((THREADS * TURNS) as usize));
-    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+    assert!(is_tidy(&path));
 }
 
+/// Jobs that shared a process would see each other's descriptors. So this test starts itself again for
+/// each series of jobs, with the variable `SERIES`.
 #[test]
 fn of_rival_jobs_exactly_those_that_succeed_are_in_the_file() {
-    const THREADS: u64 = 4;
+    const PROCESSES: u64 = 4;
     const TURNS: u64 = 60;
-    for is_whole_job in [true, false] {
-        let (_dir, path) = file_with(&"-".repeat((THREADS * TURNS) as usize));
+    if let Ok(series) = env::var("SERIES") {
+        let (at, is_whole_job) = series.split_once(' ').unwrap();
         let job = |number: u64| {
-            let mut open = Open::new(&path, number + 1, is_whole_job)?;
+            let mut open = Open::new(Path::new("state"), number + 1, is_whole_job == "true")?;
             open.write(number, b"x")?;
             if number.is_multiple_of(5) {
                 return Err(ErrorKind::Io.because("it has crashed"));
             }
             open.end(Ending::Commit)
         };
-        let jobs = |thread: u64| {
-            let numbers = thread * TURNS..(thread + 1) * TURNS;
-            numbers.map(|number| if job(number).is_ok() { 'x' } else { '-' }).collect::<String>()
+        let first = at.parse::<u64>().unwrap() * TURNS;
+        let outcomes = (first..first + TURNS).map(|it| if job(it).is_ok() { 'x' } else { '-' });
+        return fs::write(at, outcomes.collect::<String>()).unwrap();
+    }
+    for is_whole_job in [true, false] {
+        let (dir, path) = file_with(&"-".repeat((PROCESSES * TURNS) as usize));
+        let jobs = |at: u64| {
+            let mut test = Command::new(env::current_exe().unwrap());
+            test.arg("of_rival_jobs_exactly_those").current_dir(&dir);
+            test.env("SERIES", format!("{at} {is_whole_job}"));
+            assert!(test.output().unwrap().status.success());
+            text(&dir.path().join(at.to_string()))
         };
         let expected: String = thread::scope(|scope| {
-            let threads: Vec<_> = (0..THREADS).map(|at| scope.spawn(move || jobs(at))).collect();
+            let threads: Vec<_> = (0..PROCESSES).map(|at| scope.spawn(move || jobs(at))).collect();
             threads.into_iter().map(|thread| thread.join().unwrap()).collect()
         });
         assert!(expected.contains('x'));
@@ -271,7 +298,7 @@ fn a_record_that_others_could_have_written_is_not_believed() {
 }
 
 #[test]
-fn a_reader_never_keeps_a_copy_that_had_the_name_only_during_its_open() {
+fn a_reader_never_keeps_a_version_that_lost_the_name_during_its_open() {
     for (times, succeeds) in [(1, true), (10, true), (u32::MAX, false)] {
         let (_dir, path) = file_with("before");
         let place = Place::of(path.as_os_str().as_bytes()).unwrap();
@@ -286,9 +313,9 @@ fn a_reader_never_keeps_a_copy_that_had_the_name_only_during_its_open() {
 }
 
 #[test]
-fn the_first_to_close_wins_over_jobs_that_have_only_put_copies_in_place() {
+fn the_first_to_close_wins_over_jobs_that_have_only_written() {
     for writes_first in [true, false] {
-        let (dir, path) = file_with("before");
+        let (_dir, path) = file_with("before");
         let mut winner = Open::new(&path, 1, true).unwrap();
         if writes_first {
             winner.write(0, b"a").unwrap();
@@ -303,22 +330,23 @@ fn the_first_to_close_wins_over_jobs_that_have_only_put_copies_in_place() {
         winner.end(Ending::Commit).unwrap();
         assert!(rivals.into_iter().all(|rival| rival.end(Ending::Commit).is_err()));
         assert_eq!(text(&path), "aefore");
-        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+        assert!(is_tidy(&path));
     }
 }
 
 #[test]
-fn a_descriptor_changes_only_the_draft_and_keeps_its_file_although_mpi_changes_nothing() {
+fn a_descriptor_writes_beside_a_copy_and_keeps_its_file_although_mpi_changes_nothing() {
     for (is_whole_job, written) in [(true, "aa"), (false, "aa"), (true, "")] {
-        let (dir, path) = file_with("before");
+        let (_dir, path) = file_with("before");
         let descriptor = File::options().write(true).open(&path).unwrap();
         let open = Open::new(&path, 1, is_whole_job).unwrap();
         descriptor.write_all_at(written.as_bytes(), 6).unwrap();
-        assert_eq!(text(&path), "before");
+        assert_eq!(old_versions(&path, "previous"), ["before"]);
         open.end(Ending::Commit).unwrap();
         descriptor.write_all_at(b"B", 0).unwrap();
         assert_eq!(text(&path), format!("Before{written}"));
-        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+        drop(descriptor);
+        assert!(is_tidy(&path));
     }
 }
 
@@ -361,11 +389,15 @@ fn are_one_file(first: &Path, second: &Path) -> bool {
 }
 
 #[test]
-fn a_second_name_gets_only_what_is_committed() {
+fn a_crash_in_place_stops_other_jobs_until_the_copy_is_moved_back() {
     let (_dir, path, twin) = linked_file_with("before");
     let mut dead = Open::new(&path, 1, true).unwrap();
     dead.write(0, b"xxx").unwrap();
     drop(dead);
+    assert!(Open::new(&path, 2, true).is_err_and(|error| error.kind == ErrorKind::Conflict));
+    let copy = path.with_file_name(format!("sheaf-incomplete/state.{:016x}.previous", 1));
+    fs::copy(&copy, &path).unwrap();
+    fs::remove_file(copy).unwrap();
     assert_eq!(text(&twin), "before");
 
     let mut first = Open::new(&path, 2, true).unwrap();
@@ -373,8 +405,10 @@ fn a_second_name_gets_only_what_is_committed() {
     first.write(0, b"a").unwrap();
     first.end(Ending::Commit).unwrap();
     assert_eq!(text(&twin), "aefore");
+    assert_eq!(old_versions(&path, "previous"), ["before"]);
     second.write(6, b"b").unwrap();
     second.end(Ending::Commit).unwrap();
+    assert!(old_versions(&path, "previous").is_empty());
     assert_eq!(text(&twin), "aeforeb");
     assert!(are_one_file(&path, &twin));
     assert_eq!(fs::metadata(&path).unwrap().nlink(), 2);
@@ -401,24 +435,44 @@ fn a_save_by_the_second_name_is_never_undone() {
     first.end(Ending::Commit).unwrap();
     fs::write(&twin, "a later save").unwrap();
     leaked.end(Ending::WithOthers).unwrap();
-    assert_eq!(text(&path), "aefore");
-    assert_eq!(text(&twin), "a later save");
+    assert_eq!([text(&path), text(&twin)], ["a later save"; 2]);
 }
 
 #[test]
-fn an_inode_that_a_rival_can_write_never_gets_the_name_back() {
-    let (_dir, path, _twin) = linked_file_with("before");
-    let mut winner = Open::new(&path, 1, true).unwrap();
-    winner.write(0, b"a").unwrap();
+fn no_job_replaces_a_file_that_another_is_writing_in_place() {
+    let (_dir, path) = file_with("before");
+    let mut loser = Open::new(&path, 1, true).unwrap();
+    loser.write(0, b"a").unwrap();
     let _descriptor = File::options().write(true).open(&path).unwrap();
-    let rival = Open::new(&path, 2, false).unwrap();
-    winner.end(Ending::Commit).unwrap();
-    rival.file.write_all_at(b"x", 1).unwrap();
-    assert_eq!(text(&path), "aefore");
+    let mut in_place = Open::new(&path, 2, false).unwrap();
+    assert!(loser.end(Ending::Commit).is_err());
+    in_place.write(1, b"x").unwrap();
+    in_place.end(Ending::Commit).unwrap();
+    assert_eq!(text(&path), "bxfore");
 }
 
 #[test]
-fn a_file_that_was_copied_at_the_open_stays_gone_only_if_it_is_unlinked_before_any_change() {
+fn of_two_jobs_in_place_only_the_first_to_write_changes_the_file() {
+    for has_closed in [false, true] {
+        let (_dir, path, _twin) = linked_file_with("before");
+        let mut winner = Some(Open::new(&path, 1, true).unwrap());
+        // The other job must not find this descriptor in its own process.
+        winner.as_mut().unwrap().file = tempfile::tempfile().unwrap();
+        let mut loser = Open::new(&path, 2, true).unwrap();
+        winner.as_mut().unwrap().file = File::options().write(true).open(&path).unwrap();
+        winner.as_mut().unwrap().write(0, b"a").unwrap();
+        let close = |open: Open| _ = open.end(Ending::Commit).unwrap();
+        winner.take_if(|_| has_closed).into_iter().for_each(close);
+        assert!(loser.write(1, b"x").is_err());
+        assert!(loser.end(Ending::Commit).is_err());
+        winner.into_iter().for_each(close);
+        assert_eq!(text(&path), "aefore");
+        assert!(is_tidy(&path));
+    }
+}
+
+#[test]
+fn a_file_stays_gone_only_if_it_is_unlinked_before_any_access() {
     type Step = fn(&Path);
     let unlink: Step = |path| fs::remove_file(path).unwrap();
     let rename: Step = |path| fs::rename(path, path.with_extension("old")).unwrap();
@@ -427,7 +481,6 @@ fn a_file_that_was_copied_at_the_open_stays_gone_only_if_it_is_unlinked_before_a
         [(unlink, nothing, false), (rename, nothing, true), (nothing, unlink, true)]
     {
         let (_dir, path) = file_with("before");
-        let _descriptor = File::options().write(true).open(&path).unwrap();
         let mut open = Open::new(&path, 1, true).unwrap();
         before(&path);
         open.write(0, b"a").unwrap();
@@ -470,7 +523,7 @@ fn a_reader_that_outlasts_the_save_of_a_linked_file_sees_the_jobs_next_one() {
     second.write(1, b"b").unwrap();
     second.handle.after_sync(Comm::ALONE).unwrap();
     assert_eq!(std::io::read_to_string(mpi.file.unwrap()).unwrap(), "abfore");
-    assert_eq!(text(&twin), "aefore");
+    assert_eq!(old_versions(&path, "previous"), ["aefore"]);
     second.end(Ending::Commit).unwrap();
     assert_eq!(text(&twin), "abfore");
     reader.handle.unwrap().end(Comm::ALONE, Ending::Commit).unwrap();
@@ -511,6 +564,14 @@ fn an_abort_in_place_puts_back_the_bytes_under_all_names_unless_another_handle_h
         aborted.end(Ending::Abort).unwrap();
         held.end(Ending::Commit).unwrap();
         assert_eq!([text(&path), text(&other_name)], ["own"; 2]);
-        assert!(!dir.path().join("sheaf-incomplete").exists());
+        assert!(is_tidy(&path));
     }
+}
+
+#[test]
+fn an_abort_of_a_file_that_keeps_its_inode_puts_back_the_copy() {
+    let (_dir, path, twin) = linked_file_with("before");
+    clobbered(&path).end(Ending::Abort).unwrap();
+    assert_eq!([text(&path), text(&twin)], ["before"; 2]);
+    assert!(is_tidy(&path));
 }

@@ -1,5 +1,6 @@
 /* Several handles on one file under SHEAF_PATHS, which is the current directory. */
 #include "check.h"
+#include <glob.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -112,7 +113,11 @@ static void other_handles_see_synced_writes(void) {
         if (rank == 0) put(file, turn * 2 * MIB, 8 + turn);
         sync_barrier_sync(file);
         CHECK(get(file, turn * 2 * MIB) == 8 + turn && get(file, MIB) == 7);
-        CHECK(peek("seen", 0) == 7);
+        /* Rank 1 had the file open, so it is written in place. */
+        glob_t copies;
+        OK(glob("sheaf-incomplete/seen.*.previous", 0, NULL, &copies));
+        CHECK(copies.gl_pathc == 1 && peek(copies.gl_pathv[0], 0) == 7);
+        globfree(&copies);
         MPI_Barrier(WORLD);
     }
     OK(MPI_File_close(&file));
