@@ -8,7 +8,7 @@ for path, is_held in [("rst", True), ("ufs:rst", False)]:
     where, gates = folder(rst=b"o" * 16), folder()
     steps = ["1/sh,touch sheaf-incomplete", f"1/open,0,self,w,{path}", "1/sh,rm sheaf-incomplete", "barrier", f"0/open,0,self,w,{path}",
              f"0/pause,{gates}/opened", f"1/pause,{gates}/writer", "1/put,0,b,0,8", "1/close,0", "barrier", "crash"]
-    trip = {0: {"TRIP": f"rename 0 {gates}/copied *.next"}}
+    trip = {0: {"TRIP": f"rename 0 {gates}/copied *.copy"}}
     (gates / "opened").touch()
     job = Mpi("mpich", 2, where, [program("mpich", "steps.c"), *steps], preload=[shim(HERE / "trip.c")], each=trip)
     reaches(gates / "copied")
@@ -17,7 +17,7 @@ for path, is_held in [("rst", True), ("ufs:rst", False)]:
         reaches(gates / "opened")
     (gates / "writer").touch()
     require(eventually(lambda: job.outcomes("put"), 60), f"rank 1 did not write: {job}")
-    # A right close waits for the copy.
+    # A close may wait for the copy.
     eventually(lambda: job.outcomes("close"), 2)
     (gates / "copied").touch()
     require(job.wait().outcomes("close"), f"the job: {job}")

@@ -26,8 +26,9 @@ def after(steps, is_linked=False):
 CASES = {
     "alone": (after(SAVE), ([], "a10o6", True, GROUP, "0o644", True)),
     "with a second link": (after(SAVE, True), ([], "a10o6", True, OTHER_GROUP, "0o664", False)),
-    "beside a descriptor": (after(f"fopen,1,rst {SAVE}", True), ([], "a10o6", True, GROUP, "0o644", True)),
-    "with no write": (after("fopen,1,rst open,0,world,w,rst pause close,0", True), ([], "o16", True, GROUP, "0o644", True)),
+    "beside a descriptor": (after(f"fopen,1,rst {SAVE}", True), ([], "a10o6", True, OTHER_GROUP, "0o664", False)),
+    "beside a descriptor, with one name": (after(f"fopen,1,rst {SAVE}"), ([], "a10o6", True, OTHER_GROUP, "0o664", False)),
+    "with no write": (after("fopen,1,rst open,0,world,w,rst pause close,0", True), ([], "o16", True, OTHER_GROUP, "0o664", False)),
 }
 wrong = {case: found for case, (found, due) in CASES.items() if found != due}
 verdict(not wrong, f"the errors, the file, whether the link is kept, the group, the mode and whether there was a notice: {wrong or 'as due'}")

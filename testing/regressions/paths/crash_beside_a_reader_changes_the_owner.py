@@ -1,7 +1,8 @@
 #!/usr/bin/python3
-"""A crash before a commit changes nothing under any name. A job saves another user's file with two names, and keeps a handle that only reads.
-Rank 0 opens it for writing and writes, and the job dies. Both names must have the save, and their owner. In the control all ranks open it."""
-from rig import *
+"""A crash loses no save, link or owner. A job saves another user's file with two names, and keeps a handle that only reads.
+Rank 0 opens it for writing and writes, and the job dies. Once the copy is moved back, both names must have the save, and their owner.
+In the control all ranks open it."""
+from in_place import *
 
 
 def job_on(where, steps, sheaf=True):
@@ -19,6 +20,7 @@ def left_by(writer):
     os.link(where / "rst", where / "latest")
     job = job_on(where, f"open,0,world,w,rst open,1,world,r,rst write,0,a,0,4 close,0 {writer} 0/put,2,b,0,2 barrier crash")
     require(job.outcomes("put") == ["ok"], f"the job: {job}")
+    move_copy_back(where)
     return [(runs(where / name), (where / name).stat().st_uid, (where / name).stat().st_nlink) for name in ["rst", "latest"]]
 
 

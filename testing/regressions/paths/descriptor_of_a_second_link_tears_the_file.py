@@ -1,10 +1,11 @@
 #!/usr/bin/python3
-"""Promise 12: until a close the previous file stays whole. A job has a descriptor of a file by its second hard link. It opens the file
+"""Promise 12: until a close the previous file stays whole, in its copy. A job has a descriptor of a file by its second hard link. It opens the file
 with MPI-IO, writes through the descriptor, and dies."""
-from rig import *
+from in_place import *
 
 where = folder(rst=b"o" * 16)
 os.link(where / "rst", where / "latest")
 job = Mpi("mpich", 1, where, "fopen,0,latest open,0,world,w,rst fput,0,x,0,8 crash").wait()
 require(job.outcomes("fput") == ["ok"], f"the job: {job}")
-verdict(runs(where / "rst") == "o16", f"after the crash the file is {runs(where / 'rst')}")
+move_copy_back(where)
+verdict(runs(where / "rst") == "o16", f"with the copy moved back, the file is {runs(where / 'rst')}")

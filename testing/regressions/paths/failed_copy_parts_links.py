@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""Promise 13. A file has a second hard link. A copy takes its name before the first write, since the job has it open for reading too. The folder's
-sync then fails for a while, so that the write and the close fail. Nothing has crashed. The two names must be one file, and the next save must reach both.
-So they must if the job has no reader, and the fault meets only its close."""
+"""Promise 13. A file has a second hard link. The folder's sync fails as its copy is made, briefly or for good. The job has it open
+for reading too, or has not. A lasting fault must fail the write and leave the file, and a brief one must be outlasted.
+Nothing has crashed. The two names must be one file, and the next save must reach both."""
 from rig import *
 
 wrong = []
@@ -11,7 +11,9 @@ for reader, span in itertools.product(["open,1,world,r,rst", ""], [3, 1000]):
     os.link(where / "rst", where / "latest")
     job = Mpi("mpich", 1, where, f"{reader} open,0,world,w,rst put,0,x,0,8 close,0", preload=[shim(KIT / "fs_shim.c")], SHIM_PREFIX=top,
               SHIM_COUNT=counter / "count", SHIM_MATCH="fsync /run", SHIM_AT=0, SHIM_SPAN=span).wait()
-    require(job.outcomes("put" if reader else "close") == ["ERR_IO"], f"the save did not fail: {job}")
+    first = job.outcomes("put"), runs(where / "rst")
+    if first != ((["ok"], "x8o4088") if span == 3 else (["ERR_IO"], "o4096")):
+        wrong.append((reader, span, first))
     is_one = (where / "rst").samefile(where / "latest")
     job = Mpi("mpich", 1, where, "open,0,world,w,rst put,0,a,0,8 close,0").wait()
     found = (is_one, job.is_clean, runs(where / "rst"), runs(where / "latest"))

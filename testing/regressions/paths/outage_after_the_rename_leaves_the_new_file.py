@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""Promises 2 and 12: a failed attempt never becomes visible. From the sync of the folder in a close on, the file system refuses every
-sync, link and rename. If the close fails, the name must lead to the previous file."""
+"""A limit of promise 12. From the sync of the folder in a close on, the file system refuses every sync, link and rename, so the commit
+can be neither finished nor undone. The close must fail, and leave either version, whole."""
 from rig import *
 
 
@@ -15,4 +15,4 @@ def save(at):
 closed, content, calls = save(-1)
 require((closed, content) == (["ok"], "a8"), f"the control gave {closed}, and left {content}")
 closed, content, _ = save(max(at for at, call in enumerate(calls) if call == "fsync /run"))
-verdict((closed, content) in [(["ok"], "a8"), (["ERR_IO"], "o4096")], f"the close gave {closed}, and the file has {content}")
+verdict(closed == ["ERR_IO"] and content in ["a8", "o4096"], f"the close gave {closed}, and the file has {content}")

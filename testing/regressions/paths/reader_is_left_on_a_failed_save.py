@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""Promise 50: after a failed save and a good one, the job's reader sees the good one. Here the reader was opened during the
-failed save, or else one rank of two makes the good one. In the control nothing fails."""
+"""Promise 50: after a failed save and a good one, the job's reader never gives the failed one. A reader that was opened on the failed
+save's draft gets an error. One from before sees the good save, which one rank of two makes. In the control nothing fails."""
 from rig import *
 
 BEGIN, FAIL = "open,0,world,w,rst", "0/put,0,a,0,4 close,0"
@@ -15,4 +15,4 @@ def reads(fails):
 
 require(reads(False) == [["=b8o8"]] * 2, "the control went wrong")
 found = reads(True)
-verdict(found == [["=b8o8"]] * 2, f"the readers get {found}")
+verdict(found == [["ERR_IO"], ["=b8o8"]], f"the readers get {found}")

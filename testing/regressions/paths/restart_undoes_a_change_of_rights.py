@@ -3,7 +3,7 @@
 second hard link, and is killed. The user then takes a reader off its list, and changes an attribute. The restart must keep both."""
 import struct
 
-from rig import *
+from in_place import *
 
 ACL = "system.posix_acl_access"
 
@@ -26,6 +26,7 @@ for flavour in ["mpich", "ompio"]:
     if os.geteuid() == 0:
         os.chown(file, OWNER, -1)
     owner = file.stat().st_uid
+    move_copy_back(where)
     job = Mpi(flavour, 2, where, "open,0,world,w,rst write,0,a,0,8 close,0").wait()
     require(job.is_clean and runs(file) == "a16", f"{flavour}: {job}")
     kept = {"list": os.getxattr(file, ACL) == readers(OWNER), "attribute": os.getxattr(file, "user.state") == b"new", "owner": file.stat().st_uid == owner}

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Promises 12 and 13. A job has a file open, and hangs. Another saves it by its second hard link, and its close succeeds.
-The first is then killed. A third job only opens the first name for writing, and closes it. The save must still be there."""
+The first is then killed. A third job opens the first name for writing, which is refused. The save must still be there."""
 from rig import *
 
 wrong = []
@@ -14,7 +14,7 @@ for flavour in ["mpich", "ompio"]:
     (gates / "stuck").touch()
     stuck.wait()
     third = Mpi(flavour, 2, where, "open,0,world,w,rst close,0").wait()
-    require(third.is_clean, f"{flavour}: {third}")
+    require(third.outcomes("open") == ["ERR_FILE_IN_USE"], f"{flavour}: {third}")
     if runs(where / "latest") != "a16":
         wrong.append(f"{flavour}: a16 was saved, and the name now has {runs(where / 'latest')}")
 verdict(not wrong, "; ".join(wrong) or "the save stayed")

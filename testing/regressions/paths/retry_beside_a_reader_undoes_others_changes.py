@@ -1,42 +1,28 @@
 #!/usr/bin/python3
-"""Promises 50, 52 and 54: a job with a descriptor of its file has a failed close, and saves again. Before that open, or while it copies
-the failed draft, the user sets an attribute or moves the draft, or another job saves. That must stand, and the save must succeed."""
-from rig import *
+"""Promises 12 and 54: a job with a descriptor of its file has a failed close, and saves again. Before that open the user sets an attribute,
+or moves the copy back. That must stand, and the save must succeed. If the job dies in that save, or writes nothing, the first copy must stay."""
+from in_place import *
 
-STEPS = "fopen,1,rst open,0,world,w,rst put,0,a,0,10 close,0 pause,{} open,0,world,w,rst put,0,b,0,8 close,0"
+STEPS = "fopen,1,rst open,0,world,w,rst put,0,a,0,10 close,0 pause,{} open,0,world,w,rst {}"
 
 
-def retry(before=None, during=None):
-    """The folder afterwards, or None if the second save fails."""
+def retry(between=lambda where: None, second="put,0,b,0,8 close,0"):
     where, own = folder(rst=b"o" * 16), folder(count=bytes(8))
-    job = Mpi("mpich", 1, where, STEPS.format(own / "failed"), preload=[shim(KIT / "fs_shim.c"), shim(HERE / "trip.c")],
-              SHIM_PREFIX=where, SHIM_COUNT=own / "count", SHIM_MATCH="fsync /sheaf-incomplete/rst.*", SHIM_AT=0,
-              TRIP=f"fsync 0 {own / 'copy'} *.previous")
+    job = Mpi("mpich", 1, where, STEPS.format(own / "failed", second), preload=[shim(KIT / "fs_shim.c")],
+              SHIM_PREFIX=where, SHIM_COUNT=own / "count", SHIM_MATCH="fsync */rst*", SHIM_AT=0)
     reaches(own / "failed")
     require(job.outcomes("close") == ["ERR_IO"], "the first close did not fail")
-    if before:
-        before(where)
+    between(where)
     (own / "failed").touch()
-    if during:
-        reaches(own / "copy")
-        during(where)
-    (own / "copy").touch()
-    return where if job.wait(100).outcomes("close") == ["ERR_IO", "ok"] else None
+    return job.wait(100).outcomes("close")[1:], runs(where / "rst"), old_versions(where), os.listxattr(where / "rst")
 
 
-def move_draft(to):
-    return lambda where: next(where.glob("sheaf-incomplete/rst.*")).rename(where / to)
-
-
-def rival(where):
-    require(Mpi("mpich", 1, where, "open,0,world,w,rst put,0,r,4,8 close,0").wait(100).is_clean, "the rival failed")
-
-
-control = retry()
-require(control and runs(control / "rst") == "b8o8", "the control went wrong")
-marked = retry(before=lambda where: os.setxattr(where / "rst", "user.mark", b"new"))
-found = [marked and "user.mark" in os.listxattr(marked / "rst")]
-for action, name in (move_draft("kept"), "kept"), (move_draft("rst"), "rst"), (rival, "rst"):
-    where = retry(during=action)
-    found.append(where and runs(where / name))
-verdict(found == [True, "a10o6", "b8a2o6", "b8r4o4"], f"the attribute, the draft moved aside, the file after it took the draft, and after a rival: {found}")
+CASES = {
+    "nothing between": (retry(), (["ok"], "b8a2o6", [], [])),
+    "an attribute": (retry(lambda where: os.setxattr(where / "rst", "user.mark", b"new")), (["ok"], "b8a2o6", [], ["user.mark"])),
+    "the copy moved back": (retry(move_copy_back), (["ok"], "b8o8", [], [])),
+    "a crash": (retry(second="put,0,b,0,8 crash"), ([], "b8a2o6", ["o16"], [])),
+    "no write": (retry(second="close,0"), (["ok"], "a10o6", ["o16"], [])),
+}
+wrong = {case: found for case, (found, due) in CASES.items() if found != due}
+verdict(not wrong, f"the second close, the file, its copies and its attributes: {wrong or 'as due'}")
