@@ -228,7 +228,12 @@ static void name_whole_job(MPI_Comm comm) {
 /* No rank may skip this because it has met the others already: threads can open files at once, and
  * end in different orders on different ranks. */
 void meet_whole_job(MPI_Comm comm) {
-    if (!known_to_any(comm)) name_whole_job(comm);
+    if (!known_to_any(comm)) {
+        name_whole_job(comm);
+        path_name_readers(known_to_any(comm));
+        /* No rank may begin a draft before every reader has its note. */
+        PMPI_Allreduce(MPI_IN_PLACE, &(int){0}, 1, MPI_INT, MPI_MAX, comm);
+    }
     has_met = true;
 }
 

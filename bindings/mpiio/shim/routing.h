@@ -69,6 +69,8 @@ int path_after_sync(struct path_handle *handle, struct comm ranks);
 /* Frees the handle. Only the first rank is told what became of the file. */
 int path_end(struct path_handle *handle, struct comm ranks, enum ending ending,
              bool *has_committed, bool *has_written_in_place);
+/* Tells the job's later writers of the readers that were opened before it had a name. */
+void path_name_readers(uint64_t job);
 /* Removes the versions that closes have replaced. Says whether a write that found no room may now. */
 bool path_free_room(void);
 /* Says that this process has finalized MPI, and is exiting with 0. */

@@ -285,6 +285,11 @@ extern "C" fn path_end(
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn path_name_readers(job: u64) {
+    sheaf_paths::name_readers(job);
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn path_free_room() -> bool {
     sheaf_paths::free_room_for_write()
 }

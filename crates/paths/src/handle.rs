@@ -3,6 +3,7 @@
 //! Invariant: MPI changes a draft only once the previous version is safe from that, or has been replaced.
 
 use std::fs::File;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{io, thread};
 
@@ -60,7 +61,7 @@ pub struct Handle {
     draft: u64,
     /// False for a reader of the file itself, which is here only for its note, or to delete the file.
     has_draft: bool,
-    _reader_note: Option<ReaderNote>,
+    _reader_note: Option<Arc<ReaderNote>>,
     found: Found,
     is_whole_job: bool,
     /// What the record knows this open by.
@@ -162,7 +163,7 @@ impl Handle {
         place: &Place,
         request: Request,
         number: u64,
-        note: Option<ReaderNote>,
+        note: Option<Arc<ReaderNote>>,
     ) -> Self {
         let member = Member { number, writes: false };
         let handle = Self::new(place, request, number, member, Stage::Removed, Found::default());

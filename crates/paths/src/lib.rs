@@ -53,6 +53,7 @@ pub use self::handle::{Alarm, Handle};
 pub use self::opening::{MpiFile, Opened, draft_path, is_open_in, open};
 pub use self::place::Place;
 pub use self::previous::check_no_other_copy;
+pub use self::reading::name_readers;
 pub use self::record::Access;
 pub use self::replaced::{exit_with_success, free_room_for_write};
 pub use self::rivals::leftovers;

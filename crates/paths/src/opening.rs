@@ -277,11 +277,10 @@ fn open_file_itself(
     opened.obstacle.take_if(|_| !opened.is_open || comm.rank != 0);
     let Some(witness) = witness.filter(|_| opened.is_open) else { return Ok(Some(opened)) };
 
-    let needs_note = request.job != 0
-        && (!request.is_whole_job || comm.any(witness.new_descriptors(place).is_empty()));
+    let needs_note = !request.is_whole_job || comm.any(witness.new_descriptors(place).is_empty());
     let mut note = None;
     if needs_note {
-        let mut make = || ReaderNote::make(place, request.job).map(|made| note = made);
+        let mut make = || ReaderNote::new(place, request.job).map(|made| note = made);
         comm.lead(|| make().map_err(Error::from)).inspect_err(|_| mpi.close())?;
     }
     if !witness.confirms(comm, place, request.job, readers_lock) {
@@ -323,7 +322,10 @@ fn decide(
         }
         checked => checked?,
     }
-    let is_fault = |error: &io::Error| may_pass(error) && !place.lacks_dir();
+    let is_fault = |error: &io::Error| match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => replaced::free_room(place) > 0,
+        _ => may_pass(error) && !place.lacks_dir(),
+    };
     // However long a fault lasts, it is no reason to write without protection.
     let after_fault = |error: io::Error| {
         if setbacks.allows_a_fault() { Ok(Decision::TryAgain) } else { Err(error.into()) }
@@ -361,15 +363,15 @@ fn decide(
     {
         locked.save()?;
     }
-    if request.writes && !request.is_exclusive {
-        replaced::remove_all(place).ok();
-    }
     match locked.record.current(place)? {
         Some(draft) if request.clobber == Clobber::Remove => {
             discard(place, draft)?;
             locked.save()?;
         }
         Some(draft) => {
+            if request.writes && draft.writers == 0 {
+                replaced::remove_all(place);
+            }
             let draft = draft.clone();
             return Ok(Decision::Use(Box::new(Plan { locked, draft, is_new: false })));
         }

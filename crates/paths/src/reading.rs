@@ -11,6 +11,7 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::{fs, io};
 
 use sheaf_core::comm::Comm;
@@ -26,46 +27,76 @@ use crate::record::{Locked, Record, Wait};
 #[derive(Debug)]
 pub struct ReaderNote {
     place: Place,
-    entry: Entry,
+    inode: u64,
+    /// Unset while the job has no name to make the note under.
+    entry: OnceLock<Entry>,
+}
+
+/// This process's notes that wait for the job's name.
+fn unmade() -> MutexGuard<'static, Vec<Weak<ReaderNote>>> {
+    static UNMADE: Mutex<Vec<Weak<ReaderNote>>> = Mutex::new(Vec::new());
+    UNMADE.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Makes the notes of the readers that this process opened before its `job` had a name.
+pub fn name_readers(job: u64) {
+    let waiting = std::mem::take(&mut *unmade());
+    for note in waiting.iter().filter_map(Weak::upgrade) {
+        insist(|| note.make(job)).ok();
+    }
 }
 
 impl ReaderNote {
     /// Gives `None` if the `job` could not replace the file anyway.
-    pub fn make(place: &Place, job: u64) -> io::Result<Option<Self>> {
-        match insist(|| Self::try_to_make(place, job)) {
+    pub fn new(place: &Place, job: u64) -> io::Result<Option<Arc<Self>>> {
+        let try_once = || {
+            let Some(file) = place.file().status()? else { return Ok(None) };
+            if !file.is_file() || !can_give_owner(&place.file(), &file)? {
+                return Ok(None);
+            }
+            let inode = file.version.inode;
+            let note = Arc::new(Self { place: place.clone(), inode, entry: OnceLock::new() });
+            note.make(job).map(|()| Some(note))
+        };
+        match insist(try_once) {
             Err(error) if !may_pass(&error) => Ok(None),
             made => made,
         }
     }
 
-    fn try_to_make(place: &Place, job: u64) -> io::Result<Option<Self>> {
-        let Some(file) = place.file().status()? else { return Ok(None) };
-        if !file.is_file() || !can_give_owner(&place.file(), &file)? {
-            return Ok(None);
+    fn make(self: &Arc<Self>, job: u64) -> io::Result<()> {
+        if job == 0 {
+            let mut unmade = unmade();
+            unmade.retain(|note| note.strong_count() > 0);
+            unmade.push(Arc::downgrade(self));
+            return Ok(());
         }
-        let entry = place.new_reader_note(job, file.version.inode);
-        let note = Self { place: place.clone(), entry };
+        let place = &self.place;
+        let entry = self.entry.get_or_init(|| place.new_reader_note(job, self.inode));
         let text = Path::new("../..").join(place.name());
         let mut wait = Wait::beside(place);
         // The directories go whenever they are empty, as when another reader closes.
-        while if_present(note.entry.create_symlink(&text))?.is_none() {
-            if place.lacks_dir() {
-                return Ok(None);
+        let is_race = |error: &io::Error| {
+            matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::AlreadyExists)
+        };
+        let mut made = entry.create_symlink(&text);
+        while made.as_ref().is_err_and(is_race) {
+            if place.lacks_dir() || entry.status()?.is_some() {
+                return Ok(());
             }
             wait.pause()?;
-            match if_present(place.make_dirs()) {
-                Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
-                _ => {}
-            }
+            made = place.make_dirs().and_then(|()| entry.create_symlink(&text));
         }
-        Ok(Some(note))
+        made
     }
 }
 
 impl Drop for ReaderNote {
     fn drop(&mut self) {
-        self.entry.remove().ok();
-        self.place.remove_empty_dirs();
+        if let Some(entry) = self.entry.get() {
+            entry.remove().ok();
+            self.place.remove_empty_dirs();
+        }
     }
 }
 

@@ -56,24 +56,27 @@ pub fn forget(place: &Place) {
     closes().remove(&place.path);
 }
 
-/// Removes the file's replaced versions, whichever job has left them.
-pub fn remove_all(place: &Place) -> io::Result<()> {
-    remove(place, |_| true)
+/// Removes the file's replaced versions, whichever job has left them. Gives the room that they took.
+pub fn remove_all(place: &Place) -> u64 {
+    remove(place, |_| true).unwrap_or(0)
 }
 
-fn remove(place: &Place, is_wanted: impl Fn(u64) -> bool) -> io::Result<()> {
+fn remove(place: &Place, is_wanted: impl Fn(u64) -> bool) -> io::Result<u64> {
+    let mut freed = 0;
     for listed in place.list_notes()? {
         if listed.note == Note::Replaced && is_wanted(listed.number) {
-            place.replaced(listed.number).remove()?;
+            let old = place.replaced(listed.number);
+            freed += old.status()?.filter(|old| old.links == 1).map_or(0, |old| old.room);
+            old.remove()?;
             listed.entry.remove()?;
         }
     }
-    Ok(())
+    Ok(freed)
 }
 
 /// Removes the replaced versions of all the files in the directory of `place`, and those that this
-/// process knows of on the same file system. Says whether there were any.
-pub fn free_room(place: &Place) -> bool {
+/// process knows of on the same file system. Gives the room that they took.
+pub fn free_room(place: &Place) -> u64 {
     let mut places = place.neighbours_with_replaced_versions().unwrap_or_default();
     let device = |place: &Place| place.dir.identity().map(|(device, _)| device);
     for (other, close) in take_closes() {
@@ -86,15 +89,13 @@ pub fn free_room(place: &Place) -> bool {
     remove_each(places)
 }
 
-/// Says whether there were any `places`.
-fn remove_each(places: impl IntoIterator<Item = Place>) -> bool {
-    let mut has_any = false;
+fn remove_each(places: Vec<Place>) -> u64 {
+    let mut freed = 0;
     for place in places {
-        has_any = true;
-        remove_all(&place).ok();
+        freed += remove_all(&place);
         place.remove_empty_dirs();
     }
-    has_any
+    freed
 }
 
 /// Follows a write that has found no room. Removes every replaced version that this process can find,
@@ -102,9 +103,12 @@ fn remove_each(places: impl IntoIterator<Item = Place>) -> bool {
 pub fn free_room_for_write() -> bool {
     static FREED_AT: Mutex<Option<Instant>> = Mutex::new(None);
     let mut freed_at = FREED_AT.lock().unwrap_or_else(PoisonError::into_inner);
-    let mut has_freed = remove_each(take_closes().map(|(place, _)| place));
+    let known: Vec<_> = take_closes().map(|(place, _)| place).collect();
+    // Even if another rank has been quicker.
+    let mut has_freed = !known.is_empty();
+    remove_each(known);
     for place in writers::one_in_each_dir() {
-        has_freed |= free_room(&place);
+        has_freed |= free_room(&place) > 0;
     }
     if has_freed {
         *freed_at = Some(Instant::now());

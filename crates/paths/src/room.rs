@@ -20,24 +20,24 @@ pub fn make(place: &Place, job: u64, needed: u64) -> io::Result<()> {
     if needed == 0 && others.is_empty() {
         return Ok(());
     }
-    let unsynced = unsynced_drafts(place, &others)?;
-    let largest = unsynced.iter().map(|(_, room)| *room).max().unwrap_or(0);
-    let mut room = place.room()?;
     // Without a file, no copy of it is of use to anybody.
-    if needed == 0 || room / 2 < needed {
+    if needed == 0 || place.room()? / 2 < needed {
         remove_copies(place, &others).ok();
     }
+    let unsynced = unsynced_drafts(place, &others)?;
+    let largest = unsynced.iter().map(|(_, room)| *room).max().unwrap_or(0);
     // A dead job that had outgrown the old file shows that the new one is larger, but not by how much.
     let wanted = if largest > needed { largest.saturating_mul(2) } else { needed };
+    // What is freed from here on is added up, and not measured. Lustre gives room back late, and that
+    // must not leave the file unprotected.
+    let mut room = place.room()?.saturating_add(replaced::remove_all(place));
     if room < wanted {
-        replaced::free_room(place);
-        room = place.room()?;
+        room += replaced::free_room(place);
     }
     let held: u64 = unsynced.iter().map(|(_, room)| room).sum();
     if room.saturating_add(held) < needed {
         return Err(io::Error::new(io::ErrorKind::StorageFull, "there is no room for it twice"));
     }
-    // The room is not measured again. It may come back late, and the file must not be left unprotected.
     if room < wanted {
         for (listed, _) in unsynced {
             place.remove_rivals_draft(listed);

@@ -455,13 +455,14 @@ fn no_job_replaces_a_file_that_another_is_writing_in_place() {
 fn of_two_jobs_in_place_only_the_first_to_write_changes_the_file() {
     for has_closed in [false, true] {
         let (_dir, path, _twin) = linked_file_with("before");
-        let mut winner = Some(Open::new(&path, 1, true).unwrap());
+        let mut first = Open::new(&path, 1, true).unwrap();
         // The other job must not find this descriptor in its own process.
-        winner.as_mut().unwrap().file = tempfile::tempfile().unwrap();
+        first.file = tempfile::tempfile().unwrap();
         let mut loser = Open::new(&path, 2, true).unwrap();
-        winner.as_mut().unwrap().file = File::options().write(true).open(&path).unwrap();
-        winner.as_mut().unwrap().write(0, b"a").unwrap();
+        first.file = File::options().write(true).open(&path).unwrap();
+        first.write(0, b"a").unwrap();
         let close = |open: Open| _ = open.end(Ending::Commit).unwrap();
+        let mut winner = Some(first);
         winner.take_if(|_| has_closed).into_iter().for_each(close);
         assert!(loser.write(1, b"x").is_err());
         assert!(loser.end(Ending::Commit).is_err());
