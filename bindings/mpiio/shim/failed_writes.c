@@ -22,6 +22,8 @@ _Thread_local struct watch *being_changed;
 _Thread_local uint64_t bytes_written;
 _Thread_local bool is_in_read, is_in_own_write, has_write_failed;
 
+_Atomic bool may_hold_room;
+
 static struct watch *_Atomic watches;
 static pthread_rwlock_t watches_lock = PTHREAD_RWLOCK_INITIALIZER;
 
@@ -91,10 +93,22 @@ static void note_failed_write(int descriptor) {
     }
 }
 
+static bool is_regular(int descriptor) {
+    int number = errno;
+    struct stat found;
+    bool is_so = fstat(descriptor, &found) == 0 && S_ISREG(found.st_mode);
+    errno = number;
+    return is_so;
+}
+
+static bool lacks_room(void) {
+    return errno == ENOSPC || errno == EDQUOT;
+}
+
 /* After a call that has failed with errno, says whether Sheaf has just given up room that it lacked. */
 static bool has_freed_room(void) {
     int number = errno;
-    bool has_freed = (number == ENOSPC || number == EDQUOT) && path_free_room();
+    bool has_freed = lacks_room() && path_free_room();
     errno = number;
     return has_freed;
 }
@@ -137,10 +151,14 @@ static size_t length_of(struct write asked) {
  * can cut a write short, and Linux cuts each at 2 GiB. */
 static ssize_t finish(struct write asked, ssize_t written) {
     /* The parts of a write that has failed may not be readable. */
-    if (!watches || (written >= 0 && (size_t)written >= length_of(asked))) return written;
-    if (!is_draft(asked.descriptor)) return written;
+    if (!(watches || may_hold_room) || (written >= 0 && (size_t)written >= length_of(asked)))
+        return written;
+    bool is_to_draft = is_draft(asked.descriptor);
+    /* The versions that Sheaf keeps must not take the room of any other file either. */
+    if (!is_to_draft && !(may_hold_room && is_regular(asked.descriptor))) return written;
     size_t done = 0;
-    for (int pauses = 0; written > 0 || (written < 0 && is_worth_repeating(&pauses));) {
+    for (int pauses = 0; written != 0;) {
+        if (written < 0 && !((is_to_draft || lacks_room()) && is_worth_repeating(&pauses))) break;
         if (written > 0) done += written;
         if (done == length_of(asked)) return done;
         written = write_more(asked, done);
@@ -153,11 +171,6 @@ static ssize_t finish(struct write asked, ssize_t written) {
     ssize_t watched_##function parameters __asm__(#function);                                      \
     ssize_t watched_##function parameters {                                                        \
         ssize_t written = NEXT(function) arguments;                                                \
-        /* The versions that Sheaf keeps must not take the room of any other file either. */      \
-        while (written < 0 && has_freed_room()) {                                                  \
-            usleep(PAUSE_MICROSECONDS);                                                            \
-            written = NEXT(function) arguments;                                                    \
-        }                                                                                          \
         written = finish((struct write){file, parts, count, at}, written);                         \
         if (watches && written > 0) bytes_written += written;                                      \
         return written;                                                                            \
@@ -185,7 +198,7 @@ static void note_loss(int descriptor) {
 static bool must_repeat(int descriptor, int result, int *pauses, void note_failure(int descriptor)) {
     if (result == 0 || !is_draft(descriptor)) return false;
     /* A sync that has found no room has dropped its pages, and would succeed the next time. */
-    if (errno != ENOSPC && errno != EDQUOT && is_worth_repeating(pauses)) return true;
+    if (!lacks_room() && is_worth_repeating(pauses)) return true;
     /* These are the caller's mistakes, and lose nothing. */
     if (errno != EINVAL && errno != EBADF) note_failure(descriptor);
     return false;

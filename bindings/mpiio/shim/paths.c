@@ -229,6 +229,7 @@ static int end_path(struct file *file, enum ending ending) {
     path_after(file->path, false, file->watch.has_failed || is_unfinished);
     int class = mpi_class(path_end(file->path, file->ranks, ending, &has_committed, &is_in_place));
     file->path = NULL;
+    if (!(file->mode & MPI_MODE_RDONLY)) may_hold_room = true;
     kept_descriptors -= file->keeps_descriptor;
     if (has_committed) count_file(file->tally, COMMITTED);
     if (is_in_place) count_file(file->tally, WRITTEN_IN_PLACE);

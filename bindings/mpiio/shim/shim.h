@@ -153,6 +153,8 @@ int close_stored(struct file *file, bool is_one_of_several);
 int close_path(struct file *file, bool is_one_of_several);
 /* Has an exit with status 0 remove the versions of ordinary files that closes have replaced. */
 void remove_replaced_at_exit(void);
+/* Whether this process has had a part in a close that may have kept such a version. */
+extern _Atomic bool may_hold_room;
 int finalize_stored(struct file *file);
 int finalize_path(struct file *file);
 int resize_path(struct file *file, MPI_Offset size);

@@ -138,7 +138,7 @@ class Updates(Trials):
             return found
 
         self.compile("mpicc.mpich", "path_writer.c")
-        for rank, expected in [(1, "^o{3,}$"), (0, "^o{10,}n+$")]:
+        for rank, expected in [(1, "^o{3,}n+$"), (0, "^o{10,}n+$")]:
             self.assertRegex("".join(self.at_each_step("mpich", rank, "kill", UPDATE, check)), expected)
         self.assertTrue(self.whole.file.read_bytes() == UPDATED)
         self.assert_outlasts_a_loss_of_power([(call, os.path.basename(path)) for call, path, _ in self.whole.calls()])

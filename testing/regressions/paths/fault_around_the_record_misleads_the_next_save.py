@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Promises 47 to 49. The file system refuses to store the job's record a few times, at a call that has had its effect already."""
-from rig import *
+from in_place import *
 
 
 def job(ranks, steps, sick, verb, skipped, span):
@@ -10,6 +10,8 @@ def job(ranks, steps, sick, verb, skipped, span):
     fault = dict(SHIM_PREFIX=where, SHIM_COUNT=counter / "count", SHIM_MATCH=f"{verb} *.record", SHIM_AT=skipped, SHIM_SPAN=span)
     ended = Mpi("mpich", ranks, where, steps, preload=[shim(KIT / "fs_shim.c")], each={sick: fault}).wait(200)
     require(not ended.hung and int.from_bytes((counter / "count").read_bytes(), "little") > skipped, f"no fault was met: {ended}")
+    if "crash" in steps:
+        move_copy_back(where)
     return ended, runs(where / "rst"), runs(where / "latest")
 
 

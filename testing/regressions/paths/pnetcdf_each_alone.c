@@ -23,7 +23,10 @@ int main(int count, char **words) {
         ncmpi_put_var_text_all(file, variable, "oooo");
         return ncmpi_close(file) ?: MPI_Finalize();
     }
+    /* Rank 0 opens first, so that it is the one to copy the file. */
+    if (rank == 1) MPI_Barrier(MPI_COMM_WORLD);
     if (ncmpi_open(MPI_COMM_SELF, words[1], NC_WRITE, MPI_INFO_NULL, &file)) return 1;
+    if (rank == 0) MPI_Barrier(MPI_COMM_WORLD);
     if (rank == 1) ncmpi_begin_indep_data(file), ncmpi_end_indep_data(file);
     MPI_Barrier(MPI_COMM_WORLD);
     if (rank == 0) write_and_close(file, rank);

@@ -14,7 +14,7 @@ for flavour in ["mpich", "ompio"]:
     (gates / "stuck").touch()
     stuck.wait()
     third = Mpi(flavour, 2, where, "open,0,world,w,rst close,0").wait()
-    require(third.outcomes("open") == ["ERR_FILE_IN_USE"], f"{flavour}: {third}")
+    require(third.outcomes("open") == ["ERR_FILE_IN_USE"] * 2, f"{flavour}: {third}")
     if runs(where / "latest") != "a16":
         wrong.append(f"{flavour}: a16 was saved, and the name now has {runs(where / 'latest')}")
 verdict(not wrong, "; ".join(wrong) or "the save stayed")

@@ -1,6 +1,7 @@
 /* Under SHEAF_PATHS the first access to a file that exists makes the layer copy it. A call that the
  * layer overlooked would read zeros, or change the previous version. So each kind gets its turn. */
 #include "check.h"
+#include <glob.h>
 #include <unistd.h>
 
 #define WORLD MPI_COMM_WORLD
@@ -38,10 +39,10 @@ enum { WAYS = 14 };
 static int reads(int way) { FORMS(read, way) }
 static int writes(int way) { FORMS(write, way) }
 
-static void expect(const char *text, int length) {
+static void expect(const char *path, const char *text, int length) {
     char found[32];
     MPI_Barrier(WORLD);
-    FILE *plain = fopen("first", "r");
+    FILE *plain = fopen(path, "r");
     CHECK(plain && fread(found, 1, sizeof found, plain) == length && !memcmp(found, text, length));
     fclose(plain);
     MPI_Barrier(WORLD);
@@ -62,9 +63,14 @@ static void reopen(int has_twin) {
 
 static void close_and_expect(const char *text, int length) {
     OK(MPI_Wait(&request, IGNORED));
-    expect("ooooooo", 7);
+    MPI_Barrier(WORLD);
+    glob_t copies;
+    int has_copy = glob("sheaf-incomplete/first.*.previous", 0, NULL, &copies) == 0;
+    CHECK(!has_copy || access("twin", F_OK) == 0);
+    expect(has_copy ? copies.gl_pathv[0] : "first", "ooooooo", 7);
+    globfree(&copies);
     OK(MPI_File_close(&file));
-    expect(text, length);
+    expect("first", text, length);
 }
 
 int main(void) {
