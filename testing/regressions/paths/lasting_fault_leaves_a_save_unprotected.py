@@ -4,7 +4,7 @@ the file, writes if it can, and dies. A fault is no reason to write without prot
 from rig import *
 
 wrong = []
-for calls in ["symlink *", "rename *.record", "open /."]:
+for calls in ["open *.new", "rename *.record", "open /."]:
     where, count = folder(rst=b"o" * 16), folder(n=bytes(8)) / "n"
     job = Mpi("mpich", 1, where, "open,0,world,w,rst put,0,x,0,8 crash", preload=[shim(KIT / "fs_shim.c")], SHIM_COUNT=count,
               SHIM_PREFIX=where, SHIM_MATCH=calls, SHIM_AT=0, SHIM_SPAN=10**6).wait(100)

@@ -12,7 +12,7 @@ def last_close(model, trouble):
     where, gate = folder(), folder() / "gate"
     require(Mpi("ompio", 1, where, [model, "rst"]).wait(120).is_clean, "the file was not made")
     draft = f"{where}/sheaf-incomplete/rst.{'?' * 16}"
-    fault = {"write": f"write 0 28 {draft}", "fsync": f"fsync 0 5 {draft}"}
+    fault = {"write": f"write 0 5 {draft}", "fsync": f"fsync 0 5 {draft}"}
     job = Mpi("ompio", 2, where, [model, "rst", gate], preload=[TRIP], each={1: {"TRIP": fault.get(trouble, "")}})
     reaches(gate)
     require("tripped" not in job.err, "the fault came too soon")

@@ -1,0 +1,53 @@
+# An ordinary path is renamed or written in place, never both
+
+## The problem
+
+Under `SHEAF_PATHS` a close renames a new inode over the file. Some files must keep theirs: for a second hard link, another owner, or a descriptor.
+Two mechanisms tried to give those both things. The *copy back* committed a new inode, copied it into the old one, and gave that the name again.
+The *stand-in* gave the name to a copy, wrote the old inode under a draft's name, and renamed it back. Every open by only some ranks used the second, since a rank outside might have a descriptor.
+
+Each has a time in which two inodes stand for one file. A crash, a `chmod`, a reader or a rival in that time met the wrong one. Locks, a marking attribute, resting drafts and a rescue
+of stranded readers each closed one case and opened a narrower one. Seventeen scripts of open bugs came from this.
+
+## The options
+
+| option | result |
+| --- | --- |
+| go on patching | the list of open bugs grew with each round |
+| always rename, as `mv` does | a prototype changed 44 scripts, and lost writes with no fault when two ranks opened two links |
+| leave such files to MPI | right, but a crash destroys the only version |
+| write them in place, beside a synced copy, and do so for every open by some ranks | PIO and WRF open on some ranks, so the main users would lose their automatic restart |
+| **the same, but opens by some ranks are renamed unless the job is known to have the file open** | chosen |
+
+## The rule
+
+The first open decides. A file with a second link, with rights that a new file cannot be given, or that the job has open, is its own draft: MPI opens the program's path.
+Its copy is `NAME.JOB.previous`. While that exists, other jobs are refused, which is both the guard against a torn restart and the lock between two writers.
+
+- **The copy is named for the job**, not the draft. A retry after a failed close then finds it, and does not replace it with a copy of the torn file.
+- **Who has it open** is known from the opening ranks' descriptors, from a note that a reader on some ranks leaves, and on a local disk from a refused lease.
+  A lease that cannot be asked for means nothing. Without the note, a prototype gave 340 stale reads of 2,000. The note needs no lock: the reader makes it and then looks for the lock, and a writer does the reverse.
+- **Sheaf's own links** are counted by listing, not by notes, and three looks must agree. A wrong count would cost a file its automatic restart.
+- **A lasting fault fails the open.** It used to leave the file to MPI after a second.
+- **A failed close leaves a note**, at which the draft's other handles look before each access. Independent calls on a whole job's writing handle skip that, since thousands of ranks would ask one metadata server at each write. Their close fails anyway.
+- **The replaced version stays**, since Python closes a file after an exception just as after a save. It is the link that the commit had made for its way back, so it costs no copy.
+  Letting the leader remove it at its own exit was the first idea, and fails in the very case it is for: one rank raises, and rank 0 exits with 0.
+  MPI is gone by then, so the ranks meet in pairs at symbolic links, and the last removes it. That is about two calls a rank.
+- **Room.** A new file's size is unknown at the open, so a write that finds no room removes replaced versions and is tried again. At first only drafts' writes were carried on after a short one, and OMPIO then cut an uncovered history file at 5 of 8 MiB.
+  An open removes unsynced drafts if the old version's size does not fit, or twice that of a draft which had outgrown it. On a local disk a lease spares a living job's.
+
+## What it gains and costs
+
+Write calls and syncs for a file of 64 MiB, from two ranks under MPICH. A copy takes 64 writes.
+
+| save | writes before | now | syncs before | now |
+| --- | ---: | ---: | ---: | ---: |
+| emptied and rewritten, by all ranks | 4 | 4 | 6 | 6 |
+| the same, by one rank | 67 | 3 | 7 | 4 |
+| with a second link, emptied and rewritten | 68 | 68 | 8 | 11 |
+| with a second link, overwritten | 132 | 68 | 10 | 11 |
+
+Links, owners and changes of rights now outlast any crash. In return, a crash in place costs the user one `cp`, and other names and readers see each write, as they do without Sheaf.
+
+One case got worse. If ranks open a file separately, and one that comes later has a descriptor, the first cannot know, unless that can write and the disk is local.
+It may have committed before the other makes any call. A rank that joins such a draft with a writing descriptor gives a notice.
