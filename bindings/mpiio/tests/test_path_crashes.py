@@ -233,7 +233,7 @@ class UpdatesThatKeepTheInode(Updates):
             return "r" if is_refused else outcome[0]
 
         self.compile("mpicc.mpich", "path_writer.c")
-        self.assertRegex("".join(self.at_each_step("mpich", 0, "stop", UPDATE, check)), "^s+i+r+s+$")
+        self.assertRegex("".join(self.at_each_step("mpich", 0, "stop", UPDATE, check)), "^s[si]*ir+s+$")
 
     def outcome(self, trial):
         trial.job.wait()
@@ -244,5 +244,5 @@ class UpdatesThatKeepTheInode(Updates):
         return outcome
 
 
-class UpdatesOfAFileThatIsOpen(Updates):
+class UpdatesOfAFileThatIsOpen(UpdatesThatKeepTheInode):
     keeps_inode = has_descriptor = True

@@ -14,7 +14,9 @@ use sheaf_core::timeouts;
 use crate::copy::{Copy, copy_share};
 use crate::departures::{Departure, Unsaved};
 use crate::entry::{Status, Version};
-use crate::error::{Error, ErrorKind, Result, if_present, insist, may_pass, outlast_faults};
+use crate::error::{
+    Error, ErrorKind, Result, if_present, insist, may_pass, outlast_faults, undone,
+};
 use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Locked, Member, PreviousCopy, Reason, Record, Stage, Wait};
 use crate::rivals::{self, Overtaken, Own, conflict};
@@ -345,7 +347,7 @@ fn publish(
     let source = place.draft(draft.id);
     let overtaken = rivals::replace(place, draft.id, &source, draft.inode, own, is_expected)?;
     // Until the new name is durable, the draft's may be the only one that a loss of power leaves.
-    let Err(error) = place.dir.sync_dir().map_err(Error::from) else {
+    let Err(error) = sync_rename(place, draft) else {
         draft.stage = Stage::InPlace;
         return Ok(overtaken);
     };
@@ -358,7 +360,7 @@ fn publish(
         }
         thread::sleep(pause);
         // The way back may have been taken, although that has reported an error.
-        if place.holds(draft.inode).unwrap_or(false) && place.dir.sync_dir().is_ok() {
+        if place.holds(draft.inode).unwrap_or(false) && sync_rename(place, draft).is_ok() {
             draft.stage = Stage::InPlace;
             return Ok(overtaken);
         }
@@ -369,6 +371,11 @@ fn publish(
     draft.stage = Stage::InPlace;
     let advice = "The previous file could not be put back, and a loss of power may leave either";
     Err(error.explained(|why| format!("{why}. {advice}")))
+}
+
+fn sync_rename(place: &Place, draft: &Draft) -> Result<()> {
+    place.dir.sync_dir()?;
+    if place.version()? == draft.base { Err(undone().into()) } else { Ok(()) }
 }
 
 fn take_back(place: &Place, draft: &Draft, own: &Own, has_previous: bool) -> Result<()> {

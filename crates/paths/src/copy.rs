@@ -10,7 +10,7 @@ use rustix::io::Errno;
 use sheaf_core::comm::Comm;
 
 use crate::entry::{Entry, Status, Version};
-use crate::error::{Result, if_present, insist};
+use crate::error::{Result, if_present, insist, undone};
 use crate::permissions::make_file_for_copy;
 use crate::place::{Note, Place};
 use crate::previous::{self, check_no_other_copy};
@@ -113,7 +113,8 @@ impl Copy {
             }
             rivals::confirm(place, draft.inode, own)?;
             place.incomplete_dir().sync_dir()?;
-            Ok(place.dir.sync_dir()?)
+            place.dir.sync_dir()?;
+            if named.leads_to(inode)? { Ok(()) } else { Err(undone().into()) }
         };
         publish().inspect_err(|_| _ = previous::remove(place, own.job))?;
         draft.copy = Some(PreviousCopy::Own { inode });

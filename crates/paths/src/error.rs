@@ -67,6 +67,12 @@ impl From<io::Error> for Error {
     }
 }
 
+/// A server of Lustre that crashes may forget a change to a directory, and a later sync succeeds. So a
+/// change on which a promise rests is looked at again after its sync. This is the error if it has gone.
+pub(crate) fn undone() -> io::Error {
+    io::Error::other("the file system has undone a change to its directory")
+}
+
 /// Turns "there is no such file" into `None`. Nothing else counts as absence: `ESTALE` may only mean
 /// that the client's handle of a directory is old.
 pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {

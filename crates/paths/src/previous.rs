@@ -8,7 +8,7 @@
 
 use std::io;
 
-use crate::error::{ErrorKind, Result, insist, is_unusable_place};
+use crate::error::{ErrorKind, Result, insist, is_unusable_place, undone};
 use crate::permissions::could_have_written;
 use crate::place::{Note, Place};
 use crate::replaced;
@@ -68,6 +68,9 @@ pub fn remove(place: &Place, job: u64) -> io::Result<()> {
     place.previous(job).remove()?;
     // A copy that a loss of power brought back would have the user undo a good save.
     place.incomplete_dir().sync_dir()?;
+    if exists(place, job)? {
+        return Err(undone());
+    }
     // Without its copy, the note means nothing.
     place.note(job, Note::InPlace).remove().ok();
     Ok(())
