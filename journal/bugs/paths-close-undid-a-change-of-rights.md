@@ -1,5 +1,7 @@
 # A close undid a change of rights
 
+The copy back and the stand-in have since gone, with the bugs that they left open: [a path is renamed or written in place](../renamed-or-in-place.md).
+
 **Showed.** Under `SHEAF_PATHS`, a `chmod 600` or a new attribute was gone after the close, if it had come while the job had the file open. There was no notice.
 
 **Found by.** A tester.

@@ -1,5 +1,7 @@
 # On ordinary paths, a copy back wrote over a later save by the file's other name (partly open)
 
+The copy back and the stand-in have since gone, with the bugs that they left open: [a path is renamed or written in place](../renamed-or-in-place.md).
+
 **Showed.** A job's copy into a linked file's own inode met a fault. Another job saved the file by its other name, and its close succeeded. The first job's next try wrote over those bytes, and its close succeeded too.
 
 **Found by.** A tester, who attacked [the longer wait for such a fault](paths-crash-parts-links.md#still-open). That had widened the gap from 1.1 s to 20 s.

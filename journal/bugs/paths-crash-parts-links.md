@@ -1,5 +1,7 @@
 # On ordinary paths, a crash parted a file's hard links, or changed its owner (partly open)
 
+The copy back and the stand-in have since gone, with the bugs that they left open: [a path is renamed or written in place](../renamed-or-in-place.md).
+
 **Showed.** A member of a group updated another's file, which had a second hard link, and was killed. After the restart the file was the member's, and its other name had the dead job's bytes.
 A failed close did the same, and a program that had such a file open read another job's uncommitted bytes.
 

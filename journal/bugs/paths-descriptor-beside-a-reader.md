@@ -1,5 +1,7 @@
 # On ordinary paths, a descriptor and a reader that outlasts a save have different inodes (open)
 
+The copy back and the stand-in have since gone, with the bugs that they left open: [a path is renamed or written in place](../renamed-or-in-place.md).
+
 **Showed.** A job saved a file with two names, kept a handle for reading, and opened a descriptor. The reader did not see what that wrote, and the job's next save failed with `MPI_ERR_FILE_IN_USE`.
 The reader also misses a save that follows a rename of the file.
 

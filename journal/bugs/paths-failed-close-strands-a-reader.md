@@ -1,5 +1,7 @@
 # After a failed save and a good one, the job's reader kept the failed bytes (partly open)
 
+The copy back and the stand-in have since gone, with the bugs that they left open: [a path is renamed or written in place](../renamed-or-in-place.md).
+
 **Showed.** Under `SHEAF_PATHS`, a job had an ordinary file open for reading, or by a descriptor. One failed sync failed a save, and the next save succeeded.
 The reader got the failed save's bytes, and what the descriptor then wrote was not in the file. f2a3dec does the same.
 

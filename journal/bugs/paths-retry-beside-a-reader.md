@@ -1,5 +1,7 @@
 # Bringing a reader back after a failed close could stop all saves, or undo what the user had done
 
+The copy back and the stand-in have since gone, with the bugs that they left open: [a path is renamed or written in place](../renamed-or-in-place.md).
+
 **Showed.** Under `SHEAF_PATHS`, a job with a reader or a descriptor of the file had a failed close, and opened the file again. All four came with [an earlier fix](paths-failed-close-strands-a-reader.md).
 
 - The close had failed on a full disk. With room for a save but not for a copy of the failed draft, every later open failed.
