@@ -22,6 +22,8 @@ _Thread_local struct watch *being_changed;
 _Thread_local uint64_t bytes_written;
 _Thread_local bool is_in_read, is_in_own_write, has_write_failed;
 
+_Atomic bool may_hold_room;
+
 static struct watch *_Atomic watches;
 static pthread_rwlock_t watches_lock = PTHREAD_RWLOCK_INITIALIZER;
 
@@ -91,9 +93,30 @@ static void note_failed_write(int descriptor) {
     }
 }
 
+static bool is_regular(int descriptor) {
+    int number = errno;
+    struct stat found;
+    bool is_so = fstat(descriptor, &found) == 0 && S_ISREG(found.st_mode);
+    errno = number;
+    return is_so;
+}
+
+static bool lacks_room(void) {
+    return errno == ENOSPC || errno == EDQUOT;
+}
+
+/* After a call that has failed with errno, says whether Sheaf has just given up room that it lacked. */
+static bool has_freed_room(void) {
+    int number = errno;
+    bool has_freed = lacks_room() && path_free_room();
+    errno = number;
+    return has_freed;
+}
+
 /* After a call that has failed with errno, pauses and says whether to make it again. */
 static bool is_worth_repeating(int *pauses) {
-    if ((errno != EINTR && errno != EAGAIN) || ++*pauses > MOST_PAUSES) return false;
+    bool may_pass = errno == EINTR || errno == EAGAIN || has_freed_room();
+    if (!may_pass || ++*pauses > MOST_PAUSES) return false;
     usleep(PAUSE_MICROSECONDS);
     return true;
 }
@@ -128,10 +151,14 @@ static size_t length_of(struct write asked) {
  * can cut a write short, and Linux cuts each at 2 GiB. */
 static ssize_t finish(struct write asked, ssize_t written) {
     /* The parts of a write that has failed may not be readable. */
-    if (!watches || (written >= 0 && (size_t)written >= length_of(asked))) return written;
-    if (!is_draft(asked.descriptor)) return written;
+    if (!(watches || may_hold_room) || (written >= 0 && (size_t)written >= length_of(asked)))
+        return written;
+    bool is_to_draft = is_draft(asked.descriptor);
+    /* The versions that Sheaf keeps must not take the room of any other file either. */
+    if (!is_to_draft && !(may_hold_room && is_regular(asked.descriptor))) return written;
     size_t done = 0;
-    for (int pauses = 0; written > 0 || (written < 0 && is_worth_repeating(&pauses));) {
+    for (int pauses = 0; written != 0;) {
+        if (written < 0 && !((is_to_draft || lacks_room()) && is_worth_repeating(&pauses))) break;
         if (written > 0) done += written;
         if (done == length_of(asked)) return done;
         written = write_more(asked, done);
@@ -170,7 +197,8 @@ static void note_loss(int descriptor) {
 /* For a call that gives zero or fails: says whether it must be made again. */
 static bool must_repeat(int descriptor, int result, int *pauses, void note_failure(int descriptor)) {
     if (result == 0 || !is_draft(descriptor)) return false;
-    if (is_worth_repeating(pauses)) return true;
+    /* A sync that has found no room has dropped its pages, and would succeed the next time. */
+    if (!lacks_room() && is_worth_repeating(pauses)) return true;
     /* These are the caller's mistakes, and lose nothing. */
     if (errno != EINVAL && errno != EBADF) note_failure(descriptor);
     return false;
@@ -239,6 +267,11 @@ static void count_end(struct watch *watch, int descriptor) {
         if (number == EINPROGRESS || !IS_WRITE(block)) return number;                              \
         struct iovec part = {(void *)block->aio_buf, block->aio_nbytes};                           \
         struct write asked = {block->aio_fildes, &part, 1, block->aio_offset};                     \
+        errno = number;                                                                            \
+        if (has_freed_room() && finish(asked, -1) == (ssize_t)part.iov_len) {                      \
+            block->__return_value = part.iov_len;                                                  \
+            number = block->__error_code = 0;                                                      \
+        }                                                                                          \
         if (number) visit_watches(asked.descriptor, spoil);                                        \
         else block->__return_value = finish(asked, block->__return_value);                         \
         return number;                                                                             \
