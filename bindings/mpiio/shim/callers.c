@@ -37,9 +37,13 @@ void *find_caller(void *caller, bool is_wanted(void *place)) {
     return walk.found;
 }
 
-static struct link_map *object_at(void *place) {
+static struct link_map *object_at(const void *place) {
     struct link_map *object;
     return dladdr1(place, &(Dl_info){0}, (void **)&object, RTLD_DL_LINKMAP) ? object : NULL;
+}
+
+bool is_same_object(const void *place, const void *other) {
+    return object_at(place) == object_at(other);
 }
 
 bool may_be_profiler(void *place) {

@@ -12,12 +12,15 @@
  * memory to spare. See journal/mpiio.md. */
 static const char BUFFER_HINT[] = "sheaf_buffer_size";
 
-static int sync_file(struct file *file) {
+static int sync_file(struct file *file, void *caller) {
     file->has_tried_to_sync = true;
-    return file->core ? mpi_class(core_sync(file->core)) : sync_path(file);
+    int class = file->core ? mpi_class(core_sync(file->core)) : sync_path(file);
+    if (class == MPI_SUCCESS) note_hdf5_sync(file, caller);
+    return class;
 }
 
-TAKE_OVER_BOTH(sync, (MPI_File handle), (handle), sync_file(file), sync_file(file))
+TAKE_OVER_BOTH(sync, (MPI_File handle), (handle), sync_file(file, __builtin_return_address(0)),
+               sync_file(file, __builtin_return_address(0)))
 
 /* Hints. */
 

@@ -17,6 +17,7 @@ struct comm {
 
 struct mode {
     bool is_valid, reads, writes, create, exclusive, truncate, append, delete_on_close, sequential;
+    bool is_hdf5;
     uint64_t job;
 };
 
@@ -90,6 +91,8 @@ int core_open(struct comm comm, const char *path, struct mode mode, struct core_
  * say, on every rank of the handle, whether they have committed a change. */
 int core_close(struct core_file *file, bool leaves_commit_to_another, bool *has_committed);
 int core_finalize(struct core_file *file, bool *has_committed);
+/* A close that fails if it has anything to commit, and saves that as the file NAME.incomplete. */
+int core_close_unfinished(struct core_file *file);
 /* Makes the close fail on all ranks, if it has anything to commit. It is not collective. */
 void core_abandon(struct core_file *file);
 /* A close that succeeds and commits nothing. Nor can the job's other handles commit the draft afterwards. */

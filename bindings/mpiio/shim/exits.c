@@ -1,13 +1,9 @@
-/* HDF5 closes whatever is open when the program exits. This tells such a close, after an error, from the
- * program's own. HDF5 has a flag that is set only while it shuts down. */
+/* Whether the program is ending, and how. HDF5 then closes whatever is open: see hdf5_closes.c. */
 #include "shim.h"
 
 #include <stdlib.h>
-#include <string.h>
 
-static const char FLAG[] = "H5_libterm_g";
-
-static _Atomic bool is_watching, is_exiting_with_error;
+static _Atomic bool is_watching, is_finalizing, is_exiting, is_exiting_with_error;
 
 _Atomic bool is_aborting;
 
@@ -23,8 +19,17 @@ _Atomic bool is_aborting;
 
 BOTH_NAMES(ABORT, Abort, (MPI_Comm comm, int code))
 
+#define FINALIZE(function, parameters)                                                             \
+    int function parameters {                                                                      \
+        is_finalizing = true;                                                                      \
+        return NEXT(function)();                                                                   \
+    }
+
+BOTH_NAMES(FINALIZE, Finalize, (void))
+
 static void note_exit(int status, void *unused __attribute__((unused))) {
     is_exiting_with_error = status != 0;
+    is_exiting = true;
 }
 
 int __cxa_atexit(void handler(void *), void *argument, void *library);
@@ -59,18 +64,14 @@ int __cxa_atexit(void handler(void *), void *argument, void *library) {
     return after_registration(native_cxa_atexit()(handler, argument, library));
 }
 
-/* A plug-in's HDF5 is found only on the stack. No other library may be opened: if its destructor is
- * the caller, glibc would run its constructors again. */
-static const bool *find_flag(void *caller) {
-    Dl_info place;
-    void *in_hdf5 = find_caller(caller, is_hdf5);
-    void *library = in_hdf5 && dladdr(in_hdf5, &place) ? dlopen(place.dli_fname, RTLD_LAZY | RTLD_NOLOAD) : NULL;
-    const bool *flag = library ? dlsym(library, FLAG) : NULL;
-    if (library) dlclose(library);
-    return flag ?: dlsym(RTLD_DEFAULT, FLAG) ?: find_in_program(FLAG);
+bool has_end_begun(void) {
+    return is_finalizing || is_exiting;
 }
 
-bool is_hdf5_ending_after_error(void *caller) {
-    const bool *flag = is_exiting_with_error || is_aborting ? find_flag(caller) : NULL;
-    return flag && *flag;
+enum program_end program_end(void) {
+    static struct function exiting = {.name = "exit", .is_looked_up = true};
+    if (is_aborting || is_exiting_with_error) return FAILING;
+    /* The destructors of thread-local objects run before any handler is told the status. */
+    if (!is_exiting && is_within(&exiting)) return FAILING;
+    return has_end_begun() ? ENDING : GOING_ON;
 }

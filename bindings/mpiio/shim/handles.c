@@ -238,17 +238,6 @@ static void abandon_if_aborting(struct file *file) {
     if (is_aborting && writes && !file->is_opened_after_abort) abandon(file);
 }
 
-/* HDF5 closes whatever is open when the program exits. After an error that is half a save, so this
- * makes such a close fail, and says whether it has. */
-static bool abandon_if_exiting(struct file *file, void *caller) {
-    if (!is_open(file) || file->mode & MPI_MODE_RDONLY || !is_hdf5_ending_after_error(caller)) return false;
-    if (file->ranks.rank == 0)
-        fprintf(stderr, "sheaf: the program has exited with an error, so an HDF5 file that it had not "
-                        "closed is not committed\n");
-    abandon(file);
-    return true;
-}
-
 EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI_File *handle)) {
     if (sheaf_name(path) && !is_intracommunicator(comm)) return fail_without_file(MPI_ERR_COMM);
     if (!path || !is_intracommunicator(comm)) return NATIVE(File_open)(comm, path, mode, info, handle);
@@ -261,6 +250,8 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
     struct file opened = {.handle = MPI_FILE_NULL, .mode = mode, .tally = tally_of(path)};
     opened.ranks = (struct comm){.rank = rank, .size = size};
     opened.is_opened_after_abort = is_aborting;
+    opened.opener = __builtin_return_address(0);
+    opened.may_be_hdf5 = mode & MPI_MODE_RDWR && comm != MPI_COMM_WORLD && comm != MPI_COMM_SELF;
     opened.is_main_handle = is_pnetcdf_opening(info);
     find_main_handle(&opened, info);
     int code = open_by_route(&opened, comm, path, info);
@@ -271,8 +262,6 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
     }
 
     if (opened.core) look_for_hdf5(&opened, comm, __builtin_return_address(0));
-    opened.may_be_new_hdf5 = is_open(&opened) && mode & MPI_MODE_CREATE && comm != MPI_COMM_WORLD;
-    opened.is_created_by_hdf5 = opened.may_be_new_hdf5 && is_in_hdf5_open();
     opened.is_left_to_mpi = !is_open(&opened);
     if (!opened.is_left_to_mpi && !(mode & MPI_MODE_RDONLY)) watch_for_exit();
     if (!opened.is_left_to_mpi || opened.is_nameless || opened.watch.inode) {
@@ -280,6 +269,7 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
         *file = opened;
         if (file->watch.alarm) start_watch(&file->watch);
         set_link(file->handle, &file);
+        if (is_open(file)) look_for_hdf5_create(file, path);
     }
     if (opened.is_left_to_mpi && rank == 0 && !(mode & MPI_MODE_RDONLY))
         count_file(opened.tally, WRITTEN_BY_MPI);
@@ -324,12 +314,17 @@ static int close_after_finalize(const struct file *file) {
 EXPORT(File_close, (MPI_File *handle)) {
     struct file *file = handle ? find_open_or_finalized(*handle) : NULL;
     if (!file) return NATIVE(File_close)(handle);
+    /* This may read the file, so it must still be listed. */
+    enum hdf5_close hdf5_close = is_open(file) ? judge_hdf5_close(file, __builtin_return_address(0)) : FINISHED;
     set_link(file->handle, &file->next);
-    abandon_if_aborting(file);
-    bool is_abandoned = abandon_if_exiting(file, __builtin_return_address(0));
+    file->is_unfinished = hdf5_close != FINISHED;
+    /* An ordinary path's draft stays in sight whenever its close fails. */
+    if (file->is_unfinished && file->path) abandon(file);
+    if (!file->is_unfinished) abandon_if_aborting(file);
     pass_writes_on(file);
     bool is_by_pnetcdf_abort = is_open(file) && is_aborted_by_pnetcdf(file);
-    file->is_aborted = is_aborted_by_netcdf(file) || is_by_pnetcdf_abort || is_refused_by_hdf5(file);
+    bool is_refused = is_open(file) && is_refused_by_hdf5(file);
+    file->is_aborted = (is_open(file) && is_aborted_by_netcdf(file)) || is_by_pnetcdf_abort || is_refused;
     /* PnetCDF closes each rank's own handle, and then the one that the ranks share. Only a rank that
      * is alone may decide by itself to leave the commit to that. */
     bool is_second_handle = !file->is_main_handle && file->ranks.size == 1;
@@ -346,7 +341,7 @@ EXPORT(File_close, (MPI_File *handle)) {
     free(file);
     *handle = MPI_FILE_NULL;
     /* The program never gets this result. After an error HDF5 1.10 would crash, and hide the exit status. */
-    return is_abandoned ? MPI_SUCCESS : class;
+    return hdf5_close == UNFINISHED_BY_HDF5 ? MPI_SUCCESS : class;
 }
 
 static bool is_unannounced(const struct file *file) {

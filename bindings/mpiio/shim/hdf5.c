@@ -27,7 +27,9 @@ bool is_hdf5(void *caller) {
     return slash && strncmp(slash, "/libhdf5", strlen("/libhdf5")) == 0;
 }
 
-static bool contains_hdf5(void *place) {
+bool contains_hdf5(void *place) {
+    /* This library has the setting's name too, and is on the stack during MPI_Finalize. */
+    if (is_same_object(place, contains_hdf5)) return false;
     return is_hdf5(place) || is_linked_with(place, "HDF5_MPI_OPT_TYPES");
 }
 
@@ -54,19 +56,6 @@ void look_for_hdf5(struct file *file, MPI_Comm comm, void *caller) {
     /* HDF5 makes one call on a file at a time. Another opener's threads might make two. */
     file->publishes_together_for_hdf5 = opener == CERTAIN || file->has_collective_barriers;
     PMPI_Comm_set_attr(comm, number_key, (void *)file->hdf5_number);
-}
-
-/* Not H5Fcreate, which also calls the program's error handler. That may close a save. */
-bool is_in_hdf5_open(void) {
-    static struct function opening = {.name = "H5F_open"};
-    return is_within(&opening);
-}
-
-/* H5Fcreate opens and empties the file before it has checked all its settings, and some ranks may write.
- * Only the stack tells its close from that of a file which is meant to be empty, as one of HDF5's split
- * driver may be. */
-bool is_refused_by_hdf5(const struct file *file) {
-    return file->is_created_by_hdf5 && is_in_hdf5_open();
 }
 
 /* Zero unless HDF5 has opened a stored file for writing with `comm`. */

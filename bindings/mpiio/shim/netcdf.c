@@ -12,7 +12,8 @@ static _Thread_local uint64_t dropped;
 
 /* netCDF syncs whenever it leaves define mode, and writes no values before. */
 bool is_aborted_by_netcdf(const struct file *file) {
-    bool is_aborted = file->may_be_new_hdf5 && !file->has_tried_to_sync && is_within(&netcdf_abort);
+    bool may_be_new = file->may_be_hdf5 && file->mode & MPI_MODE_CREATE;
+    bool is_aborted = may_be_new && !file->has_tried_to_sync && is_within(&netcdf_abort);
     dropped = is_aborted ? file->tally : 0;
     return is_aborted;
 }

@@ -12,7 +12,6 @@
 /* From pnetcdf.h, which need not be installed. */
 enum { NC_NOERR = 0, NC_EFILE = -204, NC_ENOENT = -220, NC_NOCLOBBER = 4 };
 enum { NC_FORMAT_UNKNOWN = -1, NC_FORMAT_NETCDF4 = 3 };
-static const char HDF5_SIGNATURE[] = "\211HDF\r\n\032\n";
 
 /* Finds PnetCDF's own function. If PnetCDF was loaded by a plug-in, RTLD_NEXT does not find it, so
  * it is then looked up among the caller's libraries. */
@@ -131,6 +130,11 @@ static int read_format(MPI_File handle, int *format) {
         if (memcmp(found, HDF5_SIGNATURE, sizeof found) == 0) *format = NC_FORMAT_NETCDF4;
     }
     return NC_NOERR;
+}
+
+bool may_have_hdf5_signature(MPI_File handle) {
+    int format;
+    return read_format(handle, &format) != NC_NOERR || format == NC_FORMAT_NETCDF4;
 }
 
 static _Thread_local bool is_looking;

@@ -83,11 +83,19 @@ struct file {
      * tried to write through the handle. */
     bool is_created_by_pnetcdf;
     _Atomic bool has_tried_to_write;
-    /* Whether it was opened as HDF5 creates a file: with MPI_MODE_CREATE, and not on MPI_COMM_WORLD. */
-    bool may_be_new_hdf5;
-    /* Whether HDF5's own open was on the stack too. */
+    /* Where MPI_File_open was called from. */
+    void *opener;
+    /* Whether it is open as HDF5 writes a file: with MPI_MODE_RDWR, and on no predefined communicator. */
+    bool may_be_hdf5;
+    /* Whether it was created with HDF5's own open on the stack. */
     bool is_created_by_hdf5;
+    /* Whether it was created over an HDF5 file, by a program whose HDF5 has no symbols. */
+    bool may_replace_hdf5;
+    /* If it may be HDF5's: whether this rank has written more than a close does by itself. */
+    _Atomic bool has_changed, has_changed_since_sync;
     _Atomic bool has_tried_to_sync;
+    /* Whether its close is to fail, and to leave what was written in sight. */
+    bool is_unfinished;
     /* Whether its close is to commit nothing, and succeed. */
     bool is_aborted;
     /* Whether an exit handler has opened it during MPI_Abort. */
@@ -212,8 +220,10 @@ void end_watch(struct watch *watch);
 extern _Atomic bool is_aborting;
 /* Called at each open for writing. */
 void watch_for_exit(void);
-/* Whether the program is exiting with an error, and HDF5 is closing what it has left open. */
-bool is_hdf5_ending_after_error(void *caller);
+/* A program is ENDING within MPI_Finalize, or an exit with status 0. Within any other exit it is FAILING. */
+enum program_end { GOING_ON, ENDING, FAILING } program_end(void);
+/* This is cheap, but misses the part of an exit that comes before its handlers. */
+bool has_end_begun(void);
 
 /* job.c */
 
@@ -290,6 +300,8 @@ void drop_type(MPI_Datatype datatype);
 /* The innermost place on the stack, from the return address `caller` on, that `is_wanted`, or null. That
  * is asked only where the stack passes into another program or library. */
 void *find_caller(void *caller, bool is_wanted(void *place));
+/* Whether two places are in the same program or library. */
+bool is_same_object(const void *place, const void *other);
 /* Whether `place` is in a library that was loaded before this one. */
 bool may_be_profiler(void *place);
 /* A program does not export the symbols of a static library, but lists them unless it has been stripped. */
@@ -309,10 +321,23 @@ bool is_within(struct function *function);
 bool is_hdf5(void *caller);
 /* Collective. Follows the open of a stored file, which `caller` has made with `comm`. */
 void look_for_hdf5(struct file *file, MPI_Comm comm, void *caller);
-/* Whether this thread is in the step of H5Fcreate or H5Fopen that opens the file. */
-bool is_in_hdf5_open(void);
-/* Before a close. Whether it is that of an H5Fcreate which is failing. */
-bool is_refused_by_hdf5(const struct file *file);
+/* Whether `place` is in that, or in a program or library that has HDF5 linked into it. */
+bool contains_hdf5(void *place);
+
+/* hdf5_closes.c */
+
+#define HDF5_SIGNATURE "\211HDF\r\n\032\n"
+/* Collective. Follows an open, once the file is listed. */
+void look_for_hdf5_create(struct file *file, const char *path);
+/* Before each write, and after each sync that has succeeded. */
+void note_hdf5_write(struct file *file, const void *buffer, MPI_Count count, MPI_Datatype type);
+void note_hdf5_sync(struct file *file, void *caller);
+/* Collective, before a close. Whether the end of the program has left the file unfinished, and if so, who is
+ * closing it on this rank. Any file but HDF5's counts as finished. */
+enum hdf5_close { FINISHED, UNFINISHED_BY_PROGRAM, UNFINISHED_BY_HDF5 };
+enum hdf5_close judge_hdf5_close(struct file *file, void *caller);
+/* Collective, before a close. Whether it is that of an H5Fcreate which is failing. */
+bool is_refused_by_hdf5(struct file *file);
 
 /* ordering.c */
 
@@ -365,6 +390,8 @@ bool defer_clobber_in_create(const char *path, enum clobber clobber);
 /* For a PnetCDF that reads a file's format by itself. False if the local file will do. Otherwise
  * `descriptor` is the result of its open. */
 bool open_for_format(const char *path, int *descriptor);
+/* True also if the file cannot be read. */
+bool may_have_hdf5_signature(MPI_File handle);
 /* Opens a stored file for reading, in place of one of PnetCDF's POSIX calls. */
 int open_to_look(const char *path, MPI_File *handle);
 /* Whether this thread's open of a stored file has failed in place of such a call, which would call

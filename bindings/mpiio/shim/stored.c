@@ -64,6 +64,10 @@ static int open_core(struct file *file, const char *name, enum clobber clobber) 
     struct comm comm = {MPI_Comm_c2f(file->comm), rank, size};
     struct mode mode = read_mode(file->mode, clobber);
     mode.job = file->job;
+    /* HDF5 may be behind a profiler, or be linked into a program that also opens files by itself. If such an
+     * open is taken for HDF5's, that only costs time and room. */
+    bool is_hdf5s = file->may_be_hdf5 && !file->is_main_handle && find_caller(file->opener, contains_hdf5);
+    mode.is_hdf5 = !on_all_ranks(file->comm, !is_hdf5s);
     return mpi_class(core_open(comm, name, mode, size == 1 ? file->common : NULL, &file->core));
 }
 
@@ -102,9 +106,10 @@ static void free_handles(struct file *file, bool has_committed) {
 
 int close_stored(struct file *file, bool is_one_of_several) {
     bool has_committed = false;
-    int class = mpi_class(file->is_aborted ? core_abort(file->core)
-                                           : core_close(file->core, is_one_of_several, &has_committed));
-    class = conclude_and_close(file->handle, class);
+    int outcome = file->is_aborted      ? core_abort(file->core)
+                  : file->is_unfinished ? core_close_unfinished(file->core)
+                                        : core_close(file->core, is_one_of_several, &has_committed);
+    int class = conclude_and_close(file->handle, mpi_class(outcome));
     free_handles(file, has_committed);
     return class;
 }

@@ -77,9 +77,14 @@ static int end_split(struct file *file, MPI_Status *status) {
     ((struct call){{writes, together}, offset, is_shared, {buffer, count, MPI_Type_c2f(type)}})
 
 /* Begins every transfer, to a stored file or an ordinary path. */
-static void note_transfer(struct file *file, bool writes) {
-    if (writes) file->has_tried_to_write = true;
+static void note_transfer(struct file *file, bool writes, const void *buffer, MPI_Count count,
+                          MPI_Datatype type) {
+    if (!writes) return;
+    file->has_tried_to_write = true;
+    note_hdf5_write(file, buffer, count, type);
 }
+
+#define NOTE_TRANSFER(file, writes) note_transfer(file, writes, buffer, count, type)
 
 /* Whether the ranks of an ordinary path may wait for each other in a call of this form. */
 #define MAY_WAIT_blocking true
@@ -110,8 +115,8 @@ static int refuse_later(MPI_File handle, int code, const MPI_Request *request, i
 
 #define TAKE_OVER_TRANSFER(name, parameters, arguments, action, writes, together, is_shared, form, \
                            has_offset, offset)                                                     \
-    TAKE_OVER_BOTH(name, parameters, arguments, (note_transfer(file, writes), action), ({          \
-        note_transfer(file, writes);                                                               \
+    TAKE_OVER_BOTH(name, parameters, arguments, (NOTE_TRANSFER(file, writes), action), ({          \
+        NOTE_TRANSFER(file, writes);                                                               \
         if (writes && !MAY_WAIT_##form) note_nonblocking_write(file, together);                    \
         struct own_write call = {together, has_offset, offset, count, type};                       \
         bool is_own = writes && (MAY_WAIT_##form || !together) && !is_shared;                      \
@@ -146,8 +151,8 @@ static int after_split_write(struct file *file, int code) {
 
 #define TAKE_OVER_BEGIN(name, parameters, arguments, call, writes)                                 \
     TAKE_OVER_BOTH(name, parameters, arguments,                                                    \
-                   (note_transfer(file, writes), begin_split(file, call)), ({                      \
-        note_transfer(file, writes);                                                               \
+                   (NOTE_TRANSFER(file, writes), begin_split(file, call)), ({                      \
+        NOTE_TRANSFER(file, writes);                                                               \
         if (writes) file->watch.is_in_split_write = true;                                          \
         ACCESS_PATH(name, arguments, writes, true, NULL);                                          \
     }))

@@ -116,6 +116,11 @@ extern "C" fn core_close(
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn core_close_unfinished(file: Box<Handle>) -> c_int {
+    guarded(|| file.handle.into_inner().close(Closing::Unfinished).map(drop))
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn core_abandon(file: &Handle) {
     guarded(|| {
         let why = sheaf::Status::Unavailable.because("the program has left its save unfinished");

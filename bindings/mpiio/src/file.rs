@@ -1,8 +1,10 @@
 //! Opening and closing in MPI's terms: the mode, the checks of arguments, and the errors.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use sheaf::drafts::{FileName, MAX_FILE_SIZE, OpenFlags};
 use sheaf::{RankMemory, Status};
 use sheaf_file::{Closing, Comm, FileState, HandleId, OpenFile, OpenOptions, SharedState};
@@ -23,6 +25,8 @@ pub struct Mode {
     pub append: bool,
     pub delete_on_close: bool,
     pub sequential: bool,
+    /// Whether HDF5 may be the one that writes the file.
+    pub is_hdf5: bool,
     /// A random name that the processes of this job have agreed on through MPI, or zero.
     pub job: u64,
 }
@@ -61,8 +65,14 @@ impl File {
         let Mode { writes, create, exclusive, truncate, job, .. } = mode;
         let by_path = crate::routes::is_stored_by_name(&name);
         let flags = OpenFlags { create, exclusive, truncate, by_path };
-        let options = OpenOptions { writes, flags, job };
-        match OpenFile::open(comm, name, options, common) {
+        let options = OpenOptions { writes, flags, job, keeps_unfinished: mode.is_hdf5 };
+        let opened = OpenFile::open(comm, name.clone(), options, common);
+        // After any other error the store may not answer, and a second wait would only delay that error.
+        let has_answered = opened.as_ref().err().is_none_or(|it| it.status == Status::NotCommitted);
+        if comm.rank == 0 && has_answered {
+            mention_incomplete(&name);
+        }
+        match opened {
             Ok(open) => Ok(Self { mode, comm, open }),
             Err(error) if exclusive && error.status == Status::Conflict => {
                 Err(Class::FILE_EXISTS.quietly())
@@ -79,9 +89,14 @@ impl File {
         let how = if deletes { Closing::Discard } else { how };
         let mut closed = self.open.close(how).map_err(Error::from);
         // No call returns this error, so the message must say all.
-        if let (Closing::IfSynced, Err(Error { message: Some(why), .. })) = (how, &mut closed) {
+        let when = match how {
+            Closing::IfSynced => "at MPI_Finalize",
+            Closing::Unfinished => "when the program ended",
+            _ => return closed,
+        };
+        if let Err(Error { message: Some(why), .. }) = &mut closed {
             *why = format!(
-                "{name} was still open at MPI_Finalize, and is not committed: {why}. \
+                "{name} was still open {when}, and is not committed: {why}. \
                  Its previous checkpoint, if it has one, is kept"
             );
         }
@@ -143,6 +158,19 @@ pub fn note_partial_write(state: &mut FileState, handle: HandleId, error: &Error
         let why = "a write has failed after a part of it was made";
         state.note_change(handle);
         state.note_loss(Err(Status::Unavailable.because(why))).ok();
+    }
+}
+
+/// Says so if a job has left an unfinished version of the file. A process looks once for each file.
+fn mention_incomplete(name: &FileName) {
+    static LOOKED_FOR: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
+    let is_first = LOOKED_FOR.lock().insert(xxhash_rust::xxh3::xxh3_64(name.as_str().as_bytes()));
+    if is_first && let Some(incomplete) = sheaf_file::find_incomplete(name) {
+        let notice = format!(
+            "a job has not finished {name}. What it wrote is in the file {incomplete}: \
+             `sheaf export` copies that out, and `sheaf rm` removes it"
+        );
+        Class::IO.because(notice).print();
     }
 }
 

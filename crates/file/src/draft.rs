@@ -44,11 +44,13 @@ pub struct OpenOptions {
     pub flags: OpenFlags,
     /// A random name that the processes of this job have agreed on.
     pub job: u64,
+    /// Whether the file is saved as `NAME.incomplete`, if the program ends without syncing it.
+    pub keeps_unfinished: bool,
 }
 
 pub struct OpenDraft {
-    name: FileName,
-    options: OpenOptions,
+    pub name: FileName,
+    pub options: OpenOptions,
     /// The open's hold on the draft, with which it commits. Only rank zero has it.
     owned: Option<Draft>,
     /// What stands in for that hold on another rank, once that has had a handle of its own.
@@ -382,6 +384,14 @@ impl OpenDraft {
         let above = [self.stored.overlay(), self.buffer.pending()];
         let size = self.stored.known_size().max(above[1].end());
         Ok(pending::read_over(above, size, runs, stored, &*memory))
+    }
+
+    /// Reads a `piece` of the revision, without the writes that lie over that.
+    pub fn read_piece(&mut self, piece: Piece, memory: Arc<dyn RankMemory>) -> Result<u64> {
+        match self.stored.can_read_directly()? {
+            true => self.stored.read_directly(&(piece, 0), &*memory),
+            false => self.stored.load(Comm::ALONE, &(piece, 0), memory),
+        }
     }
 
     pub fn publish(&mut self, comm: Comm) -> Result<()> {

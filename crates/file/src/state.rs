@@ -12,11 +12,11 @@ use sheaf::{RankMemory, SheafError, Status};
 use sheaf_core::draft::Stage;
 use sheaf_core::open_file::{CloseVote, HandleId, Handles};
 
-use crate::Result;
 use crate::access::Access;
 use crate::budget::{self, BudgetUser};
 use crate::draft::{OpenDraft, OpenOptions};
 use crate::team::leave_idle_jobs;
+use crate::{Result, incomplete};
 use sheaf_core::comm::{Comm, Failure};
 
 /// The state as handles and threads share it. The lock is held for the whole of a call.
@@ -51,6 +51,8 @@ pub enum Closing {
     /// file to be complete, so fail unless every rank of every open of the file has synced since its
     /// last change. See [`FileState::announce_end`] for what must come first.
     IfSynced,
+    /// The program is ending, and has not finished the file. Fail, and save it as `NAME.incomplete`.
+    Unfinished,
     /// The file is about to be deleted, so commit nothing.
     Discard,
 }
@@ -343,15 +345,42 @@ impl FileState {
         comm.agree(self.check())?;
         // This open may share its draft with one that has failed.
         self.draft.finish_departures(comm)?;
-        if how == Closing::IfSynced {
-            let unsynced = || Status::Unavailable.because("some writes were not synced");
-            comm.agree(if self.has_unsynced() { Err(unsynced()) } else { Ok(()) })?;
-            comm.lead(|| match self.draft.has_member_at(Stage::Unfinished)? {
-                true => Err(unsynced()),
-                false => Ok(()),
-            })?;
+        let finished = match how {
+            Closing::IfSynced => self.check_all_synced(comm),
+            Closing::Unfinished => comm.agree(Err(Status::Unavailable.because("it is unfinished"))),
+            _ => Ok(()),
+        };
+        match finished {
+            Ok(()) => self.move_writes(|draft| draft.store_all(comm)),
+            Err(why) if how == Closing::Unfinished || self.draft.options.keeps_unfinished => {
+                Err(self.keep_in_sight(comm, why))
+            }
+            Err(why) => Err(why),
         }
-        self.move_writes(|draft| draft.store_all(comm))
+    }
+
+    fn check_all_synced(&self, comm: Comm) -> Result<()> {
+        let unsynced = || Status::Unavailable.because("some writes were not synced");
+        comm.agree(if self.has_unsynced() { Err(unsynced()) } else { Ok(()) })?;
+        comm.lead(|| match self.draft.has_member_at(Stage::Unfinished)? {
+            true => Err(unsynced()),
+            false => Ok(()),
+        })
+    }
+
+    /// Saves a file that may not be committed under another name, and adds the outcome to `why`.
+    fn keep_in_sight(&mut self, comm: Comm, why: SheafError) -> SheafError {
+        let stored = self.move_writes(|draft| draft.store_all(comm));
+        let (mut error, outcome) =
+            match stored.and_then(|()| incomplete::save(comm, &mut self.draft)) {
+                Ok(name) => (why, format!("What was written is in the file {name}")),
+                Err(error) => (error, "So what was written could not be saved apart".to_owned()),
+            };
+        // Another rank explains an error that has no message.
+        if !error.message.is_empty() {
+            error.message = format!("{}. {outcome}", error.message);
+        }
+        error
     }
 
     /// Ends the open at the close of its last whole `handle`. All ranks have the same `commits`,

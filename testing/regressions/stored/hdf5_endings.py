@@ -25,3 +25,27 @@ def restart_after(program, ending, prefix, preload=()):
 
 def judge(found):
     verdict(set(found.values()) == {"1 1"}, f"the two fields at the restart, which the last whole save left as 1 1: {found}")
+
+
+class Run:
+    """The jobs of hdf5_last_steps.c that use one file."""
+
+    def __init__(self, program, prefix, store=None, name="restart.h5"):
+        self.program, self.prefix, self.name = program, prefix, name
+        self.store = store or Folder()
+        self.dir = Path(tempfile.mkdtemp(dir=SCRATCH))
+
+    def job(self, value, steps, name=None, **env):
+        command = [self.program, f"{self.prefix}{name or self.name}", value, *steps.split()]
+        with Launch(self.store, command, 2, cwd=self.dir, SHEAF_PATHS=self.dir, **env) as job:
+            require(job.ends(), f"{steps} did not end: {job.err()[-300:]}")
+            return job
+
+    def left_by(self, steps):
+        """What a restart reads after these steps with the value 2, and what is in the unfinished file that it names."""
+        said = self.job(2, steps).err()
+        restart = self.job(0, "show finalize")
+        named = re.search(r"\S+\.incomplete|\S*sheaf-incomplete/\S+", restart.err())
+        if bool(named) != ("is not committed" in said):
+            return f"only one of the job and the restart says so: {said[-300:]} {restart.err()[-300:]}"
+        return restart.out().strip(), named and self.job(0, "show finalize", named[0]).out().strip()
