@@ -110,3 +110,16 @@ bool is_within(struct function *function) {
     _Unwind_Backtrace(compare, &search);
     return search.is_found;
 }
+
+bool is_hdf5(void *caller) {
+    Dl_info found;
+    if (!dladdr(caller, &found) || !found.dli_fname) return false;
+    const char *slash = strrchr(found.dli_fname, '/');
+    return slash && strncmp(slash, "/libhdf5", strlen("/libhdf5")) == 0;
+}
+
+bool contains_hdf5(void *place) {
+    /* This library has the setting's name too, and is on the stack during MPI_Finalize. */
+    if (is_same_object(place, contains_hdf5)) return false;
+    return is_hdf5(place) || is_linked_with(place, "HDF5_MPI_OPT_TYPES");
+}

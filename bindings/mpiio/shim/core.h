@@ -129,8 +129,6 @@ bool core_has_lost_size(struct core_file *file);
 int core_resize(struct core_file *file, int64_t size, bool only_grows);
 int core_sync(struct core_file *file);
 int core_publish(struct core_file *file, bool together);
-void core_mark_stale(struct core_file *file);
-bool core_is_calling(void);
 uint64_t core_capacity(struct core_file *file, const uint64_t *wanted);
 
 #endif

@@ -261,7 +261,6 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
         return code;
     }
 
-    if (opened.core) look_for_hdf5(&opened, comm, __builtin_return_address(0));
     opened.is_left_to_mpi = !is_open(&opened);
     if (!opened.is_left_to_mpi && !(mode & MPI_MODE_RDONLY)) watch_for_exit();
     if (!opened.is_left_to_mpi || opened.is_nameless || opened.watch.inode) {
@@ -391,20 +390,6 @@ EXPORT(File_delete, (const char *path, MPI_Info info)) {
     return class == MPI_SUCCESS ? class : fail_without_file(class);
 }
 
-static void publish(struct file *file, bool together) {
-    /* Noted only afterwards, or another thread's message could overtake the writes. */
-    uint64_t writes = file->own_writes;
-    core_publish(file->core, together);
-    file->published_writes = writes;
-}
-
-void publish_hdf5_writes(void) {
-    pthread_rwlock_rdlock(&files_lock);
-    for (struct file *file = files; file; file = file->next)
-        if (file->core && file->own_writes != file->published_writes) publish(file, false);
-    pthread_rwlock_unlock(&files_lock);
-}
-
 static void publish_at_barrier(MPI_Comm comm, bool is_over) {
     pthread_rwlock_rdlock(&files_lock);
     for (struct file *file = files; file && comm != MPI_COMM_NULL; file = file->next) {
@@ -412,24 +397,13 @@ static void publish_at_barrier(MPI_Comm comm, bool is_over) {
         int likeness;
         PMPI_Comm_compare(comm, file->comm, &likeness);
         bool together = file->has_collective_barriers && likeness != MPI_UNEQUAL;
-        if (!(together && is_over)) publish(file, together);
+        if (!(together && is_over)) core_publish(file->core, together);
     }
     pthread_rwlock_unlock(&files_lock);
 }
 
-void publish_for_hdf5(uintptr_t number, bool is_over) {
-    pthread_rwlock_rdlock(&files_lock);
-    struct file *file = files;
-    while (file && !(file->core && file->hdf5_number == number)) file = file->next;
-    bool together = file && file->publishes_together_for_hdf5;
-    if (file && !together) publish(file, false);
-    pthread_rwlock_unlock(&files_lock);
-    /* Without the lock, since another rank may be waiting for a thread that opens or closes a file. */
-    if (together && !is_over) publish(file, true);
-}
-
-/* MPI promises that one rank sees another's writes only after a sync. HDF5 makes do with a
- * barrier, as a POSIX file system lets it, so no write may still be pending after one. */
+/* MPI promises that one rank sees another's writes only after a sync. Many programs make do with a
+ * barrier, as a POSIX file system lets them, so no write may still be pending after one. */
 EXPORT(Barrier, (MPI_Comm comm)) {
     publish_at_barrier(comm, false);
     int code = NATIVE(Barrier)(comm);

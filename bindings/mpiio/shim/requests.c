@@ -194,7 +194,6 @@ static void settle_refusals(struct refusal *claimed, const MPI_Request *handles,
 
 /* The result of a wait or test for which MPI returned `code`, including any error that has been kept. */
 static int outcome(int code, struct statuses statuses) {
-    after_message(code);
     struct call_error found = call_error;
     call_error.class = MPI_SUCCESS;
     if (found.class == MPI_SUCCESS) return code;
@@ -218,7 +217,7 @@ enum { POLL_MICROSECONDS = 50 };
 
 #define TEST(function, parameters, arguments, count, statuses)                                     \
     int function parameters {                                                                      \
-        if (!requests && !refusals) return after_message(NEXT(function) arguments);                \
+        if (!requests && !refusals) return NEXT(function) arguments;                               \
         complete_requests();                                                                       \
         struct refusal *claimed = claim_refusals(count, handles);                                  \
         int code = NEXT(function) arguments;                                                       \
@@ -229,7 +228,7 @@ enum { POLL_MICROSECONDS = 50 };
 /* `test` sets `done`. Testing also lets MPI make progress, which other ranks may need. */
 #define WAIT(function, parameters, arguments, count, test, statuses)                               \
     int function parameters {                                                                      \
-        if (!requests && !refusals) return after_message(NEXT(function) arguments);                \
+        if (!requests && !refusals) return NEXT(function) arguments;                               \
         struct refusal *claimed = claim_refusals(count, handles);                                  \
         int code = MPI_SUCCESS, done = false;                                                      \
         while (is_running(count, handles) && (code = test) == MPI_SUCCESS && !done)                \
@@ -242,7 +241,7 @@ enum { POLL_MICROSECONDS = 50 };
 /* This leaves the request to a later wait, which gives the error again. */
 #define GET_STATUS(function, unused)                                                               \
     int function(MPI_Request handle, int *done, MPI_Status *status) {                              \
-        if (!requests && !refusals) return after_message(NEXT(function)(handle, done, status));    \
+        if (!requests && !refusals) return NEXT(function)(handle, done, status);                   \
         complete_requests();                                                                       \
         struct refusal *claimed = claim_refusals(1, &handle);                                      \
         int code = NEXT(function)(handle, done, status);                                           \

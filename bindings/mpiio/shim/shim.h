@@ -106,12 +106,6 @@ struct file {
     /* Whether the file's ranks may publish together at a barrier. That is so if none has
      * MPI_THREAD_MULTIPLE, since no other call on the file can then race with the barrier. */
     bool has_collective_barriers;
-    /* Above zero if HDF5 writes it from several ranks: see hdf5.c. */
-    uintptr_t hdf5_number;
-    bool publishes_together_for_hdf5;
-    /* Of such a file: how many independent writes this rank has made and has published, and how many
-     * messages its reads have heeded. See ordering.c. */
-    _Atomic uint64_t own_writes, published_writes, heeded_messages;
     MPI_Offset displacement;
     MPI_Datatype elementary, tile;
     const char *representation;
@@ -140,10 +134,6 @@ bool is_written_by_mpi(const char *path);
 bool pass_failure_on(uint64_t draft);
 /* Before these hints are freed. MPI may give their handle to the program's next ones. */
 void forget_hints(MPI_Info info);
-/* Around a collective that orders the writes to the file with this `hdf5_number`, if that is still open. */
-void publish_for_hdf5(uintptr_t number, bool is_over);
-/* Publishes this rank's independent writes to all the files that have such a number. */
-void publish_hdf5_writes(void);
 /* Closes the files that are still open, and commits those whose writes were all synced. */
 void finalize_files(void);
 /* A duplicate, on which an error ends the job. */
@@ -314,13 +304,8 @@ struct function {
 };
 /* Whether this thread is in a call of it. */
 bool is_within(struct function *function);
-
-/* hdf5.c */
-
 /* Whether `caller` is in HDF5's shared library. */
 bool is_hdf5(void *caller);
-/* Collective. Follows the open of a stored file, which `caller` has made with `comm`. */
-void look_for_hdf5(struct file *file, MPI_Comm comm, void *caller);
 /* Whether `place` is in that, or in a program or library that has HDF5 linked into it. */
 bool contains_hdf5(void *place);
 
@@ -338,16 +323,6 @@ enum hdf5_close { FINISHED, UNFINISHED_BY_PROGRAM, UNFINISHED_BY_HDF5 };
 enum hdf5_close judge_hdf5_close(struct file *file, void *caller);
 /* Collective, before a close. Whether it is that of an H5Fcreate which is failing. */
 bool is_refused_by_hdf5(struct file *file);
-
-/* ordering.c */
-
-/* Whether any file has ever had an `hdf5_number`. */
-extern _Atomic bool has_hdf5_opened;
-/* Around a call in which this process and another may hear from each other. The second returns `code`. */
-void before_message(void);
-int after_message(int code);
-/* Before an independent read of a file that has an `hdf5_number`. */
-void heed_messages(struct file *file);
 
 /* next.c */
 

@@ -7,11 +7,7 @@
 
 static int move(struct file *file, struct call call, uint64_t *moved) {
     *moved = 0;
-    bool is_ordered_by_messages = file->hdf5_number && !call.transfer.together;
-    if (is_ordered_by_messages && !call.transfer.writes) heed_messages(file);
-    int outcome = core_transfer(file->core, &call, moved);
-    if (is_ordered_by_messages && call.transfer.writes) file->own_writes++;
-    return mpi_class(outcome);
+    return mpi_class(core_transfer(file->core, &call, moved));
 }
 
 void report(uint64_t moved, MPI_Status *status) {

@@ -5,7 +5,6 @@
 
 #![allow(unsafe_code)]
 
-use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -56,20 +55,8 @@ impl TransferArguments<'_> {
     }
 }
 
-thread_local! {
-    static IS_GUARDED: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Whether this thread has come to the shim from the core, and so may hold a file's lock.
-#[unsafe(no_mangle)]
-extern "C" fn core_is_calling() -> bool {
-    IS_GUARDED.get()
-}
-
 pub fn guarded(body: impl FnOnce() -> Result<()>) -> c_int {
-    let was_guarded = IS_GUARDED.replace(true);
     let result = catch_unwind(AssertUnwindSafe(body)).unwrap_or(Err(Class::INTERNAL.quietly()));
-    IS_GUARDED.set(was_guarded);
     let Err(error) = result else { return 0 };
     error.print();
     note_reason(&error);
@@ -308,16 +295,11 @@ extern "C" fn core_publish(file: &Handle, together: bool) -> c_int {
     guarded(|| {
         match together {
             true => _ = file.lock().file.publish(true),
+            false if file.state.lock().shows_writes_at_once() => {}
             false => _ = file.state.lock().publish(Comm::ALONE),
         }
         Ok(())
     })
-}
-
-/// Makes this rank's next read see what the others have published.
-#[unsafe(no_mangle)]
-extern "C" fn core_mark_stale(file: &Handle) {
-    file.state.lock().mark_stale();
 }
 
 #[unsafe(no_mangle)]

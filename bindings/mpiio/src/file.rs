@@ -10,6 +10,7 @@ use sheaf::{RankMemory, Status};
 use sheaf_file::{Closing, Comm, FileState, HandleId, OpenFile, OpenOptions, SharedState};
 
 use crate::error::{Class, Error, Result};
+use crate::hub::HubPeers;
 use crate::view::ViewAccess;
 
 /// How a file is opened.
@@ -73,12 +74,36 @@ impl File {
             mention_incomplete(&name);
         }
         match opened {
-            Ok(open) => Ok(Self { mode, comm, open }),
+            Ok(open) => {
+                let file = Self { mode, comm, open };
+                if mode.is_hdf5 {
+                    file.show_writes_at_once();
+                }
+                Ok(file)
+            }
             Err(error) if exclusive && error.status == Status::Conflict => {
                 Err(Class::FILE_EXISTS.quietly())
             }
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// HDF5 counts on a POSIX file system, and has no call that shows the end of a transfer.
+    fn show_writes_at_once(&self) {
+        let connect = || {
+            let peers = HubPeers::connect(self.comm, self.open.state());
+            if peers.is_none() && self.comm.rank == 0 {
+                let notice = format!(
+                    "independent writes to {} will be slow, since its ranks cannot connect to each other. \
+                     SHEAF_INTERFACE chooses the network",
+                    self.open.name()
+                );
+                Class::IO.because(notice).print();
+            }
+            peers.map(|peers| Box::new(peers) as _)
+        };
+        // An error is kept for the next call on the file.
+        self.open.lock_for(self.comm).show_writes_at_once(self.comm, connect).ok();
     }
 
     /// Says whether the close has committed a change.
@@ -119,7 +144,7 @@ impl File {
     }
 
     pub fn size(&self) -> Result<u64> {
-        Ok(self.open.lock().size()?)
+        Ok(sheaf_file::size(self.open.state())?)
     }
 
     /// Sets the size or, if the file `only_grows`, the least size.
@@ -139,7 +164,13 @@ impl File {
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
         let comm = self.comm_for(together);
-        self.open.lock_for(comm).transfer(self.open.handle(), comm, writes, access, memory)
+        let mut state = match &access {
+            Ok(access) if comm.size == 1 => {
+                sheaf_file::lock_for_access(self.open.state(), access, writes)?
+            }
+            _ => self.open.lock_for(comm),
+        };
+        state.transfer(self.open.handle(), comm, writes, access, memory)
     }
 
     pub fn permit(&self, writes: bool) -> Result<()> {

@@ -1,7 +1,7 @@
 //! A rank's small writes to one file, within the [`budget`] that all its files share.
 
 use sheaf::RankMemory;
-use sheaf::drafts::RunId;
+use sheaf::drafts::{ByteRange, RunId};
 
 use crate::Result;
 use crate::access::AccessRuns;
@@ -32,6 +32,10 @@ impl WriteBuffer {
 
     pub fn is_empty(&self) -> bool {
         self.pending.end() == 0
+    }
+
+    pub fn remove(&mut self, range: ByteRange) {
+        self.pending.remove(range);
     }
 
     /// Hands over what is pending, and gives its memory back to the budget.

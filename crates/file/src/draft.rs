@@ -7,8 +7,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use sheaf::drafts::{Departure, Session, Vouching, decode, encode};
+use sheaf::drafts::{ByteRange, Departure, Session, Vouching, decode, encode};
 use sheaf::drafts::{Draft, DraftTicket, FIRST_REVISION, FileName, MAX_DEPTH, OpenFlags, RunId};
 use sheaf::{Piece, RankMemory, SheafError, Status};
 use sheaf_core::draft::Stage;
@@ -18,7 +19,7 @@ use crate::buffer::WriteBuffer;
 use crate::exchange::{self, Exchange, ExchangeFile};
 use crate::last_read::{self, Source};
 use crate::memory::{DestinationBytes, SourceBytes};
-use crate::pending::{self, TakenWrites};
+use crate::pending::{self, Pending, TakenWrites};
 use crate::read_ahead::{self, ReadAhead};
 use crate::session::session;
 use crate::stored::{PublishGoal, StoredBytes};
@@ -56,7 +57,13 @@ pub struct OpenDraft {
     /// What stands in for that hold on another rank, once that has had a handle of its own.
     vouching: Option<Vouching>,
     stored: StoredBytes,
-    buffer: WriteBuffer,
+    pub buffer: WriteBuffer,
+    /// How often all the ranks have published together.
+    pub round: u64,
+    /// How long other ranks have said in this round that the file is.
+    heard_size: u64,
+    /// Other ranks' unpublished bytes, for the next read.
+    borrowed: Pending,
     ahead: ReadAhead,
     /// The checkpoint in `SHEAF_FROM` that the open has begun from, if it has.
     source: Option<Source>,
@@ -132,6 +139,9 @@ impl OpenDraft {
             vouching: None,
             buffer: WriteBuffer::new(stored.id()),
             stored,
+            round: 0,
+            heard_size: 0,
+            borrowed: Pending::default(),
             ahead: ReadAhead::default(),
             source: None,
             has_ended: false,
@@ -196,6 +206,8 @@ impl OpenDraft {
 
     /// Publishes what all the ranks of the open have written.
     fn publish_all(&mut self, comm: Comm, goal: PublishGoal) -> Result<()> {
+        self.round += 1;
+        self.heard_size = 0;
         // Buffered writes are newer than the rank's own segments, but the overlay lies below those
         // segments. So if the rank has any, its buffer must be appended to them instead.
         let flushed = match self.stored.has_segments() {
@@ -332,12 +344,13 @@ impl OpenDraft {
     }
 
     pub fn size(&mut self) -> Result<u64> {
-        Ok(self.stored.size()?.max(self.buffer.pending().end()))
+        Ok(self.stored.size()?.max(self.known_size()))
     }
 
     pub fn resize(&mut self, comm: Comm, size: u64, only_grows: bool) -> Result<()> {
         self.unless_ended()?;
         self.publish_to(comm, PublishGoal::Visible)?;
+        self.heard_size = 0;
         self.stored.resize(comm, size, only_grows)
     }
 
@@ -365,7 +378,8 @@ impl OpenDraft {
         if comm.size > 1 {
             return self.publish(comm);
         }
-        if self.stored.has_segments_in(runs) { self.stored.add_alone(false) } else { Ok(()) }
+        let is_in_segments = self.stored.has_segments() && self.has_segments_in(runs.hull());
+        if is_in_segments { self.stored.add_alone(false) } else { Ok(()) }
     }
 
     /// It moves no write, so its errors lose none. [`Self::publish_for_read`] must come first.
@@ -376,14 +390,14 @@ impl OpenDraft {
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
         self.unless_ended()?;
+        let borrowed = std::mem::take(&mut self.borrowed);
         let stored = self.read_stored(comm, runs, memory.clone())?;
         if let Some(source) = self.source {
             comm.lead(|| self.note_read_in_store(source))?;
             last_read::note(&self.name, source);
         }
-        let above = [self.stored.overlay(), self.buffer.pending()];
-        let size = self.stored.known_size().max(above[1].end());
-        Ok(pending::read_over(above, size, runs, stored, &*memory))
+        let above = [self.stored.overlay(), self.buffer.pending(), &borrowed];
+        Ok(pending::read_over(above, self.known_size(), runs, stored, &*memory))
     }
 
     /// Reads a `piece` of the revision, without the writes that lie over that.
@@ -420,6 +434,52 @@ impl OpenDraft {
     pub fn shrink(&mut self) -> Result<()> {
         self.ahead = ReadAhead::default();
         self.buffer.flush(&mut self.stored)
+    }
+}
+
+/// What claims need.
+impl OpenDraft {
+    pub fn has_unpublished(&self) -> bool {
+        !self.buffer.is_empty() || self.stored.has_segments()
+    }
+
+    pub fn has_segments_in(&self, range: ByteRange) -> bool {
+        self.stored.has_segments_in(range)
+    }
+
+    /// Puts this rank's unpublished writes in the draft.
+    pub fn store_own(&mut self) -> Result<()> {
+        self.publish_alone(PublishGoal::Visible)
+    }
+
+    /// The number of a revision with all that this rank has published, or has been told of.
+    pub fn revision_number(&mut self) -> Result<u64> {
+        self.stored.refresh()?;
+        Ok(self.stored.revision().checkpoint.number.0)
+    }
+
+    pub fn known_size(&self) -> u64 {
+        self.stored.known_size().max(self.buffer.pending().end()).max(self.heard_size)
+    }
+
+    /// Notes that another rank has seen the `revision` of this number, and a file of that `size`.
+    pub fn catch_up_with(&mut self, revision: u64, size: u64) {
+        self.heard_size = self.heard_size.max(size);
+        if revision > self.stored.revision().checkpoint.number.0 {
+            self.stored.mark_stale();
+        }
+    }
+
+    /// Has the next read put these `writes` over all others.
+    pub fn borrow<'a>(&mut self, writes: impl Iterator<Item = &'a (u64, Bytes)>) -> Result<()> {
+        let mut borrowed = Pending::default();
+        for (offset, bytes) in writes {
+            let length = bytes.len() as u64;
+            borrowed.make_room_for(length)?;
+            borrowed.add(Piece { offset: *offset, length }).copy_from_slice(bytes);
+        }
+        self.borrowed = borrowed;
+        Ok(())
     }
 }
 

@@ -13,13 +13,17 @@
 //! | `stored` | what a rank stores or fetches by itself |
 //! | `exchange` | collective calls whose tiny pieces leave no gap |
 //! | `team` | bulk data, which the aggregators save or load |
+//!
+//! In an open of HDF5's, `coherence` comes before each independent call.
 
 mod access;
 mod budget;
 mod buffer;
+mod coherence;
 mod draft;
 mod exchange;
 mod file;
+mod holdings;
 mod incomplete;
 mod last_read;
 mod mapped;
@@ -36,8 +40,10 @@ mod team;
 pub use sheaf_core::open_file::HandleId;
 
 pub use self::access::{Access, AccessRuns, Strides};
+pub use self::coherence::{answer_claims, answer_recall, lock_for_access, size};
 pub use self::draft::OpenOptions;
 pub use self::file::OpenFile;
+pub use self::holdings::Peers;
 pub use self::incomplete::find_incomplete;
 pub use self::session::{delete, finish, note_under_name, start};
 pub use self::state::{Closing, FileState, SharedState, lock_together};

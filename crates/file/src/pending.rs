@@ -37,7 +37,7 @@ impl RankMemory for TakenWrites {
 /// rest with zeros up to the file's `size`, and then copies the `layers` of writes on top, the
 /// lowest first. Returns how many bytes have been read in all.
 pub fn read_over(
-    layers: [&Pending; 2],
+    layers: [&Pending; 3],
     size: u64,
     runs: &dyn AccessRuns,
     stored: u64,

@@ -15,6 +15,7 @@ use sheaf_core::open_file::{CloseVote, HandleId, Handles};
 use crate::access::Access;
 use crate::budget::{self, BudgetUser};
 use crate::draft::{OpenDraft, OpenOptions};
+use crate::holdings::{Peers, Visibility};
 use crate::team::leave_idle_jobs;
 use crate::{Result, incomplete};
 use sheaf_core::comm::{Comm, Failure};
@@ -67,6 +68,7 @@ pub struct FileState {
     own: Weak<Mutex<Self>>,
     pub(crate) draft: OpenDraft,
     pub(crate) handles: Handles,
+    pub(crate) visibility: Visibility,
     /// How many bytes this process has written since it last committed.
     declared: u64,
     /// Whether this process has changed the draft since it last synced or [stored](Self::store_alone).
@@ -103,6 +105,7 @@ impl FileState {
                 own,
                 draft,
                 handles,
+                visibility: Visibility::OncePublished,
                 declared: 0,
                 is_unsynced,
                 awaits_sync: AwaitsSync::default(),
@@ -121,15 +124,25 @@ impl FileState {
     }
 
     /// Fails if any write has been lost.
-    fn check(&self) -> Result<()> {
+    pub(crate) fn check(&self) -> Result<()> {
         let interrupted = || Status::Unavailable.because("a call has stopped half way");
         self.loss.clone().or_else(|| self.is_half_way.then(interrupted)).map_or(Ok(()), Err)
     }
 
     /// Does `work`, which may drop writes if it fails or panics. Nothing more is committed then.
-    fn move_writes(&mut self, work: impl FnOnce(&mut OpenDraft) -> Result<()>) -> Result<()> {
+    pub(crate) fn move_writes(
+        &mut self,
+        work: impl FnOnce(&mut OpenDraft) -> Result<()>,
+    ) -> Result<()> {
+        self.move_writes_of(|state| work(&mut state.draft))
+    }
+
+    pub(crate) fn move_writes_of(
+        &mut self,
+        work: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
         let was_half_way = std::mem::replace(&mut self.is_half_way, true);
-        let moved = work(&mut self.draft);
+        let moved = work(self);
         self.is_half_way = was_half_way;
         self.note_loss(moved)
     }
@@ -181,9 +194,25 @@ impl FileState {
         self.move_writes(|draft| draft.publish(comm))
     }
 
-    /// Lets this process see what others have published, and publishes nothing.
-    pub fn mark_stale(&mut self) {
-        self.draft.mark_stale();
+    /// Whether the open's ranks see each other's writes without [publishing](Self::publish).
+    pub fn shows_writes_at_once(&self) -> bool {
+        !matches!(self.visibility, Visibility::OncePublished)
+    }
+
+    /// Has them do so from now on, if `comm` has them all. `connect` is collective, and gives nothing on
+    /// all ranks or on none. Each independent call must then [lock](crate::lock_for_access) the state for itself.
+    pub fn show_writes_at_once(
+        &mut self,
+        comm: Comm,
+        connect: impl FnOnce() -> Option<Box<dyn Peers>>,
+    ) -> Result<()> {
+        if comm.size == 1 || self.shows_writes_at_once() {
+            return Ok(());
+        }
+        // An earlier handle's writes have no claims.
+        self.publish(comm)?;
+        self.visibility = Visibility::at_once(comm, connect());
+        Ok(())
     }
 
     /// Puts this process's writes in the draft. An error is kept for the next call on the file.
@@ -301,6 +330,9 @@ impl FileState {
             self.declared += access.length();
         }
         self.move_writes(|draft| draft.write(comm, &access, memory))?;
+        if comm.size == 1 && matches!(self.visibility, Visibility::ThroughStore) {
+            self.move_writes(OpenDraft::store_own)?;
+        }
         Ok(access.length())
     }
 
@@ -414,6 +446,7 @@ impl FileState {
         }
         if let Some(successor) = successor {
             let ended = std::mem::replace(&mut self.draft, successor);
+            self.visibility = Visibility::OncePublished;
             self.open_account();
             close_account(ended.id());
         }

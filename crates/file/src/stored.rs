@@ -6,7 +6,7 @@ use std::sync::Arc;
 use sheaf::drafts::{
     Appender, DirectReader, DraftAccess, DraftChange, DraftTicket, FileName, Revision,
 };
-use sheaf::drafts::{RunId, Segment, Session, Vouching, decode, encode};
+use sheaf::drafts::{ByteRange, RunId, Segment, Session, Vouching, decode, encode};
 use sheaf::{Rank, RankMemory, SheafError, Status};
 use sheaf_core::draft::{DraftRecord, Stage};
 use sheaf_core::retry::may_pass;
@@ -201,9 +201,9 @@ impl StoredBytes {
         self.appender.count() > 0
     }
 
-    /// Whether those segments may have any byte of `runs`.
-    pub fn has_segments_in(&self, runs: &dyn AccessRuns) -> bool {
-        self.appender.hull().is_some_and(|own| own.intersect(runs.hull()).is_some())
+    /// Whether those segments may have any byte of `range`.
+    pub fn has_segments_in(&self, range: ByteRange) -> bool {
+        self.appender.hull().is_some_and(|own| own.intersect(range).is_some())
     }
 
     pub fn append(&mut self, runs: &dyn AccessRuns, memory: &dyn RankMemory) -> Result<()> {

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""Promises 55 and 61. As `hdf5_deleted_dataset_overwrites_a_new_one`, but the ranks exchange no message after the write.
-Without Sheaf that is a race, so the only control has the message."""
+"""Promise 89. As `hdf5_deleted_dataset_overwrites_a_new_one`, but the ranks make no call of MPI's after the write, and learn through
+ordinary files that it has returned. The controls have the message, or do without Sheaf."""
 from steps import *
 
 program = hdf5_program("hdf5_recreated.c")
@@ -12,6 +12,6 @@ def cells(store, name, how):
         return job.out().strip()
 
 
-require(cells(Folder(), "sheaf:f.h5", "plain") == "-7 -7", "the control went wrong")
+require(cells(Folder(), "sheaf:f.h5", "plain") == cells(Plain, "f.h5", "silent") == "-7 -7", "a control went wrong")
 found = cells(Folder(), "sheaf:f.h5", "silent")
 verdict(found == "-7 -7", f"the committed dataset, which must be -7 -7, has {found}")

@@ -92,6 +92,9 @@ pub enum HubRequest {
     Join,
     /// Says that no nonblocking call is under way, so that the connection may end.
     Idle,
+    /// These two carry the messages of [`sheaf_file::Peers`].
+    Claim,
+    Recall,
 }
 
 impl HubRequest {
@@ -106,6 +109,8 @@ impl HubRequest {
             Self::Sum => [6, 0, 0],
             Self::Join => [7, 0, 0],
             Self::Idle => [8, 0, 0],
+            Self::Claim => [9, 0, 0],
+            Self::Recall => [10, 0, 0],
         }
     }
 
@@ -120,6 +125,8 @@ impl HubRequest {
             [6, ..] => Self::Sum,
             [7, ..] => Self::Join,
             [8, ..] => Self::Idle,
+            [9, ..] => Self::Claim,
+            [10, ..] => Self::Recall,
             _ => return None,
         })
     }
@@ -161,9 +168,10 @@ impl HubConnection {
         reply.map_err(|error| {
             let rank = self.rank;
             let address = SocketAddr::from(self.invitation.endpoint);
+            let other = if let HubRequest::Recall = request { "another rank" } else { "rank 0" };
             Class::IO.because(format!(
-                "rank {rank} cannot reach rank 0 of its file at {address}: {error}. \
-                 SHEAF_INTERFACE chooses the network, and rank 0 may need a higher `ulimit -n`"
+                "rank {rank} cannot reach {other} of its file at {address}: {error}. \
+                 SHEAF_INTERFACE chooses the network, and that rank may need a higher `ulimit -n`"
             ))
         })
     }

@@ -1,10 +1,11 @@
-//! Agreeing without MPI: the shared file pointer, the locks of atomic mode, and nonblocking calls.
+//! Agreeing without MPI: the shared file pointer, the locks of atomic mode, claims, and nonblocking calls.
 //!
 //! Each of those needs an answer while other ranks are computing, or on a thread that may not call
 //! MPI. So rank zero of a file has a thread, the hub, to which the others connect if they need it.
 //! The hub stores nothing that outlasts the open. Bulk data does not pass through it.
 
 mod connection;
+mod peers;
 mod service;
 mod state;
 
@@ -19,6 +20,7 @@ use sheaf_net::os::{descriptor_limit, ip_for_job, parse_variable};
 
 use self::connection::{Endpoint, HubSecret, Invitation};
 pub use self::connection::{HubConnection, HubRequest};
+pub use self::peers::HubPeers;
 use self::state::HubState;
 pub use self::state::number;
 use crate::error::{Class, Result};
@@ -54,6 +56,14 @@ impl Hub {
         }
     }
 
+    /// Says whether the hub can be reached, and connects ahead of the first request.
+    fn greet(&mut self) -> bool {
+        let is_reached = can_reach(self.invitation, self.rank)
+            && self.connection.ask(HubRequest::Idle, &[]).is_ok();
+        self.connection.rest();
+        is_reached
+    }
+
     /// Moves the shared pointer, and says how far it had moved in this `epoch` before.
     pub fn advance(&mut self, epoch: u64, by: u64) -> Result<u64> {
         match &self.own {
@@ -69,21 +79,27 @@ impl Hub {
     /// Does `work` while no other rank writes those bytes or, if this one `writes`, reads them.
     pub fn locked<T>(
         &mut self,
-        Range { start, end }: Range<u64>,
+        bytes: Range<u64>,
         writes: bool,
         work: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
+        self.lock(bytes, writes)?;
+        let result = work();
+        self.unlock().and(result)
+    }
+
+    fn lock(&mut self, Range { start, end }: Range<u64>, writes: bool) -> Result<()> {
         let lock = match writes {
             true => HubRequest::LockToWrite { start, end },
             false => HubRequest::LockToRead { start, end },
         };
-        self.connection.ask(lock, &[])?;
-        let result = work();
+        self.connection.ask(lock, &[]).map(drop)
+    }
+
+    fn unlock(&mut self) -> Result<()> {
         let was_held = number(&self.connection.ask(HubRequest::Unlock, &[])?) != 0;
         self.connection.rest();
-        let why = "a call in atomic mode has lost its lock, with its connection to rank 0";
-        Class::IO.unless(was_held, why)?;
-        result
+        Class::IO.unless(was_held, "a call has lost its lock, with its connection to rank 0")
     }
 
     /// A second connection, for nonblocking calls. Either all ranks get one, or none.

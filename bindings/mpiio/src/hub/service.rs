@@ -1,4 +1,5 @@
 //! The hub's thread, which answers the ranks of all the files of which this process is rank zero.
+//! On every rank of an HDF5 file it also takes recalls, which a second thread answers.
 //!
 //! Anybody on the node can connect. Connections that have yet to show a secret are limited in
 //! number, since they would otherwise take the descriptors that a close needs.
@@ -13,11 +14,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sheaf_core::timeouts;
-use sheaf_net::os::{block_signals, explain_shortage, thread_builder};
+use sheaf_net::os::{block_signals, explain_shortage, prepare_for, thread_builder};
 use socket2::{Domain, Socket, Type};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::connection::{Hello, HubRequest, HubSecret, MAX_VALUE, RequestHeader};
@@ -63,7 +64,12 @@ fn listen(ip: IpAddr) -> io::Result<SocketAddr> {
     let listener = bind(ip)?;
     let address = listener.local_addr()?;
     // The address is offered for good, so all that can fail comes before the thread starts.
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .max_blocking_threads(1)
+        .thread_stack_size(prepare_for(1))
+        .thread_name("sheaf-recalls")
+        .enable_all()
+        .build()?;
     let listener = {
         let _context = runtime.enter();
         TcpListener::from_std(listener)?
@@ -188,6 +194,12 @@ impl ConnectedRank {
                     !matches!(request, HubRequest::Advance { .. } | HubRequest::Unlock);
                 let reply = group.lock().answer(self.link, serial, request);
                 return reply.await.ok();
+            }
+            HubRequest::Claim => return group.lock().answer_claims(&value).map(HubReply::from),
+            HubRequest::Recall => {
+                let state = group.lock().recalled.upgrade()?;
+                let answer = spawn_blocking(move || sheaf_file::answer_recall(&state, &value));
+                return answer.await.ok().map(HubReply::from);
             }
             HubRequest::Idle => {
                 self.has_started = false;

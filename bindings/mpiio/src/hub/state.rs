@@ -2,8 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
+use sheaf_core::open_file::Claims;
+use sheaf_file::FileState;
 use tokio::sync::oneshot::{Receiver, Sender, channel};
 
 use super::connection::HubRequest;
@@ -65,11 +68,22 @@ pub struct HubState {
     away: BTreeSet<u32>,
     /// Whether a rank has left that took part in rounds. No further round can end.
     is_broken: bool,
+    claims: Claims,
+    /// The open whose unpublished writes other ranks recall through this hub.
+    pub recalled: Weak<Mutex<FileState>>,
 }
 
 impl HubState {
     pub fn new(size: u32) -> Self {
         Self { size: size as usize, ..Self::default() }
+    }
+
+    pub fn for_recalls(recalled: Weak<Mutex<FileState>>) -> Self {
+        Self { recalled, ..Self::default() }
+    }
+
+    pub fn answer_claims(&mut self, message: &[u8]) -> Option<Vec<u8>> {
+        sheaf_file::answer_claims(&mut self.claims, message)
     }
 
     /// Answers a `request` for a lock or the shared pointer. One whose `serial` has come before takes

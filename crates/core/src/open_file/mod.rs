@@ -15,14 +15,17 @@
 //! - Once all ranks have published together, they see the same bytes.
 //! - All ranks publish before a collective write, and again before it returns. So it lies over every
 //!   write before it, and under every write after it.
+//! - In an open that has [`Claims`], a rank also reads and overwrites what others have yet to publish.
 //! - A close that succeeds has committed all that was written through its handle: see [`Handles`].
 
+mod claims;
 mod handles;
 mod overlay;
 mod pending;
 #[cfg(test)]
 mod tests;
 
+pub use self::claims::{ClaimRequest, Claims, Holder, Release, Ruling};
 pub use self::handles::{Changes, CloseVote, HandleId, Handles};
 pub use self::overlay::Overlay;
 pub use self::pending::{ByteBuffer, PendingWrites, RUN_BYTES};

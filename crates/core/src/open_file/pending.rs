@@ -94,11 +94,7 @@ impl<B: ByteBuffer> PendingWrites<B> {
                 [..length as usize];
         }
         self.bytes.resize((position + length) as usize);
-        self.cut_at(offset);
-        self.cut_at(end);
-        while let Some((&covered, _)) = self.runs.range(offset..end).next() {
-            self.runs.remove(&covered);
-        }
+        self.remove(ByteRange::new(offset, end));
         match self.runs.range_mut(..offset).next_back() {
             Some((start, run))
                 if run.end == offset && run.position + (offset - start) == position =>
@@ -108,6 +104,15 @@ impl<B: ByteBuffer> PendingWrites<B> {
             _ => _ = self.runs.insert(offset, PendingRun { end, position }),
         }
         &mut self.bytes[position as usize..]
+    }
+
+    /// Forgets the writes within `range`. Their bytes still take room.
+    pub fn remove(&mut self, ByteRange { start, end }: ByteRange) {
+        self.cut_at(start);
+        self.cut_at(end);
+        while let Some((&covered, _)) = self.runs.range(start..end).next() {
+            self.runs.remove(&covered);
+        }
     }
 
     /// Splits the run that straddles `offset` in two, if there is one.

@@ -1,0 +1,295 @@
+//! One rank's claims and leases: when it asks for more, and how it gives them up.
+//! [`Claims`](sheaf_core::open_file::Claims) has the rules.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use sheaf::Status;
+use sheaf::drafts::{ByteRange, decode, encode};
+use sheaf_core::comm::Comm;
+use sheaf_core::open_file::{ClaimRequest, Release, Ruling};
+
+use crate::draft::OpenDraft;
+use crate::{Result, budget};
+
+/// The most claims of all ranks together. Rank zero keeps them, in about 16 MB.
+const MOST_CLAIMS: u64 = 1 << 18;
+/// A rank has at most one claim for so many bytes of its budget, so that many opens of a few ranks
+/// each cannot fill a node either.
+const BUDGET_A_CLAIM: u64 = 128;
+/// After so many reads by others with no write between, a holder stores its bytes. That costs about as
+/// much as those reads have, and lets the readers go on without it.
+const MOST_LOANS: u32 = 64;
+/// A rank that writes in sequence claims ahead so many times what it has written, up to a limit.
+const AHEAD_FACTOR: u64 = 4;
+const MOST_AHEAD: u64 = 16 << 20;
+/// A rank asks for a read lease after so many reads in a row for each rank of the open, since each of
+/// those may have to recall it.
+const READS_FOR_A_LEASE: u64 = 4;
+
+/// How a rank reaches the others of its open while they compute.
+pub trait Peers: Send {
+    /// What the others need in order to [recall](Self::recall) from this rank.
+    fn address(&self) -> Vec<u8>;
+
+    /// Has rank zero [answer](crate::answer_claims) a `message`. It waits for no other rank's call.
+    fn ask(&mut self, message: &[u8]) -> Result<Vec<u8>>;
+
+    /// Has the rank at `address` [answer](crate::answer_recall) a `message`.
+    fn recall(&mut self, address: &[u8], message: &[u8]) -> Result<Vec<u8>>;
+
+    /// Waits until no other rank has a turn to write in `range` or, if this one `writes`, to read there.
+    fn begin_turn(&mut self, range: ByteRange, writes: bool) -> Result<()>;
+
+    /// Fails if the turn has not lasted until now.
+    fn end_turn(&mut self) -> Result<()>;
+}
+
+/// When the other ranks of an open see an independent write.
+pub enum Visibility {
+    OncePublished,
+    AtOnce(Box<Holdings>),
+    /// At once too, for ranks that cannot reach each other: each write is published by itself.
+    ThroughStore,
+}
+
+impl Visibility {
+    pub fn at_once(comm: Comm, peers: Option<Box<dyn Peers>>) -> Self {
+        let Some(peers) = peers else { return Self::ThroughStore };
+        Self::AtOnce(Box::new(Holdings {
+            peers: Arc::new(Mutex::new(peers)),
+            rank: comm.rank,
+            ranks: comm.size.into(),
+            serial: 0,
+            done: 0,
+            sequence: ByteRange::default(),
+            reads: 0,
+            held: Held::default(),
+        }))
+    }
+}
+
+/// What an access needs of the ranks that hold some of its range.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Need {
+    /// It writes every byte, so they may drop theirs.
+    Overwrite,
+    /// It leaves gaps, so they must store theirs first.
+    WriteAmong,
+    /// It reads, and they may send their bytes.
+    Borrow,
+    /// It reads, and they must store their bytes first.
+    ReadStored,
+    /// It asks only how long the file is.
+    Size,
+}
+
+impl Need {
+    pub fn writes(self) -> bool {
+        matches!(self, Self::Overwrite | Self::WriteAmong)
+    }
+}
+
+/// What a rank knows of its own claims and leases.
+pub struct Holdings {
+    /// Its lock keeps the process to one access at a time. It is taken before the file's.
+    pub peers: Arc<Mutex<Box<dyn Peers>>>,
+    rank: u32,
+    ranks: u64,
+    /// The serial numbers of the last request, and of the last whose access is over.
+    serial: u64,
+    done: u64,
+    /// What the latest writes cover, each of which began where the one before it ended.
+    sequence: ByteRange,
+    /// How many reads there have been since a write, or the recall of a read lease.
+    reads: u64,
+    held: Held,
+}
+
+/// The part of that which ends with a round.
+#[derive(Default)]
+struct Held {
+    round: u64,
+    /// At most so many claims are the rank's.
+    claims: u64,
+    /// What it has claimed ahead, and has yet to write.
+    unused: ByteRange,
+    read_lease: ByteRange,
+    /// How often it has lent bytes since it last wrote.
+    loans: u32,
+    /// The serial number of each other rank's last recall.
+    recalls: BTreeMap<u32, u64>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Recall {
+    pub round: u64,
+    pub rank: u32,
+    pub serial: u64,
+    pub need: Need,
+    pub range: ByteRange,
+    /// The part of `range` in which the holder has claims.
+    pub claimed: ByteRange,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Recalled {
+    pub lent: Vec<(u64, Bytes)>,
+    /// The holder's revision, which has all that it has stored.
+    pub revision: u64,
+    pub size: u64,
+    pub release: Release,
+}
+
+pub fn parse<T: DeserializeOwned>(message: &[u8]) -> Result<T> {
+    decode(message).map_err(|_| {
+        Status::Invalid
+            .because("ranks cannot read each other's messages. All need the same build of Sheaf")
+    })
+}
+
+impl Holdings {
+    pub fn enter_round(&mut self, round: u64) {
+        if self.held.round != round {
+            self.held = Held { round, ..Held::default() };
+        }
+    }
+
+    /// The recall for the last request, less what differs between its holders.
+    pub fn recall(&self, range: ByteRange, need: Need) -> Recall {
+        let Self { rank, serial, .. } = *self;
+        Recall { round: self.held.round, rank, serial, need, range, claimed: ByteRange::default() }
+    }
+
+    /// Says whether a lease covers the access, and if so notes it.
+    pub fn use_lease(&mut self, range: ByteRange, need: Need) -> bool {
+        let lease = if need.writes() { self.held.unused } else { self.held.read_lease };
+        let is_covered = !lease.is_empty() && lease.contains(range);
+        // A gap would stay claimed, and each write of another rank there would be contested.
+        if !is_covered || (need.writes() && range.start != lease.start) {
+            return false;
+        }
+        if need.writes() {
+            self.held.unused.start = range.end;
+            self.sequence.end = range.end;
+        }
+        true
+    }
+
+    /// Gives up the write lease if it `ends`, and all claims if nothing is left to publish.
+    fn release(&mut self, draft: &mut OpenDraft, ends: bool) -> Result<Release> {
+        let mut release = Release { rank: self.rank, serial: self.done, ..Release::default() };
+        if self.held.claims > 0 && !draft.has_unpublished() {
+            release.stored_in = Some(draft.revision_number()?);
+            self.held.claims = 0;
+        }
+        if ends || release.stored_in.is_some() {
+            release.unused = std::mem::take(&mut self.held.unused);
+        }
+        Ok(release)
+    }
+
+    pub fn ask(
+        &mut self,
+        draft: &mut OpenDraft,
+        peers: &mut dyn Peers,
+        range: ByteRange,
+        need: Need,
+        has_turn: bool,
+    ) -> Result<Ruling> {
+        let writes = need.writes();
+        let ahead = match need {
+            Need::Overwrite if range.start == self.sequence.end => {
+                MOST_AHEAD.min(self.sequence.len() * AHEAD_FACTOR)
+            }
+            Need::Borrow if self.reads >= READS_FOR_A_LEASE * self.ranks => u64::MAX,
+            _ => 0,
+        };
+        let release = self.release(draft, writes)?;
+        self.serial += 1;
+        let Self { rank, serial, .. } = *self;
+        let request =
+            ClaimRequest { rank, address: peers.address(), serial, range, writes, has_turn, ahead };
+        let ruling: Ruling =
+            parse(&peers.ask(&encode(&(self.held.round, vec![release], Some(request))))?)?;
+        draft.catch_up_with(ruling.revision, 0);
+        Ok(ruling)
+    }
+
+    /// Notes an access that has been granted with this `lease`. It must be made before the lock is given up.
+    pub fn note_access(&mut self, range: ByteRange, need: Need, lease: ByteRange) {
+        self.done = self.serial;
+        if !need.writes() {
+            self.reads += 1;
+            if !lease.is_empty() {
+                self.held.read_lease = lease;
+            }
+            return;
+        }
+        let continues = range.start == self.sequence.end && self.held.claims > 0;
+        self.sequence = if continues { self.sequence.cover(range) } else { range };
+        self.held.claims += u64::from(!continues);
+        self.held.unused = lease;
+        self.held.loans = 0;
+        self.reads = 0;
+    }
+
+    pub fn has_too_many_claims(&self) -> bool {
+        self.held.claims > (MOST_CLAIMS / self.ranks).min(budget::equal_part() / BUDGET_A_CLAIM)
+    }
+
+    /// Drops, lends or stores the rank's unpublished bytes in the range. Gives those that it lends.
+    pub fn hand_over(
+        &mut self,
+        draft: &mut OpenDraft,
+        recall: &Recall,
+    ) -> Result<Vec<(u64, Bytes)>> {
+        let Recall { claimed, need, .. } = *recall;
+        let last = self.held.recalls.entry(recall.rank).or_default();
+        let is_repeated = recall.serial <= *last;
+        *last = recall.serial.max(*last);
+        // A copy of a recall may come late, when this rank has written the range anew.
+        let is_done = is_repeated && need.writes();
+        if is_done || claimed.is_empty() || self.held.unused.contains(claimed) || need == Need::Size
+        {
+            return Ok(Vec::new());
+        }
+        let is_buffered = !draft.has_segments_in(claimed);
+        match need {
+            Need::Overwrite if is_buffered => draft.buffer.remove(claimed),
+            Need::Borrow if is_buffered && self.held.loans < MOST_LOANS => {
+                self.held.loans += 1;
+                let mut lent = Vec::new();
+                let copy =
+                    |offset, bytes: &[u8]| lent.push((offset, Bytes::copy_from_slice(bytes)));
+                draft.buffer.pending().visit(claimed, copy);
+                return Ok(lent);
+            }
+            _ => draft.store_own()?,
+        }
+        Ok(Vec::new())
+    }
+
+    /// Follows [`Self::hand_over`], and ends the leases that are in the way.
+    pub fn conclude(&mut self, draft: &mut OpenDraft, recall: &Recall) -> Result<Recalled> {
+        let revision = draft.revision_number()?;
+        let is_in_the_way = |lease: ByteRange| lease.intersect(recall.range).is_some();
+        let mut release = self.release(draft, is_in_the_way(self.held.unused))?;
+        if recall.need.writes()
+            && (recall.claimed.is_empty() || is_in_the_way(self.held.read_lease))
+        {
+            self.held.read_lease = ByteRange::default();
+            self.reads = 0;
+            release.ends_reading = true;
+        }
+        if recall.need.writes() && is_in_the_way(self.sequence) {
+            // The next write could otherwise pass for a part of a claim that has gone, and not be counted.
+            self.sequence = ByteRange::default();
+        }
+        Ok(Recalled { lent: Vec::new(), revision, size: draft.known_size(), release })
+    }
+}
