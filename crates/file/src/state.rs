@@ -12,11 +12,12 @@ use sheaf::{RankMemory, SheafError, Status};
 use sheaf_core::draft::Stage;
 use sheaf_core::open_file::{CloseVote, HandleId, Handles};
 
-use crate::Result;
 use crate::access::Access;
 use crate::budget::{self, BudgetUser};
 use crate::draft::{OpenDraft, OpenOptions};
+use crate::holdings::{Peers, Visibility};
 use crate::team::leave_idle_jobs;
+use crate::{Result, incomplete};
 use sheaf_core::comm::{Comm, Failure};
 
 /// The state as handles and threads share it. The lock is held for the whole of a call.
@@ -51,6 +52,8 @@ pub enum Closing {
     /// file to be complete, so fail unless every rank of every open of the file has synced since its
     /// last change. See [`FileState::announce_end`] for what must come first.
     IfSynced,
+    /// The program is ending, and has not finished the file. Fail, and save it as `NAME.incomplete`.
+    Unfinished,
     /// The file is about to be deleted, so commit nothing.
     Discard,
 }
@@ -65,6 +68,7 @@ pub struct FileState {
     own: Weak<Mutex<Self>>,
     pub(crate) draft: OpenDraft,
     pub(crate) handles: Handles,
+    pub(crate) visibility: Visibility,
     /// How many bytes this process has written since it last committed.
     declared: u64,
     /// Whether this process has changed the draft since it last synced or [stored](Self::store_alone).
@@ -101,6 +105,7 @@ impl FileState {
                 own,
                 draft,
                 handles,
+                visibility: Visibility::OncePublished,
                 declared: 0,
                 is_unsynced,
                 awaits_sync: AwaitsSync::default(),
@@ -119,15 +124,25 @@ impl FileState {
     }
 
     /// Fails if any write has been lost.
-    fn check(&self) -> Result<()> {
+    pub(crate) fn check(&self) -> Result<()> {
         let interrupted = || Status::Unavailable.because("a call has stopped half way");
         self.loss.clone().or_else(|| self.is_half_way.then(interrupted)).map_or(Ok(()), Err)
     }
 
     /// Does `work`, which may drop writes if it fails or panics. Nothing more is committed then.
-    fn move_writes(&mut self, work: impl FnOnce(&mut OpenDraft) -> Result<()>) -> Result<()> {
+    pub(crate) fn move_writes(
+        &mut self,
+        work: impl FnOnce(&mut OpenDraft) -> Result<()>,
+    ) -> Result<()> {
+        self.move_writes_of(|state| work(&mut state.draft))
+    }
+
+    pub(crate) fn move_writes_of(
+        &mut self,
+        work: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
         let was_half_way = std::mem::replace(&mut self.is_half_way, true);
-        let moved = work(&mut self.draft);
+        let moved = work(self);
         self.is_half_way = was_half_way;
         self.note_loss(moved)
     }
@@ -179,9 +194,25 @@ impl FileState {
         self.move_writes(|draft| draft.publish(comm))
     }
 
-    /// Lets this process see what others have published, and publishes nothing.
-    pub fn mark_stale(&mut self) {
-        self.draft.mark_stale();
+    /// Whether the open's ranks see each other's writes without [publishing](Self::publish).
+    pub fn shows_writes_at_once(&self) -> bool {
+        !matches!(self.visibility, Visibility::OncePublished)
+    }
+
+    /// Has them do so from now on, if `comm` has them all. `connect` is collective, and gives nothing on
+    /// all ranks or on none. Each independent call must then [lock](crate::lock_for_access) the state for itself.
+    pub fn show_writes_at_once(
+        &mut self,
+        comm: Comm,
+        connect: impl FnOnce() -> Option<Box<dyn Peers>>,
+    ) -> Result<()> {
+        if comm.size == 1 || self.shows_writes_at_once() {
+            return Ok(());
+        }
+        // An earlier handle's writes have no claims.
+        self.publish(comm)?;
+        self.visibility = Visibility::at_once(comm, connect());
+        Ok(())
     }
 
     /// Puts this process's writes in the draft. An error is kept for the next call on the file.
@@ -299,6 +330,9 @@ impl FileState {
             self.declared += access.length();
         }
         self.move_writes(|draft| draft.write(comm, &access, memory))?;
+        if comm.size == 1 && matches!(self.visibility, Visibility::ThroughStore) {
+            self.move_writes(OpenDraft::store_own)?;
+        }
         Ok(access.length())
     }
 
@@ -343,15 +377,42 @@ impl FileState {
         comm.agree(self.check())?;
         // This open may share its draft with one that has failed.
         self.draft.finish_departures(comm)?;
-        if how == Closing::IfSynced {
-            let unsynced = || Status::Unavailable.because("some writes were not synced");
-            comm.agree(if self.has_unsynced() { Err(unsynced()) } else { Ok(()) })?;
-            comm.lead(|| match self.draft.has_member_at(Stage::Unfinished)? {
-                true => Err(unsynced()),
-                false => Ok(()),
-            })?;
+        let finished = match how {
+            Closing::IfSynced => self.check_all_synced(comm),
+            Closing::Unfinished => comm.agree(Err(Status::Unavailable.because("it is unfinished"))),
+            _ => Ok(()),
+        };
+        match finished {
+            Ok(()) => self.move_writes(|draft| draft.store_all(comm)),
+            Err(why) if how == Closing::Unfinished || self.draft.options.keeps_unfinished => {
+                Err(self.keep_in_sight(comm, why))
+            }
+            Err(why) => Err(why),
         }
-        self.move_writes(|draft| draft.store_all(comm))
+    }
+
+    fn check_all_synced(&self, comm: Comm) -> Result<()> {
+        let unsynced = || Status::Unavailable.because("some writes were not synced");
+        comm.agree(if self.has_unsynced() { Err(unsynced()) } else { Ok(()) })?;
+        comm.lead(|| match self.draft.has_member_at(Stage::Unfinished)? {
+            true => Err(unsynced()),
+            false => Ok(()),
+        })
+    }
+
+    /// Saves a file that may not be committed under another name, and adds the outcome to `why`.
+    fn keep_in_sight(&mut self, comm: Comm, why: SheafError) -> SheafError {
+        let stored = self.move_writes(|draft| draft.store_all(comm));
+        let (mut error, outcome) =
+            match stored.and_then(|()| incomplete::save(comm, &mut self.draft)) {
+                Ok(name) => (why, format!("What was written is in the file {name}")),
+                Err(error) => (error, "So what was written could not be saved apart".to_owned()),
+            };
+        // Another rank explains an error that has no message.
+        if !error.message.is_empty() {
+            error.message = format!("{}. {outcome}", error.message);
+        }
+        error
     }
 
     /// Ends the open at the close of its last whole `handle`. All ranks have the same `commits`,
@@ -385,6 +446,7 @@ impl FileState {
         }
         if let Some(successor) = successor {
             let ended = std::mem::replace(&mut self.draft, successor);
+            self.visibility = Visibility::OncePublished;
             self.open_account();
             close_account(ended.id());
         }
