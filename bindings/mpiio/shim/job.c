@@ -25,7 +25,7 @@ enum { POLL_MICROSECONDS = 2000, MOST_POLLS = 300000 };
  * without the setting. The second is for a job with no name service, which then warns. It ends
  * after the third, which is the default of SHEAF_LATENESS. */
 enum { ROLL_CALL_POLL_MICROSECONDS = 20000, ROLL_CALL_POLLS = 250 };
-enum { WARNING_SECONDS = 20, LATENESS_SECONDS = 600 };
+enum { WARNING_SECONDS = 20 };
 
 /* Open MPI keeps a job's names apart if it is asked to. */
 #ifdef OPEN_MPI
@@ -273,8 +273,7 @@ static void *end_job_unless_met(void *unused) {
     sigset_t all;
     sigfillset(&all);
     pthread_sigmask(SIG_BLOCK, &all, NULL);
-    double lateness = strtod(getenv("SHEAF_LATENESS") ?: "", NULL);
-    if (!(lateness > 0)) lateness = LATENESS_SECONDS;
+    double lateness = lateness_seconds();
     for (long tenths = 0; tenths < 10 * lateness; tenths++) {
         if (has_met) return unused;
         if (tenths == 10 * WARNING_SECONDS)
@@ -309,18 +308,19 @@ static void meet_without_board(void) {
 /* A launcher may give a variable to the ranks of the first node only. So the setting alone is no
  * reason for a collective call. */
 void enter_job(void) {
+    int rank;
+    PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    if (rank == 0) warn_of_ignored_settings();
     if (is_whole_job(MPI_COMM_SELF)) return meet_whole_job(MPI_COMM_WORLD);
     /* The setting names the job without a name service, so that files which only some ranks open
      * are protected too. It gains no speed, and its cost was not measured. It is off because in
      * a coupled run only some ranks may load the layer. Turn it on if all do, and the launcher
      * has no name service or a shared one. See journal/job-names.md. */
-    bool is_everywhere = strcmp(getenv("SHEAF_EVERY_RANK") ?: "", "1") == 0;
+    bool is_everywhere = is_on_every_rank();
     if (is_everywhere || !HAS_PRIVATE_BOARD) is_board_usable = at_board(claim_place);
     if (!is_everywhere) return;
     if (!is_board_usable) return meet_without_board();
     if (at_board(call_roll)) return meet_whole_job(MPI_COMM_WORLD);
-    int rank;
-    PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
     if (rank == 0) fprintf(stderr, "sheaf: ignoring SHEAF_EVERY_RANK, since not every rank has it\n");
 }
 

@@ -14,6 +14,7 @@
 
 #include "core.h"
 #include "routing.h"
+#include "settings.h"
 
 /* A draft whose writes are watched: see failed_writes.c. */
 struct watch {

@@ -82,11 +82,6 @@ static long count_together(MPI_Comm comm, struct tallies *own) {
     return all.count;
 }
 
-static bool is_silenced(void) {
-    const char *level = getenv("SHEAF_LOG") ?: "";
-    return !strcasecmp(level, "off") || !strcasecmp(level, "error") || !strcasecmp(level, "warn");
-}
-
 void print_summary(void) {
     /* Unless all ranks are known to have loaded this library, a collective call could hang. */
     MPI_Comm comm = has_met_whole_job() ? MPI_COMM_WORLD : MPI_COMM_SELF;
@@ -96,7 +91,7 @@ void print_summary(void) {
     int rank, any_has_matched = has_matched;
     PMPI_Allreduce(MPI_IN_PLACE, &any_has_matched, 1, MPI_INT, MPI_LOR, comm);
     PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
-    if (is_silenced() || !(has_met_whole_job() ? rank == 0 : speaks_for_job())) return;
+    if (is_summary_silenced() || !(has_met_whole_job() ? rank == 0 : speaks_for_job())) return;
 
     char scope[40] = "";
     if (!has_met_whole_job()) snprintf(scope, sizeof scope, "as rank %d saw it, ", rank);

@@ -27,5 +27,6 @@ mod layout;
 mod mpi;
 mod routes;
 mod routing;
+mod settings;
 mod user_buffer;
 mod view;

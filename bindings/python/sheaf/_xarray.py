@@ -16,14 +16,14 @@ from xarray.backends.store import StoreBackendEntrypoint
 from xarray.core import indexing
 
 from ._job import Checkpoint, Cluster, cluster_file
+from ._native import store_path
 from ._pool import with_job
 from ._selection import Indices, read_cells
 
 
 def _location(cluster: Cluster) -> str | None:
     """Where the store is now, for workers that have another environment or working directory."""
-    named = [path for name in ("SHEAF_STORE", "SHEAF_CLUSTER") if (path := os.environ.get(name))]
-    return cluster_file(cluster or (named[0] if len(named) == 1 else None))
+    return cluster_file(cluster or store_path())
 
 
 class _LazyArray(BackendArray):

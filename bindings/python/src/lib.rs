@@ -392,8 +392,17 @@ impl Job {
     }
 }
 
+/// The folder or the cluster file that the environment names.
+#[pyfunction]
+fn store_path() -> Option<PathBuf> {
+    sheaf::log_to_stderr();
+    let location = Location::at_or_from_env(None).ok()?;
+    let (Location::Cluster(path, ..) | Location::Folder(path, ..)) = location;
+    Some(path)
+}
+
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Job, Pinned, Saving};
+    use super::{Job, Pinned, Saving, store_path};
 }

@@ -44,7 +44,8 @@ Environment:
   SHEAF_KEEP        how many checkpoints of each are kept
   SHEAF_CLUSTER     or else a cluster file, with secret/ beside it
   SHEAF_LOG         what to log, such as debug or warn,sheaf_server=info
-  SHEAF_LOG_FORMAT  json, for one object a line";
+  SHEAF_LOG_FORMAT  json, for one object a line
+  docs/settings.md has the rest.";
 
 /// Durable, all-or-nothing checkpoints for parallel jobs.
 #[derive(Parser)]

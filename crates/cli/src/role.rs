@@ -15,6 +15,7 @@ use sheaf_core::{AggregatorId, Cluster, ServerId, timeouts};
 use sheaf_local::options::ClusterOption;
 use sheaf_local::{Process, Role};
 use sheaf_net::Host;
+use sheaf_net::os::variables::{self, environment};
 use sheaf_net::os::{Runtime, Site};
 use sheaf_server::{OsDisk, Server, Sharing};
 
@@ -30,8 +31,8 @@ pub struct Args {
     // Lets a collector watch a role. Nothing was measured. It is off because it opens one more
     // port, which the site must choose. Turn it on if you run Prometheus. It has no journal entry
     // of its own: see docs/watching.md.
-    /// Serve Prometheus metrics there, over HTTPS, to those who have the cluster's key
-    #[arg(long, env = "SHEAF_METRICS", value_name = "HOST:PORT")]
+    /// Serve Prometheus metrics there, over HTTPS, to those who have the cluster's key [env: SHEAF_METRICS]
+    #[arg(long, value_name = "HOST:PORT")]
     metrics: Option<String>,
 }
 
@@ -94,7 +95,7 @@ fn play(site: &Site, process: Process, metrics: Option<String>) -> Result<()> {
     sys::return_freed_memory(if process.role == Role::Server { 1 } else { 4 });
     let runtime = Runtime::new(site, threads(process.role, &site.cluster))?;
     tracing::info!(pid = process::id(), "starting {process} of cluster {}", site.cluster.id);
-    if let Some(address) = metrics {
+    if let Some(address) = metrics.or_else(|| variables::text(&environment, "SHEAF_METRICS")) {
         runtime.block_on(metrics::start(&runtime.host(), site, process, &address))?;
     }
     let Err(error) = runtime.block_on(serve(&runtime.host(), site, process));

@@ -9,6 +9,7 @@ use clap::value_parser;
 use sheaf_core::Rank;
 use sheaf_local::options::LocationOption;
 use sheaf_local::{NodeRanks, fresh_job_name};
+use sheaf_net::os::variables::{self, environment};
 
 /// Start the ranks of a job on this machine, and wait for them
 ///
@@ -31,8 +32,8 @@ pub struct Args {
     /// How many nodes they are on
     #[arg(long, default_value_t = 1, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     nodes: u32,
-    /// The job's name [default: a new one]
-    #[arg(long, env = "SHEAF_JOB", value_name = "NAME", hide_env_values = true)]
+    /// The job's name [default: a new one] [env: SHEAF_JOB]
+    #[arg(long, value_name = "NAME")]
     job: Option<String>,
     /// How many ranks the whole job has [default: those started here]
     #[arg(long, value_name = "N", help_heading = SHARE)]
@@ -66,7 +67,8 @@ impl Args {
     }
 
     fn share(&self) -> Result<NodeRanks> {
-        let (size, job) = (self.size.unwrap_or(self.ranks), self.job.clone());
+        let size = self.size.unwrap_or(self.ranks);
+        let job = self.job.clone().or_else(|| variables::text(&environment, "SHEAF_JOB"));
         let job = job.filter(|name| !name.is_empty());
         ensure!(
             size <= self.ranks || job.is_some(),

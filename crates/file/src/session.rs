@@ -7,6 +7,7 @@ use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use sheaf::drafts::{FileName, Session};
+use sheaf_net::os::variables::environment;
 
 use crate::{Result, last_read};
 
@@ -20,7 +21,7 @@ static DELETED: Mutex<BTreeSet<FileName>> = Mutex::new(BTreeSet::new());
 /// Fixes where the relative paths of the settings start, so that a later `chdir` does not move the
 /// store. If the program has yet to name one, they start where it first uses a file.
 pub fn start() {
-    let is_named = ["SHEAF_STORE", "SHEAF_CLUSTER"].iter().any(|name| env::var_os(name).is_some());
+    let is_named = ["SHEAF_STORE", "SHEAF_CLUSTER"].iter().any(|name| environment(name).is_some());
     if is_named && let Ok(dir) = env::current_dir() {
         START_DIR.set(dir).ok();
     }

@@ -13,12 +13,10 @@ use anyhow::{Context, Result, ensure};
 use sheaf_core::Cluster;
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::cluster::CatalogKind;
+pub use sheaf_net::os::CLUSTER_FILE;
 use sheaf_net::os::{Keys, Site};
 
 use crate::{ClusterShape, Instance, Process, ProcessState, Role, own_folder};
-
-/// The name of the cluster file in a cluster's folder.
-pub const CLUSTER_FILE: &str = "cluster.toml";
 
 const LOCK_FILE: &str = "lock";
 

@@ -1,12 +1,14 @@
 //! What the command lines of all the tools have in common.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::de::{DeserializeOwned, IntoDeserializer, value};
 use sheaf_core::cluster::{CatalogKind, Model};
-use sheaf_net::os::{Location, Site, environment};
+pub use sheaf_net::os::cluster_file;
+use sheaf_net::os::variables::{self, environment};
+use sheaf_net::os::{Location, Site};
 
 use crate::{CLUSTER_FILE, CommandClient};
 
@@ -31,7 +33,7 @@ pub struct ClusterOption {
 impl ClusterOption {
     /// A variable that is empty counts as unset, as it does for a job.
     fn named(&self) -> Option<PathBuf> {
-        self.cluster.clone().or_else(|| environment("SHEAF_CLUSTER").map(PathBuf::from))
+        self.cluster.clone().or_else(|| variables::path(&environment, "SHEAF_CLUSTER").ok()?)
     }
 
     /// The cluster file, as an absolute path, if one was named.
@@ -82,7 +84,7 @@ impl LocationOption {
             _ => Location::from_variables(&environment)?,
         };
         Ok(Some(match named {
-            Location::Cluster(path) => cluster_file(&std::path::absolute(path)?).into(),
+            Location::Cluster(path) => std::path::absolute(path)?.into(),
             Location::Folder(dir, options, from) => {
                 let from = from.map(std::path::absolute).transpose()?;
                 from.as_deref().map(sheaf_net::os::check_from).transpose()?;
@@ -97,11 +99,6 @@ impl LocationOption {
                       or SHEAF_CLUSTER";
         CommandClient::new(Site::open(&self.location()?.context(advice)?)?, CLIENT_THREADS)
     }
-}
-
-/// The cluster file that a user means by `path`, which may be its folder.
-pub fn cluster_file(path: &Path) -> PathBuf {
-    if path.is_dir() { path.join(CLUSTER_FILE) } else { path.to_owned() }
 }
 
 /// Reads the value of `--catalog`.

@@ -30,6 +30,7 @@ mod flush;
 mod handle;
 mod opening;
 mod original;
+mod pattern_list;
 mod permissions;
 mod place;
 mod reading;

@@ -1,14 +1,16 @@
 //! Which paths reach Sheaf: the prefix `sheaf:`, `SHEAF_FILES` and `SHEAF_PATHS`.
 
 use std::ffi::OsStr;
+use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
-use std::{env, fs};
 
 use glob::{MatchOptions, Pattern};
 use sheaf_core::folder::{CHECKPOINTS_SUFFIX, flat_image, parse_object};
+use sheaf_net::os::variables::{self, environment};
 
 use crate::error::{ErrorKind, Result};
+use crate::pattern_list::readings;
 use crate::place::Place;
 
 /// As in a shell, except that `*` also matches a leading dot.
@@ -53,18 +55,25 @@ pub struct Routes {
 impl Routes {
     /// Reads the settings. Relative ones start at the present working directory.
     pub fn from_env() -> Self {
-        let setting = |name| env::var_os(name).unwrap_or_default().to_string_lossy().into_owned();
-        let store = env::var_os("SHEAF_STORE").filter(|store| !store.is_empty());
-        Self::new(&setting("SHEAF_FILES"), &setting("SHEAF_PATHS"), store.as_deref().map(Path::new))
+        let list = |name| environment(name).unwrap_or_default();
+        // A mistake in this is reported by the first open of a stored file.
+        let store = variables::path(&environment, "SHEAF_STORE").ok().flatten();
+        Self::new(&list("SHEAF_FILES"), &list("SHEAF_PATHS"), store.as_deref())
     }
 
     fn new(names: &str, paths: &str, store: Option<&Path>) -> Self {
-        let items = |list| str::split(list, ':').filter(|item| !item.is_empty());
-        let escaped = |text: &str| Pattern::new(&Pattern::escape(text)).ok();
-        let names = items(names).flat_map(|name| [Pattern::new(name).ok(), escaped(name)]);
+        let as_glob_and_text = |name: String| [Pattern::escape(&name), name];
+        let names = readings(names).into_iter().flat_map(as_glob_and_text);
+        let mut patterns = Vec::new();
+        for path in readings(paths) {
+            patterns.extend(spellings(Path::new("."), Path::new(&path)));
+            if let Some((home, rest)) = variables::split_home(&path) {
+                patterns.extend(spellings(&home, Path::new(rest)));
+            }
+        }
         Self {
-            names: names.flatten().collect(),
-            paths: items(paths).flat_map(|path| spellings(Path::new(path))).collect(),
+            names: names.flat_map(|name| Pattern::new(&name)).collect(),
+            paths: patterns,
             store: store.map(resolved),
         }
     }
@@ -91,6 +100,12 @@ impl Routes {
     /// Whether `SHEAF_FILES` matches `name`, which is the last part of a path.
     pub fn is_stored_by_name(&self, name: &str) -> bool {
         self.names.iter().any(|pattern| pattern.matches(name))
+    }
+
+    /// An item of `SHEAF_FILES` that has a slash, and so can match no last part of a path.
+    pub fn futile_name(&self) -> Option<&str> {
+        let with_slash = self.names.iter().map(Pattern::as_str).filter(|name| name.contains('/'));
+        with_slash.min_by_key(|name| name.len())
     }
 
     fn stored_name(&self, given: &Path) -> Result<Vec<u8>> {
@@ -144,13 +159,13 @@ impl Routes {
 }
 
 /// The absolute patterns that one item of `SHEAF_PATHS` stands for: as a glob and as plain text,
-/// each with and without the symbolic links of its leading directories.
-fn spellings(item: &Path) -> Vec<Pattern> {
+/// each with and without the symbolic links of its leading directories. A relative one starts at `base`.
+fn spellings(base: &Path, item: &Path) -> Vec<Pattern> {
     let is_literal =
         |part: &Component| !part.as_os_str().to_string_lossy().contains(['*', '?', '[']);
     let leading: PathBuf = item.components().take_while(is_literal).collect();
     let rest: PathBuf = item.components().skip_while(is_literal).collect();
-    let leading = Path::new(".").join(leading);
+    let leading = base.join(leading);
     let escaped = |path: &Path| PathBuf::from(Pattern::escape(&path.to_string_lossy()));
 
     let mut patterns = Vec::new();

@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io::Read;
 
 use sheaf_core::{Rank, SheafError, Status};
-use sheaf_net::os::parse_variable;
+use sheaf_net::os::variables;
 
 /// One launcher's variables.
 struct Variables {
@@ -128,7 +128,7 @@ impl<'a> JobLauncher<'a> {
 
     fn number(&self, ours: &str, theirs: &[&str]) -> Result<Option<u32>, SheafError> {
         let mut names = [ours].into_iter().chain(theirs.iter().copied());
-        names.find_map(|name| parse_variable(self.variable, name).transpose()).transpose()
+        names.find_map(|name| variables::parsed(self.variable, name).transpose()).transpose()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal};
 
 use sheaf_core::{Cluster, Outcome, Rank, SheafError, Status, timeouts};
-use sheaf_net::os::GuestStderr;
+use sheaf_net::os::{GuestStderr, variables};
 use tracing::level_filters::LevelFilter;
 
 use crate::Settings;
@@ -15,7 +15,7 @@ pub fn log_to_stderr() {
         crate::exiting::note_logging();
         GuestStderr
     };
-    let level = std::env::var("SHEAF_LOG").ok().and_then(|level| level.parse().ok());
+    let level = variables::log_filter().level;
     let subscriber = tracing_subscriber::fmt().with_ansi(io::stderr().is_terminal());
     let subscriber = subscriber.with_writer(writer).log_internal_errors(false);
     subscriber.with_max_level(level.unwrap_or(LevelFilter::WARN)).try_init().ok();

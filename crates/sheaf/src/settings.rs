@@ -8,7 +8,8 @@ use std::time::Duration;
 use sheaf_core::plan::Domains;
 use sheaf_core::{Rank, SheafError, Status, timeouts};
 use sheaf_net::Interface;
-use sheaf_net::os::{Location, environment, parse_variable as parse};
+use sheaf_net::os::Location;
+use sheaf_net::os::variables::{self, Lookup, environment, is_time};
 
 use crate::launcher::JobLauncher;
 
@@ -55,6 +56,14 @@ fn random_name(prefix: &str) -> String {
     format!("{prefix}-{:016x}", RandomState::new().hash_one(std::process::id()))
 }
 
+/// Passes `settings` on. Rank zero warns for its job, and so does a process that cannot join.
+fn warn_of_ignored(settings: Result<Settings, SheafError>) -> Result<Settings, SheafError> {
+    if !settings.as_ref().is_ok_and(|settings| settings.rank > Rank(0)) {
+        variables::warn_of_ignored();
+    }
+    settings
+}
+
 impl Settings {
     /// How long a link within the job may hear nothing.
     pub(crate) fn link_silence(&self) -> Duration {
@@ -82,7 +91,7 @@ impl Settings {
 
     /// The settings that this process's environment gives.
     pub fn from_env() -> Result<Self, SheafError> {
-        Self::from_variables(&environment)
+        warn_of_ignored(Self::from_variables(&environment))
     }
 
     /// As [`Self::from_env`], for a job of this process alone, whatever launched it.
@@ -106,11 +115,11 @@ impl Settings {
     /// `name` need only differ from the other parts of the same launch, because the name of the
     /// launcher's run is put before it. A name that starts with a slash is used as it is.
     pub fn for_part(name: &str, rank: Rank, size: u32) -> Result<Self, SheafError> {
-        Self::part_from_variables(&environment, name, rank, size)
+        warn_of_ignored(Self::part_from_variables(&environment, name, rank, size))
     }
 
     fn part_from_variables(
-        variable: &dyn Fn(&str) -> Option<String>,
+        variable: Lookup,
         name: &str,
         rank: Rank,
         size: u32,
@@ -123,7 +132,7 @@ impl Settings {
         Self::with_variables(variable, &job, rank, size)
     }
 
-    fn from_variables(variable: &dyn Fn(&str) -> Option<String>) -> Result<Self, SheafError> {
+    pub(crate) fn from_variables(variable: Lookup) -> Result<Self, SheafError> {
         let launcher = JobLauncher::detect(variable);
         if launcher.is_absent() {
             return Self::with_variables(variable, &random_name("alone"), Rank(0), 1);
@@ -138,7 +147,7 @@ impl Settings {
     }
 
     fn with_variables(
-        variable: &dyn Fn(&str) -> Option<String>,
+        variable: Lookup,
         job: &str,
         rank: Rank,
         size: u32,
@@ -151,13 +160,13 @@ impl Settings {
             Location::from_variables(&|name| variable(name).filter(|_| is_store(name)))
         })?;
         let defaults = Self::new(location, job, rank, size);
-        let silence = seconds(variable, "SHEAF_SILENCE");
-        let lateness = seconds(variable, "SHEAF_LATENESS");
-        let domains = parse(variable, "SHEAF_DOMAINS");
-        let shared_windows = parse(variable, "SHEAF_SHARED_WINDOWS");
-        let interface = parse(variable, "SHEAF_INTERFACE");
+        let silence = variables::time(variable, "SHEAF_SILENCE");
+        let lateness = variables::time(variable, "SHEAF_LATENESS");
+        let domains = variables::word(variable, "SHEAF_DOMAINS");
+        let shared_windows = variables::switch(variable, "SHEAF_SHARED_WINDOWS");
+        let interface = variables::parsed(variable, "SHEAF_INTERFACE");
         let settings = Self {
-            node: variable("SHEAF_NODE").unwrap_or(defaults.node),
+            node: variables::text(variable, "SHEAF_NODE").unwrap_or(defaults.node),
             silence: unless_wrong(silence, &mut mistake).unwrap_or(defaults.silence),
             lateness: unless_wrong(lateness, &mut mistake).unwrap_or(defaults.lateness),
             domains: unless_wrong(domains, &mut mistake).unwrap_or(defaults.domains),
@@ -192,21 +201,6 @@ fn unless_wrong<T>(
     mistake: &mut Option<SheafError>,
 ) -> Option<T> {
     parsed.map_err(|error| _ = mistake.get_or_insert(error)).ok().flatten()
-}
-
-fn is_time(time: Duration) -> bool {
-    (1..1 << 40).contains(&time.as_millis())
-}
-
-fn seconds(
-    variable: &dyn Fn(&str) -> Option<String>,
-    name: &str,
-) -> Result<Option<Duration>, SheafError> {
-    let convert = |seconds| {
-        let time = Duration::try_from_secs_f64(seconds).ok().filter(|time| is_time(*time));
-        time.ok_or_else(|| invalid(format!("{name} must be positive and finite")))
-    };
-    parse(variable, name)?.map(convert).transpose()
 }
 
 #[cfg(test)]

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf_file::Comm;
-use sheaf_net::os::{descriptor_limit, ip_for_job, parse_variable};
+use sheaf_net::os::{descriptor_limit, ip_for_job, variables};
 
 use self::connection::{Endpoint, HubSecret, Invitation};
 pub use self::connection::{HubConnection, HubRequest};
@@ -116,7 +116,7 @@ fn invite(group: &Arc<Mutex<HubState>>, size: u32, is_one_machine: bool) -> io::
     let ip = match is_one_machine {
         true => Ipv4Addr::LOCALHOST.into(),
         false => {
-            let interface = parse_variable(&sheaf_net::os::environment, "SHEAF_INTERFACE");
+            let interface = variables::parsed(&variables::environment, "SHEAF_INTERFACE");
             ip_for_job(interface.map_err(|error| io::Error::other(error.message))?.as_ref())?
         }
     };

@@ -1,12 +1,12 @@
 //! Where checkpoints are kept: on a cluster of Sheaf's servers, or in a shared folder.
 
 use std::ffi::OsString;
-use std::fmt::Display;
 use std::path::{Path, PathBuf};
-use std::str::FromStr;
 
 use sheaf_core::folder::FolderOptions;
 use sheaf_core::{SheafError, Status};
+
+use super::variables::{self, Lookup, environment};
 
 /// What `SHEAF_CLUSTER` or `SHEAF_STORE` names. A path converts to a cluster file.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -24,42 +24,20 @@ impl<P: AsRef<Path>> From<P> for Location {
     }
 }
 
-/// A variable of this process's environment. An empty one counts as not set.
-///
-/// Bytes that are not UTF-8 are replaced, so that such a value is refused and not ignored.
-pub fn environment(name: &str) -> Option<String> {
-    let value = std::env::var_os(name).filter(|value| !value.is_empty())?;
-    Some(value.to_string_lossy().into_owned())
-}
+/// The name of the cluster file in a cluster's folder.
+pub const CLUSTER_FILE: &str = "cluster.toml";
 
-/// The path in the variable `name`, if that is set.
-fn path_variable(
-    variable: &dyn Fn(&str) -> Option<String>,
-    name: &str,
-) -> Result<Option<PathBuf>, SheafError> {
-    match variable(name) {
-        Some(path) if path.contains(char::REPLACEMENT_CHARACTER) => Err(Status::Invalid.because(
-            format!("{name}={path} is not UTF-8: name it through a symbolic link whose path is"),
-        )),
-        path => Ok(path.map(PathBuf::from)),
-    }
-}
-
-/// Parses the variable `name`, if it is set.
-pub fn parse_variable<T: FromStr<Err: Display>>(
-    variable: &dyn Fn(&str) -> Option<String>,
-    name: &str,
-) -> Result<Option<T>, SheafError> {
-    let invalid = |text, error| Status::Invalid.because(format!("{name}={text}: {error}"));
-    variable(name).map(|text| text.trim().parse().map_err(|why| invalid(text, why))).transpose()
+/// The cluster file that a user means by `path`, which may be its folder.
+pub fn cluster_file(path: &Path) -> PathBuf {
+    if path.is_dir() { path.join(CLUSTER_FILE) } else { path.to_owned() }
 }
 
 impl Location {
     /// The location that the variables name. Exactly one of the two must be set.
-    pub fn from_variables(variable: &dyn Fn(&str) -> Option<String>) -> Result<Self, SheafError> {
+    pub fn from_variables(variable: Lookup) -> Result<Self, SheafError> {
         let advice = "set SHEAF_STORE to a shared folder, or SHEAF_CLUSTER to a cluster file";
-        let folder = path_variable(variable, "SHEAF_STORE")?;
-        let cluster_file = path_variable(variable, "SHEAF_CLUSTER")?;
+        let folder = variables::path(variable, "SHEAF_STORE")?;
+        let cluster_file = variables::path(variable, "SHEAF_CLUSTER")?;
         match (folder, cluster_file) {
             (Some(folder), None) => Self::folder(folder, variable),
             (None, Some(cluster_file)) => Self::cluster(cluster_file, variable),
@@ -70,6 +48,7 @@ impl Location {
 
     /// A folder or a cluster file, whichever is at `path`. Without one, what the environment names.
     pub fn at_or_from_env(path: Option<PathBuf>) -> Result<Self, SheafError> {
+        variables::warn_of_ignored();
         match path {
             Some(folder) if folder.is_dir() => Self::folder(folder, &environment),
             Some(cluster_file) => Self::cluster(cluster_file, &environment),
@@ -78,26 +57,20 @@ impl Location {
     }
 
     /// The cluster file at `path`, unless the variables ask for what only a folder can do.
-    pub fn cluster(
-        path: PathBuf,
-        variable: &dyn Fn(&str) -> Option<String>,
-    ) -> Result<Self, SheafError> {
+    pub fn cluster(path: PathBuf, variable: Lookup) -> Result<Self, SheafError> {
         if variable("SHEAF_FROM").is_some() {
             let why =
                 "SHEAF_FROM needs a folder to save to, not servers: unset it, or use SHEAF_STORE";
             return Err(Status::Invalid.because(why));
         }
-        Ok(Self::Cluster(path))
+        Ok(Self::Cluster(cluster_file(&path)))
     }
 
     /// The folder at `path`, with the options that the variables give.
-    pub fn folder(
-        path: PathBuf,
-        variable: &dyn Fn(&str) -> Option<String>,
-    ) -> Result<Self, SheafError> {
-        let format = parse_variable(variable, "SHEAF_FORMAT")?.unwrap_or_default();
-        let keep = parse_variable(variable, "SHEAF_KEEP")?;
-        let from = path_variable(variable, "SHEAF_FROM")?;
+    pub fn folder(path: PathBuf, variable: Lookup) -> Result<Self, SheafError> {
+        let format = variables::word(variable, "SHEAF_FORMAT")?.unwrap_or_default();
+        let keep = variables::parsed(variable, "SHEAF_KEEP")?;
+        let from = variables::path(variable, "SHEAF_FROM")?;
         Ok(Self::Folder(path, FolderOptions { format, keep, ..Default::default() }, from))
     }
 

@@ -45,6 +45,7 @@ mod tls;
 mod traps;
 mod unmapped;
 mod usage;
+pub mod variables;
 mod way;
 mod write_turn;
 mod writer;
@@ -56,7 +57,7 @@ pub use descriptors::{descriptor_limit, explain_shortage, raise_descriptor_limit
 pub use frame::Protection;
 pub use keys::Keys;
 pub use leases::has_no_writers;
-pub use location::{Location, environment, parse_variable};
+pub use location::{CLUSTER_FILE, Location, cluster_file};
 pub use marks::stamp_of;
 pub use private_dir::make_private_dir;
 pub use reader::{Decrypt, FrameReader};

@@ -1,7 +1,7 @@
 //! The memory with which a rank stores and fetches the bytes of drafts by itself.
 
 use sheaf_net::Budget;
-use sheaf_net::os::parse_variable;
+use sheaf_net::os::variables::{self, environment};
 
 /// The part that comes out of the 4 MB that promise 6 of docs/guarantees.md allows a rank.
 const OWN: usize = 1 << 20;
@@ -25,8 +25,7 @@ pub struct Allowance {
 
 impl Allowance {
     pub fn from_env() -> Self {
-        let variable = |name: &str| std::env::var(name).ok();
-        let number = |name: &&str| parse_variable::<usize>(&variable, name).ok().flatten();
+        let number = |name: &&str| variables::parsed::<usize>(&environment, name).ok().flatten();
         let share =
             LOCAL_SIZES.iter().find_map(number).and_then(|ranks| OF_NODE.checked_div(ranks));
         let bytes = OWN + share.unwrap_or(0).min(MOST_OF_NODE);

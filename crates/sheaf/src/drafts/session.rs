@@ -13,6 +13,7 @@ use sheaf_core::draft::JobDraft;
 use sheaf_core::summary::Intent;
 use sheaf_core::table::Table;
 use sheaf_core::{FileName, RunId, timeouts};
+use sheaf_net::os::variables::environment;
 use sheaf_net::os::{Runtime, Site};
 use sheaf_net::{Backoff, JoinHandle};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -61,7 +62,8 @@ impl Session {
         let (site, runtime, context) = crate::connect::connect(&settings.location)?;
         let store = StoreClient::new(&context.host, site.cluster.clone(), context.ledger.clone());
         // If the launcher names its run, other runs on this node have permits of their own.
-        let run = Settings::from_env().ok().map(|launched| launched.job);
+        let launched = || Some(Settings::from_variables(&environment).ok()?.job);
+        let run = environment("SHEAF_JOB").or_else(launched);
         let name = xxh3_128(&encode(&(site.scope(), run, &settings.node)));
         let timeout = timeouts::memory_holder_answer(&site.cluster);
         let permits = TransferPermits::new(context.host.clone(), name, timeout);

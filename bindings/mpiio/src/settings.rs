@@ -1,0 +1,36 @@
+//! The settings that the shim asks for. `shim/settings.h` declares this.
+
+#![allow(unsafe_code)]
+
+use sheaf_core::timeouts;
+use sheaf_net::os::variables::{self, environment};
+use tracing::level_filters::LevelFilter;
+
+use crate::routes::ROUTES;
+
+#[unsafe(no_mangle)]
+extern "C" fn warn_of_ignored_settings() {
+    sheaf::log_to_stderr();
+    variables::warn_of_ignored();
+    if let Some(item) = ROUTES.futile_name() {
+        tracing::warn!(
+            "ignoring {item} in SHEAF_FILES, which matches only the last part of a path"
+        );
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn lateness_seconds() -> f64 {
+    let lateness = variables::time(&environment, "SHEAF_LATENESS").ok().flatten();
+    lateness.unwrap_or(timeouts::DEFAULT_LATENESS).as_secs_f64()
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn is_on_every_rank() -> bool {
+    variables::switch(&environment, "SHEAF_EVERY_RANK") == Ok(Some(true))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn is_summary_silenced() -> bool {
+    variables::log_filter().level.is_some_and(|level| level <= LevelFilter::WARN)
+}

@@ -1,0 +1,154 @@
+//! The patterns that a list such as `SHEAF_PATHS` stands for.
+//!
+//! A colon or a comma may part two items, or belong to a name, and nothing in the list says which.
+//! A file that goes unmatched is unprotected, so every reading counts.
+
+use std::collections::BTreeSet;
+
+use glob::Pattern;
+use sheaf_net::os::variables::bare;
+
+/// The most items that are rejoined. Each reading of a path costs every rank some lookups.
+const MOST_REJOINED: usize = 16;
+
+/// What a shell's globs may have, and how [`Pattern`] spells the same.
+const SHELL_FORMS: [(&str, &str); 6] = [
+    ("[^", "[!"),
+    ("[:digit:]", "0-9"),
+    ("[:lower:]", "a-z"),
+    ("[:upper:]", "A-Z"),
+    ("[:alpha:]", "a-zA-Z"),
+    ("[:alnum:]", "a-zA-Z0-9"),
+];
+
+/// Every pattern that `list` may mean.
+pub fn readings(list: &str) -> BTreeSet<String> {
+    let mut patterns = BTreeSet::new();
+    for item in [list, bare(list)].into_iter().flat_map(items) {
+        for part in between_commas(&item).into_iter().chain([&*item]) {
+            // A name may really end in a space, or have braces.
+            patterns.insert(part.to_owned());
+            patterns.insert(as_glob(bare(part)));
+            patterns.extend(without_braces(bare(part)).iter().map(|choice| as_glob(choice)));
+        }
+    }
+    // As a path, this would be the whole working directory.
+    patterns.remove("");
+    patterns
+}
+
+/// What lies between the colons of `list`, and each run of neighbours with its colons.
+fn items(list: &str) -> Vec<String> {
+    let colons = unescaped(list).filter(|(_, letter)| *letter == ':');
+    let parts = split_at(list, colons.map(|(at, _)| at));
+    let runs = (1..=MOST_REJOINED).flat_map(|count| parts.windows(count));
+    // Several whole paths in a row are a list, and no name.
+    runs.map(|run| run.join(":")).filter(|item| item.matches(":/").count() <= 1).collect()
+}
+
+/// The parts of `item` between those commas and line ends that are outside brackets and braces.
+fn between_commas(item: &str) -> Vec<&str> {
+    let commas = outermost(item).filter(|(_, letter)| matches!(letter, ',' | '\n'));
+    split_at(item, commas.map(|(at, _)| at))
+}
+
+/// The words that a shell makes of `a.{nc,rst}`.
+fn without_braces(pattern: &str) -> Vec<String> {
+    let mut letters = outermost(pattern);
+    let mut find = |wanted| letters.find(|(_, letter)| *letter == wanted).map(|(at, _)| at);
+    let Some((open, close)) = find('{').zip(find('}')) else { return vec![pattern.to_owned()] };
+    let with = |choice| format!("{}{choice}{}", &pattern[..open], &pattern[close + 1..]);
+    let choices = between_commas(&pattern[open + 1..close]);
+    // As in a shell, braces without a comma are part of the name.
+    if choices.len() == 1 {
+        return vec![pattern.to_owned()];
+    }
+    choices.into_iter().flat_map(|choice| without_braces(&with(choice))).collect()
+}
+
+/// A shell's `pattern`, as [`Pattern`] spells it.
+fn as_glob(pattern: &str) -> String {
+    let mut glob = String::new();
+    let mut letters = pattern.chars();
+    while let Some(letter) = letters.next() {
+        match letter {
+            '\\' => glob += &Pattern::escape(&letters.next().unwrap_or(letter).to_string()),
+            _ => glob.push(letter),
+        }
+    }
+    SHELL_FORMS.iter().fold(glob, |glob, (theirs, ours)| glob.replace(theirs, ours))
+}
+
+/// The letters of `text` that follow no backslash, each with its position.
+fn unescaped(text: &str) -> impl Iterator<Item = (usize, char)> {
+    let mut is_escaped = false;
+    text.char_indices().filter(move |(_, letter)| {
+        let counts = !is_escaped;
+        is_escaped = counts && *letter == '\\';
+        counts
+    })
+}
+
+/// As [`unescaped`], without what is inside brackets and braces.
+fn outermost(text: &str) -> impl Iterator<Item = (usize, char)> {
+    let mut depth = 0_usize;
+    unescaped(text).filter(move |(_, letter)| {
+        let before = depth;
+        match letter {
+            '[' | '{' => depth += 1,
+            ']' | '}' => depth = depth.saturating_sub(1),
+            _ => {}
+        }
+        before.min(depth) == 0
+    })
+}
+
+/// The parts of `text` between the `separators`, which are the positions of single bytes.
+fn split_at(text: &str, separators: impl Iterator<Item = usize>) -> Vec<&str> {
+    let mut start = 0;
+    let part = |end| &text[std::mem::replace(&mut start, end + 1)..end];
+    separators.chain([text.len()]).map(part).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn matches(list: &str, name: &str) -> bool {
+        readings(list).iter().flat_map(|glob| Pattern::new(glob)).any(|glob| glob.matches(name))
+    }
+
+    #[test]
+    fn a_list_is_read_as_people_type_it() {
+        for list in [
+            "rst_06:00:00",
+            r"rst_06\:00\:00",
+            "a:rst_??:00:00:b",
+            "a, rst_06:00:00, b",
+            "a : rst_* \r",
+            "a\r\nrst_*\r\n",
+            "\"a:rst_*\"",
+            "'a':'rst_*'",
+            "{out,r{e,s}t}_*",
+            "rst_[^1][[:digit:]]:00:00",
+        ] {
+            assert!(matches(list, "rst_06:00:00"), "{list:?}");
+            assert!(!matches(list, "history_06:00:00"), "{list:?}");
+        }
+    }
+
+    #[test]
+    fn a_name_that_is_odd_still_matches_itself() {
+        for name in ["a,b", "a ", "~", "'a'", "{a,b}", r"a\b", "é,海", "a}{"] {
+            assert!(matches(&format!("x:{name}"), name), "{name:?}");
+        }
+    }
+
+    #[test]
+    fn what_is_escaped_or_in_brackets_parts_nothing() {
+        for list in [r"a\:*", r"a\,*", "a[x,*,y]", "a{x,*,y}", "{b}"] {
+            assert!(!matches(list, "b"), "{list}");
+        }
+        assert!(!readings(" :,:\r").contains(""));
+    }
+}
