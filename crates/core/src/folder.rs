@@ -2,6 +2,7 @@
 //! directories say about its checkpoints.
 
 mod history;
+mod links;
 mod mark;
 mod names;
 
@@ -12,6 +13,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 pub use self::history::{Condition, Description, Expiry, Found, error_for_absent, record_of};
+pub use self::links::{is_link_on_the_way, link_on_the_way};
 pub use self::mark::{GoneBack, Mark, Stamp};
 pub use self::names::*;
 use crate::FileName;

@@ -13,6 +13,7 @@ use std::sync::{Arc, LazyLock};
 
 use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, ResolveFlags, Statx, StatxFlags};
 use rustix::io::{Errno, retry_on_intr};
+use sheaf_core::folder::link_on_the_way;
 
 use crate::if_present;
 
@@ -165,23 +166,32 @@ impl Dir {
 
     /// Resolves `path` one name at a time.
     fn walk(&self, path: &str, flags: OFlags, mode: Mode) -> io::Result<OwnedFd> {
-        let mut names = path.split('/').filter(|name| !name.is_empty());
-        let last = names.next_back().unwrap_or(".");
         let mut dir = self.descriptor.clone();
-        for name in names {
-            dir = Arc::new(open_name(&dir, name, SEARCH | OFlags::NOFOLLOW, Mode::empty())?);
+        let path = path.trim_end_matches('/');
+        for (end, _) in path.match_indices('/') {
+            let on_the_way = SEARCH | OFlags::NOFOLLOW;
+            dir = Arc::new(open_last_name(&dir, &path[..end], on_the_way, Mode::empty())?);
         }
-        open_name(&dir, last, flags, mode)
+        open_last_name(&dir, path, flags, mode)
     }
 }
 
-fn open_name(dir: &OwnedFd, name: &str, flags: OFlags, mode: Mode) -> io::Result<OwnedFd> {
+/// Opens the last name of `path`, which is in `dir`.
+fn open_last_name(dir: &OwnedFd, path: &str, flags: OFlags, mode: Mode) -> io::Result<OwnedFd> {
+    let name = path.rsplit('/').next().filter(|name| !name.is_empty()).unwrap_or(".");
     let errno = match retry_on_intr(|| fs::openat(dir, name, flags, mode)) {
         Err(errno) if may_be_irregular(errno) => errno,
         opened => return Ok(opened?),
     };
     let found = fs::statx(dir, name, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::TYPE);
-    match found.ok().and_then(|found| irregular(file_type(&found))) {
+    let found = found.ok().as_ref().map(file_type);
+    if found == Some(FileType::Symlink)
+        && flags.contains(OFlags::DIRECTORY)
+        && let Some(error) = link_on_the_way(path)
+    {
+        return Err(io::Error::new(ErrorKind::InvalidData, error));
+    }
+    match found.and_then(irregular) {
         Some(what) => Err(found_instead(format!("{what} named {name:?}"))),
         None => Err(errno.into()),
     }

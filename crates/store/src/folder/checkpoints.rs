@@ -185,6 +185,9 @@ impl Checkpoints {
     }
 
     fn damaged(&self, number: Checkpoint, why: &SheafError) -> SheafError {
+        if sheaf_core::folder::is_link_on_the_way(why) {
+            return why.clone();
+        }
         let (file, why) = (&self.file, &why.message);
         Status::Corrupt.because(format!("checkpoint {number} of {file} is damaged: {why}"))
     }
@@ -242,9 +245,9 @@ impl Checkpoints {
         let Some(mut newest) = self.newest_even_if_closed().await? else {
             return Ok(File::default());
         };
-        // Nobody is advised to remove a checkpoint that is only closed.
+        // Nobody is advised to remove a checkpoint that is only closed, or behind a link.
         if let Err(damage) = &mut newest.description
-            && is_damage(damage)
+            && damage.status == Status::Corrupt
         {
             let advice = self.advice(newest.number, damage).await.unwrap_or_default();
             damage.message += &advice;
