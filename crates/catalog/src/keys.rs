@@ -64,6 +64,15 @@ impl Key<File> {
         Self(format!("{FILES}{name}"), PhantomData)
     }
 
+    /// The records of every spelling of `name`. Only files with odd spellings come with them.
+    pub fn spellings(name: &FileName) -> Vec<Selector> {
+        let and_below = |start| {
+            [Selector::Key(format!("{FILES}{start}")), Selector::Prefix(format!("{FILES}{start}/"))]
+        };
+        let odd = name.first_departures().into_iter().flat_map(and_below);
+        odd.chain([Self::file(&name.plain()).into()]).collect()
+    }
+
     pub fn all_files() -> Selector {
         Selector::Prefix(FILES.into())
     }

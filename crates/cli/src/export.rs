@@ -73,8 +73,9 @@ impl fmt::Display for Copied<'_> {
 }
 
 impl Args {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
         let client = self.location.connect()?;
+        self.file = client.stored_name(&self.file)?;
         let wanted = self.checkpoint.filter(|number| *number != 0).map(Checkpoint);
         let mut tries = 1;
         loop {
@@ -129,7 +130,8 @@ impl Args {
     }
 
     fn find(&self, client: &CommandClient, wanted: Option<Checkpoint>) -> Result<KeptCheckpoint> {
-        Ok(client.file(&self.file)?.begin(&self.file, Purpose::Load(wanted))?.remove(0))
+        let file = client.runtime.block_on(client.store.file_to_read(&self.file))?;
+        Ok(file.begin(&self.file, Purpose::Load(wanted))?.remove(0))
     }
 
     /// Copies the checkpoint, and returns how many bytes of data it had.

@@ -38,9 +38,10 @@ impl ListArgs {
         let client = self.location.connect()?;
         let files = match &self.file {
             Some(name) => {
-                let file = client.file(name)?;
+                let name = client.stored_name(name)?;
+                let file = client.runtime.block_on(client.store.file_to_read(&name))?;
                 ensure!(file.highest_number() > Checkpoint(0), "there is no file {name}");
-                [(name.clone(), file)].into()
+                [(name, file)].into()
             }
             None => client.runtime.block_on(client.store.files())?,
         };
@@ -221,8 +222,9 @@ pub struct Remove {
 }
 
 impl Remove {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
         let client = self.location.connect()?;
+        self.file = client.stored_name(&self.file)?;
         let _spinner = show::spinner("Removing");
         let CommandClient { runtime, store, .. } = &client;
         if let Some(number) = self.after {
@@ -255,8 +257,9 @@ pub struct Verify {
 }
 
 impl Verify {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
         let client = self.location.connect()?;
+        self.file = client.stored_name(&self.file)?;
         let bar = show::bar("Verifying", 0);
         let progress = move |done, total| {
             bar.set_length(total);

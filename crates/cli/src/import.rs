@@ -71,6 +71,7 @@ impl Args {
         let is_same = stamp_among(stamps.iter().flatten().copied(), input).is_some();
         ensure!(is_same, "{} has changed while it was read", input.display());
         let client = self.location.connect()?;
+        let name = client.stored_name(&name)?;
         let checkpoint = Checkpoint(match self.checkpoint {
             Some(number) => number,
             None => client.file(&name)?.highest_number().0.saturating_add(1),

@@ -87,6 +87,7 @@ impl<'a> RunningCall<'a> {
         let lease = self.attempt.lease();
         match summary.intent.clone() {
             Intent::Save { file, number, size, inherit, arrays, .. } => {
+                let file = self.attempt.stored_name(&file).await?;
                 let base = self.attempt.open(&file, Purpose::Save(number)).await?.pop();
                 arrays.check_room(self.attempt.keep())?;
                 if self.attempt.format() == Format::Flat && self.domains != Domains::Exchange {
@@ -109,6 +110,7 @@ impl<'a> RunningCall<'a> {
                 Ok(self.attempt.commit_checkpoint(&file, base, root, arrays).await)
             }
             Intent::Load { file, number, saved_by, only_finds } => {
+                let file = self.attempt.stored_name(&file).await?;
                 self.attempt.only_finds = only_finds;
                 let mut hold = self.hold(&file, number, saved_by).await?;
                 let load = hold
@@ -184,7 +186,8 @@ impl<'a> RunningCall<'a> {
         if saved_by.is_some_and(is_gone) {
             return Err(Status::Expired.because(format!("{file} was removed while it was read")));
         }
-        Ok(Hold::new(&self.attempt, file, found?))
+        let found = self.attempt.context.unless_unimported(file, found).await?;
+        Ok(Hold::new(&self.attempt, file, found))
     }
 
     async fn load(

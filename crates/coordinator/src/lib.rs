@@ -24,6 +24,7 @@ mod late_seal;
 mod lease;
 mod lost_run;
 mod maintenance;
+mod naming;
 mod open;
 mod planner;
 mod pool;

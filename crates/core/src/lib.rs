@@ -36,6 +36,7 @@ mod report;
 pub mod retry;
 pub mod roster;
 pub mod snapshot;
+mod spelling;
 pub mod summary;
 pub mod table;
 pub mod tally;

@@ -11,17 +11,24 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, MutexGuard};
 use sheaf::Status;
-use sheaf::drafts::{FileName, RunId};
+use sheaf::drafts::{FileName, RunId, decode, encode};
 use sheaf_core::open_file::{Changes, HandleId};
 
 use crate::Result;
 use crate::draft::OpenOptions;
-use crate::session::delete;
+use crate::session::{delete_stored, session};
 use crate::state::{Closing, FileState, SharedState, lock_together};
 use sheaf_core::comm::Comm;
 
 /// The opens for writing that this process has, the oldest first.
-static WRITING: Mutex<Vec<(FileName, Weak<Mutex<FileState>>)>> = Mutex::new(Vec::new());
+static WRITING: Mutex<Vec<Writing>> = Mutex::new(Vec::new());
+
+struct Writing {
+    /// The file's name as the program has spelt it.
+    given: FileName,
+    name: FileName,
+    state: Weak<Mutex<FileState>>,
+}
 
 thread_local! {
     /// What this thread's last close has [handed over](Closing::HandOver), and in which open.
@@ -47,10 +54,11 @@ impl OpenFile {
     /// [`Status::NotCommitted`] if it is missing and may not be created.
     pub fn open(
         comm: Comm,
-        name: FileName,
+        given: FileName,
         options: OpenOptions,
         common: Option<&SharedState>,
     ) -> Result<Self> {
+        let name = stored_name(comm, &given)?;
         let mut earlier = if options.writes { opens_for_writing(&name) } else { Vec::new() };
         earlier.sort_by_key(|open| common.is_some_and(|common| Arc::ptr_eq(open, common)));
         let (state, handle) = match share_an_open(comm, &name, &earlier, options)? {
@@ -60,7 +68,8 @@ impl OpenFile {
                 let stored = earlier.iter().map(|open| open.lock().store_alone()).collect();
                 let (state, handle) = FileState::open(comm, &name, options, stored)?;
                 if options.writes {
-                    WRITING.lock().push((name.clone(), Arc::downgrade(&state)));
+                    let state = Arc::downgrade(&state);
+                    WRITING.lock().push(Writing { given, name: name.clone(), state });
                 }
                 (state, handle)
             }
@@ -109,7 +118,7 @@ impl OpenFile {
             HANDED_OVER.set(Some(left));
         }
         if how == Closing::Discard {
-            self.comm.lead(|| match delete(&self.name, self.job) {
+            self.comm.lead(|| match delete_stored(&self.name, self.job) {
                 Err(never_committed) if never_committed.status == Status::NotCommitted => Ok(()),
                 result => result,
             })?;
@@ -173,9 +182,23 @@ impl OpenFile {
 
 fn opens_for_writing(name: &FileName) -> Vec<SharedState> {
     let mut writing = WRITING.lock();
-    writing.retain(|(_, state)| state.strong_count() > 0);
-    let of_file = writing.iter().filter(|(other, _)| other == name);
-    of_file.filter_map(|(_, state)| state.upgrade()).collect()
+    writing.retain(|open| open.state.strong_count() > 0);
+    let of_file = writing.iter().filter(|open| open.name == *name);
+    of_file.filter_map(|open| open.state.upgrade()).collect()
+}
+
+/// Collective. The one name of the file that a program has spelt as `given`.
+fn stored_name(comm: Comm, given: &FileName) -> Result<FileName> {
+    let found = comm.lead_with_bytes(|| {
+        // PnetCDF opens a second handle on every rank, and those must not each ask the catalog.
+        let is_same = |open: &&Writing| open.given == *given && open.state.strong_count() > 0;
+        if let Some(open) = WRITING.lock().iter().find(is_same) {
+            return Ok(encode(&open.name));
+        }
+        let session = session()?;
+        Ok(encode(&session.wait(session.store().stored_name_for_draft(given))?))
+    })?;
+    Ok(decode(&found).expect("rank zero encoded it"))
 }
 
 /// Collective. Adds a handle to the newest of the `earlier` opens that admits `comm`, if all its

@@ -39,9 +39,15 @@ pub fn session() -> Result<&'static Session> {
     Ok(SESSION.get_or_init(|| session))
 }
 
+/// Removes the file whose name a program has `given`, as `delete_stored` does.
+pub fn delete(given: &FileName, job: u64) -> Result<()> {
+    let session = session()?;
+    delete_stored(&session.wait(session.store().stored_name(given))?, job)
+}
+
 /// Removes a file, with all its checkpoints, and with what the `job` has written if it is new.
 /// A job that has no name yet gives zero.
-pub fn delete(name: &FileName, job: u64) -> Result<()> {
+pub fn delete_stored(name: &FileName, job: u64) -> Result<()> {
     let session = session()?;
     if job == 0 {
         DELETED.lock().insert(name.clone());

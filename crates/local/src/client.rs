@@ -33,6 +33,11 @@ impl CommandClient {
         Ok(Self { site, ledger, store, runtime })
     }
 
+    /// The one name of the file that the user has spelt as `given`.
+    pub fn stored_name(&self, given: &FileName) -> Result<FileName> {
+        Ok(self.runtime.block_on(self.store.stored_name(given))?)
+    }
+
     /// A file's record, which is empty if there is no such file.
     pub fn file(&self, name: &FileName) -> Result<File> {
         Ok(self.runtime.block_on(self.store.file(name))?)

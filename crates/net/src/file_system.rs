@@ -138,6 +138,14 @@ pub trait FileSystem: Send + Sync {
     }
     /// What is at `path`.
     async fn kind(&self, path: &str) -> io::Result<FileKind>;
+    /// Whether `path` is a file that is not executable, or a symbolic link to one.
+    async fn is_data_file(&self, path: &str) -> io::Result<bool> {
+        Ok(self.kind(path).await? != FileKind::Directory)
+    }
+    /// The path from the folder to the absolute path `whole`, if that is under it.
+    async fn path_within(&self, _whole: &str) -> io::Result<Option<String>> {
+        Ok(None)
+    }
     /// The unit in which a file is spread over servers and locked. Writers should not share one.
     async fn stripe(&self, _path: &str) -> io::Result<u64> {
         Ok(1)

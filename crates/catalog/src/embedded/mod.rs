@@ -37,9 +37,16 @@ impl ReadItems {
         let mut keys = BTreeSet::new();
         let may_repeat = |selector: &&Selector| match selector {
             Selector::Key(key) => !keys.insert(key.clone()),
-            Selector::Prefix(_) => true,
+            Selector::Prefix(_) => false,
         };
-        self.0.iter().filter(may_repeat).count() <= MAX_REPEATS
+        let repeated_keys = self.0.iter().filter(may_repeat).count();
+        let prefixes = self.0.iter().filter(|selector| matches!(selector, Selector::Prefix(_)));
+        let mut prefixes = Vec::from_iter(prefixes.map(Selector::first));
+        prefixes.sort_unstable();
+        // Together, prefixes of which none continues another select each record at most once.
+        let are_disjoint = prefixes.windows(2).all(|pair| !pair[1].starts_with(pair[0]));
+        let passes = if are_disjoint { prefixes.len().min(1) } else { prefixes.len() };
+        repeated_keys + passes <= MAX_REPEATS
     }
 }
 

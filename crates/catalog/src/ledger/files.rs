@@ -6,7 +6,7 @@ use sheaf_core::{Checkpoint, FileName, SheafError};
 
 use super::Ledger;
 use crate::CatalogError;
-use crate::keys::Key;
+use crate::keys::{Key, file_of};
 
 impl Ledger {
     /// A file's record, which is empty if there is no such file.
@@ -14,6 +14,24 @@ impl Ledger {
         self.try_change(&[Key::file(name).into()], |transaction| {
             transaction.needs = Some(Copies::Quorum);
             Ok(transaction.get(&Key::file(name))?.unwrap_or_default())
+        })
+        .await
+    }
+
+    /// The file that `given` means, by the rule of [`FileName::among`].
+    pub async fn stored_name(
+        &self,
+        given: &FileName,
+    ) -> Result<Result<FileName, SheafError>, CatalogError> {
+        let key = Key::file(given);
+        if self.read_if_current(&[key.clone().into()]).await?.values.contains_key(&key.0) {
+            return Ok(Ok(given.clone()));
+        }
+        self.try_change(&Key::spellings(given), |transaction| {
+            // A catalog that has restarted may have lost the very spelling that holds the checkpoints.
+            let is_verified = transaction.head()?.verified == Some(transaction.incarnation);
+            transaction.needs = (!is_verified).then_some(Copies::Quorum);
+            Ok(given.among(transaction.values.keys().filter_map(|key| file_of(key))))
         })
         .await
     }

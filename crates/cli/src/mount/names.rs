@@ -28,8 +28,9 @@ pub fn join(parent: &str, name: &str) -> String {
 }
 
 fn path_of(name: &FileName) -> String {
-    let parts = name.as_str().split('/').filter(|part| !matches!(*part, "" | "."));
-    parts.collect::<Vec<_>>().join("/")
+    let plain = name.plain();
+    let path = plain.as_str().trim_start_matches('/');
+    if path == "." { String::new() } else { path.to_owned() }
 }
 
 fn escaped(name: &FileName) -> String {

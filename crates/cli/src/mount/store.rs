@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sheaf_coordinator::{OpenCheckpoint, StoreClient};
+use sheaf_core::folder::is_link_on_the_way;
 use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status};
 use sheaf_net::{Backoff, Host};
 
@@ -114,7 +115,9 @@ impl Store {
         // The names leave out a file that is closed. A model that finds none would start cold.
         let Ok(name) = FileName::new(path) else { return Ok(None) };
         match self.newest(&name).await {
-            Err(error) if error.status != sheaf_core::Status::Invalid => Err(error),
+            Err(error) if error.status != Status::Invalid || is_link_on_the_way(&error) => {
+                Err(error)
+            }
             // Its directory can be entered, but not listed.
             Ok(Some(newest)) => Ok(Some(InodeTarget::File(newest))),
             _ if self.client().await.may_hide_files(&name).await => {
@@ -125,7 +128,7 @@ impl Store {
     }
 
     async fn newest(&self, name: &FileName) -> Result<Option<ShownCheckpoint>, SheafError> {
-        let file = self.ask(|client| async move { client.file(name).await }).await?;
+        let file = self.ask(|client| async move { client.file_to_read(name).await }).await?;
         Ok(file.newest()?.map(|kept| ShownCheckpoint::new(name, kept)))
     }
 

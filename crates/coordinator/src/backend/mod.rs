@@ -9,6 +9,7 @@ mod servers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use sheaf_catalog::Recollection;
@@ -63,6 +64,19 @@ pub trait Backend: Drafts {
 
     /// Forgets a run, as far as that is possible now. None of its ranks may ask for an outcome again.
     async fn forget_run(&self, context: &Context, job: &str, run: RunId);
+
+    /// The one name of the file that a program or a user has spelt as `given`. Every other method
+    /// takes only that. A catalog that does not answer is waited for up to `patience`, if given.
+    async fn stored_name(
+        &self,
+        attempt: &Attempt<'_>,
+        given: &FileName,
+        patience: Option<Duration>,
+    ) -> Result<FileName, SheafError>;
+
+    /// Fails if `file` has no checkpoint, but its user has put something else in its place.
+    async fn refuse_unimported(&self, context: &Context, file: &FileName)
+    -> Result<(), SheafError>;
 
     /// Opens an attempt of a run that has started, and gives the checkpoints that it works from.
     async fn open(

@@ -125,7 +125,8 @@ impl StoreClient {
         let job = job.map(|job| if is_reused { JobDraft { id: RunId(1), ..job } } else { job });
         let start =
             DraftStart { real: file, flags, held: holds.last(), damage: None, blank: None, job };
-        let revision = match self.context.backend.start_draft(&mut attempt, start).await {
+        let started = self.context.backend.start_draft(&mut attempt, start).await;
+        let revision = match self.context.unless_unimported(file, started).await {
             Ok(revision) => revision,
             Err(error) => return self.end_attempt(id, Err(error)).await,
         };

@@ -93,6 +93,28 @@ impl StoreClient {
         self.context.backend.file(&self.context, name).await
     }
 
+    /// As [`Self::file`], for a reader. It fails if an ordinary file is in the place of a missing one.
+    pub async fn file_to_read(&self, name: &FileName) -> Result<File, SheafError> {
+        let file = self.file(name).await?;
+        if file == File::default() {
+            self.context.backend.refuse_unimported(&self.context, name).await?;
+        }
+        Ok(file)
+    }
+
+    /// The one name of the file that a user has spelt as `given`. The other methods take only that.
+    pub async fn stored_name(&self, given: &FileName) -> Result<FileName, SheafError> {
+        let patience = timeouts::maintenance_catalog_retry(&self.context.cluster);
+        self.context.backend.stored_name(&self.new_attempt(), given, Some(patience)).await
+    }
+
+    /// As [`Self::stored_name`], but it waits for the catalog as long as opening a draft does.
+    pub async fn stored_name_for_draft(&self, given: &FileName) -> Result<FileName, SheafError> {
+        let attempt = self.new_attempt();
+        let patience = attempt.retry.timeout(Status::Unavailable);
+        self.context.backend.stored_name(&attempt, given, Some(patience)).await
+    }
+
     /// Removes a file, and frees the space that no attempt in progress still needs.
     pub async fn remove(&self, name: &FileName) -> Result<(), SheafError> {
         self.context.backend.remove(&self.context, name, None).await
@@ -126,12 +148,17 @@ impl StoreClient {
         file: &FileName,
         purpose: Purpose,
     ) -> Result<(Attempt<'_>, Vec<KeptCheckpoint>), SheafError> {
-        let id = AttemptId { run: RunId(self.context.host.random()), call: Call(1) };
-        let mut attempt = self.resume_attempt(id);
+        let mut attempt = self.new_attempt();
+        let id = attempt.id;
         match self.context.backend.open_alone(&mut attempt, file, purpose).await {
             Ok(holds) => Ok((attempt, holds)),
             Err(error) => self.end_attempt(id, Err(error)).await,
         }
+    }
+
+    /// The first attempt of a run that has yet to start.
+    fn new_attempt(&self) -> Attempt<'_> {
+        self.resume_attempt(AttemptId { run: RunId(self.context.host.random()), call: Call(1) })
     }
 
     /// An attempt that [`Self::begin_attempt`] has opened, perhaps in another process.

@@ -58,7 +58,8 @@ impl StoreClient {
         file: &FileName,
         mut progress: impl FnMut(u64, u64) + Send,
     ) -> Result<Vec<VerifyReport>, SheafError> {
-        self.context.backend.verify(self, file, &mut progress).await
+        let reports = self.context.backend.verify(self, file, &mut progress).await;
+        self.context.unless_unimported(file, reports).await
     }
 
     /// Fails unless all of checkpoint `number` can be read from the servers, if that is kept.

@@ -45,6 +45,7 @@ mod tls;
 mod traps;
 mod unmapped;
 mod usage;
+mod users_paths;
 pub mod variables;
 mod way;
 mod write_turn;

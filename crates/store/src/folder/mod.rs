@@ -39,6 +39,7 @@ mod flat;
 mod image;
 mod inherited;
 mod job_files;
+mod naming;
 mod nested;
 mod objects;
 mod overdue;

@@ -159,6 +159,23 @@ impl Backend for InFolder {
         }
     }
 
+    async fn stored_name(
+        &self,
+        attempt: &Attempt<'_>,
+        given: &FileName,
+        _patience: Option<Duration>,
+    ) -> Result<FileName, SheafError> {
+        attempt.retrying(|| self.folder.stored_name(given)).await
+    }
+
+    async fn refuse_unimported(
+        &self,
+        context: &Context,
+        file: &FileName,
+    ) -> Result<(), SheafError> {
+        retrying(context, || self.folder.refuse_unimported(file)).await
+    }
+
     async fn open(
         &self,
         attempt: &mut Attempt<'_>,

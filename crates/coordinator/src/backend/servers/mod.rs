@@ -3,9 +3,10 @@
 mod drafts;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use async_trait::async_trait;
-use sheaf_catalog::Recollection;
+use sheaf_catalog::{CatalogError, Recollection};
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::records::{File, KeptCheckpoint, Purpose, RunOutcomes};
 use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, Outcome, RunId, SheafError, Status};
@@ -35,6 +36,31 @@ impl Backend for OnServers {
     async fn forget_run(&self, context: &Context, job: &str, run: RunId) {
         // If this fails, the run's lease will lapse instead.
         context.ledger.forget_run(job, run).await.ok();
+    }
+
+    async fn stored_name(
+        &self,
+        attempt: &Attempt<'_>,
+        given: &FileName,
+        patience: Option<Duration>,
+    ) -> Result<FileName, SheafError> {
+        let ledger = &attempt.context.ledger;
+        if let Some(patience) = patience {
+            return ledger.retry_for(patience, || ledger.stored_name(given)).await?;
+        }
+        // As in opening, a call waits for the catalog without limit, but not for the servers.
+        let ask = || async {
+            match ledger.stored_name(given).await {
+                Err(CatalogError::NoQuorum) => Ok(Err(CatalogError::NoQuorum.into())),
+                answer => answer,
+            }
+        };
+        attempt.retrying(|| ledger.retry_forever(ask)).await
+    }
+
+    /// Nobody can put anything on servers but through Sheaf.
+    async fn refuse_unimported(&self, _: &Context, _: &FileName) -> Result<(), SheafError> {
+        Ok(())
     }
 
     async fn open(

@@ -23,6 +23,7 @@ use super::mount_check::MountCheck;
 use super::nested_stores::TakenTurn;
 use super::no_journal::sync_removal;
 use super::readers::OsReaders;
+use super::users_paths::{is_data_file, path_within};
 use super::write_turn::{Turn, wait_for_turn};
 use super::{descriptor_limit, guest, marks, nested_stores, private_file, replace, rights, way};
 use crate::{
@@ -277,6 +278,16 @@ impl FileSystem for OsFolder {
     async fn stripe(&self, path: &str) -> io::Result<u64> {
         let stat = |root: &Dir, path: &str| root.stat(path, StatxFlags::BASIC_STATS);
         Ok(self.look(path, stat).await?.stx_blksize.into())
+    }
+
+    async fn is_data_file(&self, path: &str) -> io::Result<bool> {
+        self.look(path, is_data_file).await
+    }
+
+    async fn path_within(&self, whole: &str) -> io::Result<Option<String>> {
+        let root = self.root.clone();
+        let path = PathBuf::from(whole);
+        wait_for(&self.host, whole.as_ref(), move || path_within(&root, &path)).await
     }
 
     async fn list(&self, dir: &str) -> io::Result<Vec<String>> {
