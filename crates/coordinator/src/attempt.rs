@@ -38,7 +38,7 @@ pub struct Attempt<'a> {
     pub retired: BTreeSet<ServerId>,
     /// The attempts that wrote what it may inherit. On servers, that is read before the commit.
     pub inherits_from: BTreeSet<AttemptId>,
-    /// The policy of its file, once it has been opened in a folder.
+    /// The policy of its file, if that has one, once it has been opened.
     pub file_policy: Option<FilePolicy>,
     /// In a folder, the directory of the checkpoint that its tasks read.
     pub source: String,

@@ -30,7 +30,7 @@ impl Attempt<'_> {
         file: &FileName,
         purpose: Purpose,
     ) -> Result<Vec<KeptCheckpoint>, SheafError> {
-        let Opened { holds, policy } = self.open_with_quorum(file, purpose).await?;
+        let Opened { holds, policy, mut record } = self.open_with_quorum(file, purpose).await?;
         self.is_open = true;
         // A save to a draft commits no checkpoint. The draft's close reads all of it.
         if matches!(purpose, Purpose::Save(_)) && file.draft_owner().is_none() {
@@ -39,6 +39,8 @@ impl Attempt<'_> {
         }
         let unset = || Status::Unavailable.because("no server of this cluster has started yet");
         self.policy = policy.ok_or_else(unset)?;
+        record.settle_keep(self.context.cluster.asked_keep, self.policy.keep);
+        self.file_policy = record.policy;
         if let Some(warning) = self.policy.ignored_parity(&self.context.cluster) {
             // Once in a process, and not at every call.
             static WARNED: Once = Once::new();

@@ -4,6 +4,7 @@
 //! error, so that a misspelt setting is not silently ignored.
 
 use std::collections::BTreeSet;
+use std::num::NonZero;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
@@ -53,6 +54,9 @@ pub struct Cluster {
     /// Set if there is no cluster file, and jobs save to a folder. Nothing is listed above then.
     #[serde(skip)]
     pub folder: Option<FolderOptions>,
+    /// This process's `SHEAF_KEEP`, if it saves to servers.
+    #[serde(skip)]
+    pub asked_keep: Option<NonZero<u32>>,
     /// What the code above the backends must know of this kind of store.
     #[serde(skip)]
     pub traits: StoreTraits,
@@ -231,6 +235,7 @@ impl Default for Cluster {
             aggregators: Vec::new(),
             aggregators_in_job: false,
             folder: None,
+            asked_keep: None,
             traits: StoreTraits::default(),
             stripe: Self::MAX_STRIPE,
         }

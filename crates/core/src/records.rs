@@ -7,6 +7,7 @@
 //! the run lost, and whichever comes second finds the first and changes nothing.
 
 use std::collections::BTreeSet;
+use std::num::NonZero;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -255,7 +256,7 @@ pub struct File {
     /// The numbers that were committed and have since been reclaimed, oldest first.
     #[serde(deserialize_with = "at_most::<MAX_SERIES, _, _>")]
     pub expired: Vec<ExpiredSeries>,
-    /// How it is stored, if it is in a folder. A cluster has one policy for all its files.
+    /// How it is stored. On servers a file has none unless `SHEAF_KEEP` has given it its own number.
     pub policy: Option<FilePolicy>,
     /// Who uses it, if it is a draft.
     pub draft: Option<DraftRecord>,
@@ -368,6 +369,18 @@ impl File {
             }
             _ => Ok(newest),
         }
+    }
+
+    /// Heeds the `SHEAF_KEEP` that a save to servers has `asked` for, and gives the number to keep. That
+    /// sets a new file's. It cannot lower an existing one's, or a mistyped setting would drop checkpoints.
+    pub fn settle_keep(&mut self, asked: Option<NonZero<u32>>, of_cluster: u32) -> u32 {
+        let present = self.policy.map_or(of_cluster, |policy| policy.keep.get());
+        let is_heeded = |asked: &NonZero<u32>| {
+            self.draft.is_none() && (self.checkpoints.is_empty() || asked.get() > present)
+        };
+        let Some(keep) = asked.filter(is_heeded) else { return present };
+        self.policy = Some(FilePolicy { format: Format::Segments, keep });
+        keep.get()
     }
 
     /// Adds `new` if the newest checkpoint is still `base`, and keeps the last `keep`. After an

@@ -84,7 +84,7 @@ impl LocationOption {
             _ => Location::from_variables(&environment)?,
         };
         Ok(Some(match named {
-            Location::Cluster(path) => std::path::absolute(path)?.into(),
+            Location::Cluster(path, keep) => Location::Cluster(std::path::absolute(path)?, keep),
             Location::Folder(dir, options, from) => {
                 let from = from.map(std::path::absolute).transpose()?;
                 from.as_deref().map(sheaf_net::os::check_from).transpose()?;

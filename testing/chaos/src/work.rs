@@ -63,7 +63,7 @@ impl Args {
         let cluster = match settings.location {
             // A folder may be unmounted just now, which is for the join to report.
             Location::Folder(_, options, _) => Cluster::of_folder(options).into(),
-            Location::Cluster(_) => Site::open(&settings.location)?.cluster,
+            Location::Cluster(..) => Site::open(&settings.location)?.cluster,
         };
         let keep = cluster.keep;
         let in_folder = cluster.folder.is_some();

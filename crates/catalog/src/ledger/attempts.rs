@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::quorum::Copies;
-use sheaf_core::records::{KeptCheckpoint, OpenAttempt, Purpose};
+use sheaf_core::records::{File, KeptCheckpoint, OpenAttempt, Purpose};
 use sheaf_core::{AttemptId, Epoch, FileName, SheafError, Status, timeouts};
 
 use super::Ledger;
@@ -20,6 +20,8 @@ pub struct Opened {
     pub holds: Vec<KeptCheckpoint>,
     /// The cluster's policy, unless no server has started yet.
     pub policy: Option<Policy>,
+    /// The record of its file.
+    pub record: File,
 }
 
 impl Ledger {
@@ -52,7 +54,7 @@ impl Ledger {
             let policy = transaction.head()?.policy;
             if let Some(open) = transaction.attempt(id)? {
                 transaction.needs = Some(needs);
-                return Ok(Ok(Opened { holds: open.holds, policy }));
+                return Ok(Ok(Opened { holds: open.holds, policy, record }));
             }
             let holds = record.begin(file, purpose);
             if let Ok(holds) = holds.clone() {
@@ -73,7 +75,7 @@ impl Ledger {
                     transaction.log();
                 }
             }
-            Ok(holds.map(|holds| Opened { holds, policy }))
+            Ok(holds.map(|holds| Opened { holds, policy, record }))
         };
         let keys = keys_of(id.run, Some(file));
         // A server that crawls could otherwise draw each try out to most of a minute.

@@ -1,6 +1,7 @@
 //! Where checkpoints are kept: on a cluster of Sheaf's servers, or in a shared folder.
 
 use std::ffi::OsString;
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
 use sheaf_core::folder::FolderOptions;
@@ -11,8 +12,8 @@ use super::variables::{self, Lookup, environment};
 /// What `SHEAF_CLUSTER` or `SHEAF_STORE` names. A path converts to a cluster file.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Location {
-    /// A cluster file.
-    Cluster(PathBuf),
+    /// A cluster file, and the number of checkpoints that `SHEAF_KEEP` asks for.
+    Cluster(PathBuf, Option<NonZero<u32>>),
     /// A folder that all the job's nodes see, and how to save new files to it. Last comes the
     /// folder that `SHEAF_FROM` names, from which a file is read that has no checkpoint in the first.
     Folder(PathBuf, FolderOptions, Option<PathBuf>),
@@ -20,7 +21,7 @@ pub enum Location {
 
 impl<P: AsRef<Path>> From<P> for Location {
     fn from(cluster_file: P) -> Self {
-        Self::Cluster(cluster_file.as_ref().to_owned())
+        Self::Cluster(cluster_file.as_ref().to_owned(), None)
     }
 }
 
@@ -63,7 +64,7 @@ impl Location {
                 "SHEAF_FROM needs a folder to save to, not servers: unset it, or use SHEAF_STORE";
             return Err(Status::Invalid.because(why));
         }
-        Ok(Self::Cluster(cluster_file(&path)))
+        Ok(Self::Cluster(cluster_file(&path), variables::parsed(variable, "SHEAF_KEEP")?))
     }
 
     /// The folder at `path`, with the options that the variables give.
@@ -77,7 +78,7 @@ impl Location {
     /// The same location, if its relative paths start at `dir`.
     pub fn starting_at(self, dir: &Path) -> Self {
         match self {
-            Self::Cluster(file) => Self::Cluster(dir.join(file)),
+            Self::Cluster(file, keep) => Self::Cluster(dir.join(file), keep),
             Self::Folder(store, options, from) => {
                 Self::Folder(dir.join(store), options, from.map(|from| dir.join(from)))
             }
@@ -94,18 +95,21 @@ impl Location {
 
     /// The variables that name it to another process. One that must not be set is empty.
     pub fn to_variables(&self) -> Vec<(&'static str, OsString)> {
+        let show =
+            |keep: &Option<NonZero<u32>>| keep.map(|keep| keep.to_string()).unwrap_or_default();
         match self {
-            Self::Cluster(path) => vec![
+            Self::Cluster(path, keep) => vec![
                 ("SHEAF_CLUSTER", path.into()),
                 ("SHEAF_STORE", "".into()),
                 ("SHEAF_FROM", "".into()),
+                ("SHEAF_KEEP", show(keep).into()),
             ],
             Self::Folder(path, FolderOptions { format, keep, .. }, from) => vec![
                 ("SHEAF_CLUSTER", "".into()),
                 ("SHEAF_STORE", path.into()),
                 ("SHEAF_FROM", from.clone().unwrap_or_default().into()),
                 ("SHEAF_FORMAT", format.to_string().into()),
-                ("SHEAF_KEEP", keep.map(|keep| keep.to_string()).unwrap_or_default().into()),
+                ("SHEAF_KEEP", show(keep).into()),
             ],
         }
     }

@@ -51,7 +51,11 @@ impl Site {
     /// As [`Self::open`], but a folder is not touched. That is left to each node's leader.
     pub fn for_rank(location: &Location) -> Result<Self, SheafError> {
         match location {
-            Location::Cluster(path) => Self::load(path),
+            Location::Cluster(path, keep) => {
+                let mut site = Self::load(path)?;
+                Arc::make_mut(&mut site.cluster).asked_keep = *keep;
+                Ok(site)
+            }
             Location::Folder(path, options, from) => {
                 Self::in_folder(path, *options, from.as_deref())
             }
@@ -70,7 +74,7 @@ impl Site {
     pub fn location(&self) -> Location {
         match self.cluster.folder {
             Some(options) => Location::Folder(self.path.clone(), options, self.from.clone()),
-            None => Location::Cluster(self.path.clone()),
+            None => Location::Cluster(self.path.clone(), self.cluster.asked_keep),
         }
     }
 

@@ -161,6 +161,7 @@ impl Drafts for OnServers {
             ..revision.checkpoint.clone()
         };
         let add = |record: &mut File, base: DraftBase, keep| {
+            let keep = record.settle_keep(context.cluster.asked_keep, keep);
             let number = next_number(base.number, file)?;
             let report = Report { checkpoint: number, ..owner.report.clone() };
             let replaces = replaced_by_close(context, base);

@@ -125,6 +125,7 @@ impl Backend for OnServers {
         new: KeptCheckpoint,
     ) -> Outcome {
         let add = |record: &mut File, keep| {
+            let keep = record.settle_keep(attempt.context.cluster.asked_keep, keep);
             record.commit(file, base, new.clone(), keep, File::stored_size)
         };
         attempt.commit(file, add).await
