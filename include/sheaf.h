@@ -49,7 +49,7 @@ int sheaf_join(sheaf_job **job);
  * component of a coupled model. They give the same `name`, and each its own `rank`, from 0.
  *
  * The name need only differ from those of other parts of the same launch: the launcher's name for
- * the run, or SHEAF_JOB, is put before it, unless it starts with a slash. A process may be in
+ * the run, with any SHEAF_JOB, is put before it, unless it starts with a slash. A process may be in
  * several jobs. With MPI, sheaf_join_comm in sheaf_mpi.h fills all this in. */
 int sheaf_join_as(const char *name, int rank, int size, sheaf_job **job);
 

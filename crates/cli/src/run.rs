@@ -62,7 +62,10 @@ impl Args {
                 failed.get_or_insert(Failed { rank, status, count: 0 }).count += 1;
             }
         };
-        self.share()?.supervise(|rank| self.command(rank), note)?;
+        let share = self.share()?;
+        // This keeps two whole jobs of one name apart. The shares of a job must have none.
+        let launch = if share.size == self.ranks { fresh_job_name() } else { String::new() };
+        share.supervise(|rank| self.command(rank, &launch), note)?;
         failed.map_or(Ok(()), |failed| Err(failed.into()))
     }
 
@@ -90,9 +93,9 @@ impl Args {
         NodeRanks::numbered_nodes(first..first.saturating_add(count))
     }
 
-    fn command(&self, rank: Rank) -> Command {
+    fn command(&self, rank: Rank, launch: &str) -> Command {
         let mut command = Command::new(&self.program[0]);
-        command.args(&self.program[1..]);
+        command.args(&self.program[1..]).env("SHEAF_LAUNCH", launch);
         if rank.0 != self.first_rank {
             command.stdin(Stdio::null());
         }

@@ -1,134 +1,195 @@
 //! What the program that started this process says of its rank, the job's size, and the run.
 //!
-//! Sheaf's own variables come first. A launcher's variables are inherited by whatever is launched
-//! inside it, so MPI's launchers come before Cray's, and those before the batch systems.
+//! Sheaf's own variables come first. Two rules keep a restart from going wrong in silence:
+//!
+//! - Processes that a launcher has numbered never each become a job of one.
+//! - Two launches never have one name, whatever `SHEAF_JOB` is, if their launcher names them.
 
-use std::fs::{self, File};
+mod ancestors;
+mod known;
+
+use std::fs::File;
 use std::io::Read;
 
 use sheaf_core::{Rank, SheafError, Status};
-use sheaf_net::os::variables;
+use sheaf_net::os::variables::{self, Lookup};
 
-/// One launcher's variables.
-struct Variables {
-    launcher: &'static str,
-    /// The first that is set gives the rank, and shows that this launcher is in use.
-    rank: &'static [&'static str],
-    /// The first that is set gives the size.
-    size: &'static [&'static str],
-    /// The values of those that are set, joined, are the name of the run.
-    run: &'static [&'static str],
-}
-
-const LAUNCHERS: [Variables; 7] = [
-    Variables {
-        launcher: "Open MPI",
-        rank: &["OMPI_COMM_WORLD_RANK"],
-        size: &["OMPI_COMM_WORLD_SIZE"],
-        run: &[
-            "PMIX_NAMESPACE",
-            "OMPI_MCA_ess_base_jobid",
-            "OMPI_MCA_orte_precondition_transports",
-        ],
-    },
-    Variables {
-        launcher: "PMI",
-        rank: &["PMI_RANK"],
-        size: &["PMI_SIZE"],
-        run: &["PMI_JOBID", "SLURM_JOB_ID", "SLURM_STEP_ID", "PALS_APID", "ALPS_APP_ID"],
-    },
-    Variables { launcher: PALS, rank: &["PALS_RANKID"], size: &["PMI_SIZE"], run: &["PALS_APID"] },
-    // Cray's PMI may fork a node's ranks from one process. Slurm on a Cray XC imitates aprun.
-    Variables {
-        launcher: "aprun",
-        rank: &["PMI_FORK_RANK", "ALPS_APP_PE"],
-        size: &["PMI_SIZE", "SLURM_NTASKS"],
-        run: &["ALPS_APP_ID"],
-    },
-    Variables {
-        launcher: "Slurm",
-        rank: &["SLURM_PROCID"],
-        size: &["SLURM_NTASKS"],
-        run: &["SLURM_JOB_ID", "SLURM_STEP_ID", "SLURM_RESTART_COUNT"],
-    },
-    // Torque numbers its tasks, and PBS Professional only its nodes.
-    Variables {
-        launcher: "Torque",
-        rank: &["PBS_VNODENUM"],
-        size: &["PBS_NP"],
-        run: &["PBS_JOBID"],
-    },
-    Variables { launcher: "PBS", rank: &["PBS_NODENUM"], size: &[], run: &["PBS_JOBID"] },
-];
-const PALS: &str = "PALS";
+use self::known::{Kind, LAUNCHERS, Launcher};
 
 /// The launcher of this process, which may be none.
 pub struct JobLauncher<'a> {
-    variable: &'a dyn Fn(&str) -> Option<String>,
-    known: Option<&'static Variables>,
+    variable: Lookup<'a>,
+    known: Option<&'static Launcher>,
 }
 
 impl<'a> JobLauncher<'a> {
-    pub fn detect(variable: &'a dyn Fn(&str) -> Option<String>) -> Self {
-        let is_in_use = |it: &&Variables| it.rank.iter().any(|name| variable(name).is_some());
-        Self { variable, known: LAUNCHERS.iter().find(is_in_use) }
+    pub fn detect(variable: Lookup<'a>) -> Self {
+        let in_use = LAUNCHERS.iter().filter(|it| it.is_in_use(variable));
+        // Any other launcher was started by the batch script.
+        Self { variable, known: in_use.min_by_key(|it| it.is_batch_script(variable)) }
     }
 
-    /// Whether this process was started by itself. Any sign of a launcher rules that out, even of one
-    /// that is not understood: its processes must not each take themselves for the whole job.
+    /// Whether this process was started by itself.
     pub fn is_absent(&self) -> bool {
-        const SIGNS: [&str; 7] = [
-            "SHEAF_JOB",
-            "SHEAF_RANK",
-            "SHEAF_SIZE",
-            "PMIX_RANK",
-            "PMI_FD",
-            "PMI_PORT",
-            "WORLD_SIZE",
-        ];
-        self.known.is_none() && SIGNS.iter().all(|name| (self.variable)(name).is_none())
+        self.known.is_none()
+            && !["SHEAF_JOB", "SHEAF_RANK", "SHEAF_SIZE"].iter().any(|name| self.is_set(name))
     }
 
     pub fn rank(&self) -> Result<Rank, SheafError> {
-        let rank = self.number("SHEAF_RANK", self.known.map_or(&[], |it| it.rank))?;
+        let theirs = self.known.map_or(&[][..], |it| it.rank);
+        let rank = first_number(self.variable, &[&["SHEAF_RANK"], theirs].concat())?;
         rank.map(Rank).ok_or_else(|| self.missing("SHEAF_RANK"))
     }
 
     pub fn size(&self) -> Result<u32, SheafError> {
-        let size = self.number("SHEAF_SIZE", self.known.map_or(&[], |it| it.size))?;
-        let is_pals = self.known.is_some_and(|it| it.launcher == PALS);
-        let from_file = || pals_size(&(self.variable)("PALS_APINFO").filter(|_| is_pals)?);
-        size.or_else(from_file).ok_or_else(|| self.missing("SHEAF_SIZE"))
+        let ours = variables::parsed(self.variable, "SHEAF_SIZE")?;
+        let size = match self.known.filter(|it| ours.is_none() || it.kind == Kind::SheafRun) {
+            None => ours,
+            // A script is told the size of its allocation, and has not been started that often.
+            Some(it) if it.is_batch_script(self.variable) && !self.is_set("SHEAF_RANK") => Some(1),
+            Some(it) => {
+                let size = it.size(self.variable)?;
+                if size == Some(1) {
+                    self.require_alone(it)?;
+                }
+                size
+            }
+        };
+        size.ok_or_else(|| self.missing("SHEAF_SIZE"))
     }
 
-    /// A name that the ranks of this launch share.
-    pub fn run(&self) -> Option<String> {
-        (self.variable)("SHEAF_JOB").or_else(|| self.launch())
-    }
-
-    /// The launcher's own name for the launch, which unlike `SHEAF_JOB` differs from launch to
-    /// launch.
-    fn launch(&self) -> Option<String> {
+    /// Fails if another launcher may have been started within the one task of `believed`.
+    fn require_alone(&self, believed: &Launcher) -> Result<(), SheafError> {
         let variable = self.variable;
-        let proxy = variable("PMI_RANK").and_then(|_| hydra_control_port());
-        let names = self.known?.run.iter().filter_map(|name| variable(name));
-        let names: Vec<_> = proxy.into_iter().chain(names).collect();
-        (!names.is_empty()).then(|| names.join("."))
+        for other in LAUNCHERS.iter().filter(|it| it.may_have_several(believed, variable)) {
+            // `mpiexec -n 1` is rightly alone within a step of `srun -n 8`. An ancestor shows that
+            // order: it has this place from the outer launcher, and not yet from the inner.
+            let shows_other_is_outer = |ancestor: Lookup| {
+                other.place(ancestor) == other.place(variable)
+                    && believed.place(ancestor) != believed.place(variable)
+            };
+            if !ancestors::any_environment(shows_other_is_outer) {
+                return Err(Status::Invalid.because(format!(
+                    "{} says that this process is alone, but {} has numbered it too. Set SHEAF_RANK \
+                     and SHEAF_SIZE, or use sheaf_join_comm",
+                    believed.name, other.name
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// The name that all the `size` ranks of the job share.
+    pub fn job(&self, size: u32) -> Option<String> {
+        let is_whole_job = |it: &Launcher| {
+            let gives_rank = it.kind == Kind::SheafRun || !self.is_set("SHEAF_RANK");
+            gives_rank && it.size(self.variable).ok().flatten().is_none_or(|own| own == size)
+        };
+        // The shares of a job come from several launches, and have only SHEAF_JOB in common.
+        let of_shares = self.given_name().filter(|_| !self.known.is_some_and(is_whole_job));
+        of_shares.or_else(|| self.run())
+    }
+
+    /// A name that the processes of this launch share, and those of no other.
+    pub fn run(&self) -> Option<String> {
+        joined(self.given_name().into_iter().chain(self.launch()), "@")
+    }
+
+    fn given_name(&self) -> Option<String> {
+        variables::text(self.variable, "SHEAF_JOB")
+    }
+
+    /// The launcher's own name for the launch.
+    fn launch(&self) -> Option<String> {
+        let known = self.known?;
+        let proxy = (known.kind == Kind::Pmi).then(ancestors::hydra_control_port).flatten();
+        // Hydra may start its proxies in several of Slurm's steps, and SHEAF_JOB must still bring
+        // their ranks together.
+        let ignores_step =
+            self.is_set("SHEAF_JOB") && known.kind == Kind::Pmi && self.is_set("MPI_LOCALNRANKS");
+        let names = known.run.iter().filter(|name| !(ignores_step && **name == "SLURM_STEP_ID"));
+        joined(proxy.into_iter().chain(names.filter_map(|name| (self.variable)(name))), ".")
     }
 
     /// The error for a value that neither Sheaf's variable `ours` nor the launcher gives.
     pub fn missing(&self, ours: &str) -> SheafError {
         Status::Invalid.because(match self.known {
-            Some(Variables { launcher, .. }) => {
-                format!("{ours} is not set, and {launcher} does not say; set it for all ranks")
+            Some(Launcher { name, .. }) => {
+                format!("{ours} is not set, and {name} does not say; set it for all ranks")
             }
             None => format!("{ours} is not set; start ranks with sheaf run, srun or mpiexec"),
         })
     }
 
-    fn number(&self, ours: &str, theirs: &[&str]) -> Result<Option<u32>, SheafError> {
-        let mut names = [ours].into_iter().chain(theirs.iter().copied());
-        names.find_map(|name| variables::parsed(self.variable, name).transpose()).transpose()
+    fn is_set(&self, name: &str) -> bool {
+        (self.variable)(name).is_some()
+    }
+}
+
+fn joined(names: impl Iterator<Item = String>, separator: &str) -> Option<String> {
+    Some(Vec::from_iter(names).join(separator)).filter(|joined| !joined.is_empty())
+}
+
+/// The number in the first of the variables that is set.
+fn first_number(variable: Lookup, names: &[&str]) -> Result<Option<u32>, SheafError> {
+    names.iter().find_map(|name| variables::parsed(variable, name).transpose()).transpose()
+}
+
+impl Launcher {
+    fn is_in_use(&self, variable: Lookup) -> bool {
+        let has_any = |names: &[&str]| names.iter().any(|name| variable(name).is_some());
+        match self.kind {
+            Kind::SheafRun => has_any(self.rank) && has_any(self.run),
+            // Many scripts have a RANK of their own.
+            Kind::Torch => has_any(self.size),
+            Kind::PmiWithoutNumbers => has_any(&["PMI_FD", "PMI_PORT"]),
+            _ => has_any(self.rank),
+        }
+    }
+
+    fn size(&self, variable: Lookup) -> Result<Option<u32>, SheafError> {
+        let from_file = || pals_size(&variable("PALS_APINFO").filter(|_| self.kind == Kind::Pals)?);
+        Ok(first_number(variable, self.size)?.or_else(from_file))
+    }
+
+    /// The rank and the size that it gives, as far as they make sense.
+    fn place(&self, variable: Lookup) -> (Option<u32>, Option<u32>) {
+        (first_number(variable, self.rank).ok().flatten(), self.size(variable).ok().flatten())
+    }
+
+    /// Whether it has started only a job's script or shell, which it also calls task zero.
+    fn is_batch_script(&self, variable: Lookup) -> bool {
+        /// Slurm gives numbers from here on to the script, and to the shell of `salloc`.
+        const SPECIAL_STEPS: u32 = 0xffff_fff0;
+        let number = |names| first_number(variable, names).ok().flatten();
+        let (Some(0), size) = self.place(variable) else { return false };
+        match self.kind {
+            Kind::Slurm => match number(&["SLURM_STEP_ID", "SLURM_STEPID"]) {
+                Some(step) => step >= SPECIAL_STEPS,
+                // A container may be handed only the rank and the size of a step.
+                None => {
+                    size.is_none_or(|size| size == 1) || variable("SLURM_JOB_NODELIST").is_some()
+                }
+            },
+            Kind::Pbs => number(&["PBS_TASKNUM"]) == Some(1),
+            _ => false,
+        }
+    }
+
+    /// Whether it may have started several processes, although `believed` has started one.
+    fn may_have_several(&self, believed: &Self, variable: Lookup) -> bool {
+        if !self.is_in_use(variable) || self.is_batch_script(variable) {
+            return false;
+        }
+        let is_batch_system = |it: &Self| matches!(it.kind, Kind::Slurm | Kind::Pbs);
+        let is_slurms_own = self.kind == Kind::Pmix
+            && variable("PMIX_NAMESPACE").is_some_and(|name| name.starts_with("slurm."));
+        match self.place(variable) {
+            (Some(1..), _) | (_, Some(2..)) => true,
+            // Rank zero cannot tell. But MPI's launchers speak PMIx themselves, and give its size.
+            (_, None) => is_batch_system(believed) && !is_batch_system(self) && !is_slurms_own,
+            _ => false,
+        }
     }
 }
 
@@ -140,19 +201,6 @@ fn pals_size(apinfo: &str) -> Option<u32> {
     File::open(apinfo).ok()?.read_exact(&mut header).ok()?;
     let number = |at: usize| Some(u32::from_ne_bytes(*header[at..].first_chunk()?));
     number(SIZE_AT).filter(|_| matches!(number(0), Some(1..=5)))
-}
-
-/// MPICH's launcher gives its ranks no name for the run. But on every node their ancestor is a
-/// proxy, whose command line has the launcher's own address.
-fn hydra_control_port() -> Option<String> {
-    let parent = |pid: &u32| {
-        let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-        status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()
-    };
-    std::iter::successors(parent(&std::process::id()), parent).find_map(|pid| {
-        let command = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
-        command.split('\0').skip_while(|word| *word != "--control-port").nth(1).map(str::to_owned)
-    })
 }
 
 #[cfg(test)]
@@ -171,8 +219,8 @@ mod tests {
         let first = "SHEAF_JOB=mine SLURM_PROCID=0 SLURM_JOB_ID=77 SLURM_STEP_ID=0";
         let names =
             |variables: &str| with(variables, |it| [it.run(), it.launch()].map(Option::unwrap));
-        assert_eq!(names(first), ["mine", "77.0"]);
-        assert_eq!(names(&format!("{first} SLURM_RESTART_COUNT=1")), ["mine", "77.0.1"]);
+        assert_eq!(names(first), ["mine@77.0", "77.0"]);
+        assert_eq!(names(&format!("{first} SLURM_RESTART_COUNT=1")), ["mine@77.0.1", "77.0.1"]);
         assert_eq!(with("SLURM_JOB_ID=77", |it| it.launch()), None, "an allocation is no launch");
     }
 

@@ -139,10 +139,13 @@ impl Settings {
         }
         let rank = launcher.rank()?;
         let size = launcher.size()?;
-        let job = launcher.run().ok_or_else(|| launcher.missing("SHEAF_JOB"))?;
+        let job = launcher.job(size);
         // The launcher gives one name to all the serial programs that a batch script starts.
         let is_serial = size == 1 && variable("SHEAF_JOB").is_none();
-        let job = if is_serial { random_name(&job) } else { job };
+        let job = match job {
+            job if is_serial => random_name(job.as_deref().unwrap_or("alone")),
+            job => job.ok_or_else(|| launcher.missing("SHEAF_JOB"))?,
+        };
         Self::with_variables(variable, &job, rank, size)
     }
 
@@ -246,6 +249,73 @@ mod tests {
         // The size of the allocation is not that of the launch.
         let error = settings(&format!("{torque} ALPS_APP_ID=81 ALPS_APP_PE=0")).unwrap_err();
         assert!(error.message.contains("SHEAF_SIZE") && error.message.contains("aprun"));
+    }
+
+    fn place(variables: &str) -> Result<(u32, u32), Status> {
+        let found = settings(&format!("SHEAF_STORE=d {variables}"));
+        found.map(|found| (found.rank.0, found.size)).map_err(|error| error.status)
+    }
+
+    const SCRIPT: &str = "SLURM_JOB_ID=7 SLURM_PROCID=0 SLURM_JOB_NODELIST=n[1-4]";
+    const ONE_TASK: &str = "SLURM_JOB_ID=7 SLURM_PROCID=0 SLURM_STEP_ID=0 SLURM_NTASKS=1";
+
+    #[test]
+    fn each_launcher_gives_the_size_of_its_launch() {
+        for launcher in [
+            "FLUX_JOB_ID=f1 FLUX_TASK_RANK=1 FLUX_JOB_SIZE=2",
+            "FLUX_JOB_ID=f1 FLUX_TASK_RANK=1 FLUX_JOB_SIZE=2 PMI_RANK=1 PMI_SIZE=2 PMI_FD=5",
+            "LSB_JOBID=4 PMIX_NAMESPACE=1 PMIX_RANK=1 JSM_NAMESPACE_RANK=1 JSM_NAMESPACE_SIZE=2",
+            "MPIRUN_ID=9 MV2_COMM_WORLD_RANK=1 MV2_COMM_WORLD_SIZE=2 PMI_PORT=h:1",
+            "PMIX_NAMESPACE=p PMIX_RANK=1 SHEAF_SIZE=2",
+            "RANK=1 WORLD_SIZE=2 SHEAF_JOB=j",
+            "SLURM_PROCID=1 SLURM_STEP_ID=0 SLURM_STEP_NUM_TASKS=2 RANK=0 WORLD_SIZE=4",
+        ] {
+            assert_eq!(
+                place(&format!("{launcher} {SCRIPT} SLURM_NTASKS=4")),
+                Ok((1, 2)),
+                "{launcher}"
+            );
+        }
+    }
+
+    #[test]
+    fn numbered_processes_within_one_task_are_not_each_alone() {
+        for inner in ["WORLD_SIZE=2", "PMIX_RANK=0", "PMIX_RANK=1", "PMI_PORT=h:1 PMI_ID=0"] {
+            assert_eq!(place(&format!("{ONE_TASK} {inner}")), Err(Status::Invalid), "{inner}");
+            assert_eq!(place(&format!("{SCRIPT} {inner}")), Err(Status::Invalid), "{inner}");
+        }
+        let inner = "SLURM_JOB_ID=7 SLURM_STEP_ID=1 SLURM_PROCID=0 SLURM_NTASKS=2";
+        assert_eq!(place(&format!("PMI_RANK=0 PMI_SIZE=1 {inner}")), Err(Status::Invalid));
+    }
+
+    #[test]
+    fn a_program_that_is_started_once_is_alone() {
+        for alone in [
+            SCRIPT,
+            &format!("{SCRIPT} SLURM_NTASKS=8"),
+            &format!("{SCRIPT} SLURM_NTASKS=8 SHEAF_SIZE=1"),
+            &format!("{SCRIPT} SLURM_NTASKS=8 SLURM_STEP_ID=4294967290 SHEAF_JOB=j"),
+            &format!("{SCRIPT} SLURM_NTASKS=8 PMI_RANK=0 PMI_SIZE=1 PMI_FD=5"),
+            &format!("{ONE_TASK} PMIX_RANK=0 PMIX_NAMESPACE=slurm.pmix.7.0"),
+            "PBS_JOBID=5 PBS_NODENUM=0 PBS_TASKNUM=1",
+            "PBS_JOBID=5 PBS_NODENUM=0 PBS_TASKNUM=1 PBS_VNODENUM=0 PBS_NP=8",
+            "RANK=3",
+        ] {
+            assert_eq!(place(alone), Ok((0, 1)), "{alone}");
+        }
+        assert_eq!(place("SLURM_JOB_ID=7 SLURM_PROCID=0 SLURM_NTASKS=8"), Ok((0, 8)));
+        assert_eq!(place(&format!("{SCRIPT} SLURM_NTASKS=8 SHEAF_RANK=0")), Ok((0, 8)));
+    }
+
+    #[test]
+    fn only_the_shares_of_a_job_keep_one_name_across_launches() {
+        let job = |more: &str| {
+            let launch = "SLURM_JOB_ID=7 SLURM_STEP_ID=3 SLURM_PROCID=1 SLURM_NTASKS=2";
+            settings(&format!("SHEAF_STORE=d SHEAF_JOB=j {launch} {more}")).unwrap().job
+        };
+        assert_eq!([job(""), job("SHEAF_SIZE=2")], ["j@7.3", "j@7.3"]);
+        assert_eq!([job("SHEAF_SIZE=4"), job("SHEAF_SIZE=4 SHEAF_RANK=3")], ["j", "j"]);
+        assert_eq!(job("SHEAF_LAUNCH=x SHEAF_SIZE=4 SHEAF_RANK=3"), "j@x");
     }
 
     #[test]
