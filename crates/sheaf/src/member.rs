@@ -73,12 +73,13 @@ impl Member {
         let lender = Lender::new(&context.host, context.cluster.stripe as usize);
         let name = sheaf_core::codec::encode(&(scope, &settings.job, &settings.node));
         let names = LeaderNames::new(xxh3_128(&name));
-        let (link, Welcome { run }, leader) =
+        let (link, Welcome { run, file_settings }, leader) =
             greet_leader(&context, settings, names, lender.service()).await?;
         let Settings { rank, size, .. } = *settings;
         let (protocol, last_pieces) = Default::default();
         let mut member = Self { context, rank, run, protocol, link, lender, last_pieces, leader };
         let ticket = member.context.host.random();
+        let mistake = mistake.or_else(|| settings.differ_from_leaders(&file_settings));
         let arrival = Arrive { rank, ticket, size, node_ranks: 1, mistake };
         let joined = match member.link.call(&arrival).await {
             Ok(false) => {

@@ -3,6 +3,7 @@
 //! Sheaf's own variables come first, and an empty variable counts as not set.
 
 use std::hash::{BuildHasher, RandomState};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use sheaf_core::plan::Domains;
@@ -181,6 +182,35 @@ impl Settings {
             Some(mistake) if size <= 1 => Err(mistake),
             mistake => Ok(Self { mistake, ..settings }),
         }
+    }
+
+    /// The settings by which files are found and stored, as they would be typed.
+    pub(crate) fn for_files(&self) -> String {
+        let (keep, of_folder) = match &self.location {
+            Location::Cluster(_, keep) => (*keep, String::new()),
+            Location::Folder(_, options, from) => {
+                let from = from.iter().flat_map(std::path::absolute).next().unwrap_or_default();
+                let from = PathBuf::from_iter(from.components());
+                (
+                    options.keep,
+                    format!(" SHEAF_FORMAT={} SHEAF_FROM={}", options.format, from.display()),
+                )
+            }
+        };
+        format!("SHEAF_KEEP={}{of_folder}", keep.map(|keep| keep.to_string()).unwrap_or_default())
+    }
+
+    /// Any rank may come first and lead its node. So if they differ, chance would decide whether the
+    /// model finds its restart.
+    pub(crate) fn differ_from_leaders(&self, leaders: &str) -> Option<SheafError> {
+        let own = self.for_files();
+        // The jobs of MPI-IO only move a draft's bytes, and its first rank decides the rest.
+        (own != leaders && self.memory_group.is_none()).then(|| {
+            invalid(format!(
+                "rank {} has `{own}`, but another rank of its node has `{leaders}`. Give all the same",
+                self.rank
+            ))
+        })
     }
 
     pub(crate) fn check(&self) -> Result<(), SheafError> {

@@ -34,6 +34,8 @@ pub struct Greet(pub Rank);
 pub struct Welcome {
     /// The run.
     pub run: RunId,
+    /// The settings by which the leader finds and stores files, as they would be typed.
+    pub file_settings: String,
 }
 
 /// A node's leader asks the root for a place in the tree.

@@ -80,7 +80,7 @@ impl Leader {
             link.close();
         }
         let run = self.own_run().await?;
-        Ok(Welcome { run })
+        Ok(Welcome { run, file_settings: self.settings.for_files() })
     }
 
     pub(super) async fn on_join_tree(
