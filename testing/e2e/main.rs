@@ -50,6 +50,7 @@ mod reconnecting;
 mod rig;
 mod rollback;
 mod shared_windows;
+mod spellings;
 mod stalled_jobs;
 mod starting_from;
 mod strangers;

@@ -1,5 +1,5 @@
-! Adds a component of its cells through a procedure of its own, saves, and counts the wrong cells in the checkpoint.
-! With -DPOINTER that procedure takes a pointer, for which the compiler makes no copy.
+! Adds a lasting copy of a component of its cells through a procedure of its own, saves, and counts the wrong cells in the checkpoint.
+! With -DPOINTER that procedure takes a pointer to the component itself.
 module fields
   use sheaf
   use iso_fortran_env
@@ -24,15 +24,20 @@ program passed_on
     real(real64) :: t = 0, q = 0
   end type
   type(cell), target :: cells(n)
-  real(real64), target :: stored(n)
+  real(real64), target :: stored(n), copy(n)
   type(sheaf_job) :: job
   type(sheaf_layout) :: layout, check
   integer :: i, status
   integer(int64) :: newest = 0
 
   call sheaf_join(job, status)
+#ifdef POINTER
   call register(layout, cells%t)
+#else
+  call register(layout, copy)
+#endif
   cells%t = [(i, i = 1, n)]
+  copy = cells%t
   call sheaf_save(job, "sea", 1_int64, layout, status)
   stored = cells%t
   if (status == SHEAF_OK) then
