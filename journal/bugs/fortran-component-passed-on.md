@@ -1,4 +1,4 @@
-# Fortran: a component that is passed on is saved from a copy (open)
+# Fortran: a component that is passed on is saved from a copy (a limit)
 
 **Showed.** A program gave `cells%t` to a procedure of its own, which gave it to `layout%add`. The save gave `SHEAF_OK`, with 1000 wrong cells of 1000.
 
@@ -21,6 +21,6 @@ If the procedure takes a `pointer, intent(in)`, no copy is made, and the save re
 Whatever accepts a pointer accepts the copy, which is a true target until the procedure returns. Only an interface for allocatables alone would be safe, and it could not save most models' variables.
 The standard forbids this copy for a `target` of assumed shape, so the fix belongs in the compiler.
 
-**Test.** `interfaces/fortran_component_passed_on_saves_garbage`, expected to fail.
+**Test.** `interfaces/fortran_layout_saves_what_outlives_it`.
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-# Two live runs of one name can mix (open)
+# Two live runs of one name can mix (a limit)
 
 **Showed.** Two runs of two ranks had one `SHEAF_JOB`. Rank 0 of one and rank 1 of the other joined, and saved one checkpoint, with `SHEAF_OK`.
 
@@ -14,6 +14,6 @@ Now call its ranks parts of two runs, whose other ranks are late. The same two p
 
 Runs are safe if each has its own name, as [launchers](../../docs/joining.md) but `pbsdsh` give them. `sheaf_join_comm` makes one up.
 
-**Test.** `folder/two_runs_of_one_name_mix`, which is expected to fail.
+**Test.** `folder/ranks_numbered_by_hand_with_one_name_are_one_run`, and for launchers `interfaces/two_launches_of_one_name_mix`.
 
 **Cost.** None.

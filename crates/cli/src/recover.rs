@@ -58,7 +58,7 @@ impl Recover {
 /// Show or change how many checkpoints of each file the cluster keeps
 ///
 /// A lower number takes effect at each file's next save. The `keep` in a cluster file counts only
-/// when the cluster first starts.
+/// when the cluster first starts. A file that SHEAF_KEEP has given its own number keeps that.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  sheaf keep 10")]
 pub struct Keep {

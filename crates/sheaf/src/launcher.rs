@@ -239,7 +239,7 @@ mod tests {
             header[..4].copy_from_slice(&version.to_ne_bytes());
             header[80..84].copy_from_slice(&96u32.to_ne_bytes());
             let file = tempfile::NamedTempFile::new().unwrap();
-            fs::write(&file, header).unwrap();
+            std::fs::write(&file, header).unwrap();
             with(&format!("{launcher}=0 PALS_APINFO={}", file.path().display()), |it| {
                 it.size().ok()
             })
