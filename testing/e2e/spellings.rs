@@ -7,8 +7,8 @@ use sheaf_core::records::{File, Purpose};
 use sheaf_core::{AttemptId, Call, Checkpoint, FileName, Report, RunId};
 use sheaf_local::CommandClient;
 
-use crate::image::{Image, MIB, whole};
-use crate::rig::{Rig, fails, mentions, refused, succeeds};
+use crate::image::{Image, whole};
+use crate::rig::{MIB, Rig, fails, mentions, refused, succeeds};
 
 /// Saves a checkpoint of this `number`, and copies its record to exactly the name `odd`.
 fn store_as(rig: &Rig, odd: &str, number: u64) -> Image {
