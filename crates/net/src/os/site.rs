@@ -98,7 +98,10 @@ impl Site {
             Status::Invalid.because(message)
         };
         let path = std::path::absolute(path).map_err(unreadable)?;
-        let cluster = Cluster::parse(&fs::read_to_string(&path).map_err(unreadable)?)?;
+        let text = fs::read_to_string(&path).map_err(unreadable)?;
+        let with_path =
+            |why: SheafError| why.status.because(format!("{}: {}", path.display(), why.message));
+        let cluster = Cluster::parse(&text).map_err(with_path)?;
         let keys = Keys::load(&path.with_file_name(SECRET_DIR)).map_err(|error| {
             Status::Denied.because(format!("cannot load the cluster's key: {error}"))
         })?;
