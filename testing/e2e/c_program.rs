@@ -154,12 +154,14 @@ pub fn a_job_spans_launchers() {
 pub fn survivors_learn_that_a_rank_died_and_the_name_serves_again() {
     let rig = rig_with("testing/e2e/interface.c");
     for victim in [0, 2, 3] {
-        let mut run = rig.sheaf(&format!("run -n 6 --nodes 3 --job j -- ./program {victim}"));
+        let mut run = rig.sheaf(&format!(
+            "run -n 6 --nodes 3 --job j -- env -u SHEAF_LAUNCH ./program {victim}"
+        ));
         let output = run.output().unwrap();
         assert_eq!(output.stdout, "peer lost\n".repeat(5).as_bytes(), "{output:?}");
         assert!(!output.status.success());
     }
-    succeeds(&mut rig.sheaf("run -n 6 --nodes 3 --job j -- ./program"));
+    succeeds(&mut rig.sheaf("run -n 6 --nodes 3 --job j -- env -u SHEAF_LAUNCH ./program"));
 }
 
 #[test]

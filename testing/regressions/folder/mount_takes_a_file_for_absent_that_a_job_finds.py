@@ -9,7 +9,7 @@ own = Folder(SHEAF_FROM=str(other.dir))
 saves(other, load, "top", 1), saves(other, load, "run/f", 1), saves(own, load, "moved", 1)
 (own.dir / "moved.sheaf").rename(SCRATCH / "elsewhere")
 (own.dir / "moved.sheaf").symlink_to(SCRATCH / "elsewhere")
-require([restart(own, load, file).status for file in ("run/f", "moved")] == [OK, CORRUPT], "a job finds something else")
+require([restart(own, load, file).status for file in ("run/f", "moved")] == [OK, INVALID], "a job finds something else")
 place = SCRATCH / "mount"
 place.mkdir()
 

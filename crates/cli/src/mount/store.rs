@@ -128,7 +128,14 @@ impl Store {
     }
 
     async fn newest(&self, name: &FileName) -> Result<Option<ShownCheckpoint>, SheafError> {
-        let file = self.ask(|client| async move { client.file_to_read(name).await }).await?;
+        let file = match self.ask(|client| async move { client.file_to_read(name).await }).await {
+            // The mount shows only checkpoints, and a lookup must agree with its listing.
+            Err(unimported) if unimported.status == Status::Conflict => {
+                tracing::warn!("{unimported}");
+                return Ok(None);
+            }
+            file => file?,
+        };
         Ok(file.newest()?.map(|kept| ShownCheckpoint::new(name, kept)))
     }
 
