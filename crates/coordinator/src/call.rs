@@ -127,6 +127,7 @@ impl<'a> RunningCall<'a> {
                 Ok(outcome)
             }
             Intent::Load { file, number, saved_by, only_finds } => {
+                let file = self.attempt.stored_name(&file).await?;
                 let lease = self.attempt.lease();
                 self.attempt.only_finds = only_finds;
                 let mut hold = self.hold(&file, number, saved_by).await?;
@@ -153,6 +154,7 @@ impl<'a> RunningCall<'a> {
     ) -> Result<Outcome, SheafError> {
         let NewCheckpoint { file, number, size, inherit, arrays } = new;
         let lease = self.attempt.lease();
+        let file = self.attempt.stored_name(&file).await?;
         let base = self.attempt.open(&file, Purpose::Save(number)).await?.pop();
         arrays.check_room(self.attempt.keep())?;
         if self.attempt.format() == Format::Flat && self.domains != Domains::Exchange {
@@ -239,7 +241,8 @@ impl<'a> RunningCall<'a> {
         if saved_by.is_some_and(is_gone) {
             return Err(Status::Expired.because(format!("{file} was removed while it was read")));
         }
-        Ok(Hold::new(&self.attempt, file, found?))
+        let found = self.attempt.context.unless_unimported(file, found).await?;
+        Ok(Hold::new(&self.attempt, file, found))
     }
 
     async fn load(

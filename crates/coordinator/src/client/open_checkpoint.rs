@@ -216,7 +216,7 @@ impl HeldCheckpoint {
             return None;
         }
         client.context.manifest_parts(&checkpoint.root).await?;
-        let holder = client.new_attempt_id();
+        let holder = client.new_attempt().id;
         ledger.retry_forever(|| ledger.start_run(JOB_NAME, holder.run, None)).await;
         let lease = timeouts::lease(timeouts::silence_without_job(cluster));
         ledger.hold_expired(holder, file, checkpoint, lease).await;
