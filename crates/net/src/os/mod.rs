@@ -7,7 +7,6 @@ mod access_list;
 mod address;
 mod attribute;
 mod beneath;
-mod bind_mounts;
 mod checked_file;
 mod client_cache;
 mod cluster_file;
