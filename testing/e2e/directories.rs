@@ -163,7 +163,8 @@ fn a_flat_file_that_was_copied_alone_is_not_replaced_until_it_is_imported() {
     fs::copy(run.store().join("f"), new.store().join("f")).unwrap();
     fs::write(new.dir().join("other"), "other bytes").unwrap();
 
-    refused(new.load("f", None, &whole(SIZE, 2), &image), Status::NotCommitted);
+    let message = refused(new.load("f", None, &whole(SIZE, 2), &image), Status::Conflict);
+    mentions(&message, &["sheaf import", "store/f"]);
     let message = refused(new.save("f", 1, SIZE, &whole(SIZE, 2)), Status::Conflict);
     mentions(&message, &["sheaf import", "store/f"]);
     fails(&mut new.sheaf("import other f"));

@@ -34,16 +34,19 @@ fn failure<T>(result: io::Result<T>) -> ErrorKind {
     result.err().expect("the call succeeded").kind()
 }
 
+const ON_THE_WAY: &str = "dir-link is a symbolic link";
+
 #[track_caller]
 fn assert_finds<T>(what: &str, result: io::Result<T>) {
     let error = file_error("use", "it", &result.err().expect("the call succeeded"));
-    assert!(error.status == Status::Corrupt && error.message.contains(what), "{error}");
+    let status = if what == ON_THE_WAY { Status::Invalid } else { Status::Corrupt };
+    assert!(error.status == status && error.message.contains(what), "{error}");
 }
 
 #[test]
 fn no_call_follows_a_link_or_waits_for_a_fifo() {
     in_folder(false, async |files, _| {
-        for (path, what) in [("link", "link"), ("dir-link/file", "link"), ("fifo", "FIFO")] {
+        for (path, what) in [("link", "link"), ("dir-link/file", ON_THE_WAY), ("fifo", "FIFO")] {
             assert_finds(what, files.open(path, OpenMode::Read).await);
             assert_finds(what, files.open(path, OpenMode::Write).await);
             assert_finds(what, files.read_whole(path).await);
@@ -51,11 +54,11 @@ fn no_call_follows_a_link_or_waits_for_a_fifo() {
             assert_finds(what, files.kind(path).await);
             assert_finds(what, files.link(path, "new").await);
         }
-        assert_finds("link", files.list("dir-link").await);
-        assert_finds("link", files.remove("dir-link/file").await);
-        assert_finds("link", files.rename("mine", "dir-link/file").await);
-        assert_finds("link", files.make_dir("dir-link/new").await);
-        assert_finds("link", files.write_unsynced("dir-link/new", vec![]).await);
+        assert_finds(ON_THE_WAY, files.list("dir-link").await);
+        assert_finds(ON_THE_WAY, files.remove("dir-link/file").await);
+        assert_finds(ON_THE_WAY, files.rename("mine", "dir-link/file").await);
+        assert_finds(ON_THE_WAY, files.make_dir("dir-link/new").await);
+        assert_finds(ON_THE_WAY, files.write_unsynced("dir-link/new", vec![]).await);
         assert_eq!(failure(files.write_new("link", vec![]).await), ErrorKind::AlreadyExists);
         assert_eq!(failure(files.remove("../other/file").await), ErrorKind::InvalidFilename);
         assert!(files.list_dirs("").await.unwrap().is_empty());
@@ -66,12 +69,12 @@ fn no_call_follows_a_link_or_waits_for_a_fifo() {
 fn nor_does_a_kernel_without_openat2() {
     in_folder(false, async |_, store| {
         let root = Dir::open(store).unwrap().without_openat2();
-        for (path, what) in [("link", "link"), ("dir-link/file", "link"), ("fifo", "FIFO")] {
+        for (path, what) in [("link", "link"), ("dir-link/file", ON_THE_WAY), ("fifo", "FIFO")] {
             assert_finds(what, root.open_file(path, OFlags::RDONLY));
             assert_finds(what, root.open_file(path, OFlags::WRONLY));
         }
-        assert_finds("link", root.subdir("dir-link"));
-        assert_finds("link", root.list("dir-link"));
+        assert_finds(ON_THE_WAY, root.subdir("dir-link"));
+        assert_finds(ON_THE_WAY, root.list("dir-link"));
         fs::create_dir_all(store.join("a/b")).unwrap();
         root.create("a/b/c", OFlags::empty(), FILE_MODE).unwrap();
         assert!(read_whole(&root, "a/b/c").unwrap().is_empty());
