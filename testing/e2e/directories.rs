@@ -143,7 +143,11 @@ fn each_checkpoint_in_a_copy_of_a_running_job_is_whole_or_says_that_it_is_not() 
         let mut whole_ones = 0;
         for copy in &copies {
             for entry in fs::read_dir(copy.store().join("f.sheaf")).unwrap() {
-                let number = entry.unwrap().file_name().to_str().unwrap().parse().unwrap();
+                let name = entry.unwrap().file_name();
+                if name == ".work" {
+                    continue;
+                }
+                let number = name.to_str().unwrap().parse().unwrap();
                 let image = Image::default().updated(number, SIZE, &whole(SIZE, 1));
                 match load_numbered(copy, &image) {
                     Ok(_) => whole_ones += 1,
