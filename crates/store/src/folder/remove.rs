@@ -40,17 +40,22 @@ impl Folder {
         if *seen == File::default() && !self.exists(&home).await? {
             return Ok(());
         }
-        let remove = async |change: Change| {
-            // This is asked again in the turn. A command with nothing to do must not wait for that.
-            if !change.is_removal_due(after, seen).await? {
-                return Ok(());
-            }
-            let Some(number) = after else { return change.remove_all(seen).await };
-            change.go_back_to(number, seen).await.map_err(|error| match error.status {
-                // It was there when the command began, and an earlier try may have gone back to it.
-                Status::Expired | Status::NotCommitted => changed_during_removal(file),
-                _ => error,
-            })
+        // This is asked again in the turn. A command with nothing to do must not wait for that.
+        let look = self.no_change(file)?;
+        if !look.is_removal_due(after, seen).await? {
+            return Ok(());
+        }
+        let blame_change = |error: SheafError| match error.status {
+            // It was there when the command began, and an earlier try may have gone back to it.
+            Status::Expired | Status::NotCommitted => changed_during_removal(file),
+            _ => error,
+        };
+        // A command that can be refused at a glance makes nothing beside the checkpoints.
+        let goal = OptionFuture::from(after.map(|number| look.open_whole(number))).await;
+        let goal = goal.transpose().map_err(blame_change)?;
+        let remove = async |change: Change| match &goal {
+            Some(goal) => change.go_back_to(goal, seen).await.map_err(blame_change),
+            None => change.remove_all(seen).await,
         };
         // All of it is repeated, since a flat file needs more room after the change has begun.
         let removed = self.with_room_to_remove(|| self.try_change_alone(file, &remove)).await;
@@ -195,9 +200,15 @@ impl Change {
         self.check_turn().await
     }
 
-    async fn go_back_to(&self, number: Checkpoint, seen: &File) -> Result<(), SheafError> {
-        let kept = self.checkpoints.open(Some(number)).await?;
-        self.checkpoints.check_files(&kept).await?;
+    /// The checkpoint of this `number`, which has all its files at full length.
+    async fn open_whole(&self, number: Checkpoint) -> Result<KeptCheckpoint, SheafError> {
+        let opened = self.checkpoints.open(Some(number)).await?;
+        self.checkpoints.check_files(&opened).await?;
+        Ok(opened)
+    }
+
+    async fn go_back_to(&self, kept: &KeptCheckpoint, seen: &File) -> Result<(), SheafError> {
+        let number = kept.number;
         let description = self.description_of(number, kept.attempt).await?;
         self.check_removable(Some(number)).await?;
         let format = description.policy.format;
@@ -206,11 +217,11 @@ impl Change {
             if !self.owns_target().await? {
                 return Err(self.foreign_target());
             }
-            self.stage_checkpoint(&kept).await?;
+            self.stage_checkpoint(kept).await?;
         } else if is_flat && matches!(self.own_target().await?, Some(Some(_))) {
             return Err(self.has_no_image(number));
         } else {
-            self.check_segments(&kept).await?;
+            self.check_segments(kept).await?;
         }
         self.take_turn(|| ready(Ok(()))).await?;
         if !self.is_removal_due(Some(number), seen).await? {
@@ -233,7 +244,7 @@ impl Change {
             let images = for_all(newer.clone(), list).await?.concat();
             // Losing the turn stops a removal, but not a mark, and later saves' images must get none.
             let turn_taken = self.folder.stamp(&self.dir()).await?.ok_or_else(turn_lost)?.modified;
-            self.note_going_back(&kept, turn_taken).await?;
+            self.note_going_back(kept, turn_taken).await?;
             for_all(images, async |image: String| self.disown_image(&image).await).await?;
         }
         self.remove_in_order(newer.into_iter().rev().collect()).await?;
@@ -320,7 +331,7 @@ impl Change {
         self.check_replace().await?;
         // Other programs will read it without checksums.
         self.check_image(kept).await?;
-        self.stage_lists(&kept.arrays).await?;
+        self.stage_lists(kept.arrays).await?;
         let image = self.image_of(kept.number, kept.attempt);
         // The file may have been closed to others since that image had its name.
         let restricted = self.folder.files.restrict_like(&image, self.target()).await;
@@ -330,9 +341,9 @@ impl Change {
 
     /// Reads all of `kept` against its checksums, since the newer checkpoints may be the only whole ones.
     async fn check_segments(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {
-        let reader = self.folder.uncached_reader(&kept.root.dir);
+        let reader = self.folder.uncached_reader(kept.root.dir);
         let read_all = async {
-            for segment in reader.manifest(&kept.root).await?.segments().values() {
+            for segment in reader.manifest(kept.root).await?.segments().values() {
                 read_through(&*reader, segment).await?;
             }
             Ok(())
