@@ -5,6 +5,7 @@
 
 mod access_list;
 mod address;
+mod attribute;
 mod beneath;
 mod change_lock;
 mod checked_file;
