@@ -12,8 +12,8 @@ Whoever gives the name to an image or a list passes on the old file's rights jus
 | option | why not |
 | --- | --- |
 | only before the rename | A pause just there loses a `chmod` |
-| find the old file afterwards by another name | A list has none, and nor has an imported file |
-| hold it open everywhere | NFS and FUSE move an open file aside before they replace it, so the name would be free for a moment. There only the first step is done. This is reasoned, and was not tried |
+| find the old file afterwards in its checkpoint | A list is in none, and nor is an imported file |
+| hold it by its own name everywhere | NFS and FUSE move an open file aside before they replace it, so the name would be free for a moment. There it is held by a link in the turn. NFS was not tried |
 
 Whoever may write the turn could put another's private file there, to have it opened. So rights go only to a link to the checkpoint's image, or to a file that reads as a list.
 

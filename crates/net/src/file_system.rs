@@ -101,6 +101,7 @@ pub trait FileSystem: Send + Sync {
     }
     /// Gives the file at `path` the rights of `model`, which it is about to replace, as far as this user
     /// can. What this returns is for after the replacement, and passes on a change that came before that.
+    /// It may leave another name of `model` beside `path`.
     async fn take_rights(&self, _path: &str, _model: &str) -> io::Result<Option<LateRights>> {
         Ok(None)
     }

@@ -6,10 +6,12 @@
 use std::fs::File;
 use std::io::{self, ErrorKind};
 
-use rustix::fs::OFlags;
+use rustix::fs::{AtFlags, OFlags, StatxFlags, statx};
 
 use super::beneath::Dir;
+use super::folder::hard_link;
 use super::rights::{is_no_model, pass_on_rights, restrict_like, rights_of};
+use crate::is_full;
 
 /// A file that has taken the rights of another, which it is about to replace.
 pub struct Heir {
@@ -29,6 +31,9 @@ impl Held {
     }
 
     fn has_changed(&self) -> io::Result<bool> {
+        // The change may have been made on another machine.
+        let afresh = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
+        statx(&self.file, "", afresh, StatxFlags::MODE)?;
         Ok(rights_of(&self.file)? != self.rights)
     }
 }
@@ -50,6 +55,21 @@ impl Heir {
             new = Held::new(new.file)?;
         }
         Ok(Some(Self { new, old }))
+    }
+
+    /// Holds the old file by a second name, `spare`, and no longer by the name `model` that is to be
+    /// replaced. Gives nothing if it can have no such name, as a colleague's file may not.
+    pub fn hold_as(mut self, root: &Dir, model: &str, spare: &str) -> io::Result<Option<Self>> {
+        match hard_link(root, model, spare) {
+            // The request was sent twice.
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            Err(error) if error.kind() == ErrorKind::Unsupported || is_full(&error) => {
+                return Ok(None);
+            }
+            linked => linked?,
+        }
+        self.old.file = root.open_file(spare, OFlags::RDONLY)?.0;
+        Ok(Some(self))
     }
 
     /// For when the new file has the name.

@@ -228,9 +228,13 @@ impl FileSystem for OsFolder {
         let shown = self.full_path(model);
         let model = model.to_owned();
         let cache = self.cache.clone();
+        let spare = format!("{path}-replaces-{:016x}", self.host.random());
         let inherit = move |root: &Dir, path: &str| {
             let may_hold = cache.replaces_open_files(root)?;
-            Ok(Heir::inherit(root, path, &model)?.filter(|_| may_hold))
+            match Heir::inherit(root, path, &model)? {
+                Some(heir) if !may_hold => heir.hold_as(root, &model, &spare),
+                heir => Ok(heir),
+            }
         };
         let heir = match self.change(path, inherit).await {
             // A colleague has made the file, or all files have one mode. No other try would go better.
@@ -469,7 +473,7 @@ fn read_whole(root: &Dir, path: &str) -> io::Result<Vec<u8>> {
 }
 
 /// Links, and fails with `Unsupported` in all the ways in which a file system says that it cannot.
-fn hard_link(root: &Dir, from: &str, to: &str) -> io::Result<()> {
+pub fn hard_link(root: &Dir, from: &str, to: &str) -> io::Result<()> {
     let (from_dir, from) = root.parent_of(from)?;
     let (to_dir, to) = root.parent_of(to)?;
     // The call would give a second name to a symbolic link as gladly as to a file.
