@@ -3,12 +3,14 @@
 //! Sheaf's own variables come first, and an empty variable counts as not set.
 
 use std::hash::{BuildHasher, RandomState};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use sheaf_core::plan::Domains;
 use sheaf_core::{Rank, SheafError, Status, timeouts};
 use sheaf_net::Interface;
-use sheaf_net::os::{Location, environment, parse_variable as parse};
+use sheaf_net::os::Location;
+use sheaf_net::os::variables::{self, Lookup, environment, is_time};
 
 use crate::launcher::JobLauncher;
 
@@ -55,6 +57,14 @@ fn random_name(prefix: &str) -> String {
     format!("{prefix}-{:016x}", RandomState::new().hash_one(std::process::id()))
 }
 
+/// Passes `settings` on. Rank zero warns for its job, and so does a process that cannot join.
+fn warn_of_ignored(settings: Result<Settings, SheafError>) -> Result<Settings, SheafError> {
+    if !settings.as_ref().is_ok_and(|settings| settings.rank > Rank(0)) {
+        variables::warn_of_ignored();
+    }
+    settings
+}
+
 impl Settings {
     /// How long a link within the job may hear nothing.
     pub(crate) fn link_silence(&self) -> Duration {
@@ -82,7 +92,7 @@ impl Settings {
 
     /// The settings that this process's environment gives.
     pub fn from_env() -> Result<Self, SheafError> {
-        Self::from_variables(&environment)
+        warn_of_ignored(Self::from_variables(&environment))
     }
 
     /// As [`Self::from_env`], for a job of this process alone, whatever launched it.
@@ -106,11 +116,11 @@ impl Settings {
     /// `name` need only differ from the other parts of the same launch, because the name of the
     /// launcher's run is put before it. A name that starts with a slash is used as it is.
     pub fn for_part(name: &str, rank: Rank, size: u32) -> Result<Self, SheafError> {
-        Self::part_from_variables(&environment, name, rank, size)
+        warn_of_ignored(Self::part_from_variables(&environment, name, rank, size))
     }
 
     fn part_from_variables(
-        variable: &dyn Fn(&str) -> Option<String>,
+        variable: Lookup,
         name: &str,
         rank: Rank,
         size: u32,
@@ -123,22 +133,25 @@ impl Settings {
         Self::with_variables(variable, &job, rank, size)
     }
 
-    fn from_variables(variable: &dyn Fn(&str) -> Option<String>) -> Result<Self, SheafError> {
+    pub(crate) fn from_variables(variable: Lookup) -> Result<Self, SheafError> {
         let launcher = JobLauncher::detect(variable);
         if launcher.is_absent() {
             return Self::with_variables(variable, &random_name("alone"), Rank(0), 1);
         }
         let rank = launcher.rank()?;
         let size = launcher.size()?;
-        let job = launcher.run().ok_or_else(|| launcher.missing("SHEAF_JOB"))?;
+        let job = launcher.job(size);
         // The launcher gives one name to all the serial programs that a batch script starts.
         let is_serial = size == 1 && variable("SHEAF_JOB").is_none();
-        let job = if is_serial { random_name(&job) } else { job };
+        let job = match job {
+            job if is_serial => random_name(job.as_deref().unwrap_or("alone")),
+            job => job.ok_or_else(|| launcher.missing("SHEAF_JOB"))?,
+        };
         Self::with_variables(variable, &job, rank, size)
     }
 
     fn with_variables(
-        variable: &dyn Fn(&str) -> Option<String>,
+        variable: Lookup,
         job: &str,
         rank: Rank,
         size: u32,
@@ -151,13 +164,13 @@ impl Settings {
             Location::from_variables(&|name| variable(name).filter(|_| is_store(name)))
         })?;
         let defaults = Self::new(location, job, rank, size);
-        let silence = seconds(variable, "SHEAF_SILENCE");
-        let lateness = seconds(variable, "SHEAF_LATENESS");
-        let domains = parse(variable, "SHEAF_DOMAINS");
-        let shared_windows = parse(variable, "SHEAF_SHARED_WINDOWS");
-        let interface = parse(variable, "SHEAF_INTERFACE");
+        let silence = variables::time(variable, "SHEAF_SILENCE");
+        let lateness = variables::time(variable, "SHEAF_LATENESS");
+        let domains = variables::word(variable, "SHEAF_DOMAINS");
+        let shared_windows = variables::switch(variable, "SHEAF_SHARED_WINDOWS");
+        let interface = variables::parsed(variable, "SHEAF_INTERFACE");
         let settings = Self {
-            node: variable("SHEAF_NODE").unwrap_or(defaults.node),
+            node: variables::text(variable, "SHEAF_NODE").unwrap_or(defaults.node),
             silence: unless_wrong(silence, &mut mistake).unwrap_or(defaults.silence),
             lateness: unless_wrong(lateness, &mut mistake).unwrap_or(defaults.lateness),
             domains: unless_wrong(domains, &mut mistake).unwrap_or(defaults.domains),
@@ -169,6 +182,35 @@ impl Settings {
             Some(mistake) if size <= 1 => Err(mistake),
             mistake => Ok(Self { mistake, ..settings }),
         }
+    }
+
+    /// The settings by which files are found and stored, as they would be typed.
+    pub(crate) fn for_files(&self) -> String {
+        let (keep, of_folder) = match &self.location {
+            Location::Cluster(_, keep) => (*keep, String::new()),
+            Location::Folder(_, options, from) => {
+                let from = from.iter().flat_map(std::path::absolute).next().unwrap_or_default();
+                let from = PathBuf::from_iter(from.components());
+                (
+                    options.keep,
+                    format!(" SHEAF_FORMAT={} SHEAF_FROM={}", options.format, from.display()),
+                )
+            }
+        };
+        format!("SHEAF_KEEP={}{of_folder}", keep.map(|keep| keep.to_string()).unwrap_or_default())
+    }
+
+    /// Any rank may come first and lead its node. So if they differ, chance would decide whether the
+    /// model finds its restart.
+    pub(crate) fn differ_from_leaders(&self, leaders: &str) -> Option<SheafError> {
+        let own = self.for_files();
+        // The jobs of MPI-IO only move a draft's bytes, and its first rank decides the rest.
+        (own != leaders && self.memory_group.is_none()).then(|| {
+            invalid(format!(
+                "rank {} has `{own}`, but another rank of its node has `{leaders}`. Give all the same",
+                self.rank
+            ))
+        })
     }
 
     pub(crate) fn check(&self) -> Result<(), SheafError> {
@@ -192,21 +234,6 @@ fn unless_wrong<T>(
     mistake: &mut Option<SheafError>,
 ) -> Option<T> {
     parsed.map_err(|error| _ = mistake.get_or_insert(error)).ok().flatten()
-}
-
-fn is_time(time: Duration) -> bool {
-    (1..1 << 40).contains(&time.as_millis())
-}
-
-fn seconds(
-    variable: &dyn Fn(&str) -> Option<String>,
-    name: &str,
-) -> Result<Option<Duration>, SheafError> {
-    let convert = |seconds| {
-        let time = Duration::try_from_secs_f64(seconds).ok().filter(|time| is_time(*time));
-        time.ok_or_else(|| invalid(format!("{name} must be positive and finite")))
-    };
-    parse(variable, name)?.map(convert).transpose()
 }
 
 #[cfg(test)]
@@ -252,6 +279,73 @@ mod tests {
         // The size of the allocation is not that of the launch.
         let error = settings(&format!("{torque} ALPS_APP_ID=81 ALPS_APP_PE=0")).unwrap_err();
         assert!(error.message.contains("SHEAF_SIZE") && error.message.contains("aprun"));
+    }
+
+    fn place(variables: &str) -> Result<(u32, u32), Status> {
+        let found = settings(&format!("SHEAF_STORE=d {variables}"));
+        found.map(|found| (found.rank.0, found.size)).map_err(|error| error.status)
+    }
+
+    const SCRIPT: &str = "SLURM_JOB_ID=7 SLURM_PROCID=0 SLURM_JOB_NODELIST=n[1-4]";
+    const ONE_TASK: &str = "SLURM_JOB_ID=7 SLURM_PROCID=0 SLURM_STEP_ID=0 SLURM_NTASKS=1";
+
+    #[test]
+    fn each_launcher_gives_the_size_of_its_launch() {
+        for launcher in [
+            "FLUX_JOB_ID=f1 FLUX_TASK_RANK=1 FLUX_JOB_SIZE=2",
+            "FLUX_JOB_ID=f1 FLUX_TASK_RANK=1 FLUX_JOB_SIZE=2 PMI_RANK=1 PMI_SIZE=2 PMI_FD=5",
+            "LSB_JOBID=4 PMIX_NAMESPACE=1 PMIX_RANK=1 JSM_NAMESPACE_RANK=1 JSM_NAMESPACE_SIZE=2",
+            "MPIRUN_ID=9 MV2_COMM_WORLD_RANK=1 MV2_COMM_WORLD_SIZE=2 PMI_PORT=h:1",
+            "PMIX_NAMESPACE=p PMIX_RANK=1 SHEAF_SIZE=2",
+            "RANK=1 WORLD_SIZE=2 SHEAF_JOB=j",
+            "SLURM_PROCID=1 SLURM_STEP_ID=0 SLURM_STEP_NUM_TASKS=2 RANK=0 WORLD_SIZE=4",
+        ] {
+            assert_eq!(
+                place(&format!("{launcher} {SCRIPT} SLURM_NTASKS=4")),
+                Ok((1, 2)),
+                "{launcher}"
+            );
+        }
+    }
+
+    #[test]
+    fn numbered_processes_within_one_task_are_not_each_alone() {
+        for inner in ["WORLD_SIZE=2", "PMIX_RANK=0", "PMIX_RANK=1", "PMI_PORT=h:1 PMI_ID=0"] {
+            assert_eq!(place(&format!("{ONE_TASK} {inner}")), Err(Status::Invalid), "{inner}");
+            assert_eq!(place(&format!("{SCRIPT} {inner}")), Err(Status::Invalid), "{inner}");
+        }
+        let inner = "SLURM_JOB_ID=7 SLURM_STEP_ID=1 SLURM_PROCID=0 SLURM_NTASKS=2";
+        assert_eq!(place(&format!("PMI_RANK=0 PMI_SIZE=1 {inner}")), Err(Status::Invalid));
+    }
+
+    #[test]
+    fn a_program_that_is_started_once_is_alone() {
+        for alone in [
+            SCRIPT,
+            &format!("{SCRIPT} SLURM_NTASKS=8"),
+            &format!("{SCRIPT} SLURM_NTASKS=8 SHEAF_SIZE=1"),
+            &format!("{SCRIPT} SLURM_NTASKS=8 SLURM_STEP_ID=4294967290 SHEAF_JOB=j"),
+            &format!("{SCRIPT} SLURM_NTASKS=8 PMI_RANK=0 PMI_SIZE=1 PMI_FD=5"),
+            &format!("{ONE_TASK} PMIX_RANK=0 PMIX_NAMESPACE=slurm.pmix.7.0"),
+            "PBS_JOBID=5 PBS_NODENUM=0 PBS_TASKNUM=1",
+            "PBS_JOBID=5 PBS_NODENUM=0 PBS_TASKNUM=1 PBS_VNODENUM=0 PBS_NP=8",
+            "RANK=3",
+        ] {
+            assert_eq!(place(alone), Ok((0, 1)), "{alone}");
+        }
+        assert_eq!(place("SLURM_JOB_ID=7 SLURM_PROCID=0 SLURM_NTASKS=8"), Ok((0, 8)));
+        assert_eq!(place(&format!("{SCRIPT} SLURM_NTASKS=8 SHEAF_RANK=0")), Ok((0, 8)));
+    }
+
+    #[test]
+    fn only_the_shares_of_a_job_keep_one_name_across_launches() {
+        let job = |more: &str| {
+            let launch = "SLURM_JOB_ID=7 SLURM_STEP_ID=3 SLURM_PROCID=1 SLURM_NTASKS=2";
+            settings(&format!("SHEAF_STORE=d SHEAF_JOB=j {launch} {more}")).unwrap().job
+        };
+        assert_eq!([job(""), job("SHEAF_SIZE=2")], ["j@7.3", "j@7.3"]);
+        assert_eq!([job("SHEAF_SIZE=4"), job("SHEAF_SIZE=4 SHEAF_RANK=3")], ["j", "j"]);
+        assert_eq!(job("SHEAF_LAUNCH=x SHEAF_SIZE=4 SHEAF_RANK=3"), "j@x");
     }
 
     #[test]

@@ -85,14 +85,11 @@ fn pass_on_group(from: &File, to: &File) -> io::Result<u32> {
 }
 
 fn pass_on_list(from: &File, to: &File) -> Result<(), Errno> {
-    let mut list = vec![0; LARGEST_LIST];
-    let passed = match fgetxattr(from, ACCESS_LIST, &mut list[..]) {
-        Ok(length) => return fsetxattr(to, ACCESS_LIST, &list[..length], XattrFlags::empty()),
-        // `to` may have inherited a list from its directory.
-        Err(Errno::NODATA) => fremovexattr(to, ACCESS_LIST),
-        Err(errno) => Err(errno),
-    };
-    match passed {
+    if let Some(list) = attribute::read(|list| fgetxattr(from, ACCESS_LIST, list))? {
+        return fsetxattr(to, ACCESS_LIST, &list, XattrFlags::empty());
+    }
+    // `to` may have inherited a list from its directory.
+    match fremovexattr(to, ACCESS_LIST) {
         Err(Errno::NODATA | Errno::NOTSUP) => Ok(()),
         passed => passed,
     }

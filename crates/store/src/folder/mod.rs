@@ -41,6 +41,7 @@ mod image;
 mod inherited;
 mod job_files;
 mod messages;
+mod naming;
 mod objects;
 mod overdue;
 mod ownership;
