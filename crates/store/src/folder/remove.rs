@@ -8,6 +8,7 @@ use std::future::ready;
 use std::io::ErrorKind;
 use std::num::NonZero;
 
+use futures::future::OptionFuture;
 use sheaf_core::folder::{
     DESCRIPTION, Description, Format, Found, Ticket, keep_note, parse_keep_note,
 };
@@ -341,9 +342,9 @@ impl Change {
 
     /// Reads all of `kept` against its checksums, since the newer checkpoints may be the only whole ones.
     async fn check_segments(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {
-        let reader = self.folder.uncached_reader(kept.root.dir);
+        let reader = self.folder.uncached_reader(&kept.root.dir);
         let read_all = async {
-            for segment in reader.manifest(kept.root).await?.segments().values() {
+            for segment in reader.manifest(&kept.root).await?.segments().values() {
                 read_through(&*reader, segment).await?;
             }
             Ok(())
