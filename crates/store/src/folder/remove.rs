@@ -332,7 +332,7 @@ impl Change {
         self.check_replace().await?;
         // Other programs will read it without checksums.
         self.check_image(kept).await?;
-        self.stage_lists(kept.arrays).await?;
+        self.stage_lists(&kept.arrays).await?;
         let image = self.image_of(kept.number, kept.attempt);
         // The file may have been closed to others since that image had its name.
         let restricted = self.folder.files.restrict_like(&image, self.target()).await;
