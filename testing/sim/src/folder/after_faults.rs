@@ -113,7 +113,14 @@ pub fn check_kept(world: &World, file: &File) {
         let is_noted = world.folder.tree.lock().find(&note).is_some();
         is_noted && history.damage(image.attempt) == Damage::Bytes
     };
-    if whole.filter(|image| !is_known_rotten(image)).count() > world.cluster.keep as usize {
+    let is_changed = |image: &Image| {
+        let dir = format!("{}{CHECKPOINTS_SUFFIX}/{}", file.name, image.number);
+        let tree = world.folder.tree.lock();
+        let flat = tree.find(&object_path(&dir, flat_image(image.attempt)));
+        flat.is_some_and(|flat| tree.nodes[flat].is_touched)
+    };
+    let counted = whole.filter(|image| !is_known_rotten(image) && !is_changed(image));
+    if counted.count() > world.cluster.keep as usize {
         world.violate(Promise::Healing, format!("{} keeps too many checkpoints", file.name));
     }
 }

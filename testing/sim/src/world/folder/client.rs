@@ -20,7 +20,7 @@ use sheaf_net::{
 
 use super::cache::{Cache, Listing};
 use super::lustre::OpenDir;
-use super::tree::{Edit, Inode, Name, Node, Tree, has_whole_block};
+use super::tree::{Edit, Inode, Name, Node, ROOT, Tree, has_whole_block};
 use super::{Actor, ClientFault, Mishap, Room, User, Writers};
 use crate::Promise;
 use crate::world::machine::Simulated;
@@ -609,7 +609,12 @@ impl FileSystem for Client {
 
     async fn make_dir(&self, dir: &str) -> io::Result<()> {
         let target = self.target(dir);
-        let like = Node { is_dir: true, ..Node::default() };
+        let mut like = Node { is_dir: true, ..Node::default() };
+        // As on a real machine, a guest gives Sheaf's own directories the mode of the folder.
+        let is_guests = self.user() != User::default() && dir.starts_with(OWN_DIR);
+        if is_guests && self.world.folder.tree.lock().nodes[ROOT].writers == Writers::Everyone {
+            like.writers = Writers::Everyone;
+        }
         self.make(dir, move |client: &Self| client.create(&target, &like)).await.map(drop)
     }
 

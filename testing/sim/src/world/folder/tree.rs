@@ -131,6 +131,8 @@ pub struct Node {
     pub synced: Contents,
     /// How often it has been written to, which stands for the time of that.
     pub edits: u32,
+    /// Whether a person has edited it, or changed its time.
+    pub is_touched: bool,
     pub mark: Vec<u8>,
     /// Whether a byte of it has been damaged.
     pub is_rotted: bool,
