@@ -18,7 +18,7 @@ If only some ranks exit with an error, the close fails on the others, and HDF5 1
 
 ## What remains
 
-Both scripts are expected to fail.
+[A later rule](../hdf5-endings.md) has ended both of these.
 
 **The program calls `MPI_Finalize` first, as mpi4py does after an uncaught exception, or exits with status 0** (`stored/hdf5_job_that_finalizes_after_an_error_commits_half_a_save`).
 Up to the close, it makes the same calls as a program that has finished its save and leaves the file to HDF5, which must be committed. Refusing both would drop whole saves of jobs that succeed.

@@ -313,8 +313,9 @@ static int close_after_finalize(const struct file *file) {
 EXPORT(File_close, (MPI_File *handle)) {
     struct file *file = handle ? find_open_or_finalized(*handle) : NULL;
     if (!file) return NATIVE(File_close)(handle);
-    /* This may read the file, so it must still be listed. */
+    /* These may read the file, so it must still be listed. */
     enum hdf5_close hdf5_close = is_open(file) ? judge_hdf5_close(file, __builtin_return_address(0)) : FINISHED;
+    bool is_refused = is_open(file) && is_refused_by_hdf5(file);
     set_link(file->handle, &file->next);
     file->is_unfinished = hdf5_close != FINISHED;
     /* An ordinary path's draft stays in sight whenever its close fails. */
@@ -322,7 +323,6 @@ EXPORT(File_close, (MPI_File *handle)) {
     if (!file->is_unfinished) abandon_if_aborting(file);
     pass_writes_on(file);
     bool is_by_pnetcdf_abort = is_open(file) && is_aborted_by_pnetcdf(file);
-    bool is_refused = is_open(file) && is_refused_by_hdf5(file);
     file->is_aborted = (is_open(file) && is_aborted_by_netcdf(file)) || is_by_pnetcdf_abort || is_refused;
     /* PnetCDF closes each rank's own handle, and then the one that the ranks share. Only a rank that
      * is alone may decide by itself to leave the commit to that. */
@@ -334,6 +334,8 @@ EXPORT(File_close, (MPI_File *handle)) {
                 : file->path           ? close_path(file, is_one_of_several)
                 : file->is_left_to_mpi ? close_left_to_mpi(file)
                                        : close_after_finalize(file);
+    /* That refusal was inferred, and the close may be the program's after all. */
+    if (is_refused && file->may_replace_hdf5) class = MPI_ERR_IO;
     if (file->is_nameless) count_nameless_open(-1);
     just_aborted = is_by_pnetcdf_abort ? file->tally : 0;
     hints_of_aborted = file->given_hints;
@@ -397,6 +399,9 @@ static void publish_at_barrier(MPI_Comm comm, bool is_over) {
         int likeness;
         PMPI_Comm_compare(comm, file->comm, &likeness);
         bool together = file->has_collective_barriers && likeness != MPI_UNEQUAL;
+        /* Then only a rank outside the open could gain, and publishing alone costs a revision. */
+        if (!together && file->shows_writes_at_once && (likeness != MPI_UNEQUAL || is_whole_job(file->comm)))
+            continue;
         if (!(together && is_over)) core_publish(file->core, together);
     }
     pthread_rwlock_unlock(&files_lock);

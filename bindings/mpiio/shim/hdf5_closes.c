@@ -9,12 +9,13 @@
 
 /* That of version 1. A write that also has the root group is longer. */
 enum { LONGEST_SUPERBLOCK = 100 };
+/* More than a failing H5Fcreate writes, which is at most the superblock's extension and its tables. */
+enum { MOST_SCRAP_BYTES = 1024 };
 
 /* Not H5Fcreate, which also calls the program's error handler. That may close a save. */
 static struct function hdf5_open = {.name = "H5F_open"};
 
-static bool is_superblock(const void *buffer, MPI_Count count, MPI_Datatype type, MPI_Count type_size) {
-    if (count > LONGEST_SUPERBLOCK / type_size) return false;
+static bool begins_with_signature(const void *buffer, int count, MPI_Datatype type) {
     char bytes[LONGEST_SUPERBLOCK] = "";
     PMPI_Pack(buffer, count, type, bytes, sizeof bytes, &(int){0}, MPI_COMM_SELF);
     return memcmp(bytes, HDF5_SIGNATURE, strlen(HDF5_SIGNATURE)) == 0;
@@ -22,14 +23,13 @@ static bool is_superblock(const void *buffer, MPI_Count count, MPI_Datatype type
 
 void note_hdf5_write(struct file *file, const void *buffer, MPI_Count count, MPI_Datatype type) {
     if (!file->may_be_hdf5 || count <= 0 || !type || type == MPI_DATATYPE_NULL) return;
+    MPI_Count type_size, length;
+    PMPI_Type_size_x(type, &type_size);
+    if (type_size <= 0 || __builtin_mul_overflow(count, type_size, &length)) return;
     /* A close rewrites the superblock although nothing has changed. Whatever else it writes is a change
      * that HDF5 has held back since the last sync, such as a new dataset. */
-    if (file->may_replace_hdf5 || has_end_begun()) {
-        MPI_Count type_size;
-        PMPI_Type_size_x(type, &type_size);
-        if (type_size == 0 || is_superblock(buffer, count, type, type_size)) return;
-    }
-    file->has_changed = true;
+    if (has_end_begun() && length <= LONGEST_SUPERBLOCK && begins_with_signature(buffer, count, type)) return;
+    file->written += length;
     file->has_changed_since_sync = true;
 }
 
@@ -109,7 +109,7 @@ static bool had_hdf5_signature(struct file *file, const char *path) {
 }
 
 void look_for_hdf5_create(struct file *file, const char *path) {
-    if (!file->may_be_hdf5 || !(file->mode & MPI_MODE_CREATE)) return;
+    if (!file->may_be_hdf5 || !(file->mode & MPI_MODE_CREATE) || file->mode & MPI_MODE_DELETE_ON_CLOSE) return;
     file->is_created_by_hdf5 = is_within(&hdf5_open);
     bool is_hidden = !file->is_created_by_hdf5 && !hdf5_open.in_program && !file->is_main_handle &&
                      find_caller(file->opener, contains_hdf5);
@@ -119,12 +119,12 @@ void look_for_hdf5_create(struct file *file, const char *path) {
 
 /* H5Fcreate opens and empties the file before it has checked all its settings, and some ranks may write.
  * The stack tells its close from that of a file which is meant to be empty, as one of HDF5's split driver
- * may be. Without symbols, the sign is that an HDF5 file is to be replaced by one with no root group. */
+ * may be. Without symbols, the sign is that an HDF5 file is to be replaced by a few bytes with no signature. */
 bool is_refused_by_hdf5(struct file *file) {
     if (!file->may_replace_hdf5) return file->is_created_by_hdf5 && is_within(&hdf5_open);
-    if (on_any_rank(file, file->has_changed)) return false;
+    if (on_any_rank(file, file->written > MOST_SCRAP_BYTES) || has_hdf5_signature(file)) return false;
     if (file->ranks.rank == 0)
-        fprintf(stderr, "sheaf: an HDF5 file is kept, since nothing was written in its place, as when "
+        fprintf(stderr, "sheaf: an HDF5 file is kept, since next to nothing was written in its place, as when "
                         "H5Fcreate fails. To empty such a file, delete it first\n");
     return true;
 }

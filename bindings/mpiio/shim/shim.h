@@ -91,8 +91,9 @@ struct file {
     bool is_created_by_hdf5;
     /* Whether it was created over an HDF5 file, by a program whose HDF5 has no symbols. */
     bool may_replace_hdf5;
-    /* If it may be HDF5's: whether this rank has written more than a close does by itself. */
-    _Atomic bool has_changed, has_changed_since_sync;
+    /* If it may be HDF5's: how many bytes this rank has written, and whether any since the last sync. */
+    _Atomic uint64_t written;
+    _Atomic bool has_changed_since_sync;
     _Atomic bool has_tried_to_sync;
     /* Whether its close is to fail, and to leave what was written in sight. */
     bool is_unfinished;
@@ -106,6 +107,8 @@ struct file {
     /* Whether the file's ranks may publish together at a barrier. That is so if none has
      * MPI_THREAD_MULTIPLE, since no other call on the file can then race with the barrier. */
     bool has_collective_barriers;
+    /* Whether they see each other's writes without publishing, as in a file of HDF5's. */
+    bool shows_writes_at_once;
     MPI_Offset displacement;
     MPI_Datatype elementary, tile;
     const char *representation;

@@ -68,6 +68,7 @@ static int open_core(struct file *file, const char *name, enum clobber clobber) 
      * open is taken for HDF5's, that only costs time and room. */
     bool is_hdf5s = file->may_be_hdf5 && !file->is_main_handle && find_caller(file->opener, contains_hdf5);
     mode.is_hdf5 = !on_all_ranks(file->comm, !is_hdf5s);
+    file->shows_writes_at_once = mode.is_hdf5;
     return mpi_class(core_open(comm, name, mode, size == 1 ? file->common : NULL, &file->core));
 }
 

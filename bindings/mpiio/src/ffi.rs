@@ -295,7 +295,6 @@ extern "C" fn core_publish(file: &Handle, together: bool) -> c_int {
     guarded(|| {
         match together {
             true => _ = file.lock().file.publish(true),
-            false if file.state.lock().shows_writes_at_once() => {}
             false => _ = file.state.lock().publish(Comm::ALONE),
         }
         Ok(())

@@ -66,7 +66,7 @@ impl File {
         let Mode { writes, create, exclusive, truncate, job, .. } = mode;
         let by_path = crate::routes::is_stored_by_name(&name);
         let flags = OpenFlags { create, exclusive, truncate, by_path };
-        let options = OpenOptions { writes, flags, job, keeps_unfinished: mode.is_hdf5 };
+        let options = OpenOptions { writes, flags, job, is_hdf5: mode.is_hdf5 };
         let opened = OpenFile::open(comm, name.clone(), options, common);
         // After any other error the store may not answer, and a second wait would only delay that error.
         let has_answered = opened.as_ref().err().is_none_or(|it| it.status == Status::NotCommitted);
@@ -144,6 +144,7 @@ impl File {
     }
 
     pub fn size(&self) -> Result<u64> {
+        self.open.follow_hdf5_writers(Comm::ALONE)?;
         Ok(sheaf_file::size(self.open.state())?)
     }
 
@@ -164,6 +165,7 @@ impl File {
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
         let comm = self.comm_for(together);
+        self.open.follow_hdf5_writers(comm)?;
         let mut state = match &access {
             Ok(access) if comm.size == 1 => {
                 sheaf_file::lock_for_access(self.open.state(), access, writes)?

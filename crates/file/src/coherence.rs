@@ -8,6 +8,7 @@
 
 use parking_lot::MutexGuard;
 use sheaf::drafts::{ByteRange, decode, encode};
+use sheaf_core::comm::Comm;
 use sheaf_core::open_file::{ClaimRequest, Claims, Release};
 
 use crate::Result;
@@ -78,6 +79,17 @@ pub fn lock_for_access<'a>(
 pub fn size(state: &SharedState) -> Result<u64> {
     let known = state.lock().draft.known_size();
     lock_alone(state, || (ByteRange::new(known, ByteRange::ALL.end), Need::Size))?.size()
+}
+
+/// Lets the job's other opens see every write that has returned on any rank of this one. It does not
+/// count as the program's sync.
+pub fn show_to_job(state: &SharedState) -> Result<()> {
+    // What has lost a write will never be committed, and must not keep the job from reading the file.
+    if state.lock().check().is_err() {
+        return Ok(());
+    }
+    let mut locked = lock_alone(state, || (ByteRange::ALL, Need::ReadStored))?;
+    locked.move_writes(|draft| draft.sync(Comm::ALONE))
 }
 
 fn lock_alone(

@@ -45,8 +45,9 @@ pub struct OpenOptions {
     pub flags: OpenFlags,
     /// A random name that the processes of this job have agreed on.
     pub job: u64,
-    /// Whether the file is saved as `NAME.incomplete`, if the program ends without syncing it.
-    pub keeps_unfinished: bool,
+    /// Whether HDF5 writes it. Its writes must then be visible at once, and it is saved as
+    /// `NAME.incomplete` if the program ends without syncing it.
+    pub is_hdf5: bool,
 }
 
 pub struct OpenDraft {

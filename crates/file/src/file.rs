@@ -7,6 +7,7 @@
 //! opens in their common [draft](sheaf_core::draft).
 
 use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -15,6 +16,7 @@ use sheaf::drafts::{FileName, RunId};
 use sheaf_core::open_file::{Changes, HandleId};
 
 use crate::Result;
+use crate::coherence::show_to_job;
 use crate::draft::OpenOptions;
 use crate::session::delete;
 use crate::state::{Closing, FileState, SharedState, lock_together};
@@ -22,6 +24,9 @@ use sheaf_core::comm::Comm;
 
 /// The opens for writing that this process has, the oldest first.
 static WRITING: Mutex<Vec<(FileName, Weak<Mutex<FileState>>)>> = Mutex::new(Vec::new());
+
+/// The process's read-only handles. Each has a flag, which is set once HDF5 writes that file beside it.
+static READING: Mutex<Vec<(FileName, Weak<AtomicBool>)>> = Mutex::new(Vec::new());
 
 thread_local! {
     /// What this thread's last close has [handed over](Closing::HandOver), and in which open.
@@ -32,10 +37,12 @@ thread_local! {
 pub struct OpenFile {
     name: FileName,
     job: u64,
+    writes: bool,
     comm: Comm,
     state: SharedState,
     handle: HandleId,
     first_open: RunId,
+    is_beside_hdf5: Arc<AtomicBool>,
 }
 
 impl OpenFile {
@@ -66,7 +73,17 @@ impl OpenFile {
             }
         };
         let first_open = state.lock().draft.id();
-        let file = Self { name, job: options.job, comm, state, handle, first_open };
+        let file = Self {
+            name,
+            job: options.job,
+            writes: options.writes,
+            comm,
+            state,
+            handle,
+            first_open,
+            is_beside_hdf5: Arc::default(),
+        };
+        file.introduce_readers(options);
         let is_shared = earlier.iter().any(|open| Arc::ptr_eq(open, &file.state));
         match file.prepare(options, is_shared) {
             Ok(()) => Ok(file),
@@ -76,6 +93,30 @@ impl OpenFile {
                 Err(error)
             }
         }
+    }
+
+    /// Flags the read-only handles that an open of HDF5's is now beside, whichever came first.
+    fn introduce_readers(&self, options: OpenOptions) {
+        if !options.writes {
+            let mut reading = READING.lock();
+            reading.retain(|(_, flag)| flag.strong_count() > 0);
+            reading.push((self.name.clone(), Arc::downgrade(&self.is_beside_hdf5)));
+        }
+        if !hdf5_opens(&self.name).is_empty() {
+            let reading = READING.lock();
+            let flags = reading.iter().filter(|(name, _)| *name == self.name);
+            flags.filter_map(|(_, flag)| flag.upgrade()).for_each(|flag| flag.store(true, Relaxed));
+        }
+    }
+
+    /// Collective, before each read. A read-only handle is no snapshot once its process has had the file
+    /// open for HDF5 to write. This moves it on to all that those opens have written.
+    pub fn follow_hdf5_writers(&self, comm: Comm) -> Result<()> {
+        if self.writes || !comm.any(self.is_beside_hdf5.load(Relaxed)) {
+            return Ok(());
+        }
+        comm.agree(hdf5_opens(&self.name).iter().try_for_each(show_to_job))?;
+        self.lock_for(comm).draft.sync(comm)
     }
 
     fn prepare(&self, options: OpenOptions, is_shared: bool) -> Result<()> {
@@ -169,6 +210,12 @@ impl OpenFile {
         // another rank has published and has not synced.
         self.first_open.0 << 1 | u64::from(self.comm.size == 1)
     }
+}
+
+fn hdf5_opens(name: &FileName) -> Vec<SharedState> {
+    let mut opens = opens_for_writing(name);
+    opens.retain(|open| open.lock().draft.options.is_hdf5);
+    opens
 }
 
 fn opens_for_writing(name: &FileName) -> Vec<SharedState> {

@@ -194,19 +194,15 @@ impl FileState {
         self.move_writes(|draft| draft.publish(comm))
     }
 
-    /// Whether the open's ranks see each other's writes without [publishing](Self::publish).
-    pub fn shows_writes_at_once(&self) -> bool {
-        !matches!(self.visibility, Visibility::OncePublished)
-    }
-
-    /// Has them do so from now on, if `comm` has them all. `connect` is collective, and gives nothing on
+    /// Has the open's ranks see each other's writes without [publishing](Self::publish),
+    /// if `comm` has them all. `connect` is collective, and gives nothing on
     /// all ranks or on none. Each independent call must then [lock](crate::lock_for_access) the state for itself.
     pub fn show_writes_at_once(
         &mut self,
         comm: Comm,
         connect: impl FnOnce() -> Option<Box<dyn Peers>>,
     ) -> Result<()> {
-        if comm.size == 1 || self.shows_writes_at_once() {
+        if comm.size == 1 || !matches!(self.visibility, Visibility::OncePublished) {
             return Ok(());
         }
         // An earlier handle's writes have no claims.
@@ -384,7 +380,7 @@ impl FileState {
         };
         match finished {
             Ok(()) => self.move_writes(|draft| draft.store_all(comm)),
-            Err(why) if how == Closing::Unfinished || self.draft.options.keeps_unfinished => {
+            Err(why) if how == Closing::Unfinished || self.draft.options.is_hdf5 => {
                 Err(self.keep_in_sight(comm, why))
             }
             Err(why) => Err(why),

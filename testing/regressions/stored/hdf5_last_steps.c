@@ -2,7 +2,7 @@
  *   latest, together   ask for HDF5's newest format, and for collective writes of metadata
  *   create, open       the first also makes the datasets a and b      a, b   fill that dataset with VALUE
  *   note               adds an attribute, which HDF5 only caches      show   prints the cells of a and b, or ? if they differ
- *   flush, close, finalize, exit0, exit2                              later  leaves what follows the exit to a handler
+ *   flush, close, remove, finalize, exit0, exit2                      later  leaves what follows the exit to a handler
  *   raw                opens FILE.raw through MPI-IO itself, and writes to it    unraw  closes that
  * With EARLY set, HDF5 starts before MPI, and so closes nothing in MPI_Finalize. */
 #include <hdf5.h>
@@ -54,6 +54,7 @@ static void take_steps(void) {
         if (IS("show") && file >= 0) move("a", 0), move("b", 0);
         if (IS("flush")) H5Fflush(file, H5F_SCOPE_GLOBAL);
         if (IS("close") && H5Fclose(file) < 0) fputs("H5Fclose has failed\n", stderr);
+        if (IS("remove") && rank == 0) remove(path);
         if (IS("raw")) write_raw();
         if (IS("unraw")) MPI_File_close(&raw);
         if (IS("finalize")) MPI_Finalize();
