@@ -332,7 +332,7 @@ EXPORT(File_close, (MPI_File *handle)) {
     /* An exit handler may come after MPI_Finalize, when any call to MPI would abort. */
     int class = file->core             ? close_stored(file, is_one_of_several)
                 : file->path           ? close_path(file, is_one_of_several)
-                : file->is_left_to_mpi ? close_left_to_mpi(file)
+                : file->is_left_to_mpi ? NATIVE(File_close)(handle)
                                        : close_after_finalize(file);
     /* That refusal was inferred, and the close may be the program's after all. */
     if (is_refused && file->may_replace_hdf5) class = MPI_ERR_IO;

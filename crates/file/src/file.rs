@@ -12,18 +12,25 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, MutexGuard};
 use sheaf::Status;
-use sheaf::drafts::{FileName, RunId};
+use sheaf::drafts::{FileName, RunId, decode, encode};
 use sheaf_core::open_file::{Changes, HandleId};
 
 use crate::Result;
 use crate::coherence::show_to_job;
 use crate::draft::OpenOptions;
-use crate::session::delete;
+use crate::session::{delete_stored, session};
 use crate::state::{Closing, FileState, SharedState, lock_together};
 use sheaf_core::comm::Comm;
 
 /// The opens for writing that this process has, the oldest first.
-static WRITING: Mutex<Vec<(FileName, Weak<Mutex<FileState>>)>> = Mutex::new(Vec::new());
+static WRITING: Mutex<Vec<Writing>> = Mutex::new(Vec::new());
+
+struct Writing {
+    /// The file's name as the program has spelt it.
+    given: FileName,
+    name: FileName,
+    state: Weak<Mutex<FileState>>,
+}
 
 /// The process's read-only handles. Each has a flag, which is set once HDF5 writes that file beside it.
 static READING: Mutex<Vec<(FileName, Weak<AtomicBool>)>> = Mutex::new(Vec::new());
@@ -54,10 +61,11 @@ impl OpenFile {
     /// [`Status::NotCommitted`] if it is missing and may not be created.
     pub fn open(
         comm: Comm,
-        name: FileName,
+        given: FileName,
         options: OpenOptions,
         common: Option<&SharedState>,
     ) -> Result<Self> {
+        let name = stored_name(comm, &given)?;
         let mut earlier = if options.writes { opens_for_writing(&name) } else { Vec::new() };
         earlier.sort_by_key(|open| common.is_some_and(|common| Arc::ptr_eq(open, common)));
         let (state, handle) = match share_an_open(comm, &name, &earlier, options)? {
@@ -67,7 +75,8 @@ impl OpenFile {
                 let stored = earlier.iter().map(|open| open.lock().store_alone()).collect();
                 let (state, handle) = FileState::open(comm, &name, options, stored)?;
                 if options.writes {
-                    WRITING.lock().push((name.clone(), Arc::downgrade(&state)));
+                    let state = Arc::downgrade(&state);
+                    WRITING.lock().push(Writing { given, name: name.clone(), state });
                 }
                 (state, handle)
             }
@@ -150,7 +159,7 @@ impl OpenFile {
             HANDED_OVER.set(Some(left));
         }
         if how == Closing::Discard {
-            self.comm.lead(|| match delete(&self.name, self.job) {
+            self.comm.lead(|| match delete_stored(&self.name, self.job) {
                 Err(never_committed) if never_committed.status == Status::NotCommitted => Ok(()),
                 result => result,
             })?;
@@ -220,9 +229,23 @@ fn hdf5_opens(name: &FileName) -> Vec<SharedState> {
 
 fn opens_for_writing(name: &FileName) -> Vec<SharedState> {
     let mut writing = WRITING.lock();
-    writing.retain(|(_, state)| state.strong_count() > 0);
-    let of_file = writing.iter().filter(|(other, _)| other == name);
-    of_file.filter_map(|(_, state)| state.upgrade()).collect()
+    writing.retain(|open| open.state.strong_count() > 0);
+    let of_file = writing.iter().filter(|open| open.name == *name);
+    of_file.filter_map(|open| open.state.upgrade()).collect()
+}
+
+/// Collective. The one name of the file that a program has spelt as `given`.
+fn stored_name(comm: Comm, given: &FileName) -> Result<FileName> {
+    let found = comm.lead_with_bytes(|| {
+        // PnetCDF opens a second handle on every rank, and those must not each ask the catalog.
+        let is_same = |open: &&Writing| open.given == *given && open.state.strong_count() > 0;
+        if let Some(open) = WRITING.lock().iter().find(is_same) {
+            return Ok(encode(&open.name));
+        }
+        let session = session()?;
+        Ok(encode(&session.wait(session.store().stored_name_for_draft(given))?))
+    })?;
+    Ok(decode(&found).expect("rank zero encoded it"))
 }
 
 /// Collective. Adds a handle to the newest of the `earlier` opens that admits `comm`, if all its

@@ -7,6 +7,7 @@ use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use sheaf::drafts::{FileName, Session};
+use sheaf_net::os::variables::environment;
 
 use crate::{Result, last_read};
 
@@ -20,7 +21,7 @@ static DELETED: Mutex<BTreeSet<FileName>> = Mutex::new(BTreeSet::new());
 /// Fixes where the relative paths of the settings start, so that a later `chdir` does not move the
 /// store. If the program has yet to name one, they start where it first uses a file.
 pub fn start() {
-    let is_named = ["SHEAF_STORE", "SHEAF_CLUSTER"].iter().any(|name| env::var_os(name).is_some());
+    let is_named = ["SHEAF_STORE", "SHEAF_CLUSTER"].iter().any(|name| environment(name).is_some());
     if is_named && let Ok(dir) = env::current_dir() {
         START_DIR.set(dir).ok();
     }
@@ -38,9 +39,15 @@ pub fn session() -> Result<&'static Session> {
     Ok(SESSION.get_or_init(|| session))
 }
 
+/// Removes the file whose name a program has `given`, as `delete_stored` does.
+pub fn delete(given: &FileName, job: u64) -> Result<()> {
+    let session = session()?;
+    delete_stored(&session.wait(session.store().stored_name(given))?, job)
+}
+
 /// Removes a file, with all its checkpoints, and with what the `job` has written if it is new.
 /// A job that has no name yet gives zero.
-pub fn delete(name: &FileName, job: u64) -> Result<()> {
+pub fn delete_stored(name: &FileName, job: u64) -> Result<()> {
     let session = session()?;
     if job == 0 {
         DELETED.lock().insert(name.clone());

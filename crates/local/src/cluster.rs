@@ -13,12 +13,10 @@ use anyhow::{Context, Result, ensure};
 use sheaf_core::Cluster;
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::cluster::CatalogKind;
+pub use sheaf_net::os::CLUSTER_FILE;
 use sheaf_net::os::{Keys, Site};
 
 use crate::{ClusterShape, Instance, Process, ProcessState, Role, own_folder};
-
-/// The name of the cluster file in a cluster's folder.
-pub const CLUSTER_FILE: &str = "cluster.toml";
 
 const LOCK_FILE: &str = "lock";
 
@@ -190,7 +188,7 @@ fn publish(dir: &Path, cluster: &Cluster, prepare: impl FnOnce(&Site) -> Result<
     file.sync_all()?;
     prepare(&Site::load(&draft)?)?;
     fs::rename(draft, dir.join(CLUSTER_FILE))?;
-    File::open(dir)?.sync_all()?;
+    sheaf_net::os::sync_dir(&File::open(dir)?)?;
     sync_ancestors(dir).with_context(|| format!("cannot make {} durable", dir.display()))
 }
 
@@ -199,7 +197,7 @@ fn publish(dir: &Path, cluster: &Cluster, prepare: impl FnOnce(&Site) -> Result<
 fn sync_ancestors(dir: &Path) -> std::io::Result<()> {
     use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
     for ancestor in dir.canonicalize()?.ancestors().skip(1) {
-        match File::open(ancestor).and_then(|ancestor| ancestor.sync_all()) {
+        match File::open(ancestor).and_then(|ancestor| sheaf_net::os::sync_dir(&ancestor)) {
             // It is another's, or on a file system that has nothing to write.
             Err(why)
                 if matches!(why.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem) => {}

@@ -20,30 +20,19 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_core::extents::Extents;
-use sheaf_core::folder::{FROM_DIR, FromSight, Stamp, Ticket};
-use sheaf_core::{FileName, SheafError, Status};
+use sheaf_core::folder::{FROM_DIR, FromSight, Stamp};
+use sheaf_core::{SheafError, Status};
 
 use crate::Buffer;
-
-/// A turn that a change has in a store above or below this one.
-pub struct TurnElsewhere {
-    /// That store.
-    pub store: Arc<dyn FileSystem>,
-    /// The name by which it knows the same file.
-    pub file: FileName,
-    /// The change that has the turn.
-    pub holder: Ticket,
-    /// Whether that store is the outer one.
-    pub is_above: bool,
-    /// Whether the holder's user is known to be one who may write here. Only then may it be finished.
-    pub is_trusted: bool,
-}
 
 /// The programs on this machine that read the files of one directory.
 pub trait Readers: Send {
     /// Whether any has finished reading a file whose name has this `ending`, since the watch began.
     fn have_read(self: Box<Self>, ending: &str) -> bool;
 }
+
+/// The second half of [`FileSystem::take_rights`].
+pub type LateRights = BoxFuture<'static, io::Result<()>>;
 
 /// How a file is opened.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -95,11 +84,6 @@ pub trait FileSystem: Send + Sync {
     async fn close_like(&self, _dir: &str, _goal: &str) -> io::Result<()> {
         Ok(())
     }
-    /// Lets all who can get there into the checkpoint's directory `dir`, which has come to the goal
-    /// that it was [closed like](Self::close_like).
-    async fn open_in_place(&self, _dir: &str) -> io::Result<()> {
-        Ok(())
-    }
     /// Creates a file that holds `contents`, syncs it and closes it.
     async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()>;
     /// As [`Self::write_new`], for a file that is closed to whoever cannot enter the directory `goal`.
@@ -114,6 +98,11 @@ pub trait FileSystem: Send + Sync {
     /// Makes the file or the directory at `path` as private as the file `model`, whose bytes it is to hold.
     async fn restrict_like(&self, _path: &str, _model: &str) -> io::Result<()> {
         Ok(())
+    }
+    /// Gives the file at `path` the rights of `model`, which it is about to replace, as far as this user
+    /// can. What this returns is for after the replacement, and passes on a change that came before that.
+    async fn take_rights(&self, _path: &str, _model: &str) -> io::Result<Option<LateRights>> {
+        Ok(None)
     }
     /// As [`Self::write_new`], for a file that is to replace `model`, and so must be as private.
     async fn write_like(&self, path: &str, _model: &str, contents: Vec<u8>) -> io::Result<()> {
@@ -138,6 +127,14 @@ pub trait FileSystem: Send + Sync {
     }
     /// What is at `path`.
     async fn kind(&self, path: &str) -> io::Result<FileKind>;
+    /// Whether `path` is a file that is not executable, or a symbolic link to one.
+    async fn is_data_file(&self, path: &str) -> io::Result<bool> {
+        Ok(self.kind(path).await? != FileKind::Directory)
+    }
+    /// The path from the folder to the absolute path `whole`, if that is under it.
+    async fn path_within(&self, _whole: &str) -> io::Result<Option<String>> {
+        Ok(None)
+    }
     /// The unit in which a file is spread over servers and locked. Writers should not share one.
     async fn stripe(&self, _path: &str) -> io::Result<u64> {
         Ok(1)
@@ -183,10 +180,6 @@ pub trait FileSystem: Send + Sync {
     async fn look_at_from(&self) -> FromSight {
         FromSight::Unknown
     }
-    /// The turn of `file` in a store above or below this one, if a change has that.
-    async fn turn_elsewhere(&self, _file: &str) -> io::Result<Option<TurnElsewhere>> {
-        Ok(None)
-    }
     /// Makes the names that lead to `path` durable, as far as they exist, and those that lead to the
     /// folder itself. They may be new, and whoever has made them need not have synced them.
     async fn sync_way_to(&self, _path: &str) -> io::Result<()> {
@@ -198,7 +191,7 @@ pub trait FileSystem: Send + Sync {
     /// empty one, and otherwise fails with `DirectoryNotEmpty`. Two names of one file both stay.
     async fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Whether [`Self::exchange`] may work here. If so, no call is ever carried out twice.
-    async fn may_exchange(&self) -> bool;
+    async fn may_exchange(&self) -> io::Result<bool>;
     /// Exchanges two names atomically. Both must exist. It may still fail with `Unsupported`.
     async fn exchange(&self, a: &str, b: &str) -> io::Result<()>;
     /// Removes a file's name.

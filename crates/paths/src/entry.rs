@@ -37,13 +37,6 @@ pub struct Version {
     modified: (i64, i64),
 }
 
-impl Version {
-    /// Whether the two differ at most in their inodes, as a file and its copy do.
-    pub fn looks_like(self, other: Self) -> bool {
-        (self.size, self.modified) == (other.size, other.modified)
-    }
-}
-
 /// What is known of an inode.
 #[derive(Debug, Clone, Copy)]
 pub struct Status {
@@ -203,7 +196,7 @@ impl Entry {
         self.top.path.iter().chain(&self.below).collect()
     }
 
-    fn name(&self) -> &OsStr {
+    pub fn name(&self) -> &OsStr {
         self.below.file_name().unwrap_or(OsStr::new("."))
     }
 
@@ -346,11 +339,7 @@ impl Entry {
 
     /// Unlike a file's, a directory's sync drops nothing when it fails, so it may be repeated.
     pub fn sync_dir(&self) -> io::Result<()> {
-        insist(|| match self.open_dir()?.sync_all() {
-            // Some file systems have no such call, and nothing more can be asked of them.
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
-            synced => synced,
-        })
+        insist(|| sheaf_net::os::sync_dir(&self.open_dir()?))
     }
 
     /// Fails unless this user may write the file.

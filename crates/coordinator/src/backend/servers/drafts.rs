@@ -161,13 +161,15 @@ impl Drafts for OnServers {
             ..revision.checkpoint.clone()
         };
         let add = |record: &mut File, base: DraftBase, keep| {
+            let keep = record.settle_keep(context.cluster.asked_keep, keep);
             let number = next_number(base.number, file)?;
             let report = Report { checkpoint: number, ..owner.report.clone() };
             let replaces = replaced_by_close(context, base);
             let new = KeptCheckpoint { number, replaces, report: report.clone(), ..new.clone() };
             record.commit(file, base.attempt, new, keep, File::stored_size).map(|()| report)
         };
-        let report = context.ledger.commit_draft(owner.id, (file, &revision), add).await?;
+        let ledger = context.ledger.counting_on(&owner.confirmers);
+        let report = ledger.commit_draft(owner.id, (file, &revision), add).await?;
         if report.checkpoint > Checkpoint(0) {
             events::committed(owner.id, file, &report);
         }
