@@ -34,8 +34,10 @@ def freeze() -> None:
 
 
 def lose_writes() -> None:
-    trap.wait(120)
-    subprocess.run(options.restart, shell=True, check=True)
+    try:
+        trap.wait(120)
+    finally:
+        subprocess.run(options.restart, shell=True, check=True)
     trap.go()
 
 
