@@ -11,6 +11,7 @@ mod logging;
 mod metrics;
 mod mount;
 mod output;
+mod purge;
 mod recover;
 mod replacement;
 mod role;
@@ -44,7 +45,8 @@ Environment:
   SHEAF_KEEP        how many checkpoints of each are kept
   SHEAF_CLUSTER     or else a cluster file, with secret/ beside it
   SHEAF_LOG         what to log, such as debug or warn,sheaf_server=info
-  SHEAF_LOG_FORMAT  json, for one object a line";
+  SHEAF_LOG_FORMAT  json, for one object a line
+  docs/settings.md has the rest.";
 
 /// Durable, all-or-nothing checkpoints for parallel jobs.
 #[derive(Parser)]
@@ -66,6 +68,7 @@ enum Command {
     Rm(files::Remove),
     Verify(files::Verify),
     Recover(recover::Recover),
+    Purge(purge::Args),
     Keep(recover::Keep),
     Export(export::Args),
     Import(import::Args),
@@ -98,6 +101,7 @@ impl Command {
             Self::Rm(args) => args.run(),
             Self::Verify(args) => args.run(),
             Self::Recover(args) => args.run(),
+            Self::Purge(args) => args.run(),
             Self::Keep(args) => args.run(),
             Self::Export(args) => args.run(),
             Self::Import(args) => args.run(),

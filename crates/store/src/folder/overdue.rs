@@ -6,11 +6,13 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use sheaf_core::folder::{
-    Condition, DESCRIPTION, Description, FILES_DIR, FolderOptions, Format, flat_image, object_path,
+    Condition, DESCRIPTION, Description, FolderOptions, Format, flat_image, object_path,
 };
 use sheaf_core::{Checkpoint, FileName, SheafError, Status};
 
 use super::change::Change;
+use super::objects::for_all;
+use super::work::Work;
 use super::{Folder, Save};
 
 /// Another user's file, or a damaged one, would fail every search in the same way.
@@ -26,12 +28,16 @@ impl Folder {
         self.in_background(async move {
             folder.is_expiry_unfinished.store(true, Relaxed);
             // One file's trouble must not keep the room of the others from being freed.
-            let mut has_failed = false;
-            for name in folder.list(FILES_DIR).await? {
-                let ended = folder.end_decided_turn(&format!("{FILES_DIR}/{name}")).await;
-                has_failed |= ended.is_err_and(|why| is_worth_repeating(&why));
-            }
-            for file in folder.file_names().await?.names {
+            let fails = async |work: Work| {
+                let freed =
+                    folder.sweep_work(&work).await.and(folder.end_decided_turn(&work).await);
+                Ok(freed.is_err_and(|why| is_worth_repeating(&why)))
+            };
+            // This goes by no hint, since some may have been lost.
+            let files = folder.file_names().await?.names;
+            let all_work = Vec::from_iter(files.iter().map(Work::of));
+            let mut has_failed = for_all(all_work, fails).await?.contains(&true);
+            for file in files {
                 if let Err(why) = folder.expire_overdue_of(&file, options).await {
                     tracing::info!("old checkpoints of {file} are left to its next save: {why}");
                     has_failed |= is_worth_repeating(&why);
@@ -49,9 +55,9 @@ impl Folder {
     }
 
     /// What a holder has removed stays in its turn, and takes room until that ends.
-    async fn end_decided_turn(&self, work: &str) -> Result<(), SheafError> {
-        let Some(holder) = self.holder_in(work).await? else { return Ok(()) };
-        if self.is_prepared_in(work, holder).await? {
+    async fn end_decided_turn(&self, work: &Work) -> Result<(), SheafError> {
+        let Some(holder) = self.holder_in(&work.dir).await? else { return Ok(()) };
+        if self.is_prepared_in(&work.dir, holder).await? {
             return Ok(());
         }
         let why = Status::NoSpace.because("the folder was full, and another job ended this save");
@@ -67,8 +73,7 @@ impl Folder {
             return Ok(());
         }
         let expire = async |change: Change| {
-            let may_end = async |holder: Change| holder.check_holder_is_decided().await;
-            change.take_turn(&may_end).await?;
+            change.take_turn(|| change.check_holder_is_decided()).await?;
             let overdue = change.overdue(options).await?;
             // A power cut must not take the newest back, and leave the others removed.
             self.sync_dir(&change.checkpoints.dir).await?;
@@ -177,7 +182,7 @@ impl Change {
     async fn is_in_order(&self, newest: &Description) -> Result<bool, SheafError> {
         let kept = &newest.checkpoint;
         let rotten = self.checkpoints.rotten().await?;
-        let condition = self.checkpoints.condition_given(kept.number, &rotten).await?;
+        let condition = self.condition_given(kept.number, &rotten).await?;
         if !matches!(condition, Condition::Whole(_)) {
             return Ok(false);
         }

@@ -20,16 +20,17 @@ use super::dir_sync::sync_dir_with;
 use super::file_io::FileIo;
 use super::flush::flushing;
 use super::from_folder::FromFolder;
+use super::heir::Heir;
 use super::layout::create_image;
 use super::mount_check::MountCheck;
-use super::nested_stores::TakenTurn;
 use super::no_journal::sync_removal;
 use super::readers::OsReaders;
+use super::users_paths::{is_data_file, path_within};
 use super::write_turn::{Turn, wait_for_turn};
-use super::{descriptor_limit, guest, marks, nested_stores, private_file, replace, rights, way};
+use super::{descriptor_limit, guest, marks, private_file, replace, rights, way};
 use crate::durable::lost_write;
 use crate::{
-    Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, Readers, SharedWrites, TurnElsewhere,
+    Buffer, FileKind, FileSystem, Host, LateRights, OpenFile, OpenMode, Readers, SharedWrites,
     parent_dir, within_from,
 };
 
@@ -218,14 +219,31 @@ impl FileSystem for OsFolder {
         self.change(dir, move |root: &Dir, dir: &str| rights::close_like(root, dir, &goal)).await
     }
 
-    async fn open_in_place(&self, dir: &str) -> io::Result<()> {
-        self.change(dir, rights::open_in_place).await
-    }
-
     async fn restrict_like(&self, path: &str, model: &str) -> io::Result<()> {
         let model = model.to_owned();
         let restrict = move |root: &Dir, path: &str| rights::restrict_like(root, path, &model);
         self.change(path, restrict).await
+    }
+
+    async fn take_rights(&self, path: &str, model: &str) -> io::Result<Option<LateRights>> {
+        let shown = self.full_path(model);
+        let model = model.to_owned();
+        let cache = self.cache.clone();
+        let inherit = move |root: &Dir, path: &str| {
+            let may_hold = cache.replaces_open_files(root)?;
+            Ok(Heir::inherit(root, path, &model)?.filter(|_| may_hold))
+        };
+        let heir = match self.change(path, inherit).await {
+            // A colleague has made the file, or all files have one mode. No other try would go better.
+            Err(error) if rights::is_refusal(&error) => {
+                tracing::warn!("{} may not keep all its rights: {error}", shown.display());
+                None
+            }
+            heir => heir?,
+        };
+        let Some(heir) = heir else { return Ok(None) };
+        let host = self.host.clone();
+        Ok(Some(Box::pin(async move { wait_for(&host, &shown, move || heir.catch_up()).await })))
     }
 
     async fn write_closed_like(&self, path: &str, goal: &str, contents: Vec<u8>) -> io::Result<()> {
@@ -304,6 +322,16 @@ impl FileSystem for OsFolder {
         Ok(self.look(path, stat).await?.stx_blksize.into())
     }
 
+    async fn is_data_file(&self, path: &str) -> io::Result<bool> {
+        self.look(path, is_data_file).await
+    }
+
+    async fn path_within(&self, whole: &str) -> io::Result<Option<String>> {
+        let root = self.root.clone();
+        let path = PathBuf::from(whole);
+        wait_for(&self.host, whole.as_ref(), move || path_within(&root, &path)).await
+    }
+
     async fn list(&self, dir: &str) -> io::Result<Vec<String>> {
         let entries = self.look(dir, Dir::list).await?;
         Ok(entries.into_iter().map(|entry| entry.name).collect())
@@ -365,16 +393,6 @@ impl FileSystem for OsFolder {
         let Some(from) = self.from.clone() else { return FromSight::NotSet };
         let path = from.path.clone();
         wait_for(&self.host, &path, move || from.sight()).await
-    }
-
-    async fn turn_elsewhere(&self, file: &str) -> io::Result<Option<TurnElsewhere>> {
-        let cache = self.cache.clone();
-        let root = self.root.clone();
-        let find = move |_: &Dir, file: &str| nested_stores::taken_turn(&cache, &root, file);
-        let Some(turn) = self.look(file, find).await? else { return Ok(None) };
-        let TakenTurn { store, file, holder, is_above, is_trusted } = turn;
-        let store = Self { root: store, from: None, mount_check: Arc::default(), ..self.clone() };
-        Ok(Some(TurnElsewhere { store: Arc::new(store), file, holder, is_above, is_trusted }))
     }
 
     async fn sync_way_to(&self, path: &str) -> io::Result<()> {
