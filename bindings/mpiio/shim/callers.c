@@ -37,9 +37,13 @@ void *find_caller(void *caller, bool is_wanted(void *place)) {
     return walk.found;
 }
 
-static struct link_map *object_at(void *place) {
+static struct link_map *object_at(const void *place) {
     struct link_map *object;
     return dladdr1(place, &(Dl_info){0}, (void **)&object, RTLD_DL_LINKMAP) ? object : NULL;
+}
+
+bool is_same_object(const void *place, const void *other) {
+    return object_at(place) == object_at(other);
 }
 
 bool may_be_profiler(void *place) {
@@ -105,4 +109,17 @@ bool is_within(struct function *function) {
     struct search search = {function, false};
     _Unwind_Backtrace(compare, &search);
     return search.is_found;
+}
+
+bool is_hdf5(void *caller) {
+    Dl_info found;
+    if (!dladdr(caller, &found) || !found.dli_fname) return false;
+    const char *slash = strrchr(found.dli_fname, '/');
+    return slash && strncmp(slash, "/libhdf5", strlen("/libhdf5")) == 0;
+}
+
+bool contains_hdf5(void *place) {
+    /* This library has the setting's name too, and is on the stack during MPI_Finalize. */
+    if (is_same_object(place, contains_hdf5)) return false;
+    return is_hdf5(place) || is_linked_with(place, "HDF5_MPI_OPT_TYPES");
 }

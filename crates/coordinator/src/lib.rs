@@ -24,6 +24,7 @@ mod late_seal;
 mod lease;
 mod lost_run;
 mod maintenance;
+mod naming;
 mod open;
 mod planner;
 mod pool;
@@ -41,8 +42,8 @@ mod testing;
 mod tree;
 
 pub use client::{
-    Departure, Draft, DraftAccess, DraftChange, DraftSegment, DraftTicket, OpenCheckpoint,
-    RecoveryReport, StoreClient, VerifyReport, Vouching,
+    AsideSurvey, Departure, Draft, DraftAccess, DraftChange, DraftSegment, DraftTicket,
+    OpenCheckpoint, RecoveryReport, StoreClient, VerifyReport, Vouching,
 };
 pub use context::Context;
 pub use coordinator::Coordinator;

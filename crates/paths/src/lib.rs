@@ -29,6 +29,7 @@ mod error;
 mod flush;
 mod handle;
 mod opening;
+mod pattern_list;
 mod permissions;
 mod place;
 mod previous;

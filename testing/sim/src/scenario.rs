@@ -20,7 +20,7 @@ use crate::scripted::{
     too_few, unverified,
 };
 use crate::times::{FOR_EVER, START_UP};
-use crate::world::{Site, Trigger, World};
+use crate::world::{Lustre, Site, Trigger, World};
 use crate::{Promise, Scenario};
 
 pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
@@ -68,6 +68,9 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
     if scenario == Scenario::RetriedClose {
         return crate::folder::troubled_closes::write_late(&world).await;
     }
+    if scenario == Scenario::Lustre {
+        world.folder.lustre.get_or_init(|| Lustre::draw(&world.rng));
+    }
     if world.cluster.folder.is_some() {
         return crate::folder::drive(world, host).await;
     }
@@ -107,6 +110,7 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::TwoDeaths => return outages::two_deaths(world).await,
         Scenario::NoQuorum => return no_quorum::play(world).await,
         Scenario::LostChanges => return lost_changes::play(world, host).await,
+        Scenario::Backups => return crate::scripted::backups::play(world, host, &files[0]).await,
         Scenario::Unverified => return unverified::play(world, host).await,
         Scenario::TooFew => return too_few::play(world, host).await,
         Scenario::SlowFirstTry => return too_few::stall_first_try(world).await,

@@ -185,6 +185,9 @@ impl Checkpoints {
     }
 
     fn damaged(&self, number: Checkpoint, why: &SheafError) -> SheafError {
+        if sheaf_core::folder::is_link_on_the_way(why) {
+            return why.clone();
+        }
         let (file, why) = (&self.file, &why.message);
         Status::Corrupt.because(format!("checkpoint {number} of {file} is damaged: {why}"))
     }
@@ -242,9 +245,9 @@ impl Checkpoints {
         let Some(mut newest) = self.newest_even_if_closed().await? else {
             return Ok(File::default());
         };
-        // Nobody is advised to remove a checkpoint that is only closed.
+        // Nobody is advised to remove a checkpoint that is only closed, or behind a link.
         if let Err(damage) = &mut newest.description
-            && is_damage(damage)
+            && damage.status == Status::Corrupt
         {
             let advice = self.advice(newest.number, damage).await.unwrap_or_default();
             damage.message += &advice;
@@ -373,9 +376,10 @@ impl Checkpoints {
     /// Whoever committed a checkpoint may not have synced its name yet, and nobody may read what a
     /// power cut could still take back.
     pub async fn make_durable(&self) -> Result<(), SheafError> {
-        match try_join(self.folder.sync_dir(&self.dir), self.sync_old_names()).await {
-            // A mount that is read-only may refuse the sync.
-            Err(error) if error.status == Status::Denied => Ok(()),
+        match try_join(self.folder.sync_as_reader(&self.dir), self.sync_old_names()).await {
+            // A mount that is read-only may refuse the sync, and so does Lustre to a user who may make no
+            // more files. Such a user must still be able to restart.
+            Err(error) if matches!(error.status, Status::Denied | Status::NoSpace) => Ok(()),
             synced => synced.map(drop),
         }
     }
@@ -396,7 +400,7 @@ impl Checkpoints {
             synced => synced,
         };
         match synced.map_err(folder.cannot("sync", &work)) {
-            // No checkpoint may depend on `.sheaf`, which can be closed or have anything in its place.
+            // No checkpoint may depend on `.work`, which can be closed or have anything in its place.
             Err(error) if is_damage(&error) || error.status == Status::Denied => Ok(()),
             synced => synced,
         }
@@ -407,7 +411,19 @@ impl Checkpoints {
         let Some(Found { description: Ok(description), .. }) = self.get(number).await? else {
             return Ok(Condition::Unknown);
         };
-        match self.folder.check_lengths(&self.dir_of(number), &description.objects).await {
+        self.condition_of(&description).await
+    }
+
+    /// As [`Self::condition`], for the checkpoint that has this `description`.
+    pub(super) async fn condition_of(
+        &self,
+        description: &Description,
+    ) -> Result<Condition, SheafError> {
+        match self
+            .folder
+            .check_lengths(&description.checkpoint.root.dir, &description.objects)
+            .await
+        {
             Ok(()) => Ok(Condition::Whole(description.checkpoint.first_number())),
             Err(error) if is_damage(&error) => Ok(Condition::Incomplete),
             Err(error) => Err(error),

@@ -78,19 +78,12 @@ impl Folder {
         base: Option<&Found>,
         options: FolderOptions,
     ) -> Result<Save, SheafError> {
-        // An import is the way out of an edit, and must not depend on the old checkpoints.
-        if let Some(adopted) = options.adopts
-            && let Err(why) = self.no_change(file)?.note_edit_of_adopted(adopted).await
-        {
-            tracing::info!("cannot tell whether a checkpoint of {file} has been edited: {why}");
-        }
         let change = self.begin_change(file, attempt).await?;
         *change.vetted.lock() = options.adopts;
         Ok(Save::of(change, base.map(Found::identity), options))
     }
 
-    /// Fails if a save of the flat `file` could not replace what is at its path. Writes at most a
-    /// [note](super::rot) that an image has been edited.
+    /// Fails if a save of the flat `file` could not replace what is at its path. Writes nothing.
     pub async fn check_flat_target(
         &self,
         file: &FileName,
@@ -190,14 +183,13 @@ impl Save {
     pub async fn describe(&self, description: &Description) -> Result<(), SheafError> {
         let Change { folder, ticket, .. } = &self.change;
         let success = Verdict::Decided(Ok(description.checkpoint.report.clone()));
+        if let Err(why) = self.clear_base_of_doubt(description).await {
+            tracing::info!(
+                "the last checkpoint may not count as one of those that are kept: {why}"
+            );
+        }
         let write = self.write_description(description);
-        let mark = async {
-            match self.base {
-                Some(_) => self.mark_image(description).await,
-                // A first save has to wait for its turn, in which it makes `FILE.sheaf`.
-                None => Ok(()),
-            }
-        };
+        let mark = self.mark_image(description);
         let propose = folder.propose_result(*ticket, success);
         let ((), success, ()) = try_join3(write, propose, mark).await?;
         self.sync_way().await?;
@@ -250,7 +242,7 @@ impl Save {
     async fn try_rename(&self, description: &Description) -> Result<(), SheafError> {
         let Change { folder, checkpoints, .. } = &self.change;
         self.announce().await?;
-        self.change.take_turn(|_| self.check_base()).await?;
+        self.change.take_turn(|| self.check_base()).await?;
         let ((), names) = try_join(self.check_base(), folder.list(self.change.work())).await?;
         let rivals = prepared_tickets(&names).filter(|ticket| *ticket != self.change.ticket);
         self.progress.lock().rivals = rivals.collect();
@@ -258,9 +250,9 @@ impl Save {
             try_join(self.check_target(), self.change.check_staged_lists()).await?;
         }
         if self.base.is_none() {
+            // They have been there since the save began, but nobody has synced their names.
             let made = folder.files.make_dirs(&checkpoints.dir).await;
             made.map_err(folder.cannot("make", &checkpoints.dir))?;
-            self.mark_image(description).await?;
         }
         let success = self.progress.lock().success.clone();
         if let Some(success) = success {
@@ -300,17 +292,19 @@ impl Save {
         let Change { folder, ticket, .. } = &self.change;
         folder.host.step(Step::Renamed).await;
         let (format, number) = (description.policy.format, description.checkpoint.number);
-        let dir = self.change.checkpoints.dir_of(number);
-        if let Err(why) = folder.files.open_in_place(&dir).await {
-            tracing::info!("{} may stay closed to colleagues: {why}", folder.files.show(&dir));
-        }
-        let complete = folder.persist(|| self.change.complete(format, number, Commit::Own));
+        let complete = async || match self.change.complete(format, number, Commit::Own).await {
+            Err(undone) if folder.exists(&self.dir()).await? => Ok(Err(undone)),
+            completed => completed.map(Ok),
+        };
         let expiring = async {
             let numbers = self.change.checkpoints.numbers().await?;
             self.change.note_missing_ancestors(description, &numbers).await;
             self.expiring(description, numbers).await
         };
-        let ((), expiring) = join(complete, expiring).await;
+        let (completed, expiring) = join(folder.persist(&complete), expiring).await;
+        if let Err(undone) = completed {
+            return self.give_up(undone).await;
+        }
         // Only now is the new checkpoint durable, and a flat file no longer one of the old.
         if let Err(why) = self.expire(expiring).await {
             tracing::info!("old checkpoints are left to the next save: {why}");
@@ -336,6 +330,16 @@ impl Save {
         verdict.into_outcome()
     }
 
+    /// Gives the outcome of a save whose rename the file system has `undone`.
+    async fn give_up(&self, undone: SheafError) -> Outcome {
+        let folder = &self.change.folder;
+        let failure = Verdict::Decided(Err(undone));
+        let verdict = folder.persist(|| self.change.fail(failure.clone())).await;
+        let change = self.change.clone();
+        folder.in_background(async move { change.clear_up().await });
+        verdict.into_outcome()
+    }
+
     /// Those of the file's `numbers` that expire under the checkpoint that has this `description`.
     pub(super) async fn expiring(
         &self,
@@ -355,7 +359,7 @@ impl Save {
             age if older.len() < keep && age >= MOST_INSPECTED => {
                 Ok((number, Condition::Whole(number)))
             }
-            _ => match checkpoints.condition_given(number, &rotten).await {
+            _ => match self.change.condition_given(number, &rotten).await {
                 // What cannot be read neither expires, nor counts as one of those that are kept.
                 Err(why) => {
                     self.warn_cannot_expire(number, &why);

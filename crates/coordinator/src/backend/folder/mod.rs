@@ -159,6 +159,23 @@ impl Backend for InFolder {
         }
     }
 
+    async fn stored_name(
+        &self,
+        attempt: &Attempt<'_>,
+        given: &FileName,
+        _patience: Option<Duration>,
+    ) -> Result<FileName, SheafError> {
+        attempt.retrying(|| self.folder.stored_name(given)).await
+    }
+
+    async fn refuse_unimported(
+        &self,
+        context: &Context,
+        file: &FileName,
+    ) -> Result<(), SheafError> {
+        retrying(context, || self.folder.refuse_unimported(file)).await
+    }
+
     async fn open(
         &self,
         attempt: &mut Attempt<'_>,
@@ -169,7 +186,7 @@ impl Backend for InFolder {
         // A restart is the first chance to clear up after the run that crashed, and to set the
         // reserve aside. That must not wait for a call that succeeds: a first run's read does not.
         if attempt.id.call == Call(1) && self.why_unrecorded(attempt.id.run).is_none() {
-            self.folder.sweep_soon();
+            self.folder.sweep_soon(file);
         }
         if let Some(draft) = file.draft_owner() {
             return self.open_on_draft(attempt, draft, purpose).await;

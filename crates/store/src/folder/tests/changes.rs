@@ -32,7 +32,7 @@ fn a_holder_that_pauses_loses_its_turn_and_can_then_neither_commit_nor_remove() 
     temp.run(async {
         temp.save(1, Segments).await;
         let paused = temp.prepare(3, Segments).await;
-        paused.save.change.take_turn(|_| ready(Ok(()))).await.unwrap();
+        paused.save.change.take_turn(|| ready(Ok(()))).await.unwrap();
         temp.save(2, Segments).await;
 
         assert_eq!(paused.rename().await.unwrap_err().status, Status::Conflict);
@@ -73,6 +73,18 @@ fn a_save_that_was_given_up_cannot_commit() {
         let outcome = temp.fail(late.id, error).await;
         assert_eq!(outcome.unwrap_err().status, Status::PeerLost);
         assert!(temp.numbers().await.is_empty());
+    });
+}
+
+#[test]
+fn a_rank_that_gives_up_gets_the_whole_error_that_the_others_got() {
+    let temp = TempFolder::new();
+    temp.run(async {
+        let failed = temp.prepare(1, Segments).await;
+        let outcome = temp.fail(failed.id, Status::Invalid.because("out/f is amiss")).await;
+        let told = temp.folder.give_up(failed.id, "its coordinator has died", None).await;
+        assert_eq!(told.decided.unwrap().1, outcome);
+        assert_eq!(outcome.unwrap_err().message, "out/f is amiss");
     });
 }
 
@@ -210,7 +222,7 @@ fn a_removal_that_has_found_no_file_does_not_abort_its_first_save() {
     let temp = TempFolder::new();
     temp.run(async {
         let slow = temp.prepare(1, Segments).await;
-        slow.save.change.take_turn(|_| ready(Ok(()))).await.unwrap();
+        slow.save.change.take_turn(|| ready(Ok(()))).await.unwrap();
         temp.folder.remove(&file(), None, &temp.record().await).await.unwrap_err();
         slow.commit().await.unwrap();
     });
