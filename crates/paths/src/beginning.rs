@@ -165,6 +165,7 @@ pub fn begin(
         base: old.map(|old| old.version),
         keeps_inode: None,
         copy: None,
+        may_outdate: false,
         rights: None,
         handles: 0,
         writers: 0,
@@ -196,6 +197,7 @@ pub fn begin(
         {
             draft.stage = Stage::Hollow;
             draft.inode = inode;
+            draft.may_outdate = !request.is_whole_job;
         } else {
             draft.stage = Stage::Uncopied;
             draft.inode = old.version.inode;

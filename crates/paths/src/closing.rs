@@ -20,7 +20,7 @@ use crate::error::{
 use crate::place::{Note, Place};
 use crate::record::{Access, Draft, Locked, Member, PreviousCopy, Reason, Record, Stage, Wait};
 use crate::rivals::{self, Overtaken, Own, conflict};
-use crate::{previous, replaced, rights, undo};
+use crate::{outdated, previous, replaced, rights, undo};
 
 /// How a handle ends.
 #[repr(C)]
@@ -307,6 +307,9 @@ fn commit(place: &Place, draft: &mut Draft, own: &Own) -> Result<()> {
     opened.sync_all()?;
     let committed = Status::of(&opened)?;
     rights::before_rename(place, draft, &opened)?;
+    if let Some(old) = draft.outdates() {
+        outdated::note(place, own.job, draft.id, old)?;
+    }
     let previous = place.note(draft.id, Note::Previous);
     let kept =
         insist(|| previous.remove().and_then(|()| if_present(place.file().link_to(&previous))));

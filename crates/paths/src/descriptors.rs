@@ -6,10 +6,11 @@ use std::fs::File;
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::{fs, io};
 
+use crate::error::insist;
 use crate::place::INCOMPLETE;
 
 /// What the kernel adds to a descriptor's path once the name has been removed or renamed over, even
@@ -62,10 +63,24 @@ impl Descriptor {
         File::open(&self.link)
     }
 
+    /// Whether `path` is known to lead to the same file.
+    pub fn is_of(&self, path: &Path) -> bool {
+        identity_of(path) == Some((self.device, self.inode))
+    }
+
+    /// The device and inode of the directory in which the file has its name, or had it last.
+    pub fn dir_identity(&self) -> Option<(u64, u64)> {
+        identity_of(fs::read_link(&self.link).ok()?.parent()?)
+    }
+
     /// False only if it is known not to.
     pub fn may_write(&self) -> bool {
         !fs::symlink_metadata(&self.link).is_ok_and(|link| link.mode() & WRITES == 0)
     }
+}
+
+fn identity_of(path: &Path) -> Option<(u64, u64)> {
+    insist(|| fs::metadata(path)).ok().map(|found| (found.dev(), found.ino()))
 }
 
 /// The descriptors whose last component `is_wanted`. That is also told whether the name is deleted.

@@ -21,6 +21,8 @@ use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, Stat, StatVfs};
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
+use sheaf_core::codec::encode;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::descriptors;
 use crate::error::{if_present, insist};
@@ -35,6 +37,13 @@ pub struct Version {
     pub inode: u64,
     pub size: u64,
     modified: (i64, i64),
+}
+
+impl Version {
+    /// The same in every process.
+    pub fn digest(self) -> u64 {
+        xxh3_64(&encode(&self))
+    }
 }
 
 /// What is known of an inode.

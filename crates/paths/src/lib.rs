@@ -10,7 +10,7 @@
 //!   not emptied it has to `copy` the file, so that the previous version stays whole.
 //! - A file that must keep its inode is its own draft. It is written in place, beside a copy of its
 //!   `previous` version. The first open decides, so a file is renamed or written in place, never both.
-//! - The version that a close has `replaced` stays for a while.
+//! - The version that a close has `replaced` stays for a while. A rank whose descriptor it has `outdated` is refused.
 //! - `rivals` decides between jobs, and deals with what dead ones have left.
 //!
 //! Rank zero of an open is its *leader*, which alone changes directories.
@@ -29,6 +29,7 @@ mod error;
 mod flush;
 mod handle;
 mod opening;
+mod outdated;
 mod pattern_list;
 mod permissions;
 mod place;

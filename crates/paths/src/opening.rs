@@ -19,12 +19,9 @@ use crate::reading::{ReaderNote, Witness};
 use crate::record::{Draft, Locked, Member, Record, Stage};
 use crate::rivals::{self, conflict};
 use crate::survey::Survey;
-use crate::{replaced, writers};
+use crate::{outdated, replaced, writers};
 
 const OUT_OF_REACH: &str = "some ranks do not find its draft. They should all give the same path";
-
-const MISSED_DESCRIPTOR: &str = "is going to be replaced, so what a rank writes through its own \
-    descriptor will miss it. Have that rank take part in the job's first open of the file";
 
 /// MPI's own open and close of the file. Both are collective.
 pub trait MpiFile {
@@ -52,6 +49,8 @@ pub struct Opened {
     pub notice: Option<String>,
     /// On the leader, the drafts of the file that other jobs have left.
     pub leftovers: Vec<PathBuf>,
+    /// On the leader, the inode whose descriptors the draft's commit is going to outdate.
+    about_to_go: Option<u64>,
 }
 
 /// What the leader decides.
@@ -106,11 +105,37 @@ pub fn open(comm: Comm, place: &Place, request: Request, mpi: &mut dyn MpiFile) 
     for _ in 0..timeouts::PATH_READ_TRIES {
         let outcome = open_once(comm, place, request, &mut setbacks, mpi);
         if let Some(opened) = outcome.map_err(explain)? {
-            return Ok(opened);
+            return refuse_if_outdated(comm, place, request, opened, mpi).map_err(explain);
         }
         setbacks.has_raced = true;
     }
     comm.agree(Err(explain(conflict())))
+}
+
+/// Takes back an open if one of its ranks has an [`outdated`] descriptor.
+fn refuse_if_outdated(
+    comm: Comm,
+    place: &Place,
+    request: Request,
+    opened: Opened,
+    mpi: &mut dyn MpiFile,
+) -> Result<Opened> {
+    if !opened.is_open {
+        return Ok(opened);
+    }
+    let inode = comm.broadcast(opened.about_to_go.unwrap_or(0));
+    let about_to_go = (inode != 0).then_some(inode);
+    if let Err(error) = outdated::check_no_descriptor(comm, place, request.job, about_to_go) {
+        mpi.close();
+        if let Some(handle) = opened.handle {
+            handle.end(comm, Ending::Commit).ok();
+        }
+        return Err(error);
+    }
+    if request.is_whole_job && request.writes && comm.rank == 0 {
+        outdated::forget(place, request.job);
+    }
+    Ok(opened)
 }
 
 /// `None` if the file was replaced meanwhile, or there was a fault, and the ranks must try again.
@@ -159,8 +184,10 @@ fn open_once(
             };
             let copies_at_once =
                 request.writes && draft.stage == Stage::Uncopied && may_be_written();
-            if survey.has_writing_descriptor && !*is_new && draft.stage.awaits_rename() {
-                opened.notice = Some(format!("{place} {MISSED_DESCRIPTOR}"));
+            opened.about_to_go = draft.outdates().map(|old| old.inode);
+            if draft.is_unborn() {
+                // The program has removed the file, and so has left its descriptors behind by itself.
+                outdated::forget(place, request.job);
             }
             Ok([
                 draft.id,
@@ -316,7 +343,8 @@ fn decide(
         Ok(())
     };
     check_for_loss()?;
-    match check_no_other_copy(place, request.job) {
+    let checked = check_no_other_copy(place, request.job);
+    match checked.and_then(|()| outdated::check_no_missed_write(place, request.job)) {
         Err(error) if error.kind == ErrorKind::Io && setbacks.allows_a_fault() => {
             return Ok(Decision::TryAgain);
         }

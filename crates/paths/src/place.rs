@@ -14,6 +14,7 @@
 //! | `.NAME/DRAFT.copy` | a copy of the previous version that is being made |
 //! | `.NAME/JOB.inplace`, `.NAME/DRAFT.replaced` | the notes by which an open finds the second and the third above |
 //! | `.NAME/JOB.INODE-TAG.reader` | a note that the job is [reading](crate::reading) the file itself |
+//! | `.NAME/JOB.INODE.outdated` | a note that the job may have [outdated](crate::outdated) descriptors of that inode |
 //! | `.NAME/DRAFT.previous` | the previous version, until the commit that replaces it is durable |
 //! | `.NAME/JOB.record`, `.lock` and `.new` | the job's [record](crate::record) |
 //!
@@ -62,13 +63,14 @@ pub(crate) enum Note {
     InPlace,
     Replaced,
     Reader,
+    Outdated,
     Previous,
     Record,
     Lock,
     NewRecord,
 }
 
-const SUFFIXES: [(Note, &str); 15] = [
+const SUFFIXES: [(Note, &str); 16] = [
     (Note::Blank, "blank"),
     (Note::Unsynced, "unsynced"),
     (Note::Synced, "synced"),
@@ -80,6 +82,7 @@ const SUFFIXES: [(Note, &str); 15] = [
     (Note::InPlace, "inplace"),
     (Note::Replaced, "replaced"),
     (Note::Reader, "reader"),
+    (Note::Outdated, "outdated"),
     (Note::Previous, "previous"),
     (Note::Record, "record"),
     (Note::Lock, "lock"),

@@ -124,6 +124,8 @@ pub struct Draft {
     /// Set if the draft is the file's own inode, which MPI then opens by the program's path.
     pub keeps_inode: Option<Reason>,
     pub copy: Option<PreviousCopy>,
+    /// Whether ranks that the first open could not ask may have descriptors of the base.
+    pub may_outdate: bool,
     /// Those of the file, as of when the draft last had them all.
     pub rights: Option<Rights>,
     /// How many opens have it.
@@ -158,6 +160,11 @@ impl Draft {
     /// `striping_factor` count only then.
     pub fn is_unborn(&self) -> bool {
         self.inode == 0
+    }
+
+    /// The version whose descriptors its commit is going to leave [outdated](crate::outdated).
+    pub fn outdates(&self) -> Option<Version> {
+        self.base.filter(|_| self.may_outdate && self.stage.awaits_rename())
     }
 
     /// The name by which it is opened.
