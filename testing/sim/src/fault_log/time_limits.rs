@@ -50,6 +50,7 @@ impl Ended {
 impl FaultLog {
     /// How a call in `span` has ended that fails `now` with `error`, if its process last `sealed` then.
     /// A commit that has lost its race must wait for a quorum if an earlier try at it may have won.
+    /// So must one that a restored catalog knows nothing of, since an absent server may have its copy.
     pub fn ending_with(
         &self,
         error: &SheafError,
@@ -57,7 +58,9 @@ impl FaultLog {
         sealed: Duration,
         now: Duration,
     ) -> Ended {
-        let has_sent_commit = error.status == Status::Conflict && sealed >= span.call_began;
+        let is_forgotten = error.message.contains("restored or recovered during attempt");
+        let may_answer_commit = error.status == Status::Conflict || is_forgotten;
+        let has_sent_commit = may_answer_commit && sealed >= span.call_began;
         match has_sent_commit && self.may_have_lost_commit(sealed) {
             true => Ended::CommitInDoubtUntil(now),
             false => Ended::with(error),
