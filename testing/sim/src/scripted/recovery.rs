@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use sheaf_catalog::Swap;
+use sheaf_catalog::{CatalogError, Swap};
 use sheaf_coordinator::StoreClient;
 use sheaf_core::{Cluster, Status, timeouts};
 use sheaf_net::{Host, Step, Watched};
@@ -64,6 +64,12 @@ pub async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
                 _ => back_up_and_roll_back(world, host, &jobs_are_over).await,
             }
         }
+        tokio::select! {
+            biased;
+            () = jobs_are_over.wait_until(|over| *over) => {}
+            // Jobs wait for the operator, if a server comes back with a change that only it had seen.
+            () = until_called_outdated(world, host) => while_outdated(world, recover(world, host)).await,
+        }
     };
     tokio::join!(biased; injector.run(), jobs, rollbacks);
     // A server that was away may have come back with a change that only it had seen.
@@ -72,6 +78,14 @@ pub async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
     world.history.ignore_catalog(false);
     world.history.require_reported(world, &world.snapshot(host));
     check_after_faults(world, host, &files).await;
+}
+
+async fn until_called_outdated(world: &World, host: &Host) {
+    let ledger = world.ledger(host);
+    while !matches!(ledger.peek_policy().await, Err(CatalogError::Outdated(_))) {
+        host.sleep(SECOND).await;
+    }
+    world.count("second recoveries under jobs");
 }
 
 /// One job after another, and now and then the file is removed or goes back in between.
