@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, try_join_all};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use sheaf_core::hedge::{GroupWrite, WriteAction};
@@ -37,6 +37,8 @@ struct Sent {
     boot: Option<Boot>,
     /// The error that it has answered with, if any. It is then sent nothing more.
     error: Option<ServerError>,
+    /// The bytes that it had stored when it was last [tried again](Writer::try_slow_servers_again).
+    bytes_at_last_retry: u64,
 }
 
 impl Sent {
@@ -55,6 +57,7 @@ pub struct Writer {
     parity: u8,
     shared_domains: Roster,
     may_narrow: bool,
+    groups_at_once: usize,
     sent: Mutex<BTreeMap<ServerId, Sent>>,
     traffic: AtomicU64,
 }
@@ -69,6 +72,7 @@ impl Writer {
             parity: servers.cluster.parity,
             shared_domains: Roster::default(),
             may_narrow: true,
+            groups_at_once: 1,
             sent: Mutex::default(),
             traffic: AtomicU64::new(0),
         }
@@ -89,6 +93,11 @@ impl Writer {
         Self { may_narrow, ..self }
     }
 
+    /// Writes this many groups of a long blob side by side. Each takes memory for its parity.
+    pub fn with_groups_at_once(self, groups_at_once: usize) -> Self {
+        Self { groups_at_once, ..self }
+    }
+
     /// Stores `bytes`, in groups as wide as the servers that are up allow.
     pub(super) async fn put_groups(&self, mut bytes: Bytes) -> Result<Vec<Group>, SheafError> {
         let (cluster, mut groups) = (&self.servers.cluster, Vec::new());
@@ -104,16 +113,38 @@ impl Writer {
             {
                 return Err(self.too_few_servers());
             }
-            let length = bytes.len().min(width * cluster.stripe as usize);
-            match self.put_group(bytes.slice(..length), width).await? {
-                Some(group) => {
-                    groups.push(group);
-                    bytes = bytes.slice(length..);
-                }
-                None => tries -= 1,
+            let chunks = bytes.chunks(width * cluster.stripe as usize).take(self.groups_at_once);
+            let puts = Vec::from_iter(chunks.map(|it| self.put_group(bytes.slice_ref(it), width)));
+            for group in try_join_all(puts).await? {
+                // Those after a group that has failed are written again, since it may become narrower.
+                let Some(group) = group else {
+                    tries = tries - 1 + self.try_slow_servers_again();
+                    break;
+                };
+                bytes = bytes.slice(group.length as usize..);
+                groups.push(group);
             }
         }
         Ok(groups)
+    }
+
+    /// A slow server's lease on the fences runs out now and then, and it refuses a stripe. If no group can
+    /// do without it, it is tried again as long as it stores something in between. Says how many are.
+    fn try_slow_servers_again(&self) -> usize {
+        let smallest_group = usize::from(self.parity) + 1;
+        if self.choose(smallest_group, &[]).len() == smallest_group {
+            return 0;
+        }
+        let mut count = 0;
+        for sent in self.sent.lock().values_mut() {
+            if sent.error == Some(ServerError::OutOfTouch) && sent.bytes > sent.bytes_at_last_retry
+            {
+                sent.error = None;
+                sent.bytes_at_last_retry = sent.bytes;
+                count += 1;
+            }
+        }
+        count
     }
 
     /// The most data stripes that a group can have just now. Before this gives zero, it waits
