@@ -121,7 +121,7 @@ impl<'a> Attempt<'a> {
 
     /// Reads a manifest, and retries while the servers that hold it may yet come back.
     pub async fn manifest(&self, root: &Root) -> Result<Manifest, SheafError> {
-        let (reader, mut retries) = (self.context.reader(root), self.retry.start(1));
+        let (reader, mut retries) = (self.context.reader(root), self.retry.start("manifest"));
         let read = async {
             loop {
                 match reader.manifest(root).await {
@@ -130,15 +130,7 @@ impl<'a> Attempt<'a> {
                 }
             }
         };
-        // The first try may wait long for stalled disks, and the retries count none of that time.
-        tokio::select! {
-            biased;
-            result = read => result,
-            error = self.retry.until_hopeless(self.policy.parity) => {
-                self.retry.refuse(None);
-                Err(error)
-            }
-        }
+        self.retry.while_servers_last(read).await
     }
 
     /// The format in which the attempt writes.
@@ -151,7 +143,7 @@ impl<'a> Attempt<'a> {
         &self,
         step: impl Fn() -> F,
     ) -> Result<T, SheafError> {
-        let mut retries = self.retry.start(1);
+        let mut retries = self.retry.start("storage");
         let mut has_waited_for_room = false;
         loop {
             let error = match step().await {

@@ -13,6 +13,7 @@ use sheaf_core::image::{LostParts, Manifest, Part, Root, Segment};
 use sheaf_core::message::aggregator::Done;
 use sheaf_core::message::server::ServerError;
 use sheaf_core::plan::Domains;
+use sheaf_core::retry::may_pass;
 use sheaf_core::{ObjectId, SheafError, Status, timeouts};
 use sheaf_net::{InjectedBug, Step};
 use sheaf_store::{SegmentWriter, Writer};
@@ -22,9 +23,8 @@ use crate::context::Context;
 use crate::events;
 use crate::task::PlannedTask;
 
-/// However long they take, this many rounds are tried on the servers, if each rebuilds something
-/// and enough servers are left.
-const LEAST_ROUNDS: u32 = 5;
+/// One after another, each group of a manifest would wait for the slowest server.
+const MANIFEST_GROUPS_AT_ONCE: usize = 8;
 
 /// The manifest of a committed checkpoint, stored anew by a repair.
 pub struct Restored {
@@ -52,7 +52,8 @@ impl Attempt<'_> {
     ) -> Result<Root, SheafError> {
         let origin = Origin::Save(saves.iter().filter_map(PlannedTask::cell).collect());
         let mut machine = MakeDurable::new(self.id, &self.context.cluster, vec![manifest], origin);
-        Ok(self.run_on_servers(&mut machine, saves).await?.remove(0))
+        let retry = self.retry.clone();
+        Ok(retry.while_servers_last(self.run_on_servers(&mut machine, saves)).await?.remove(0))
     }
 
     /// Rebuilds what the `manifests` of committed checkpoints have lost, as far as parity allows.
@@ -75,11 +76,11 @@ impl Attempt<'_> {
         machine: &mut MakeDurable,
         saves: &[PlannedTask],
     ) -> Result<Vec<Root>, SheafError> {
-        let mut retries = self.retry.start(LEAST_ROUNDS);
+        let mut retries = self.retry.start_rounds();
         let avoided_before = self.avoided.clone();
         let began = self.context.host.now();
         let mut found_intact = BTreeSet::new();
-        let mut short_since = None;
+        let mut is_failure_noted = false;
         loop {
             // This grows with each round, so a server that is only slow is in time in the end.
             let spent = self.report.phases.transfer + (self.context.host.now() - began);
@@ -94,10 +95,8 @@ impl Attempt<'_> {
                 }
                 Action::CheckQuorum => self.check_quorum().await.map(|()| Event::HasQuorum),
                 Action::Rebuild { lost, reason } => {
-                    if self.is_short_in_every_round(&mut short_since) {
-                        self.retry.refuse(None);
-                        return Err(reason.clone());
-                    }
+                    retries.note_or_fail(reason.clone())?;
+                    is_failure_noted = true;
                     events::rebuilding(self.id, lost.len(), reason);
                     self.rebuild(machine.rebuild_tasks(lost)).await.map(Event::Rebuilt)
                 }
@@ -107,11 +106,15 @@ impl Attempt<'_> {
                         self.cleanup.start();
                         self.cleanup.finished().await;
                     }
-                    retries.wait_or_fail(error.clone()).await?;
+                    if !std::mem::take(&mut is_failure_noted) || !may_pass(error) {
+                        retries.note_or_fail(error.clone())?;
+                    }
+                    retries.wait().await;
                     Ok(Event::Waited)
                 }
                 Action::Commit(roots) => return Ok(roots.to_vec()),
             };
+            is_failure_noted &= event.is_ok();
             let notes = machine.handle(event.unwrap_or_else(Event::Failed))?;
             self.report.rebuilt += notes.rebuilt;
             notes
@@ -121,17 +124,6 @@ impl Attempt<'_> {
         }
     }
 
-    /// Says whether a call has lost parts for lack of servers in each round for too long. `since` is when
-    /// the first of those rounds did. Each rebuild is progress, so the attempt's clock cannot tell.
-    fn is_short_in_every_round(&self, since: &mut Option<Duration>) -> bool {
-        let is_call = self.yielding.is_none();
-        if !is_call || !self.context.servers.are_short(self.policy.parity) {
-            *since = None;
-            return false;
-        }
-        self.retry.has_lacked_servers(*since.get_or_insert(self.context.host.now()))
-    }
-
     async fn store(&mut self, manifests: &[Manifest]) -> Result<Vec<Root>, SheafError> {
         self.retired = self.find_retired().await;
         let (first, mut roots) = (self.new_object(), Vec::new());
@@ -139,6 +131,7 @@ impl Attempt<'_> {
             let object = ObjectId { serial, ..first };
             let writer = Writer::new(&self.context.servers, object, &self.avoided | &self.retired)
                 .with_parity(self.policy.parity)
+                .with_groups_at_once(MANIFEST_GROUPS_AT_ONCE)
                 .with_domains(self.policy.roster.shared_domains());
             roots.push(writer.root(manifest).await?);
         }

@@ -53,18 +53,12 @@ impl Attempt<'_> {
         file: &FileName,
         purpose: Purpose,
     ) -> Result<Opened, SheafError> {
-        let Context { host, cluster, ledger, .. } = self.context;
-        // A silent server costs a try less than this, and only the catalog or a pause can cost more.
-        let replication = timeouts::replication(cluster);
-        let whole_try = timeouts::quorum_try(replication);
-        let crawling = whole_try - replication..whole_try + replication;
+        let Context { host, ledger, .. } = self.context;
         let open = async {
-            let (mut retries, mut has_crawled) = (self.retry.start(1), false);
+            let mut retries = self.retry.start("open");
             loop {
-                let began = host.now();
                 let answer =
                     ledger.open(self.id, file, purpose, timeouts::lease(self.silence)).await;
-                has_crawled |= crawling.contains(&(host.now() - began));
                 match answer {
                     Err(error) if error == CatalogError::NoQuorum.into() => {
                         retries.wait_or_fail(error).await?
@@ -72,14 +66,7 @@ impl Attempt<'_> {
                     Ok(opened) => match self.check_failure_domains(&opened, purpose) {
                         // The cluster's list follows an edit of the files within seconds.
                         Err(error) => retries.wait_or_fail(error).await?,
-                        Ok(()) => {
-                            drop(retries);
-                            // That server may take no writes, and much of the 60 s is gone.
-                            if has_crawled {
-                                self.retry.start_clock();
-                            }
-                            return Ok(opened);
-                        }
+                        Ok(()) => return Ok(opened),
                     },
                     Err(error) => return Err(error),
                 }
@@ -89,7 +76,7 @@ impl Attempt<'_> {
         let keep_renewing = async {
             loop {
                 host.sleep(self.lease().every).await;
-                self.retry.watch(ledger.renew(self.id, &BTreeSet::new())).await;
+                self.retry.watch_change(ledger.renew(self.id, &BTreeSet::new())).await;
             }
         };
         tokio::select! {

@@ -1,15 +1,15 @@
-//! Waiting between tries, on the host's clock. [`sheaf_core::retry`] decides when to give up.
+//! Waiting between tries, and watching the servers meanwhile. [`sheaf_core::retry`] decides when to give up.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use sheaf_core::message::aggregator::{AggregatorError, Task};
+use parking_lot::{Mutex, MutexGuard};
+use sheaf_core::message::aggregator::Task;
 use sheaf_core::plan::Grant;
-use sheaf_core::retry::{Failure, RetryLimit, TaskTries, Tries};
+use sheaf_core::retry::{Lack, RefusalClock, TaskTries, Work, may_pass};
 use sheaf_core::{SheafError, Status, timeouts};
-use sheaf_net::Backoff;
+use sheaf_net::{Backoff, JoinHandle};
 
 use crate::context::Context;
 
@@ -17,9 +17,27 @@ use crate::context::Context;
 #[derive(Clone)]
 pub struct RetryPolicy<'a> {
     context: &'a Context,
-    limit: Arc<Mutex<RetryLimit>>,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    clock: RefusalClock,
+    advanced_at: Duration,
+    ticker: Weak<Mutex<JoinHandle<()>>>,
+    sends_no_probes: bool,
+    /// How many answers from the catalog or the job's nodes are overdue now.
+    overdue: u32,
+    /// Whether the attempt has been given up, so that no outer step tries again.
+    is_refused: bool,
+    has_started_again_after_refusal: bool,
     /// The last task that failed, in a dispatch that was given up.
-    hopeless_task: Arc<Mutex<Option<Arc<Task>>>>,
+    hopeless_task: Option<Arc<Task>>,
+}
+
+/// Keeps the clock going until it is dropped.
+pub struct Ticker {
+    _task: Arc<Mutex<JoinHandle<()>>>,
 }
 
 /// Counts an answer as overdue until it is dropped.
@@ -27,27 +45,69 @@ struct Overdue<'p, 'a>(&'p RetryPolicy<'a>);
 
 impl Drop for Overdue<'_, '_> {
     fn drop(&mut self) {
-        self.0.limit.lock().end_overdue(self.0.context.host.now());
+        self.0.state().overdue -= 1;
     }
 }
 
-/// The retries of one step.
+/// The retries of one step. Dropping them says that the step is done, unless it was given up.
 pub struct Retries<'a> {
     policy: RetryPolicy<'a>,
-    tries: Tries,
+    work: Work,
     backoff: Backoff,
+    _ticker: Ticker,
 }
 
 impl<'a> RetryPolicy<'a> {
     /// The policy of a run whose ranks may be silent for `silence`.
     pub fn new(context: &'a Context, silence: Duration) -> Self {
-        let limit = RetryLimit::new(&context.cluster, silence, context.host.now());
-        Self { context, limit: Arc::new(limit.into()), hopeless_task: Arc::default() }
+        let clock = RefusalClock::new(&context.cluster, silence);
+        let state = State { clock, advanced_at: context.host.now(), ..State::default() };
+        Self { context, state: Arc::new(state.into()) }
     }
 
-    /// How long everything may fail before the attempt is refused with `status`.
-    pub fn timeout(&self, status: Status) -> Duration {
-        self.limit.lock().timeout(status)
+    /// For a step that every rank takes. It learns of the servers only from its own requests, since probes
+    /// from all ranks to all servers would swamp them.
+    pub fn without_probes(self) -> Self {
+        self.state().sends_no_probes = true;
+        self
+    }
+
+    /// The state, with its clock brought up to now.
+    fn state(&self) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock();
+        let now = self.context.host.now();
+        let elapsed = now - std::mem::replace(&mut state.advanced_at, now);
+        let is_in_touch = state.overdue == 0;
+        state.clock.advance(elapsed, is_in_touch);
+        state
+    }
+
+    /// Must be held while anything is tried, or the clock takes a slow try for a pause of this process.
+    pub fn ticker(&self) -> Ticker {
+        if let Some(task) = self.state().ticker.upgrade() {
+            return Ticker { _task: task };
+        }
+        let context = self.context.clone();
+        let state = self.state.clone();
+        let tick = async move { RetryPolicy { context: &context, state }.keep_ticking().await };
+        let task = Arc::new(Mutex::new(self.context.host.task(tick)));
+        self.state().ticker = Arc::downgrade(&task);
+        Ticker { _task: task }
+    }
+
+    async fn keep_ticking(&self) {
+        let Context { host, cluster, servers, .. } = self.context;
+        loop {
+            host.sleep(timeouts::stuck_attempt_tick(cluster)).await;
+            if self.state().clock.is_held_up() {
+                if !self.state().sends_no_probes {
+                    servers.probe_all();
+                }
+                let supply = servers.supply();
+                self.state().clock.observe(supply);
+                tracing::debug!(?supply, "the attempt is held up");
+            }
+        }
     }
 
     /// See [`TaskTries::failed`].
@@ -55,74 +115,75 @@ impl<'a> RetryPolicy<'a> {
         &self,
         tries: &mut TaskTries,
         grant: Grant,
-        error: &AggregatorError,
+        status: Status,
         running: impl Iterator<Item = Grant>,
     ) -> bool {
-        tries.failed(grant, error, running, self.failure(), &mut self.limit.lock())
+        tries.failed(grant, self.lack(status), running, &mut self.state().clock)
     }
 
-    /// See [`TaskTries::succeeded`].
-    pub fn task_succeeded(&self, tries: &mut TaskTries, grant: Grant) {
-        tries.succeeded(grant, &mut self.limit.lock(), self.context.host.now());
+    /// See [`RefusalClock::done`].
+    pub fn task_done(&self, task: usize) {
+        self.state().clock.done(Work::Task(task));
     }
 
-    /// Gives the attempt up, for want of `task`. See [`RetryLimit::refuse`].
+    /// See [`RefusalClock::tasks_ended`].
+    pub fn tasks_ended(&self) {
+        self.state().clock.tasks_ended();
+    }
+
+    /// Gives the attempt up, for want of `task`, so that no outer step tries again.
     pub fn refuse(&self, task: Option<Arc<Task>>) {
-        self.limit.lock().refuse();
-        *self.hopeless_task.lock() = task;
-    }
-
-    /// See [`RetryLimit::start_clock`].
-    pub fn start_clock(&self) {
-        self.limit.lock().start_clock(self.context.host.now());
-    }
-
-    /// See [`RetryLimit::need_all_servers`].
-    pub fn need_all_servers(&self) {
-        self.limit.lock().need_all_servers();
+        let mut state = self.state();
+        state.is_refused = true;
+        state.hopeless_task = task;
     }
 
     /// The task for want of which the attempt was given up, if it was.
     pub fn take_hopeless_task(&self) -> Option<Arc<Task>> {
-        self.hopeless_task.lock().take()
+        self.state().hopeless_task.take()
     }
 
-    /// See [`RetryLimit::has_lacked_servers`].
-    pub fn has_lacked_servers(&self, since: Duration) -> bool {
-        self.limit.lock().has_lacked_servers(since, self.context.host.now())
-    }
-
-    /// See [`RetryLimit::start_again`].
+    /// Says whether the attempt may do its work again, on a record that has been repaired. The
+    /// clock runs on. So an attempt that was refused gets one more try, and only once.
     pub fn start_again(&self) -> bool {
-        self.limit.lock().start_again()
+        let mut state = self.state();
+        if state.is_refused && std::mem::replace(&mut state.has_started_again_after_refusal, true) {
+            return false;
+        }
+        state.is_refused = false;
+        true
     }
 
-    fn failure(&self) -> Failure {
-        let Context { host, servers, .. } = self.context;
-        let has_absent_server = !servers.down().is_empty();
-        Failure { at: host.now(), hung_for: servers.hung_for(), has_absent_server }
+    fn lack(&self, status: Status) -> Lack {
+        match status {
+            Status::NoSpace if self.context.servers.down().is_empty() => Lack::Room,
+            Status::NoSpace => Lack::RoomInReach,
+            _ => Lack::Service,
+        }
     }
 
-    /// Watches the servers while the attempt is stuck, and ends only if it is hopeless. Without this,
-    /// only aggregators would know that tasks have been waiting for hung disks.
-    pub async fn until_hopeless(&self, parity: u8) -> SheafError {
-        let Context { host, cluster, servers, .. } = self.context;
-        let tick = timeouts::stuck_attempt_tick(cluster);
-        let mut short_for = Duration::ZERO;
+    /// Runs `work`, and abandons it if [`RefusalClock::lacks_servers`].
+    pub async fn while_servers_last<T>(
+        &self,
+        work: impl Future<Output = Result<T, SheafError>>,
+    ) -> Result<T, SheafError> {
+        tokio::select! {
+            biased;
+            result = work => result,
+            error = self.until_servers_lack() => Err(error),
+        }
+    }
+
+    async fn until_servers_lack(&self) -> SheafError {
+        let Context { host, cluster, .. } = self.context;
         loop {
-            host.sleep(tick).await;
-            if !self.limit.lock().is_stuck(host.now()) {
-                short_for = Duration::ZERO;
-                continue;
-            }
-            tokio::join!(biased; host.timeout(tick, servers.health()), host.sleep(tick));
-            // Counted in ticks, so that a pause of this process is not blamed on the servers.
-            short_for =
-                if servers.are_short(parity) { short_for + 2 * tick } else { Duration::ZERO };
-            if self.limit.lock().is_hopeless(short_for, host.now()) {
+            host.sleep(timeouts::stuck_attempt_tick(cluster)).await;
+            let mut state = self.state();
+            if state.clock.lacks_servers() {
+                state.is_refused = true;
                 return Status::Unavailable.because(
-                    "nothing has been read or written for a long time, and more storage servers are \
-                     out than parity covers: see `sheaf status`",
+                    "more storage servers than this call can do without have been down, stalled or \
+                     very slow for a long time: see `sheaf status`",
                 );
             }
         }
@@ -131,20 +192,52 @@ impl<'a> RetryPolicy<'a> {
     /// Waits for an `answer` from the catalog or the job's nodes, and takes note if it is overdue.
     pub async fn watch<T>(&self, answer: impl Future<Output = T>) -> T {
         let (Context { host, cluster, .. }, mut answer) = (self.context, pin!(answer));
-        let asked = host.now();
         if let Some(prompt) = host.timeout(timeouts::overdue_answer(cluster), &mut answer).await {
             return prompt;
         }
-        self.limit.lock().begin_overdue(asked);
-        let _overdue = Overdue(self);
+        let _overdue = self.overdue();
         answer.await
     }
 
-    /// Begins a step that is tried at `least` so many times.
-    pub fn start(&self, least: u32) -> Retries<'a> {
+    /// As [`Self::watch`], for a `change` to the catalog. That also waits for servers, to verify a catalog
+    /// that has just started. So it is overdue only while the catalog answers no reads either.
+    pub async fn watch_change<T>(&self, change: impl Future<Output = T>) -> T {
+        let Context { host, cluster, ledger, .. } = self.context;
+        let keep_reading = async {
+            host.sleep(timeouts::overdue_answer(cluster)).await;
+            let tick = timeouts::stuck_attempt_tick(cluster);
+            let mut _overdue = None;
+            loop {
+                let read = host.timeout(tick, ledger.peek_policy()).await;
+                _overdue = (!matches!(read, Some(Ok(_)))).then(|| self.overdue());
+                host.sleep(tick).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = change => answer,
+            never = keep_reading => never,
+        }
+    }
+
+    fn overdue(&self) -> Overdue<'_, 'a> {
+        self.state().overdue += 1;
+        Overdue(self)
+    }
+
+    /// Begins the step with this `name`, which no step around it may have.
+    pub fn start(&self, name: &'static str) -> Retries<'a> {
+        self.start_work(Work::Step(name))
+    }
+
+    /// Begins the rounds of making durable.
+    pub fn start_rounds(&self) -> Retries<'a> {
+        self.start_work(Work::Rounds)
+    }
+
+    fn start_work(&self, work: Work) -> Retries<'a> {
         let backoff = Backoff::up_to(timeouts::retry_pause(&self.context.cluster));
-        let tries = Tries::at_least(least, self.context.host.now());
-        Retries { policy: self.clone(), tries, backoff }
+        Retries { policy: self.clone(), work, backoff, _ticker: self.ticker() }
     }
 }
 
@@ -152,24 +245,39 @@ impl Retries<'_> {
     /// Waits until the next try is due, or gives `error` back if there is to be none.
     pub async fn wait_or_fail(&mut self, error: SheafError) -> Result<(), SheafError> {
         self.note_or_fail(error)?;
-        self.backoff.wait(&self.policy.context.host).await;
+        self.wait().await;
         Ok(())
     }
 
     /// As [`Self::wait_or_fail`], for a caller that goes on with something else at once.
     pub fn note_or_fail(&mut self, error: SheafError) -> Result<(), SheafError> {
         tracing::debug!("a try has failed: {error}");
-        let failure = self.policy.failure();
-        match self.tries.failed(&error, failure, &mut self.policy.limit.lock()) {
-            true => Ok(()),
-            false => Err(error),
+        if !may_pass(&error) {
+            return Err(error);
         }
+        let lack = self.policy.lack(error.status);
+        let mut state = self.policy.state();
+        state.is_refused |= !state.clock.failed(self.work, lack) || state.clock.lacks_servers();
+        if state.is_refused { Err(error) } else { Ok(()) }
+    }
+
+    /// Waits until the next try is due, after a failure that has been noted.
+    pub async fn wait(&mut self) {
+        self.backoff.wait(&self.policy.context.host).await;
+    }
+
+    /// For a step that needs every server, and so counts as failing whenever they are short.
+    pub fn need_all_servers(&self) {
+        self.policy.state().clock.failed(self.work, Lack::Service);
     }
 }
 
 impl Drop for Retries<'_> {
     fn drop(&mut self) {
-        self.tries.end(&mut self.policy.limit.lock(), self.policy.context.host.now());
+        let mut state = self.policy.state();
+        if !state.is_refused {
+            state.clock.done(self.work);
+        }
     }
 }
 
@@ -185,7 +293,7 @@ mod tests {
         let context = context(cluster(0, 0));
         let policy = RetryPolicy::new(&context, Duration::from_secs(20));
         let fail = async {
-            let mut retries = policy.start(1);
+            let mut retries = policy.start("fail");
             while retries.wait_or_fail(Status::Unavailable.because("")).await.is_ok() {}
             context.host.now()
         };

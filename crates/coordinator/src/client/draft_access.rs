@@ -157,8 +157,8 @@ impl DraftAccess {
         mut step: impl FnMut() -> F,
     ) -> Result<T, SheafError> {
         let first = self.client.last();
-        let policy = self.attempt(&first).retry;
-        let mut retries = policy.start(1);
+        let policy = self.attempt(&first).retry.without_probes();
+        let mut retries = policy.start("draft");
         loop {
             let context = &self.client.recent().await.context;
             let refusals = context.servers.out_of_touch_refusals();

@@ -323,5 +323,5 @@ impl OpenCheckpoint {
 
 /// A read waits for servers as long as a job's does.
 fn retries(context: &Context) -> Retries<'_> {
-    RetryPolicy::new(context, timeouts::silence_without_job(&context.cluster)).start(1)
+    RetryPolicy::new(context, timeouts::silence_without_job(&context.cluster)).start("read")
 }

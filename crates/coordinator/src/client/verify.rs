@@ -88,7 +88,8 @@ impl StoreClient {
         holds.retain(|held| only.is_none_or(|number| held.number == number));
         let verify_all = async {
             let mut reports = Vec::new();
-            let mut retries = attempt.retry.start(1);
+            let mut retries = attempt.retry.start("verify");
+            retries.need_all_servers();
             for checkpoint in holds {
                 reports.push(
                     self.verify_checkpoint(
@@ -102,14 +103,7 @@ impl StoreClient {
             }
             Ok(reports)
         };
-        attempt.retry.need_all_servers();
-        let verify_in_time = async {
-            tokio::select! {
-                biased;
-                reports = verify_all => reports,
-                error = attempt.retry.until_hopeless(attempt.policy.parity) => Err(error),
-            }
-        };
+        let verify_in_time = attempt.retry.while_servers_last(verify_all);
         self.end_attempt(attempt.id, attempt.lease().throughout(verify_in_time).await).await
     }
 

@@ -5,7 +5,7 @@ mod fencer;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -34,8 +34,8 @@ struct Dispatch<'d, 'a> {
     withdrawals: BTreeMap<Epoch, AbortHandle>,
     fencer: Fencer,
     tries: TaskTries,
-    /// For each aggregator whose last answer was `Busy` or `Preempted`, the grant and when that was.
-    turned_away: BTreeMap<usize, (Grant, Duration)>,
+    /// The tasks that the servers have failed, and that must still be done.
+    failed_by_servers: BTreeSet<usize>,
     last_failed: Option<Arc<Task>>,
     /// The result of every rebuild that has none yet, once rebuilds have failed for too long.
     gave_up: Option<SheafError>,
@@ -66,24 +66,24 @@ impl Attempt<'_> {
             results: vec![None; tasks.len()],
             withdrawals: BTreeMap::new(),
             tries: TaskTries::default(),
-            turned_away: BTreeMap::new(),
+            failed_by_servers: BTreeSet::new(),
             last_failed: None,
             gave_up: None,
             output: BTreeMap::new(),
         };
         let retry = dispatch.attempt.retry.clone();
-        let parity = dispatch.attempt.policy.parity;
+        let _ticker = retry.ticker();
         // A repair mends what it can, however long the rest takes to fail.
         let is_call = dispatch.attempt.yielding.is_none();
-        let result = tokio::select! {
-            biased;
-            result = dispatch.run() => result,
-            error = retry.until_hopeless(parity), if is_call => Err(error),
+        let result = match is_call {
+            true => retry.while_servers_last(dispatch.run()).await,
+            false => dispatch.run().await,
         };
         if result.as_ref().is_err_and(may_pass) {
             retry.refuse(dispatch.last_failed.take());
         }
         result?;
+        retry.tasks_ended();
         Ok(dispatch.finish())
     }
 
@@ -169,7 +169,6 @@ impl Dispatch<'_, '_> {
         grant: Grant,
         answer: Result<Done, AggregatorError>,
     ) -> Result<(), SheafError> {
-        self.turned_away.remove(&grant.aggregator);
         match answer {
             Ok(done) => self.finished(grant, Ok(done)),
             Err(error) if error.is_out_of_memory() => return Err(error.into_sheaf_error()),
@@ -199,7 +198,9 @@ impl Dispatch<'_, '_> {
             self.attempt.report.traffic += done.traffic;
             let (bytes, last) = self.output.entry(grant.aggregator).or_default();
             (*bytes, *last) = (*bytes + done.bytes, now);
-            self.attempt.retry.task_succeeded(&mut self.tries, grant);
+            self.tries.works(grant.aggregator);
+            self.failed_by_servers.remove(&grant.task);
+            self.attempt.retry.task_done(grant.task);
         }
         self.results[grant.task] = Some(result);
         self.revoke(rivals, None);
@@ -213,9 +214,8 @@ impl Dispatch<'_, '_> {
             return Ok(());
         }
         let may_go_on = self.may_go_on(grant, &error.clone().into());
-        self.tries.forget(grant.task);
         // Saving again cannot replace an inherited segment, and would only restart the clock.
-        if self.tries.has_failing_task() {
+        if !self.failed_by_servers.is_empty() {
             return if may_go_on { Ok(()) } else { Err(error) };
         }
         // With too many servers out the others would fail too, and saving again needs the time.
@@ -229,11 +229,9 @@ impl Dispatch<'_, '_> {
     /// Notes that `grant` has failed with `error`, and says whether there is time for more tries.
     fn may_go_on(&mut self, grant: Grant, error: &AggregatorError) -> bool {
         self.last_failed = Some(self.tasks[grant.task].task.clone());
-        // One that turns tasks away is alive, so the failures of a dead one must not end the wait for it.
-        let (now, silence) = (self.attempt.context.host.now(), self.attempt.silence);
-        let waiting = self.turned_away.values().filter(|(_, at)| now < *at + silence);
-        let running = self.schedule.running().copied().chain(waiting.map(|(grant, _)| *grant));
-        self.attempt.retry.task_failed(&mut self.tries, grant, error, running)
+        let status = error.clone().into_sheaf_error().status;
+        let running = self.schedule.running().copied();
+        self.attempt.retry.task_failed(&mut self.tries, grant, status, running)
     }
 
     /// Has the task granted again, unless everything has been failing for too long.
@@ -243,7 +241,10 @@ impl Dispatch<'_, '_> {
         // has to wait for others.
         let is_turned_away = matches!(error, AggregatorError::Preempted | AggregatorError::Busy);
         if is_turned_away {
-            self.turned_away.insert(grant.aggregator, (grant, now));
+            self.tries.works(grant.aggregator);
+        }
+        if matches!(error, AggregatorError::Failed(_)) {
+            self.failed_by_servers.insert(grant.task);
         }
         let mut revoked = match error {
             AggregatorError::Unreachable(node, _) => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::suspect_after;
+use super::{longest_shared_stall, suspect_after};
 use crate::{Cluster, Status};
 
 /// An attempt whose lease is not renewed for this long is abandoned. The lease is longer than
@@ -65,8 +65,7 @@ pub fn tree_ping(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 2
 }
 
-/// An attempt that is stuck asks the servers how they are, gives them this long to answer, and
-/// rests for as long.
+/// An attempt that is stuck asks the servers this often how they are.
 pub fn stuck_attempt_tick(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 4
 }
@@ -77,10 +76,16 @@ pub fn longest_failing_try(cluster: &Cluster) -> Duration {
     suspect_after(cluster) * 4
 }
 
-/// What a longer gap between two failures counts towards [`refuse_after`]. In such a gap a task has
-/// been working, or the coordinator was paused, or waited for the catalog.
-pub fn longest_failure_gap(cluster: &Cluster) -> Duration {
-    suspect_after(cluster)
+/// How long servers that an attempt needs may be seen to be out before it is refused. Disks that stall
+/// together get their whole time, and the attempt a moment more to do without them.
+pub fn longest_shortage(cluster: &Cluster, silence: Duration) -> Duration {
+    longest_shared_stall(cluster).max(refuse_after(cluster, silence, Status::Unavailable))
+}
+
+/// A coordinator that was paused or out of touch refuses nothing for this long. A dial that began
+/// meanwhile may still fail, and the next try must have time to succeed.
+pub fn back_in_touch(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) * 2
 }
 
 /// How long an aggregator gets no task after its first failure. Each further failure doubles this.

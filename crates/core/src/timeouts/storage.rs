@@ -93,6 +93,23 @@ pub fn longest_shared_stall(cluster: &Cluster) -> Duration {
     suspect_after(cluster) * 10
 }
 
+/// A server that takes this long to answer a probe crawls. Its [`fence_lease`] may then run out before it
+/// has been renewed, so that it refuses writes now and then.
+pub fn crawling_answer(cluster: &Cluster) -> Duration {
+    fence_lease(cluster)
+}
+
+/// For how long one such answer counts. It outlasts [`longest_shared_stall`], by when a call is refused.
+pub fn crawl_memory(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) * 12
+}
+
+/// A server that takes this long to answer lags. One that crawls does so nearly every time, which shows
+/// when the crawl began.
+pub fn lagging_answer(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 8
+}
+
 /// How much longer to wait for a group's last stripes before hedging, when the others took
 /// `elapsed`. Healthy servers differ by less, and a hedge adds load.
 pub fn straggler_hedge(elapsed: Duration) -> Duration {

@@ -69,7 +69,9 @@ fn failures_are_worked_around_before_an_attempt_is_refused() {
     for_all_settings(|cluster, silence| {
         let refusal = refuse_after(cluster, silence, Status::NoSpace);
         shorter(link_silence(cluster), longest_failing_try(cluster), "silence counts too little");
-        shorter(longest_failure_gap(cluster) * 2, refusal, "a pause refuses the attempt");
+        shorter(overdue_answer(cluster) * 2, refusal, "a pause refuses the attempt");
+        shorter(stuck_attempt_tick(cluster), overdue_answer(cluster), "a tick seems a pause");
+        shorter(link_silence(cluster), back_in_touch(cluster), "an old dial refuses the attempt");
         shorter(retry_pause(cluster) * 4, refusal, "there is time for too few tries");
         shorter(job_stall(cluster), link_silence(cluster), "a stalled job holds up others");
     });

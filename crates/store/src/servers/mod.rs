@@ -1,6 +1,7 @@
 //! The backend of storage servers: one process's links to them, and the requests that go to many of
 //! them at once.
 
+mod pace;
 mod parity;
 mod reader;
 mod rebuild;
@@ -27,7 +28,8 @@ use sheaf_core::message::server::{
     Replicate, Scrub, Seal, ServerError, Testify,
 };
 use sheaf_core::placement::Placement;
-use sheaf_core::quorum::Copies;
+use sheaf_core::quorum::{Copies, Quorums};
+use sheaf_core::retry::Supply;
 use sheaf_core::{AttemptId, Cluster, Epoch, ServerId, SheafError, Status, timeouts};
 use sheaf_net::{Budget, Host, LinkError, Peer, Watched};
 
@@ -102,11 +104,6 @@ impl Servers {
         self.peers.keys().copied().filter(|id| self.is_down(*id)).collect()
     }
 
-    /// If many disks were waited for, and have only just been given up, for how long they have hung.
-    pub fn hung_for(&self) -> Duration {
-        self.stalls.lock().hung_for(self.host.now())
-    }
-
     /// How many stripes the servers have refused because they were out of touch with the catalog.
     pub fn out_of_touch_refusals(&self) -> u64 {
         self.out_of_touch_refusals.load(Relaxed)
@@ -114,11 +111,54 @@ impl Servers {
 
     /// Whether more failure domains than `parity` covers have a server that is down or stalled.
     pub fn are_short(&self, parity: u8) -> bool {
-        let is_stalled = |id| self.stalls.lock().stall(id) >= timeouts::hung_disk(&self.cluster);
-        let in_service = self.cluster.servers.iter().filter(|server| !server.retired);
-        let out = in_service.filter(|server| self.is_down(server.id) || is_stalled(server.id));
-        let domains = out.map(|server| server.failure_domain.as_ref().ok_or(server.id));
-        domains.collect::<BTreeSet<_>>().len() > parity.into()
+        self.domains(|id| self.is_out(id)) > parity.into()
+    }
+
+    fn is_out(&self, id: ServerId) -> bool {
+        self.is_down(id) || self.stalls.lock().stall(id) >= timeouts::hung_disk(&self.cluster)
+    }
+
+    /// How many failure domains have a server in service that `counts`.
+    fn domains(&self, counts: impl Fn(ServerId) -> bool) -> usize {
+        let servers = self.cluster.in_service().filter(|server| counts(server.id));
+        let domains = servers.map(|server| server.failure_domain.as_ref().ok_or(server.id));
+        domains.collect::<BTreeSet<_>>().len()
+    }
+
+    /// Asks every server how it is, in the background, for [`Self::supply`].
+    pub fn probe_all(&self) {
+        self.peers.values().for_each(Remote::time_a_probe);
+    }
+
+    /// What is left of the servers, by their latest answers.
+    pub fn supply(&self) -> Supply {
+        let parity = usize::from(self.cluster.parity);
+        let in_service = || self.cluster.in_service().map(|server| server.id);
+        let is_out = |id| self.is_out(id);
+        let is_out_or_lags = |id| is_out(id) || self.peers[&id].pace().lags();
+        // If no server is quick, it may be this process that is slow.
+        let is_any_quick = !in_service().all(is_out_or_lags);
+        let now = self.host.now();
+        let is_out_or_crawls =
+            |id| is_out(id) || (is_any_quick && self.peers[&id].pace().crawls(now));
+        let cannot_save_without = |is_absent: &dyn Fn(ServerId) -> bool| {
+            let rest = in_service().filter(|id| !is_absent(*id)).collect();
+            Quorums::new(&self.cluster, self.cluster.parity).copies(&rest) < Copies::Durable
+                || self.domains(|id| !is_absent(id)) <= parity
+        };
+        if !in_service().any(is_out_or_lags) {
+            Supply::Enough
+        } else if cannot_save_without(&is_out) {
+            Supply::TooFew
+        } else if cannot_save_without(&is_out_or_crawls) {
+            Supply::Crawling
+        } else if self.domains(is_out_or_crawls) > parity {
+            Supply::Short
+        } else if is_any_quick && cannot_save_without(&is_out_or_lags) {
+            Supply::Lagging
+        } else {
+            Supply::Enough
+        }
     }
 
     /// If `error` says that too few servers are available, adds why the first of them is down.

@@ -19,6 +19,7 @@ use sheaf_core::message::server::{Probe, Read};
 use sheaf_core::{Cluster, ServerId, timeouts};
 use sheaf_net::{Bulk, Host, LinkError, Peer};
 
+use super::pace::Pace;
 use super::stalls::Stalls;
 
 /// A storage server that may come and go, and whose disk may hang.
@@ -32,6 +33,9 @@ pub struct Remote {
     stalls: Arc<Mutex<Stalls>>,
     last_resort: Mutex<LastResort>,
     is_monitored: AtomicBool,
+    pace: Mutex<Pace>,
+    /// When the timed probe began that is under way, if one is.
+    timed_since: Mutex<Option<Duration>>,
     this: Weak<Self>,
 }
 
@@ -53,6 +57,8 @@ impl Remote {
             stalls: stalls.clone(),
             last_resort: Mutex::default(),
             is_monitored: AtomicBool::new(false),
+            pace: Mutex::default(),
+            timed_since: Mutex::default(),
             this: this.clone(),
         })
     }
@@ -208,6 +214,45 @@ impl Remote {
         self.stalls.lock().report(self.id, stall, self.host.now());
         if stall >= tick {
             self.monitor(Duration::ZERO);
+        }
+    }
+
+    pub(super) fn pace(&self) -> Pace {
+        *self.pace.lock()
+    }
+
+    /// Probes the server in the background to learn its pace and its stall, unless that is under way.
+    pub(super) fn time_a_probe(self: &Arc<Self>) {
+        let now = self.host.now();
+        let mut timed_since = self.timed_since.lock();
+        if let Some(since) = *timed_since {
+            if now > since + timeouts::lagging_answer(&self.cluster) {
+                self.pace.lock().note_lag();
+            }
+            return;
+        }
+        *timed_since = Some(now);
+        drop(timed_since);
+        let this = self.clone();
+        let probe = async move {
+            let ticks = timeouts::request_deadline_ticks::<Probe>();
+            let deadline = timeouts::request_tick(&this.cluster) * ticks;
+            this.host.timeout(deadline, this.timed_probe()).await;
+            *this.timed_since.lock() = None;
+        };
+        self.host.spawn(probe.boxed());
+    }
+
+    async fn timed_probe(&self) {
+        // Dialling takes several round trips, which must not pass for one slow answer.
+        if futures::future::try_join(self.peer.link(), self.bypass.link()).await.is_err() {
+            return;
+        }
+        let asked = self.host.now();
+        if let Ok(health) = self.bypass.call(&Probe).await {
+            self.note_stall(health.disk_stall);
+            let now = self.host.now();
+            self.pace.lock().note_answer(now - asked, now, &self.cluster);
         }
     }
 

@@ -47,14 +47,6 @@ impl Stalls {
                 && (!self.are_many_stalling(now) || self.have_many_hung()))
     }
 
-    /// If many disks were waited for, and have only just been given up, for how long they have hung.
-    pub fn hung_for(&self, now: Duration) -> Duration {
-        let given_up = timeouts::longest_shared_stall(&self.cluster);
-        let recent = given_up..given_up + timeouts::stall_memory(&self.cluster);
-        let longest = self.current.values().copied().filter(|stall| recent.contains(stall)).max();
-        longest.filter(|_| self.are_many_stalling(now)).unwrap_or_default()
-    }
-
     /// Whether more failure domains than parity covers have stalled for longer than any slow disk.
     fn have_many_hung(&self) -> bool {
         let limit = timeouts::longest_shared_stall(&self.cluster);
@@ -116,10 +108,8 @@ mod tests {
     #[test]
     fn once_many_disks_have_hung_no_further_one_is_waited_for() {
         let mut stalls = stalls(10, 1, 5);
-        assert_eq!(stalls.hung_for(Duration::ZERO), Duration::ZERO);
         (1..3).for_each(|id| stalls.report(ServerId(id), 41 * SECOND, Duration::ZERO));
         assert!(stalls.is_hung(ServerId(0), Duration::ZERO));
-        assert_eq!(stalls.hung_for(Duration::ZERO), 41 * SECOND);
     }
 
     #[test]

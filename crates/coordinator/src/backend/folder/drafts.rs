@@ -360,7 +360,7 @@ impl Drafts for InFolder {
         }
         let blank = KeptCheckpoint::blank(owner.id, Root::default());
         let start = DraftStart { blank: Some(&blank), ..start };
-        let mut retries = owner.retry.start(1);
+        let mut retries = owner.retry.start("link");
         let mut backoff = Backoff::up_to(timeouts::FOLDER_SWAP_PAUSE);
         let join = async {
             loop {
@@ -418,7 +418,7 @@ impl Drafts for InFolder {
         file: &FileName,
         job: JobDraft,
     ) -> Result<Revision, SheafError> {
-        let mut retries = owner.retry.start(1);
+        let mut retries = owner.retry.start("link");
         loop {
             match self.try_follow(owner, file, job).await? {
                 Try::Done(draft) => return revision_of(owner, owner.id.run, Some(&draft)),

@@ -112,7 +112,7 @@ pub async fn retrying<T, F: Future<Output = Result<T, SheafError>>>(
     step: impl Fn() -> F,
 ) -> Result<T, SheafError> {
     let silence = timeouts::silence_without_job(&context.cluster);
-    let mut retries = RetryPolicy::new(context, silence).start(1);
+    let mut retries = RetryPolicy::new(context, silence).start("storage");
     loop {
         match step().await {
             Ok(done) => return Ok(done),

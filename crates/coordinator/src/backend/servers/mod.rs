@@ -54,7 +54,11 @@ impl Backend for OnServers {
     ) -> Result<Vec<KeptCheckpoint>, SheafError> {
         let ledger = &attempt.context.ledger;
         // This takes the place of a job's joining, so it waits as long for the catalog.
-        let timeout = attempt.retry.timeout(Status::Unavailable);
+        let timeout = sheaf_core::timeouts::refuse_after(
+            &attempt.context.cluster,
+            attempt.silence,
+            Status::Unavailable,
+        );
         ledger.retry_for(timeout, || ledger.start_run(JOB_NAME, attempt.id.run, None)).await?;
         attempt.open(file, purpose).await
     }

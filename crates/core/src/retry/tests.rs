@@ -1,0 +1,264 @@
+//! With the default settings the limits are 24 s of failures, 12 s without room, and 40 s of shortage.
+
+use super::*;
+use crate::Epoch;
+
+const STEP: Work = Work::Step("step");
+
+/// An attempt whose clock ticks once a second.
+struct Attempt {
+    clock: RefusalClock,
+    tries: TaskTries,
+    now: u64,
+    /// The seconds in which its coordinator is out of touch.
+    out_of_touch: std::ops::Range<u64>,
+}
+
+fn attempt() -> Attempt {
+    let clock = RefusalClock::new(&Cluster::default(), timeouts::DEFAULT_SILENCE);
+    Attempt { clock, tries: TaskTries::default(), now: 0, out_of_touch: 0..0 }
+}
+
+/// A grant that was made at `time`.
+fn grant(task: usize, aggregator: usize, time: u64) -> Grant {
+    Grant { epoch: Epoch(time as u32), task, aggregator, since: Duration::from_secs(time) }
+}
+
+impl Attempt {
+    fn wait_until(&mut self, time: u64) {
+        for second in self.now..time {
+            self.clock.advance(Duration::from_secs(1), !self.out_of_touch.contains(&second));
+        }
+        self.now = time;
+    }
+
+    /// The first of the `times` at which the attempt no longer `goes_on`.
+    fn ends_at(
+        &mut self,
+        times: impl IntoIterator<Item = u64>,
+        mut goes_on: impl FnMut(&mut Self, u64) -> bool,
+    ) -> Option<u64> {
+        times.into_iter().find(|time| {
+            self.wait_until(*time);
+            !goes_on(self, *time)
+        })
+    }
+
+    fn fails(&mut self, work: Work, times: impl IntoIterator<Item = u64>) -> Option<u64> {
+        self.ends_at(times, |it, _| it.clock.failed(work, Lack::Service))
+    }
+
+    fn task_fails(&mut self, grant: Grant, running: &[Grant]) -> bool {
+        self.tries.failed(grant, Lack::Service, running.iter().copied(), &mut self.clock)
+    }
+
+    /// Aggregator 0 fails task 0 at each of these `times`.
+    fn tasks_fail(
+        &mut self,
+        running: &[Grant],
+        times: impl IntoIterator<Item = u64>,
+    ) -> Option<u64> {
+        self.ends_at(times, |it, time| it.task_fails(grant(0, 0, time), running))
+    }
+
+    fn task_succeeds(&mut self, task: usize, aggregator: usize) {
+        self.tries.works(aggregator);
+        self.clock.done(Work::Task(task));
+    }
+
+    fn lacks_servers_at(&mut self, times: std::ops::Range<u64>) -> Option<u64> {
+        self.ends_at(times, |it, _| !it.clock.lacks_servers())
+    }
+}
+
+#[test]
+fn a_step_is_retried_for_longer_than_a_rank_may_be_silent() {
+    assert_eq!(attempt().fails(STEP, 100..200), Some(124));
+    assert_eq!(attempt().ends_at(100..200, |it, _| it.clock.failed(STEP, Lack::Room)), Some(112));
+}
+
+#[test]
+fn a_cut_does_not_count_as_lack_of_space() {
+    let mut attempt = attempt();
+    assert_eq!(attempt.tasks_fail(&[], 100..120), None);
+    assert_eq!(attempt.ends_at(120.., |it, _| it.clock.failed(STEP, Lack::Room)), Some(132));
+}
+
+#[test]
+fn lack_of_space_outlasts_a_cut_from_a_server_that_may_have_room() {
+    let lack = |time| if time < 119 { Lack::RoomInReach } else { Lack::Room };
+    assert_eq!(attempt().ends_at(100.., |it, time| it.clock.failed(STEP, lack(time))), Some(124));
+}
+
+#[test]
+fn an_error_that_cannot_pass_is_not_retried() {
+    assert!(!may_pass(&Status::Corrupt.because("")));
+    assert!(!may_pass(&SheafError::broken_invariant("a rule", "a file", 1)));
+}
+
+#[test]
+fn a_pause_of_the_coordinator_uses_no_time() {
+    let mut attempt = attempt();
+    attempt.fails(STEP, [100]);
+    attempt.clock.advance(Duration::from_secs(800), true);
+    attempt.now = 900;
+    assert_eq!(attempt.fails(STEP, 900..), Some(924));
+}
+
+#[test]
+fn slow_rounds_are_made_five_times_unless_servers_stay_short() {
+    assert_eq!(attempt().fails(Work::Rounds, (100..).step_by(100)), Some(500));
+    let mut attempt = attempt();
+    attempt.clock.observe(Supply::Short);
+    assert_eq!(attempt.fails(Work::Rounds, (14..).step_by(14)), Some(42));
+}
+
+#[test]
+fn an_outage_of_the_catalog_uses_no_time() {
+    assert_eq!(Attempt { out_of_touch: 100..600, ..attempt() }.fails(STEP, 100..), Some(624));
+}
+
+#[test]
+fn failures_from_before_an_outage_of_the_catalog_count_once_it_has_been_back_a_while() {
+    assert_eq!(Attempt { out_of_touch: 120..150, ..attempt() }.fails(STEP, 100..), Some(158));
+}
+
+#[test]
+fn slow_tries_after_a_slow_moment_of_the_catalog_end_in_time() {
+    let mut attempt = Attempt { out_of_touch: 31..40, ..attempt() };
+    assert_eq!(attempt.fails(STEP, (8..).step_by(8)), Some(48));
+}
+
+#[test]
+fn failed_tasks_count_in_full_unless_the_gap_is_longer_than_a_try() {
+    assert_eq!(attempt().tasks_fail(&[], (100..).step_by(10)), Some(130));
+    assert_eq!(attempt().tasks_fail(&[], [100, 101].into_iter().chain(900..)), Some(919));
+}
+
+#[test]
+fn a_dead_aggregator_leaves_a_live_one_all_its_time() {
+    let mut attempt = attempt();
+    assert_eq!(attempt.tasks_fail(&[grant(1, 1, 0)], 100..900), None);
+    assert_eq!(attempt.ends_at(900.., |it, time| it.task_fails(grant(1, 1, time), &[])), Some(924));
+}
+
+#[test]
+fn tasks_that_are_slow_to_fail_side_by_side_end_in_time() {
+    let failures = (20..).step_by(11).flat_map(|time| [time, time + 3]);
+    let ended = attempt().ends_at(failures, |it, time| {
+        let own = usize::from((time - 20) % 11 != 0);
+        it.task_fails(grant(own, own, time - 11), &[grant(1 - own, 1 - own, time - 3)])
+    });
+    assert_eq!(ended, Some(45));
+}
+
+#[test]
+fn a_task_that_is_done_gives_the_whole_time_again() {
+    let mut attempt = attempt();
+    attempt.tasks_fail(&[], 100..120);
+    attempt.task_succeeds(0, 0);
+    assert_eq!(attempt.tasks_fail(&[], 121..), Some(145));
+}
+
+/// Every second, aggregator 1 does some task, and task 0 fails on the `failing` aggregator.
+fn one_task_ends_at(failing: usize, running: &[Grant]) -> Option<u64> {
+    attempt().ends_at(100..900, |it, time| {
+        it.task_succeeds(time as usize, 1);
+        it.task_fails(grant(0, failing, time), running)
+    })
+}
+
+#[test]
+fn a_hopeless_task_does_not_wait_for_all_the_others() {
+    assert_eq!(one_task_ends_at(1, &[grant(1, 1, 0)]), Some(124));
+}
+
+#[test]
+fn an_aggregator_that_is_cut_off_from_the_servers_gets_no_task_given_up() {
+    assert_eq!(one_task_ends_at(0, &[grant(1, 1, 0)]), None);
+    assert_eq!(one_task_ends_at(0, &[]), None, "the one that works is idle");
+}
+
+#[test]
+fn a_rare_success_among_hopeless_tasks_adds_no_time() {
+    let ended = attempt().ends_at(100..900, |it, time| {
+        if time % 20 == 0 {
+            it.task_succeeds(time as usize, 0);
+            return true;
+        }
+        it.task_fails(grant(time as usize, 0, time), &[])
+    });
+    assert_eq!(ended, Some(125));
+}
+
+#[test]
+fn tasks_that_each_fail_once_never_add_up() {
+    let ended = attempt().ends_at(100..900, |it, time| {
+        it.task_succeeds(time as usize - 30, 0);
+        it.task_fails(grant(time as usize, 0, time), &[])
+    });
+    assert_eq!(ended, None);
+}
+
+#[test]
+fn a_hopeless_task_is_not_raced_by_every_aggregator() {
+    let race = |time: u64| grant(0, time as usize, time - 2);
+    let ended =
+        attempt().ends_at(100..900, |it, time| it.task_fails(race(time), &[race(time + 1)]));
+    assert_eq!(ended, Some(124));
+}
+
+#[test]
+fn a_step_that_is_slow_to_fail_is_given_up_within_a_minute() {
+    for length in 1..=30 {
+        let ended = attempt().fails(STEP, (length..=60).step_by(length as usize));
+        assert!(ended.is_some(), "tries of {length} s go on");
+    }
+}
+
+#[test]
+fn steps_share_the_time() {
+    let mut attempt = attempt();
+    attempt.tasks_fail(&[], 100..120);
+    assert_eq!(attempt.fails(Work::Rounds, 120..), Some(124));
+}
+
+#[test]
+fn work_that_is_repeated_gives_no_more_time() {
+    let mut attempt = attempt();
+    assert_eq!(attempt.tasks_fail(&[], 100..), Some(124));
+    attempt.task_succeeds(1, 0);
+    assert_eq!(attempt.tasks_fail(&[], 127..), Some(127));
+}
+
+#[test]
+fn with_servers_short_a_try_that_is_slow_to_fail_is_not_waited_for() {
+    let mut attempt = attempt();
+    attempt.clock.observe(Supply::Short);
+    attempt.tasks_fail(&[], [10]);
+    assert_eq!(attempt.lacks_servers_at(10..100), Some(40));
+}
+
+#[test]
+fn the_wait_for_many_hung_disks_counts_once_anything_has_failed() {
+    let mut attempt = attempt();
+    attempt.clock.observe(Supply::Short);
+    assert_eq!(attempt.lacks_servers_at(0..100), None);
+    attempt.tasks_fail(&[], [100]);
+    assert!(attempt.clock.lacks_servers());
+}
+
+#[test]
+fn progress_outweighs_a_shortage_unless_the_rest_cannot_take_a_save() {
+    let ends_at = |supply| {
+        let mut attempt = attempt();
+        attempt.clock.observe(supply);
+        attempt.fails(Work::Rounds, [10]);
+        attempt.ends_at(10..900, |it, time| {
+            it.task_succeeds(time as usize, 0);
+            !it.clock.lacks_servers()
+        })
+    };
+    let supplies = [Supply::Lagging, Supply::Short, Supply::Crawling, Supply::TooFew];
+    assert_eq!(supplies.map(ends_at), [None, None, Some(40), Some(40)]);
+}
