@@ -93,6 +93,10 @@ pub enum Scenario {
     SlowFirstTry,
     /// As `TooFew`, where one server is dead and another crawls.
     DeadAndCrawling,
+    /// As `TooFew`, where a server whose disk hangs is also paused.
+    HungAndPaused,
+    /// As `Crawling`, where disks stall briefly beside an aggregator that reaches no server.
+    ShortStall,
     /// Every disk crawls, and perhaps one aggregator or server is lost. No call may be refused.
     Crawling,
     /// Jobs and drafts under faults, on a cluster with groups of 16+2.
@@ -266,11 +270,17 @@ pub fn simulate(
         Scenario::SlowFirstTry | Scenario::DeadAndCrawling => {
             cluster = world::plain_cluster(3, 2, 1, 64)
         }
+        Scenario::HungAndPaused => cluster = world::plain_cluster(2, 1, 1, 256),
+        Scenario::ShortStall => cluster = world::plain_cluster(4, 2, 1, 4096),
         Scenario::Crawling => cluster = scripted::crawling::cluster(&rng),
         Scenario::SilentNode => cluster = scripted::silent_node::cluster(&rng),
         _ => {}
     }
-    if seed % 3 == 2 && !matches!(scenario, Scenario::DeadAggregators | Scenario::StalledJobs) {
+    let needs_aggregators = matches!(
+        scenario,
+        Scenario::DeadAggregators | Scenario::StalledJobs | Scenario::ShortStall
+    );
+    if seed % 3 == 2 && !needs_aggregators {
         cluster.aggregators.clear();
     }
     let world = World::new(rng, Arc::new(cluster), bug);

@@ -91,7 +91,7 @@ fn of_two_rivals_over_one_base_only_one_commits() {
 #[test]
 fn a_restart_that_is_late_never_replaces_a_flat_file_by_an_older_one() {
     common::holds(LateRestart, 50, "status Ok");
-    for seed in 0..50 {
+    for seed in common::seeds(50) {
         let violation = simulate(LateRestart, seed, Some(InjectedBug::NoTurn), None).violation;
         assert_eq!(violation.map(|it| it.promise), Some(Promise::NoMixing), "seed {seed}");
     }

@@ -85,7 +85,7 @@ fn a_node_that_has_lost_power_is_given_up_in_time_although_it_boots_again() {
 #[test]
 #[should_panic = "known issue"]
 fn a_second_death_does_not_put_off_the_outcome() {
-    let late = sweep(Scenario::TwoDeaths, 0..20, None, usize::MAX).violations;
+    let late = sweep(Scenario::TwoDeaths, common::seeds(20), None, usize::MAX).violations;
     assert!(late.values().all(|violation| violation.promise == Promise::Progress), "{late:?}");
     assert!(late.is_empty(), "known issue: {late:?}");
 }
@@ -195,6 +195,21 @@ fn a_read_whose_first_try_is_slow_to_fail_is_refused_in_time() {
 }
 
 #[test]
+fn a_save_that_needs_a_crawling_server_succeeds_or_is_refused_in_time() {
+    holds(Scenario::DeadAndCrawling, 300, "status Ok, status Unavailable");
+}
+
+#[test]
+fn a_pause_of_a_server_whose_disk_hangs_does_not_put_off_a_refusal() {
+    holds(Scenario::HungAndPaused, 100, "status Unavailable");
+}
+
+#[test]
+fn a_short_stall_refuses_no_call_beside_an_aggregator_that_keeps_failing() {
+    holds(Scenario::ShortStall, 100, "revoked");
+}
+
+#[test]
 fn a_catalog_that_has_started_anew_holds_up_no_more_than_it_must() {
     let listed = "\
         case LostGeneration, case ReturningDisk, case SlowServer, case DeadCoordinator, \
@@ -240,7 +255,8 @@ fn every_injected_bug_is_caught_by_the_promise_that_it_breaks() {
 #[test]
 fn a_broken_invariant_fails_a_seed_although_no_rank_sees_the_error() {
     for scenario in [Jobs, Scenario::Segments, Scenario::Flat] {
-        let caught = sweep(scenario, 0..200, Some(InjectedBug::IgnoredInvariant), 1).violations;
+        let caught =
+            sweep(scenario, common::seeds(200), Some(InjectedBug::IgnoredInvariant), 1).violations;
         assert!(!caught.is_empty(), "{scenario:?} did not notice");
         assert!(caught.values().all(|violation| violation.promise == Promise::Invariants));
     }

@@ -57,6 +57,31 @@ pub async fn play(world: &Arc<World>) {
     }
 }
 
+/// One aggregator is cut off from the servers, and has been failing for long. All disks but two then stall
+/// for less than a cut may last, which fails the other aggregator's tasks too.
+pub async fn stall_briefly(world: &Arc<World>) {
+    let file = File::dense("climate", 192 * world.cluster.stripe);
+    let save = in_blocks(world, &file, RANKS);
+    let load = Plan { verb: Verb::Load(None), ..in_blocks(world, &file, RANKS) };
+    run(world, save).await;
+
+    let servers = world.servers();
+    servers.iter().for_each(|site| world.throttle_in_order(*site, 3 * SECOND / 2));
+    world.fault_log.add_queue(FOR_EVER);
+    let cut_off = world.aggregators()[0];
+    world.fault_log.add(cut_off, Effect::Impaired, world.now(), FOR_EVER);
+    let cuts = Vec::from_iter(servers.iter().map(|it| Condition::Cut(Some(cut_off), Some(*it))));
+    let _cuts = world.impose(&cuts);
+    let stall = async {
+        world.sleep(Duration::from_secs(world.rng.within(30..=60))).await;
+        // This is not in the fault log, where it would excuse a refusal.
+        let stalls = Vec::from_iter(servers[2..].iter().map(|site| Condition::Hung(*site, None)));
+        let _stalls = world.impose(&stalls);
+        world.sleep(10 * SECOND).await;
+    };
+    tokio::join!(biased; stall, run(world, load));
+}
+
 /// The fault lasts until this is dropped.
 async fn inject(world: &World) {
     use Case::{AggregatorWithoutServers, DeadAggregator, DeadServer, NoFault};

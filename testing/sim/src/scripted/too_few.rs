@@ -144,6 +144,28 @@ pub async fn crawl(world: &Arc<World>) {
     }
 }
 
+/// Of two servers, one has a sync hang and is then paused. Its own count of the stall leaves the pause out.
+pub async fn pause_hung_server(world: &Arc<World>) {
+    let file = File::dense("climate", 8 * world.cluster.stripe);
+    let pause = async {
+        world.sleep(SECOND).await;
+        let processes = world.executor.living(|site| site == Site::Server(ServerId(1)));
+        processes.iter().for_each(|process| process.pause());
+        world.sleep(Duration::from_secs(world.rng.within(15..=30))).await;
+        processes.iter().for_each(|process| process.resume());
+    };
+    let fail = async {
+        world.triggers.wait_for(Trigger::Step(Step::Written), 0).await;
+        let hang = inject(world, ServerId(1), Fault::Hung(Some(DiskAccess::Sync)), &[]);
+        tokio::join!(biased; hang, pause);
+    };
+    tokio::select! {
+        biased;
+        () = fail => {}
+        () = run(world, save(world, &file, 1, file.limit)) => {}
+    }
+}
+
 /// Mostly one server more than parity covers. Otherwise many, which all fail in the same way.
 fn draw_faults(world: &World) -> Vec<(ServerId, Fault)> {
     let rng = &world.rng;

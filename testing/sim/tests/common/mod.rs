@@ -1,57 +1,41 @@
 //! What the tests of a cluster and of a folder both ask of a range of seeds.
+//!
+//! Almost any change to Sheaf turns a seed into another run. So no test names a seed, and each must pass
+//! from any first one. An open bug gets a scenario of its own.
+
+use std::ops::Range;
 
 use clap::ValueEnum;
 use sheaf_net::InjectedBug;
 use sheaf_sim::{Promise, Scenario, simulate, sweep};
 
-/// A seed that shows a bug which is still open, and is described in the README's known issues.
-#[allow(dead_code, reason = "the list may be empty")]
-struct ExpectedFailure {
-    scenario: Scenario,
-    seed: u64,
-    /// The seed may break no other.
-    promise: Promise,
-    reason: &'static str,
+/// The number in an environment variable, if that is set.
+fn setting(name: &str) -> Option<u64> {
+    let text = std::env::var(name).ok()?;
+    Some(text.parse().unwrap_or_else(|_| panic!("{name} must be a whole number, not {text:?}")))
 }
 
-/// Almost any change to Sheaf turns a seed into another run. One that then passes must be taken out, or
-/// it could hide another bug.
-const EXPECTED_FAILURES: &[ExpectedFailure] = &[
-    ExpectedFailure {
-        scenario: Scenario::Crawling,
-        seed: 183,
-        promise: Promise::Progress,
-        reason: "a short stall of two disks refuses a call beside an aggregator that reaches no server",
-    },
-    ExpectedFailure {
-        scenario: Scenario::OldRacks,
-        seed: 861,
-        promise: Promise::Progress,
-        reason: "a crawling server that is a failure domain by itself draws out a refusal",
-    },
-];
+/// So many seeds, from `SHEAF_TEST_FIRST_SEED` on.
+pub fn seeds(count: u64) -> Range<u64> {
+    let first = setting("SHEAF_TEST_FIRST_SEED").unwrap_or(0);
+    first..first + count
+}
 
-/// Runs `seeds` of a scenario, which must keep every promise, and reach all that is `listed`.
-pub fn holds(scenario: Scenario, seeds: u64, listed: &str) {
+/// Runs `count` seeds of a scenario, which must keep every promise, and reach all that is `listed`.
+///
+/// `SHEAF_TEST_SEED_PERCENT` scales the count. Fewer seeds need not reach everything.
+pub fn holds(scenario: Scenario, count: u64, listed: &str) {
+    let percent = setting("SHEAF_TEST_SEED_PERCENT").unwrap_or(100);
+    assert!(percent > 0, "SHEAF_TEST_SEED_PERCENT must be at least 1");
     // It does not stop at a failure, so that one run names all the seeds that fail.
-    let mut sweep = sweep(scenario, 0..seeds, None, usize::MAX);
+    let sweep = sweep(scenario, seeds((count * percent).div_ceil(100)), None, usize::MAX);
     println!("{sweep}");
     let mut problems = Vec::new();
-    for expected in EXPECTED_FAILURES.iter().filter(|it| it.scenario == scenario) {
-        let ExpectedFailure { seed, promise, reason, .. } = expected;
-        match sweep.violations.remove(seed) {
-            Some(violation) if violation.promise == *promise => {
-                println!("seed {seed} is expected to fail: {reason}");
-            }
-            other => {
-                problems.push(format!("seed {seed} should break {promise:?}, and gives {other:?}"))
-            }
-        }
-    }
     for (seed, violation) in &sweep.violations {
         problems.push(format!("seed {seed}: {violation}"));
     }
-    for what in listed.split(", ").filter(|what| !sweep.coverage.contains_key(*what)) {
+    let is_missed = |what: &&str| percent >= 100 && !sweep.coverage.contains_key(*what);
+    for what in listed.split(", ").filter(is_missed) {
         problems.push(format!("no seed reached: {what}"));
     }
     let name = scenario.to_possible_value().expect("every scenario has a name");
@@ -60,11 +44,12 @@ pub fn holds(scenario: Scenario, seeds: u64, listed: &str) {
 }
 
 /// Some seed must break `promise` with the bug, do so again when replayed, and pass without the bug.
-pub fn catches(scenario: Scenario, seeds: u64, bug: InjectedBug, promise: Promise) {
+pub fn catches(scenario: Scenario, count: u64, bug: InjectedBug, promise: Promise) {
     // Whole batches, so that which seeds are run depends neither on the cores nor on their load.
     const BATCH: u64 = 64;
-    let batch = |from: u64| sweep(scenario, from..seeds.min(from + BATCH), Some(bug), usize::MAX);
-    let mut caught = (0..seeds).step_by(BATCH as usize).flat_map(|from| batch(from).violations);
+    let end = seeds(count).end;
+    let batch = |from: u64| sweep(scenario, from..end.min(from + BATCH), Some(bug), usize::MAX);
+    let mut caught = seeds(count).step_by(BATCH as usize).flat_map(|from| batch(from).violations);
     let found = caught.find(|(_, violation)| violation.promise == promise);
     let (seed, violation) = found.unwrap_or_else(|| panic!("{bug:?} never breaks {promise:?}"));
     println!("{bug:?}, {scenario:?}: seed {seed}: {violation}");
