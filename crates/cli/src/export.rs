@@ -3,11 +3,10 @@
 //! Only the ranges that hold data are read or written, a batch at a time. The copy gets its name
 //! when it is complete and synced, and is known to have come from a single checkpoint.
 
-use std::fs::File;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fmt, mem};
+use std::{fmt, io, mem};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -18,6 +17,7 @@ use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::{ByteRange, Checkpoint, FileName, SheafError, Status};
 use sheaf_local::CommandClient;
 use sheaf_local::options::LocationOption;
+use sheaf_net::os::CheckedFile;
 
 use crate::array_list;
 use crate::files::file_name;
@@ -73,8 +73,9 @@ impl fmt::Display for Copied<'_> {
 }
 
 impl Args {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
         let client = self.location.connect()?;
+        self.file = client.stored_name(&self.file)?;
         let wanted = self.checkpoint.filter(|number| *number != 0).map(Checkpoint);
         let mut tries = 1;
         loop {
@@ -101,8 +102,9 @@ impl Args {
         let image = Replacement::of(&self.out)?;
         self.refuse_flat_name(client, image.path())?;
         let too_large = || format!("its file system cannot have a file of {}", Size(kept.size));
-        image.file().set_len(kept.size).with_context(too_large)?;
-        let bytes = self.copy(client, kept, image.file())?;
+        let out = CheckedFile::new(image.file())?;
+        out.set_length(kept.size).with_context(too_large)?;
+        let bytes = self.copy(client, kept, out)?;
         // A number is used again if its file is removed and written anew. An attempt never is.
         let now = self.find(client, Some(kept.number))?;
         ensure!(now.attempt == kept.attempt, "{} was replaced while it was read", self.file);
@@ -113,11 +115,7 @@ impl Args {
     /// A copy at the path of the flat file would pass for Sheaf's own, and go with the checkpoints.
     fn refuse_flat_name(&self, client: &CommandClient, out: &Path) -> Result<()> {
         let flat = client.site.path.join(self.file.as_str());
-        let place = |path: &Path| {
-            let dir = path.parent()?.metadata().ok()?;
-            Some((dir.dev(), dir.ino(), path.file_name()?.to_owned()))
-        };
-        if place(&flat).is_none_or(|flat| place(out) != Some(flat)) {
+        if !is_same_name(&flat, out)? {
             return Ok(());
         }
         let policy = client.file(&self.file)?.policy;
@@ -129,13 +127,13 @@ impl Args {
     }
 
     fn find(&self, client: &CommandClient, wanted: Option<Checkpoint>) -> Result<KeptCheckpoint> {
-        Ok(client.file(&self.file)?.begin(&self.file, Purpose::Load(wanted))?.remove(0))
+        let file = client.runtime.block_on(client.store.file_to_read(&self.file))?;
+        Ok(file.begin(&self.file, Purpose::Load(wanted))?.remove(0))
     }
 
-    /// Copies the checkpoint, and returns how many bytes of data it had.
-    fn copy(&self, client: &CommandClient, kept: &KeptCheckpoint, out: &File) -> Result<u64> {
+    /// Copies the checkpoint durably, and returns how many bytes of data it had.
+    fn copy(&self, client: &CommandClient, kept: &KeptCheckpoint, out: CheckedFile) -> Result<u64> {
         let job = client.join_alone(|options| options.only_looks = true)?;
-        let out = out.try_clone()?;
         let copier =
             Copier { job, file: self.file.clone(), number: kept.number, out, buffer: Vec::new() };
         let (copier, host) = (Arc::new(Mutex::new(copier)), client.runtime.host());
@@ -150,8 +148,24 @@ impl Args {
             Ok(())
         };
         client.runtime.block_on(client.store.extents(&self.file, Some(kept.number), visit))?;
-        copier.lock().copy(&batch)?;
+        let mut copier = copier.lock();
+        copier.copy(&batch)?;
+        copier.out.sync()?;
         Ok(bytes)
+    }
+}
+
+/// Whether `flat`, whose directory need not exist, is the same name in the same directory as `out`.
+fn is_same_name(flat: &Path, out: &Path) -> io::Result<bool> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    if flat.file_name() != out.file_name() {
+        return Ok(false);
+    }
+    let dir_of =
+        |path: &Path| path.with_file_name(".").metadata().map(|dir| (dir.dev(), dir.ino()));
+    match dir_of(flat) {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(false),
+        found => Ok(found? == dir_of(out)?),
     }
 }
 
@@ -184,7 +198,7 @@ struct Copier {
     job: Job,
     file: FileName,
     number: Checkpoint,
-    out: File,
+    out: CheckedFile,
     buffer: Vec<u8>,
 }
 
@@ -197,13 +211,8 @@ impl Copier {
             &batch.pieces,
             &mut self.buffer,
         )?;
-        let mut rest = self.buffer.as_slice();
-        for piece in &batch.pieces {
-            let (bytes, after) = rest.split_at(piece.length as usize);
-            let written = self.out.write_all_at(bytes, piece.offset);
-            written.map_err(|error| Status::NoSpace.because(error.to_string()))?;
-            rest = after;
-        }
-        Ok(())
+        let places = batch.pieces.iter().map(|piece| ByteRange::at(piece.offset, piece.length));
+        let written = self.out.write(&places.collect(), &self.buffer);
+        written.map_err(|error| Status::NoSpace.because(error.to_string()))
     }
 }

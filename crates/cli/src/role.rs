@@ -15,6 +15,7 @@ use sheaf_core::{AggregatorId, Cluster, ServerId, timeouts};
 use sheaf_local::options::ClusterOption;
 use sheaf_local::{Process, Role};
 use sheaf_net::Host;
+use sheaf_net::os::variables::{self, environment};
 use sheaf_net::os::{Runtime, Site};
 use sheaf_server::{OsDisk, Server, Sharing};
 
@@ -30,8 +31,8 @@ pub struct Args {
     // Lets a collector watch a role. Nothing was measured. It is off because it opens one more
     // port, which the site must choose. Turn it on if you run Prometheus. It has no journal entry
     // of its own: see docs/watching.md.
-    /// Serve Prometheus metrics there, over HTTPS, to those who have the cluster's key
-    #[arg(long, env = "SHEAF_METRICS", value_name = "HOST:PORT")]
+    /// Serve Prometheus metrics there, over HTTPS, to those who have the cluster's key [env: SHEAF_METRICS]
+    #[arg(long, value_name = "HOST:PORT")]
     metrics: Option<String>,
 }
 
@@ -94,7 +95,7 @@ fn play(site: &Site, process: Process, metrics: Option<String>) -> Result<()> {
     sys::return_freed_memory(if process.role == Role::Server { 1 } else { 4 });
     let runtime = Runtime::new(site, threads(process.role, &site.cluster))?;
     tracing::info!(pid = process::id(), "starting {process} of cluster {}", site.cluster.id);
-    if let Some(address) = metrics {
+    if let Some(address) = metrics.or_else(|| variables::text(&environment, "SHEAF_METRICS")) {
         runtime.block_on(metrics::start(&runtime.host(), site, process, &address))?;
     }
     let Err(error) = runtime.block_on(serve(&runtime.host(), site, process));
@@ -122,17 +123,11 @@ async fn serve_storage(host: &Host, site: &Site, process: Process) -> Result<Inf
     let ledger = Ledger::new(host, sheaf_catalog::connect(host, site));
     let cluster = site.cluster.clone();
     let server = Server::start(host, cluster.clone(), id, Arc::new(disk), ledger.clone()).await?;
-    server.require_own_number().await?;
     let rebuilding = sheaf_aggregator::in_server(host, cluster.clone(), id);
     let _warning =
         host.task(warn_of_ignored_settings(host.clone(), cluster.clone(), ledger.clone()));
-    let _keeping = host.task(keep(host.clone(), cluster.clone(), ledger, id, server.clone()));
-    let listening = Box::pin(sheaf_server::listen(server.clone(), &rebuilding));
-    let replaced = Box::pin(with_latest(host, cluster, |latest| server.until_replaced(latest)));
-    match select(listening, replaced).await {
-        Either::Left((ended, _)) => Ok(ended?),
-        Either::Right((error, _)) => Err(error.into()),
-    }
+    let _keeping = host.task(keep(host.clone(), cluster, ledger, id, server.clone()));
+    Ok(sheaf_server::listen(server, &rebuilding).await?)
 }
 
 /// The catalog may start later than this server, so it is asked until it answers.

@@ -73,12 +73,13 @@ impl Member {
         let lender = Lender::new(&context.host, context.cluster.stripe as usize);
         let name = sheaf_core::codec::encode(&(scope, &settings.job, &settings.node));
         let names = LeaderNames::new(xxh3_128(&name));
-        let (link, Welcome { run }, leader) =
+        let (link, Welcome { run, file_settings }, leader) =
             greet_leader(&context, settings, names, lender.service()).await?;
         let Settings { rank, size, .. } = *settings;
         let (protocol, last_pieces) = Default::default();
         let mut member = Self { context, rank, run, protocol, link, lender, last_pieces, leader };
         let ticket = member.context.host.random();
+        let mistake = mistake.or_else(|| settings.differ_from_leaders(&file_settings));
         let arrival = Arrive { rank, ticket, size, node_ranks: 1, mistake };
         let joined = match member.link.call(&arrival).await {
             Ok(false) => {
@@ -133,7 +134,7 @@ impl Member {
             Err(error) => return self.enter(Some(Err(error))).await,
         };
         let access = match summary.intent {
-            Intent::Save { .. } => LoanAccess::Read,
+            Intent::Save { .. } | Intent::SaveArrays { .. } => LoanAccess::Read,
             Intent::Load { .. } => LoanAccess::Write,
         };
         let lender = self.lender.clone();
@@ -162,6 +163,7 @@ impl Member {
         let intent = arguments.check().map_err(|error| self.name_rank_in(error))?;
         let (size, overlaps) = match intent {
             Intent::Save { size, .. } => (size, Overlaps::Refuse),
+            Intent::SaveArrays { .. } => (MAX_FILE_SIZE, Overlaps::Refuse),
             Intent::Load { .. } => (MAX_FILE_SIZE, Overlaps::Allow),
         };
         // The old table is dropped before a new one is built.
@@ -192,7 +194,11 @@ impl Member {
             }
         };
         let LastPieces { table, summary, .. } = self.last_pieces.insert(last);
-        Ok((CallSummary { intent, ..summary.clone() }, table.clone()))
+        let inventory = match arguments {
+            CallArguments::SaveArrays { inventory, .. } => Some(Box::new(inventory.clone())),
+            _ => None,
+        };
+        Ok((CallSummary { intent, inventory, ..summary.clone() }, table.clone()))
     }
 
     /// Sends one batch at a time, so that this takes little memory however long the list is.

@@ -15,45 +15,34 @@ pub const ENTER: u16 = 1;
 
 /// The rights for each tag and id, in the order that Linux demands.
 fn entries(list: &[u8]) -> BTreeMap<(u16, u32), u16> {
+    each_entry(list).collect()
+}
+
+/// All the users and groups that a user namespace does not map have one id here.
+fn each_entry(list: &[u8]) -> impl Iterator<Item = ((u16, u32), u16)> {
     let (entries, _) = list.get(VERSION..).unwrap_or_default().as_chunks::<ENTRY>();
     let parse = |entry: &[u8; ENTRY]| {
         let word = u64::from_le_bytes(*entry);
         ((word as u16, (word >> 32) as u32), (word >> 16) as u16)
     };
-    entries.iter().map(parse).collect()
+    entries.iter().map(parse)
+}
+
+/// Whether `list` names a user or a group that this user namespace does not map.
+pub fn names_unmapped(list: &[u8]) -> bool {
+    each_entry(list).any(|(entry, _)| matches!(entry, (USER | GROUP, u32::MAX)))
+}
+
+/// Whether a change of mode would make two lists look the same.
+pub fn differ_only_in_mode(one: &[u8], other: &[u8]) -> bool {
+    let beyond_mode =
+        |list| each_entry(list).filter(|(entry, _)| ![OWNER, MASK, OTHERS].contains(entry));
+    beyond_mode(one).eq(beyond_mode(other))
 }
 
 /// Whether `list` has an entry without this `right`. A mode does not show that.
 pub fn withholds(list: &[u8], right: u16) -> bool {
     entries(list).values().any(|rights| rights & right == 0)
-}
-
-/// Who may write a directory.
-#[derive(Default)]
-pub struct Writers {
-    pub users: Vec<u32>,
-    pub groups: Vec<u32>,
-    /// The users who may not, whatever their groups.
-    pub refused: Vec<u32>,
-}
-
-impl Writers {
-    /// Those whom `list` lets write a directory that has the group `own_group`, if its mask does.
-    pub fn in_list(list: &[u8], own_group: u32) -> Self {
-        const WRITE: u16 = 2;
-        let mut writers = Self::default();
-        for (entry, rights) in entries(list) {
-            match entry {
-                (USER, user) if rights & WRITE == 0 => writers.refused.push(user),
-                _ if rights & WRITE == 0 => {}
-                (USER, user) => writers.users.push(user),
-                (GROUP, group) => writers.groups.push(group),
-                OWN_GROUP => writers.groups.push(own_group),
-                _ => {}
-            }
-        }
-        writers
-    }
 }
 
 /// What `list` becomes for a file that cannot have the `owner` or the `group` of the one that has it

@@ -8,20 +8,17 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 
 use nix::unistd::geteuid;
 use rustix::fs::{
-    Mode, OFlags, StatxFlags, XattrFlags, fgetxattr, fremovexattr, fsetxattr, lgetxattr,
+    Mode, OFlags, StatxFlags, XattrFlags, fgetxattr, fremovexattr, fsetxattr, getxattr, lgetxattr,
 };
 use rustix::io::Errno;
-use sheaf_core::folder::DESCRIPTION;
 
-use super::access_list::{Access, ENTER, naming, withholds};
+use super::access_list::{Access, ENTER, differ_only_in_mode, names_unmapped, naming, withholds};
+use super::attribute;
 use super::beneath::{Dir, FILE_MODE};
-use super::file_io::create_shared_in;
 use super::unmapped::{has_usual_group, is_unmapped};
-use crate::parent_dir;
+use crate::if_present;
 
-pub const ACCESS_LIST: &CStr = c"system.posix_acl_access";
-/// The most that Linux allows for the value of an extended attribute.
-pub const LARGEST_LIST: usize = 64 << 10;
+const ACCESS_LIST: &CStr = c"system.posix_acl_access";
 const OWNER: u32 = 0o700;
 const GROUP: u32 = 0o070;
 const OTHERS: u32 = 0o007;
@@ -34,13 +31,25 @@ const ALL_MAY_ENTER: u32 = 0o011;
 /// Gives `to` the group, access control list and mode of `from`, and the owner if this is root.
 /// Where that cannot be done in full, `to` lets in fewer people, and never others.
 pub fn pass_on_rights(from: &File, to: &File) -> io::Result<()> {
-    let mode = pass_on_group(from, to)?;
+    let mode = pass_on_to_neighbour(from, to)?;
     set_mode(to, mode)?;
     pass_on_owner(from, to)
 }
 
 fn has_group_of(file: &Metadata, model: &Metadata) -> bool {
     file.gid() == model.gid() && (!is_unmapped(model.gid()) || has_usual_group(model.mode()))
+}
+
+/// As [`pass_on_group`], for a file that was made beside `from`, and so under the same default list.
+fn pass_on_to_neighbour(from: &File, to: &File) -> io::Result<u32> {
+    // A list that names users whom a container hides cannot be set, but `to` may have inherited it.
+    if let Some(list) = list_of(from)?.filter(|list| names_unmapped(list))
+        && list_of(to)?.is_some_and(|inherited| differ_only_in_mode(&list, &inherited))
+        && has_group_of(&to.metadata()?, &from.metadata()?)
+    {
+        return Ok(from.metadata()?.mode() & (OWNER | GROUP | OTHERS));
+    }
+    pass_on_group(from, to)
 }
 
 /// Passes on the group and the list, and gives the mode that `to` may then have.
@@ -52,7 +61,7 @@ fn pass_on_group(from: &File, to: &File) -> io::Result<u32> {
         || may_name_group && fchown(to, None, Some(wanted.gid())).is_ok();
     // A colleague must not lock out the owner, whose user and group he cannot give to a file.
     let has_owner = geteuid().is_root() || to.metadata()?.uid() == wanted.uid();
-    if let Some(list) = list_of(from).filter(|_| !(has_owner && has_group))
+    if let Some(list) = list_of(from)?.filter(|_| !(has_owner && has_group))
         && (has_group || may_name_group)
         && (has_owner || !is_unmapped(wanted.uid()))
     {
@@ -67,7 +76,7 @@ fn pass_on_group(from: &File, to: &File) -> io::Result<u32> {
         return Ok(mode);
     }
     // Without the list, whoever it kept out would count among the others.
-    if list_keeps_out_a_reader(from) {
+    if list_keeps_out_a_reader(from)? {
         return Ok(mode & OWNER);
     }
     // The group's bits would be meant for other people. So they allow only what everybody may do.
@@ -76,14 +85,11 @@ fn pass_on_group(from: &File, to: &File) -> io::Result<u32> {
 }
 
 fn pass_on_list(from: &File, to: &File) -> Result<(), Errno> {
-    let mut list = vec![0; LARGEST_LIST];
-    let passed = match fgetxattr(from, ACCESS_LIST, &mut list[..]) {
-        Ok(length) => return fsetxattr(to, ACCESS_LIST, &list[..length], XattrFlags::empty()),
-        // `to` may have inherited a list from its directory.
-        Err(Errno::NODATA) => fremovexattr(to, ACCESS_LIST),
-        Err(errno) => Err(errno),
-    };
-    match passed {
+    if let Some(list) = attribute::read(|list| fgetxattr(from, ACCESS_LIST, list))? {
+        return fsetxattr(to, ACCESS_LIST, &list, XattrFlags::empty());
+    }
+    // `to` may have inherited a list from its directory.
+    match fremovexattr(to, ACCESS_LIST) {
         Err(Errno::NODATA | Errno::NOTSUP) => Ok(()),
         passed => passed,
     }
@@ -108,7 +114,7 @@ fn set_mode(file: &File, mode: u32) -> io::Result<()> {
 }
 
 /// Whether another try at a change of mode would fail in the same way.
-fn is_refusal(error: &io::Error) -> bool {
+pub fn is_refusal(error: &io::Error) -> bool {
     use libc::{EACCES, EINVAL, ENOSYS, ENOTSUP, EPERM, EROFS};
     matches!(error.raw_os_error(), Some(EPERM | EACCES | ENOTSUP | ENOSYS | EINVAL | EROFS))
 }
@@ -126,7 +132,7 @@ enum Readers {
 fn readers_of(root: &Dir, path: &str) -> io::Result<Readers> {
     match root.open_file(path, OFlags::RDONLY) {
         Ok((file, found)) if found.mode() & ALL_MAY_READ != ALL_MAY_READ => Ok(Readers::Like(file)),
-        Ok((file, _)) if list_keeps_out_a_reader(&file) => Ok(Readers::Like(file)),
+        Ok((file, _)) if list_keeps_out_a_reader(&file)? => Ok(Readers::Like(file)),
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(Readers::Unknown),
         Err(error) if !is_no_model(&error) => Err(error),
         _ => Ok(Readers::All),
@@ -140,47 +146,64 @@ pub fn private_rights(root: &Dir, path: &str) -> io::Result<Option<Vec<u8>>> {
         Readers::Unknown => return Ok(Some(Vec::new())),
         Readers::Like(file) => file,
     };
+    rights_of(&file).map(Some)
+}
+
+/// The owner, group, mode and list of `file`, as bytes to compare.
+pub fn rights_of(file: &File) -> io::Result<Vec<u8>> {
     let found = file.metadata()?;
     let numbers = [found.uid(), found.gid(), found.mode()].map(u32::to_le_bytes);
-    Ok(Some([numbers.concat(), list_of(&file).unwrap_or_default()].concat()))
+    Ok([numbers.concat(), list_of(file)?.unwrap_or_default()].concat())
 }
 
-fn list_of(file: &File) -> Option<Vec<u8>> {
-    let mut list = vec![0; LARGEST_LIST];
-    let length = fgetxattr(file, ACCESS_LIST, &mut list[..]).ok()?;
-    list.truncate(length);
-    Some(list)
+/// A list that cannot be read is not taken for none, which would let in those whom it keeps out.
+fn list_of(file: &File) -> io::Result<Option<Vec<u8>>> {
+    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+    match attribute::read(|list| fgetxattr(file, ACCESS_LIST, list)) {
+        // A file that this user may not open is held by `O_PATH`, which serves no such call.
+        Err(Errno::BADF) => Ok(attribute::read(|list| getxattr(path, ACCESS_LIST, list))?),
+        read => Ok(read?),
+    }
 }
 
-fn list_keeps_out_a_reader(file: &File) -> bool {
-    list_of(file).is_some_and(|list| withholds(&list, READ))
+fn list_keeps_out_a_reader(file: &File) -> io::Result<bool> {
+    Ok(list_of(file)?.is_some_and(|list| withholds(&list, READ)))
 }
 
 /// The access control list of the directory at `path`, if it keeps anybody from entering.
-fn closing_list(root: &Dir, path: &str) -> Option<Vec<u8>> {
+fn closing_list(root: &Dir, path: &str) -> io::Result<Option<Vec<u8>>> {
     // By name, since a directory that may only be passed through cannot be opened.
-    let path = format!("/proc/self/fd/{}/{path}", root.as_fd().as_raw_fd());
-    let mut list = vec![0; LARGEST_LIST];
-    let length = lgetxattr(path, ACCESS_LIST, &mut list[..]).ok()?;
-    list.truncate(length);
-    withholds(&list, ENTER).then_some(list)
+    let name = format!("/proc/self/fd/{}/{path}", root.as_fd().as_raw_fd());
+    let list = match attribute::read(|list| lgetxattr(name, ACCESS_LIST, list)) {
+        // A container may have no `/proc`.
+        Err(Errno::NOENT) => {
+            if_present(root.open_dir(path).and_then(|dir| list_of(&dir)))?.flatten()
+        }
+        read => read?,
+    };
+    Ok(list.filter(|list| withholds(list, ENTER)))
 }
 
 /// Lets the readers of `model` into the new, private `file`, which its owner may go on writing.
 fn open_like(model: &File, file: &File) -> io::Result<()> {
-    set_mode(file, pass_on_group(model, file)? | READ_AND_WRITE)?;
+    set_mode(file, pass_on_to_neighbour(model, file)? | READ_AND_WRITE)?;
     pass_on_owner(model, file)
 }
 
-/// Creates `path` for many writers, with the rights of the file `model`, if that keeps anybody from
-/// reading it. Says whether it has.
-pub fn create_if_private(root: &Dir, path: &str, model: &str) -> io::Result<bool> {
+/// Has `create` make `path` for many writers. It gets the rights of the file `model`, if that keeps
+/// anybody from reading it.
+pub fn create_shared_like(
+    root: &Dir,
+    path: &str,
+    model: &str,
+    create: impl FnOnce(Mode) -> io::Result<()>,
+) -> io::Result<()> {
     let readers = readers_of(root, model)?;
     if matches!(readers, Readers::All) {
-        return Ok(false);
+        return create(FILE_MODE);
     }
     // Whoever opened it before a change of mode could read all that is written later.
-    create_shared_in(root, path, Mode::from_raw_mode(READ_AND_WRITE))?;
+    create(Mode::from_raw_mode(READ_AND_WRITE))?;
     if let Readers::Like(model) = readers {
         let (file, found) = root.open_file(path, OFlags::WRONLY)?;
         // Whoever may write the folder could have put another file in its place.
@@ -189,7 +212,7 @@ pub fn create_if_private(root: &Dir, path: &str, model: &str) -> io::Result<bool
         }
         open_like(&model, &file)?;
     }
-    Ok(true)
+    Ok(())
 }
 
 /// Creates `path` for this process to write, as private as the file `model`.
@@ -211,7 +234,7 @@ fn restrict_dir(dir: &File, readers: &Readers) -> io::Result<()> {
     let mut allowed = OWNER | SET_GROUP;
     if let Readers::Like(model) = readers {
         let wanted = model.metadata()?;
-        let has_list = list_of(model).is_some() || list_of(dir).is_some();
+        let has_list = list_of(model)?.is_some() || list_of(dir)?.is_some();
         if !has_list && has_group_of(&found, &wanted) && wanted.mode() & GROUP & ALL_MAY_READ != 0 {
             allowed |= GROUP;
         }
@@ -241,7 +264,7 @@ pub fn restrict_like(root: &Dir, path: &str, model: &str) -> io::Result<()> {
 }
 
 /// Whether there is nothing at a path, or something of another kind.
-fn is_no_model(error: &io::Error) -> bool {
+pub fn is_no_model(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, InvalidFilename, NotADirectory, NotFound};
     matches!(error.kind(), NotFound | NotADirectory | InvalidData | InvalidFilename)
 }
@@ -274,7 +297,7 @@ fn closed_on_the_way<'a>(root: &Dir, goal: &'a str) -> io::Result<Vec<Closed<'a>
         if mode & libc::S_IFMT != libc::S_IFDIR {
             break;
         }
-        let list = closing_list(root, path);
+        let list = closing_list(root, path)?;
         if is_closed_by_mode(mode) || list.is_some() {
             let access = Access::of(found.stx_uid, found.stx_gid, mode, list.as_deref());
             closed.push(Closed { path, mode, group: found.stx_gid, list, access });
@@ -341,30 +364,4 @@ fn close(root: &Dir, new: &File, mut allowed: u32, closed: &[Closed]) -> io::Res
     }
     set_mode(new, pass_on_group(&model, new)? & allowed | kept)?;
     pass_on_owner(&model, new)
-}
-
-/// For a checkpoint's directory `dir` that [`close_like`] has closed, and that is now in its place.
-/// The directories above it keep strangers out by themselves, and to stand in for several of them
-/// it may have had to shut out colleagues too. So it gets the rights of the innermost alone.
-pub fn open_in_place(root: &Dir, dir: &str) -> io::Result<()> {
-    let closed = closed_on_the_way(root, parent_dir(dir))?;
-    let Some(innermost) = closed.last() else { return Ok(()) };
-    let is_alike = |outer: &Closed| outer.group == innermost.group && outer.list == innermost.list;
-    if closed.iter().all(is_alike) && !is_unmapped(innermost.group) {
-        return Ok(());
-    }
-    // The description still shows what its saver's umask allows.
-    let described = root.stat(&format!("{dir}/{DESCRIPTION}"), StatxFlags::MODE)?;
-    let readable = u32::from(described.stx_mode) & ALL_MAY_READ;
-    let allowed = u32::from(described.stx_mode) | readable >> 2;
-
-    let dir = root.open_dir(dir)?;
-    let kept = dir.metadata()?.mode() & (OWNER | SET_GROUP);
-    let of_innermost = match is_unmapped(innermost.group) {
-        // It cannot be given that group, so it is left as it would have been made there.
-        true => allowed,
-        false => pass_on_group(&root.open_dir(innermost.path)?, &dir)?,
-    };
-    set_mode(&dir, of_innermost & allowed & (GROUP | OTHERS) | kept)?;
-    dir.sync_all()
 }

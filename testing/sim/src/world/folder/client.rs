@@ -12,10 +12,14 @@ use parking_lot::Mutex;
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::Stamp;
-use sheaf_core::folder::{CHECKPOINTS_SUFFIX, FILES_DIR, RESERVE_DIR};
-use sheaf_net::{Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, within_from};
+use sheaf_core::folder::{CHECKPOINTS_SUFFIX, DAMAGED_DIR, OWN_DIR, RESERVE_DIR, work_dir_around};
+use sheaf_net::{
+    Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, ReadBack, make_names_durable,
+    within_from,
+};
 
 use super::cache::{Cache, Listing};
+use super::lustre::OpenDir;
 use super::tree::{Edit, Inode, Name, Node, Tree, has_whole_block};
 use super::{Actor, ClientFault, Mishap, Room, User, Writers};
 use crate::Promise;
@@ -67,7 +71,7 @@ fn stale<T>() -> io::Result<T> {
 
 /// Whether `node` is one of the few small files that jobs agree by, and no checkpoint's.
 fn is_record(node: &Node) -> bool {
-    let is_bulk = [FILES_DIR, RESERVE_DIR].iter().any(|dir| node.origin.starts_with(dir));
+    let is_bulk = work_dir_around(&node.origin).is_some() || node.origin.starts_with(RESERVE_DIR);
     !is_bulk || node.origin.ends_with("/holder")
 }
 
@@ -141,6 +145,22 @@ impl Client {
         if is_change && self.world.folder.onlookers.lock().contains(&self.process.site) {
             self.world.violate(Promise::LookingOnly, "a process that only looks tries to write");
         }
+        self.send(is_change, work).await
+    }
+
+    /// As [`Self::call`], for `work` that makes `path`. Verifying may leave a note of damage.
+    async fn make<T: Send + 'static>(&self, path: &str, work: impl Work<T>) -> io::Result<T> {
+        let is_for_note =
+            [OWN_DIR, DAMAGED_DIR].contains(&path) || sheaf_net::parent_dir(path) == DAMAGED_DIR;
+        // The driver verifies the copies of the folder.
+        let verifies = self.process.name == "verify" || self.process.site == Site::Driver;
+        match is_for_note && verifies {
+            true => self.send(true, work).await,
+            false => self.call(true, work).await,
+        }
+    }
+
+    async fn send<T: Send + 'static>(&self, is_change: bool, work: impl Work<T>) -> io::Result<T> {
         let (client, delivery, (sender, reply)) =
             (self.clone(), self.draw_delivery(is_change), oneshot::channel());
         let carry_out = async move {
@@ -190,7 +210,9 @@ impl Client {
 
     fn target(&self, path: &str) -> Target {
         let dir = sheaf_net::parent_dir(path);
-        let is_checkpoint = dir.ends_with(CHECKPOINTS_SUFFIX) && !dir.starts_with(".sheaf");
+        let is_checkpoint = dir.ends_with(CHECKPOINTS_SUFFIX)
+            && !dir.starts_with(".sheaf")
+            && work_dir_around(path).is_none();
         if is_checkpoint || dir.ends_with("/records") {
             self.world.fault_log.note_commit_asked(self.process.site, self.world.now());
         }
@@ -277,7 +299,7 @@ impl Client {
             client.edit(inode, &Edit::Write(0, contents.clone()), syncs && written.is_ok());
             written
         };
-        self.call(true, write).await
+        self.make(path, write).await
     }
 
     async fn unlink(&self, path: &str, is_dir: bool) -> io::Result<()> {
@@ -304,6 +326,7 @@ impl Client {
     }
 
     async fn open_file(self, path: String, mode: OpenMode) -> io::Result<Arc<dyn OpenFile>> {
+        let read_back = ReadBack::new(self.world.is_lustre())?;
         let inode = if matches!(mode, OpenMode::Read | OpenMode::Write) {
             self.call(false, move |client: &Self| client.find_file(&path, mode)).await?
         } else {
@@ -315,7 +338,7 @@ impl Client {
             let mut files = self.world.folder.dirty.lock();
             files.entry((self.process.site, inode)).or_default().push(Arc::downgrade(&dirty));
         }
-        Ok(Arc::new(Handle(Arc::new(Descriptor { client: self, inode, dirty }))))
+        Ok(Arc::new(Handle(Arc::new(Descriptor { client: self, inode, dirty, read_back }))))
     }
 
     async fn find_stamp(&self, path: &str) -> io::Result<Stamp> {
@@ -363,16 +386,20 @@ impl Client {
         let is_anothers = |dirty: &&Arc<Dirty>| own.is_some_and(|own| !Arc::ptr_eq(own, dirty));
         let has_victim = descriptors.iter().filter(is_anothers).any(|it| !it.lock().is_empty());
         let is_data = !is_record(&folder.tree.lock().nodes[inode]);
-        let error = if is_data && *folder.room.lock() == Room::OverQuota {
+        let reported = if is_data && *folder.room.lock() == Room::OverQuota {
             self.world.count("quotas reported late");
             Err(ErrorKind::QuotaExceeded.into())
         } else if self.sync_fails() || (has_victim && self.is_evicted()) {
             broken()
+        } else if own.is_some_and(|own| !own.lock().is_empty())
+            && self.world.is_evicted_in_silence()
+        {
+            Ok(())
         } else {
             return Ok(());
         };
         descriptors.iter().for_each(|dirty| dirty.lock().clear());
-        error
+        reported
     }
 
     /// An eviction fails a single call, so it excuses no failure of a save.
@@ -551,8 +578,8 @@ impl FileSystem for Client {
         self.call(true, rename).await
     }
 
-    async fn may_exchange(&self) -> bool {
-        *self.world.folder.has_exchange.lock()
+    async fn may_exchange(&self) -> io::Result<bool> {
+        Ok(*self.world.folder.has_exchange.lock())
     }
 
     async fn exchange(&self, a: &str, b: &str) -> io::Result<()> {
@@ -583,7 +610,7 @@ impl FileSystem for Client {
     async fn make_dir(&self, dir: &str) -> io::Result<()> {
         let target = self.target(dir);
         let like = Node { is_dir: true, ..Node::default() };
-        self.call(true, move |client: &Self| client.create(&target, &like)).await.map(drop)
+        self.make(dir, move |client: &Self| client.create(&target, &like)).await.map(drop)
     }
 
     async fn remove_dir(&self, dir: &str) -> io::Result<()> {
@@ -599,7 +626,7 @@ impl FileSystem for Client {
                 return broken();
             }
             tracing::debug!("for {}: sync {dir:?}", client.process.name);
-            client.world.folder.tree.lock().sync_dir(inode);
+            make_names_durable(&OpenDir { world: &client.world, inode })?;
             client.world.follow_checkpoints(&Actor::Job);
             Ok(())
         };
@@ -614,6 +641,7 @@ struct Descriptor {
     client: Client,
     inode: Inode,
     dirty: Arc<Dirty>,
+    read_back: ReadBack,
 }
 
 /// What has been written through a descriptor and not synced. The server has some of that already.
@@ -626,6 +654,19 @@ impl Descriptor {
             self.client.edit(self.inode, &edit, false);
         }
         self.dirty.lock().push(edit);
+    }
+
+    /// As on Linux, a second sync succeeds although the first has lost the data.
+    fn sync(&self) -> io::Result<()> {
+        self.client.write_back(self.inode, Some(&self.dirty))?;
+        let dirty = std::mem::take(&mut *self.dirty.lock());
+        dirty.iter().for_each(|edit| self.client.edit(self.inode, edit, true));
+        Ok(())
+    }
+
+    /// Reads what the server has committed, which is all that an eviction leaves.
+    fn read_synced(&self, places: &Extents, buffer: &mut [u8]) -> io::Result<()> {
+        self.client.world.folder.tree.lock().nodes[self.inode].synced.read_places(places, buffer)
     }
 }
 
@@ -669,6 +710,7 @@ impl OpenFile for Handle {
                 client.find_room(file.inode, place.len() as usize)?;
                 file.edit(Edit::Write(place.start, rest.split_to(place.len() as usize)));
             }
+            file.read_back.note(&places, &bytes);
             Ok(())
         };
         self.0.client.call(true, write).await
@@ -681,10 +723,8 @@ impl OpenFile for Handle {
                 return broken();
             }
             let contents = &client.world.folder.tree.lock().nodes[inode].contents;
-            let found = places.iter().map(|place| contents.read(place));
-            let found = found.collect::<io::Result<Vec<_>>>()?.concat();
             let mut buffer = buffer.lock().take().expect("a read is done once");
-            buffer.copy_from_slice(&found);
+            contents.read_places(&places, &mut buffer)?;
             Ok(buffer)
         };
         self.0.client.call(false, read).await
@@ -705,6 +745,7 @@ impl OpenFile for Handle {
         let set = move |client: &Client| {
             client.edit(file.inode, &Edit::SetLength(length), false);
             file.dirty.lock().push(Edit::SetLength(length));
+            file.read_back.note_length(length);
             Ok(())
         };
         self.0.client.call(true, set).await
@@ -712,12 +753,8 @@ impl OpenFile for Handle {
 
     async fn sync(&self) -> io::Result<()> {
         let file = self.0.clone();
-        // As on Linux, a second sync succeeds although the first has lost the data.
-        let sync = move |client: &Client| {
-            client.write_back(file.inode, Some(&file.dirty))?;
-            let dirty = std::mem::take(&mut *file.dirty.lock());
-            dirty.iter().for_each(|edit| client.edit(file.inode, edit, true));
-            Ok(())
+        let sync = move |_: &Client| {
+            file.read_back.sync(|| file.sync(), |places, buffer| file.read_synced(places, buffer))
         };
         self.0.client.call(false, sync).await
     }
