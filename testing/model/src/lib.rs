@@ -11,6 +11,7 @@
 //!
 //! [`tree`] is a separate model, of how ranks and node leaders agree on the outcome of a call.
 //! [`numbers`] is another, of a commit that races the replacement of a server.
+//! `tests/refusing.rs` is another, of when a call is refused.
 
 mod catalog;
 mod job;
