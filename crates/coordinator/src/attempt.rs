@@ -107,6 +107,11 @@ impl<'a> Attempt<'a> {
         Lease { context: self.context, id: self.id, every, first_due, retry }
     }
 
+    /// How long it waits for something that does not answer.
+    pub fn patience(&self) -> Duration {
+        timeouts::refuse_after(&self.context.cluster, self.silence, Status::Unavailable)
+    }
+
     /// How many checkpoints its file is to keep.
     pub fn keep(&self) -> u32 {
         self.file_policy.map_or(self.policy.keep, |policy| policy.keep.get())

@@ -108,6 +108,10 @@ impl RefusalClock {
         if self.supply != Supply::Enough {
             self.short_for = shortage.min(self.short_for + elapsed);
         }
+        if !is_in_touch && self.unsettled_for.is_zero() {
+            // It has taken this long to notice.
+            self.failing.values_mut().for_each(|time| *time = time.saturating_sub(pause));
+        }
         if !is_in_touch || elapsed > pause {
             self.unsettled_for = settling;
             return;
@@ -169,7 +173,10 @@ impl RefusalClock {
         if self.failing.is_empty() {
             self.lack = Lack::Service;
         }
-        if self.failing.values().all(Duration::is_zero) {
+        // One failure a while ago, as of an aggregator that is lost, is no part of the trouble that begins now.
+        let was_alone =
+            self.since_failure > self.limits.pause && self.failing.values().all(Duration::is_zero);
+        if self.failing.is_empty() || was_alone {
             self.since_failure = Duration::ZERO;
         }
         self.failing.entry(work).or_default();

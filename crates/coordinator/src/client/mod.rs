@@ -113,7 +113,7 @@ impl StoreClient {
     /// As [`Self::stored_name`], but it waits for the catalog as long as opening a draft does.
     pub async fn stored_name_for_draft(&self, given: &FileName) -> Result<FileName, SheafError> {
         let attempt = self.new_attempt();
-        let patience = attempt.retry.timeout(Status::Unavailable);
+        let patience = attempt.patience();
         self.context.backend.stored_name(&attempt, given, Some(patience)).await
     }
 

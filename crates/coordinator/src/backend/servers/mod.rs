@@ -80,11 +80,7 @@ impl Backend for OnServers {
     ) -> Result<Vec<KeptCheckpoint>, SheafError> {
         let ledger = &attempt.context.ledger;
         // This takes the place of a job's joining, so it waits as long for the catalog.
-        let timeout = sheaf_core::timeouts::refuse_after(
-            &attempt.context.cluster,
-            attempt.silence,
-            Status::Unavailable,
-        );
+        let timeout = attempt.patience();
         ledger.retry_for(timeout, || ledger.start_run(JOB_NAME, attempt.id.run, None)).await?;
         attempt.open(file, purpose).await
     }
