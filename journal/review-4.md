@@ -1,6 +1,6 @@
 # The fourth independent review
 
-Of commit 78562b5, by someone who wrote none of it, with [a checker of its own](../testing/review-4/). It ran on one
+Of commit 78562b5, by someone who wrote none of it, with a checker of its own, [since replaced](one-checker.md). It ran on one
 32-core machine at a load average of 20 to 150, with a debug build, so times are rough. Names in `code` such as
 `outvoted 4` are arguments of `run.py`.
 

@@ -1,6 +1,6 @@
 # The fifth independent review: MPI-IO
 
-Of commit d844a7a, by someone who wrote none of it, with [a checker of its own](../testing/review-5/). It ran on one 32-core machine
+Of commit d844a7a, by someone who wrote none of it, with a checker of its own, [since replaced](one-checker.md). It ran on one 32-core machine
 at a load average of 60 to 170, with a debug build. Names in `code` such as `storm path` are arguments of `run.py`.
 
 Jobs make random calls whose results the guides fix. The checker computes every image from the record, and compares each read, each size,

@@ -62,7 +62,8 @@ def python_with_sheaf():
     """The command of a Python that has the package: $SHEAF_PYTHON, or what `make python-package` has made.
     Without either it builds the package in the scratch folder, which takes a minute or two."""
     ready = Path(os.environ.get("SHEAF_PYTHON", "target/venv/bin/python"))
-    if ready.exists():
+    # Lint makes that environment too, without the package.
+    if ready.exists() and attempt(ready, "-c", "import sheaf").returncode == 0:
         return [ready.absolute()]
     target, package = SCRATCH / "target", SCRATCH / "python" / "sheaf"
     run("cargo", "build", "--quiet", "--locked", "-p", "sheaf-python", "--target-dir", target, timeout=900,
