@@ -7,7 +7,7 @@ use rustix::process::geteuid;
 use sheaf_net::os::is_coherent;
 
 use crate::entry::{Entry, Status};
-use crate::error::{insist, may_pass};
+use crate::error::{insist, look, may_pass};
 use crate::permissions::{Heritage, can_give_owner, make_file_like, mode_of_new_file};
 use crate::place::{Note, Place, random};
 use crate::reading::has_reader;
@@ -59,11 +59,11 @@ pub fn find_obstacle(
     request: Request,
     survey: Survey,
 ) -> io::Result<Option<String>> {
-    if fs::metadata(&place.path).is_ok_and(|found| !found.is_file()) {
+    if look(|| fs::metadata(&place.path))?.is_some_and(|found| !found.is_file()) {
         return Ok(Some("it is not a regular file".into()));
     }
-    let found = statx(CWD, &place.path, AtFlags::empty(), StatxFlags::empty());
-    if found.is_ok_and(|found| found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)) {
+    let found = look(|| Ok(statx(CWD, &place.path, AtFlags::empty(), StatxFlags::empty())?))?;
+    if found.is_some_and(|found| found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)) {
         return Ok(Some("it is a mount point, which cannot be replaced".into()));
     }
     if !place.has_usable_draft_path() {
@@ -119,7 +119,7 @@ fn reason_to_keep_inode(
         || record.drafts.iter().any(|draft| draft.inode == inode)
         || has_reader(place, job, inode)?
         // If the file still has the name of another job's draft, the writer is that job.
-        || (file.links == 1 && survey.has_writer_outside(place));
+        || (file.links == 1 && survey.has_writer_outside(place)?);
     Ok(is_open.then_some(Reason::AlreadyOpen))
 }
 

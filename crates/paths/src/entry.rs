@@ -22,10 +22,11 @@ use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::encode;
+use sheaf_net::os::has_writers;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::descriptors;
-use crate::error::{if_present, insist};
+use crate::error::{if_present, insist, look};
 
 /// Opens a directory only to look up names in it, which needs no right to read it.
 const SEARCH: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
@@ -263,6 +264,12 @@ impl Entry {
             let Some(file) = if_present(self.open_with(access, 0))? else { return Ok(None) };
             Ok((Status::of(&file)?.version.inode == inode).then_some(file))
         })
+    }
+
+    /// Whether the kernel knows of a descriptor that can write the file. A fault does not count as no.
+    pub fn has_writers(&self) -> io::Result<bool> {
+        let ask = || self.open_as(OFlags::RDONLY | OFlags::NONBLOCK).and_then(has_writers);
+        Ok(look(ask)? == Some(true))
     }
 
     pub fn open_dir(&self) -> io::Result<File> {

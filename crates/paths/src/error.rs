@@ -87,6 +87,14 @@ pub(crate) fn insist<T>(mut call: impl FnMut() -> io::Result<T>) -> io::Result<T
     call().or_else(|_| call()).or_else(|_| call())
 }
 
+/// Asks about a file. Gives `None` if there is none, or this user can never be told. A fault stays an error.
+pub(crate) fn look<T>(mut ask: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
+    match insist(|| if_present(ask())) {
+        Err(error) if !may_pass(&error) => Ok(None),
+        answer => answer,
+    }
+}
+
 /// Makes a call that is safe to repeat until it succeeds, or a fault has lasted for 20 s.
 pub(crate) fn outlast_faults<T>(mut call: impl FnMut() -> Result<T>) -> Result<T> {
     for pause in timeouts::PATH_OUTAGE_PAUSES {

@@ -180,7 +180,7 @@ fn open_once(
             let is_made = draft.is_unborn() && place.draft(draft.id).is_file();
             let may_be_written = || {
                 survey.has_writing_descriptor
-                    || (draft.writers == 0 && survey.has_writer_outside(place))
+                    || (draft.writers == 0 && survey.has_writer_outside(place).unwrap_or(true))
             };
             let copies_at_once =
                 request.writes && draft.stage == Stage::Uncopied && may_be_written();

@@ -2,9 +2,6 @@
 
 use std::io;
 
-use rustix::fs::OFlags;
-use sheaf_net::os::has_writers;
-
 use crate::place::{Listed, Note, Place};
 use crate::record::Record;
 use crate::replaced;
@@ -53,7 +50,8 @@ fn unsynced_drafts<'a>(place: &Place, others: &'a [Listed]) -> io::Result<Vec<(&
         let draft = place.draft(listed.number);
         let Some(status) = draft.status()? else { continue };
         // Only a local disk shows that the job is alive. Elsewhere it loses, as it would to a commit.
-        let is_alive = draft.open_as(OFlags::RDONLY | OFlags::NONBLOCK).is_ok_and(has_writers);
+        // A draft that a fault hides is spared, and must not fail an open that has room enough.
+        let is_alive = draft.has_writers().unwrap_or(true);
         if status.links == 1 && !is_alive {
             found.push((listed, status.room));
         }

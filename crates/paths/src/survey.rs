@@ -3,13 +3,11 @@
 use std::ffi::OsStr;
 use std::{fs, io};
 
-use rustix::fs::OFlags;
 use sheaf_core::comm::Comm;
-use sheaf_net::os::has_writers;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::descriptors::{self, Descriptor};
-use crate::error::{if_present, insist, may_pass};
+use crate::error::{if_present, may_pass};
 use crate::place::{Place, random};
 
 /// The same on all those ranks.
@@ -51,9 +49,8 @@ impl Survey {
 
     /// Whether the kernel knows of a descriptor that can write the file, and may be another rank's.
     /// This must be asked before MPI has opened the file.
-    pub fn has_writer_outside(self, place: &Place) -> bool {
-        let open = || insist(|| place.file().open_as(OFlags::RDONLY | OFlags::NONBLOCK));
-        !self.is_whole_job && open().is_ok_and(has_writers)
+    pub fn has_writer_outside(self, place: &Place) -> io::Result<bool> {
+        Ok(!self.is_whole_job && place.file().has_writers()?)
     }
 }
 

@@ -1,6 +1,7 @@
 //! What the kernel can say about other processes' descriptors of a file.
 
 use std::fs::File;
+use std::io;
 
 use nix::errno::Errno;
 use nix::sys::statfs::fstatfs;
@@ -10,8 +11,10 @@ use super::sys::take_read_lease;
 
 /// Whether it is certain that some process has a descriptor that can write `file`, which is open for
 /// reading. Only the owner can tell, on a local disk.
-pub fn has_writers(file: File) -> bool {
-    fstatfs(&file).is_ok_and(|found| is_local(found.filesystem_type()))
-        && !take_read_lease(&file)
-        && Errno::last() == Errno::EAGAIN
+///
+/// # Errors
+/// If the kind of file system cannot be found out.
+pub fn has_writers(file: File) -> io::Result<bool> {
+    let kind = fstatfs(&file)?.filesystem_type();
+    Ok(is_local(kind) && !take_read_lease(&file) && Errno::last() == Errno::EAGAIN)
 }
