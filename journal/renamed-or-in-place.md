@@ -50,4 +50,32 @@ Write calls and syncs for a file of 64 MiB, from two ranks under MPICH. A copy t
 Links, owners and changes of rights now outlast any crash. In return, a crash in place costs the user one `cp`, and other names and readers see each write, as they do without Sheaf.
 
 One case got worse. If ranks open a file separately, and one that comes later has a descriptor, the first cannot know, unless that can write and the disk is local.
-It may have committed before the other makes any call. A rank that joins such a draft with a writing descriptor gives a notice.
+It may have committed before the other makes any call.
+
+## What a second reader found
+
+**That case lost writes in silence.** With leases refused, as on Lustre, eight orders of opens under two MPIs gave 16 wrong results of 16, and every call succeeded.
+The first version only gave a notice, and only to a rank that joined the draft with a descriptor that could write.
+
+| option | result |
+| --- | --- |
+| write in place whenever only some ranks open | rejected above |
+| move the descriptor to the new inode with `dup2` | not built: it loses locks and mappings, and cannot bring back what was read or written before the rank's open |
+| refuse any rank with a descriptor of a deleted namesake | not built: a program that removes its file, as PnetCDF's clobber does, has those without Sheaf too |
+| **the commit notes the inode that it replaces, and an open fails on a rank with a descriptor of that** | chosen: 16 refusals of 16, and none in eight runs that had closed or removed in time |
+
+The look comes after the open, since another rank can begin and commit between any earlier look and the lock. A descriptor that only reads counts too, for its bytes would be stale.
+One that has written and been closed shows in the replaced version's size and time, for as long as that stays. Each open pays two small collectives, and one or two listings on its leader.
+Four ranks that opened at once then showed two mistakes in that fix. In 15 of 60 runs the rank with the descriptor had opened and *closed* before another began, which renamed the file under it.
+So a descriptor that a survey finds leaves a reader's note, which outlasts the handle. And a loop of saves and reads was refused in 5 runs of 6: a copy had got the number of a replaced inode, and passed for it.
+A rank that never opens the file through MPI is not seen, nor is what it reads before its open.
+
+**A replaced version cut a stream short.** `fwrite` stored 5 of 8 MiB on a disk where they fit without Sheaf. glibc drops its buffer on an error, so a second try is no cure, and the room is looked at beforehand, once in 256 KiB.
+Keeping the version only on a roomy disk would not do: no threshold knows what will be written next. Other programs still do not get the room.
+
+**A fault counted as "no writer".** Three failed opens before the lease had the file renamed under another rank's descriptor. Such questions now give an error, unless the answer can never be had.
+
+**An independent write after another handle's failed close** loses nothing, since its own close fails on all ranks. That stays as it is.
+
+HDF5, netCDF-4, PnetCDF and mpi4py ran under MPICH, OMPIO and Open MPI's ROMIO, with opens by all ranks and by every other one: create, clobber, update, a kill in each, a leaked descriptor,
+and a kill in place with the printed way back. None of the 24 combinations read a wrong byte.

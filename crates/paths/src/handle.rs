@@ -25,7 +25,7 @@ use crate::record::{Access, Draft, Locked, Member, PreviousCopy, Record, Stage, 
 use crate::rivals::{self, Own, conflict};
 use crate::undo::Undo;
 use crate::writers::Writer;
-use crate::{previous, replaced};
+use crate::{previous, replaced, survey};
 
 /// How many handles this process has ended. Any of those may have committed or spoiled a draft that others share.
 static ENDS: AtomicU64 = AtomicU64::new(0);
@@ -635,6 +635,7 @@ impl Handle {
     /// If a change through this handle is not at the file's name, or may not outlast a loss of power.
     pub fn end(mut self, comm: Comm, ending: Ending) -> Result<Ended> {
         drop(self.listing.take());
+        survey::look_again(&self.place);
         if !self.has_draft {
             if ending == Ending::Delete {
                 comm.lead(|| closing::delete_after_reading(&self.place, self.job))?;

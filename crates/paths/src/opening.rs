@@ -152,7 +152,7 @@ fn open_once(
         departures::store(place, request.job);
     }
     let survey = match request.writes {
-        true => Survey::take(comm, place, request.is_whole_job),
+        true => Survey::take(comm, place, request.job, request.is_whole_job),
         false => Survey::default(),
     };
     let mut opened = Opened::default();

@@ -77,6 +77,11 @@ pub fn forget(place: &Place, job: u64) {
     }
 }
 
+/// Says that a new `file` has its inode's number, so that no descriptor of an earlier one is left.
+pub fn forget_number_of(place: &Place, job: u64, file: &Entry) -> io::Result<()> {
+    file.version()?.map_or(Ok(()), |found| note_of(place, job, found.inode).remove())
+}
+
 /// Says that the job opens no more files.
 pub fn forget_all() {
     let files = std::mem::take(&mut *noted());

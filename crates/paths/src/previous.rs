@@ -11,7 +11,7 @@ use std::io;
 use crate::error::{ErrorKind, Result, insist, is_unusable_place, undone};
 use crate::permissions::could_have_written;
 use crate::place::{Note, Place};
-use crate::replaced;
+use crate::{outdated, replaced};
 
 /// Fails if any job but this `job` has a copy. The file may then be torn.
 ///
@@ -58,8 +58,12 @@ pub fn exists(place: &Place, job: u64) -> io::Result<bool> {
 /// Says that the file is whole again. The `job`'s copy becomes the version that `draft` has
 /// [replaced](crate::replaced).
 pub fn retire(place: &Place, job: u64, draft: u64) -> io::Result<()> {
-    // If this fails, as on a full disk, the copy must go all the same.
-    replaced::keep(place, draft, &place.previous(job)).ok();
+    let copy = place.previous(job);
+    // Otherwise the copy could pass for a version that the draft has replaced, and a descriptor has changed.
+    if outdated::forget_number_of(place, job, &copy).is_ok() {
+        // If this fails, as on a full disk, the copy must go all the same.
+        replaced::keep(place, draft, &copy).ok();
+    }
     remove(place, job)
 }
 

@@ -9,8 +9,9 @@
 //! input file, each by itself. It makes the note, and then looks for a writer. A writer takes the lock,
 //! and then looks for notes. So one sees the other.
 
+use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::{fs, io};
 
@@ -98,6 +99,34 @@ impl Drop for ReaderNote {
             self.place.remove_empty_dirs();
         }
     }
+}
+
+/// The notes that stand for this process's own descriptors, by the file's path.
+fn descriptor_notes() -> MutexGuard<'static, BTreeMap<PathBuf, Arc<ReaderNote>>> {
+    static NOTES: Mutex<BTreeMap<PathBuf, Arc<ReaderNote>>> = Mutex::new(BTreeMap::new());
+    NOTES.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Counts this process as a reader, since it has a descriptor. That may outlast its handle, and a later
+/// open by other ranks must keep the inode too.
+pub fn note_descriptor(place: &Place, job: u64) -> io::Result<()> {
+    if let Some(note) = ReaderNote::new(place, job)? {
+        descriptor_notes().insert(place.path.clone(), note);
+    }
+    Ok(())
+}
+
+/// Removes the note of [`note_descriptor`], if there is one and the descriptor `is_closed`.
+pub fn forget_descriptor(place: &Place, is_closed: impl FnOnce() -> bool) {
+    let is_noted = descriptor_notes().contains_key(&place.path);
+    if is_noted && is_closed() {
+        descriptor_notes().remove(&place.path);
+    }
+}
+
+/// Says that the job opens no more files.
+pub fn forget_all_descriptors() {
+    descriptor_notes().clear();
 }
 
 /// Whether the `job` has a note that it is reading `inode`.

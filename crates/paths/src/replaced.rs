@@ -17,7 +17,7 @@ use sheaf_core::timeouts;
 use crate::entry::Entry;
 use crate::error::{if_present, insist};
 use crate::place::{Note, Place};
-use crate::{outdated, writers};
+use crate::{outdated, reading, writers};
 
 /// This process's part in the close that has replaced a version.
 #[derive(Clone, Copy)]
@@ -120,6 +120,7 @@ pub fn free_room_for_write() -> bool {
 /// Says that this process has finalized MPI, and is exiting with 0.
 pub fn exit_with_success() {
     outdated::forget_all();
+    reading::forget_all_descriptors();
     for (place, close) in take_closes() {
         let is_gone = matches!(place.replaced(close.draft).status(), Ok(None));
         if is_gone || is_last_to_exit(&place, close) {

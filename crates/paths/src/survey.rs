@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::descriptors::{self, Descriptor};
 use crate::error::{if_present, may_pass};
 use crate::place::{Place, random};
+use crate::reading::{forget_descriptor, note_descriptor};
 
 /// The same on all those ranks.
 #[derive(Clone, Copy, Default)]
@@ -25,10 +26,10 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub fn take(comm: Comm, place: &Place, is_whole_job: bool) -> Self {
+    pub fn take(comm: Comm, place: &Place, job: u64, is_whole_job: bool) -> Self {
         let machine = fs::read("/proc/sys/kernel/random/boot_id").ok();
         let dir = place.dir.status();
-        let own = descriptors_of(place);
+        let own = find_and_note_descriptors(place, job, is_whole_job);
         let has_failed = dir.as_ref().is_err_and(may_pass) || own.as_ref().is_err_and(may_pass);
         let mount = dir.ok().flatten().map(|dir| dir.device);
         let client =
@@ -52,6 +53,26 @@ impl Survey {
     pub fn has_writer_outside(self, place: &Place) -> io::Result<bool> {
         Ok(!self.is_whole_job && place.file().has_writers()?)
     }
+}
+
+fn find_and_note_descriptors(
+    place: &Place,
+    job: u64,
+    is_whole_job: bool,
+) -> io::Result<Option<Vec<Descriptor>>> {
+    let own = descriptors_of(place)?;
+    // A reader that the whole job shares must not cost a note for each rank.
+    let needs_note = own.iter().flatten().any(|it| !is_whole_job || it.may_write());
+    if needs_note {
+        note_descriptor(place, job)?;
+    }
+    forget_descriptor(place, || own.as_ref().is_some_and(Vec::is_empty));
+    Ok(own)
+}
+
+/// Follows MPI's close, since the descriptor that a survey has noted may have been MPI's own.
+pub fn look_again(place: &Place) {
+    forget_descriptor(place, || matches!(descriptors_of(place), Ok(Some(own)) if own.is_empty()));
 }
 
 /// This process's descriptors of the file. `None` if it has no `/proc` to tell by.

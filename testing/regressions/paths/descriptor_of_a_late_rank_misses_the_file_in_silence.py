@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-"""Promise 13. Rank 0 has a descriptor of a file, and opens the file by itself after rank 1 has. There are no leases, as on Lustre.
-Either all is as without the layer, or a call fails. If the program has removed the descriptor's file or closed it in time, none may fail."""
+"""Promise 13. Rank 0 has a descriptor of a file, and opens the file apart from rank 1. There are no leases, as on Lustre.
+Either all is as without the layer, or a call fails. None may fail if rank 0 comes first, or the program has removed
+the descriptor's file or closed it in time."""
 from concurrent.futures import ThreadPoolExecutor
 
 from rig import *
@@ -20,6 +21,10 @@ MAY_FAIL = [
     f"{SAVE} " * 20 + f"{LATE} {PUT} 0/close,0",
 ]
 MUST_WORK = [
+    f"{LATE} 0/close,0 barrier {SAVE} {PUT}",
+    f"open,0,world,w,rst close,0 barrier {SAVE} {PUT}",
+    # The second save is in place, and its copy may get the number of the inode that the first has replaced.
+    f"0/fclose,1 barrier {BEGIN} 1/open,2,self,r,rst 1/close,0 {SAVE} 1/close,2 {SAVE}",
     f"0/fclose,1 barrier {SAVE} {SAVE} 0/fopen,1,rst {LATE} {PUT} 0/close,0",
     f"{SAVE} 0/fclose,1 {LATE} 0/put,0,b,4,4 0/close,0",
     f"1/delete,rst {SAVE} {SAVE} {SAVE} {LATE} {PUT} 0/close,0",
