@@ -22,4 +22,5 @@ addresses, and gets them by the same vote.
 | count the claimant's own vote like any other | on three servers, two rivals could each have a quorum. So it breaks no tie |
 | compare addresses only as text | would end a server that others reach by another name. So a claimant first asks whether it is itself that answers there |
 
-The coordinator still checks beforehand too, so that it can move the stripes. The swap fails a save only if a server is retired or replaced in the moment between.
+At first a refusal in the swap failed the save, on the guess that the moment between the coordinator's own check and the swap is too short to matter. One of 2,962 seeds of the
+simulator's `retiring` scenario hit it. So the attempt now stays open, moves those stripes, and commits again.

@@ -39,6 +39,8 @@ pub struct Attempt<'a> {
     pub retired: BTreeSet<ServerId>,
     /// The servers on whose confirmations the commit is to count.
     pub confirmers: Confirmers,
+    /// How many of its commits were refused because one of those had left service.
+    pub refused_commits: u32,
     /// The attempts that wrote what it may inherit. On servers, that is read before the commit.
     pub inherits_from: BTreeSet<AttemptId>,
     /// The policy of its file, if that has one, once it has been opened.
@@ -84,6 +86,7 @@ impl<'a> Attempt<'a> {
             has_new_roster: false,
             retired: BTreeSet::new(),
             confirmers: Confirmers::new(),
+            refused_commits: 0,
             inherits_from: BTreeSet::new(),
             file_policy: None,
             source: String::new(),

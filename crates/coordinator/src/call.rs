@@ -11,6 +11,7 @@ use sheaf_core::folder::Format;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::layers::stack;
 use sheaf_core::message::aggregator::Done;
+use sheaf_core::numbers::is_out_of_service;
 use sheaf_core::plan::Domains;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
@@ -172,9 +173,16 @@ impl<'a> RunningCall<'a> {
             self.attempt.context.backend.begin_save(&mut self.attempt, intent).await?;
             self.save_over(&file, summary, size, inherited).await
         };
-        let root = lease.during(save).await?;
+        let mut root = lease.during(save).await?;
         let base = base.map(|base| base.attempt);
-        Ok(self.attempt.commit_checkpoint(&file, base, root, arrays).await)
+        loop {
+            match self.attempt.commit_checkpoint(&file, base, root.clone(), arrays.clone()).await {
+                Err(refusal) if is_out_of_service(&refusal) => {
+                    root = lease.during(self.attempt.confirm_anew(&root, refusal)).await?;
+                }
+                outcome => return Ok(outcome),
+            }
+        }
     }
 
     async fn save_over(

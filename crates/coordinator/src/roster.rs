@@ -8,9 +8,9 @@ use std::collections::BTreeSet;
 use sheaf_catalog::CatalogError;
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::durable::UnconfirmedParts;
-use sheaf_core::image::Part;
+use sheaf_core::image::{Part, Root};
 use sheaf_core::message::server::ServerError;
-use sheaf_core::numbers::Confirmers;
+use sheaf_core::numbers::{Confirmers, RECONFIRMATIONS};
 use sheaf_core::{ServerId, SheafError, Status};
 
 use crate::attempt::Attempt;
@@ -41,6 +41,24 @@ impl Attempt<'_> {
         }
         self.has_new_roster = true;
         Err(Status::Unavailable.because("the cluster's list of servers has just changed"))
+    }
+
+    /// Moves what `root` has on a server that left service just before the commit, and gives the root
+    /// to commit instead. Gives the commit's `refusal` back if that keeps happening.
+    pub(crate) async fn confirm_anew(
+        &mut self,
+        root: &Root,
+        refusal: SheafError,
+    ) -> Result<Root, SheafError> {
+        self.refused_commits += 1;
+        if self.refused_commits > RECONFIRMATIONS {
+            return Err(refusal);
+        }
+        tracing::info!(attempt = %self.id, "confirming again, since a server has left service");
+        // The round that the new list calls for is the one that follows.
+        self.follow_roster().await.ok();
+        let manifest = self.manifest(root).await?;
+        self.make_durable(manifest, &[]).await
     }
 
     /// The servers that the cluster's list lacks, whatever this host's cluster file says of them, and

@@ -16,6 +16,17 @@ use crate::{ServerId, SheafError, Status};
 /// The servers that have confirmed a commit's parts, each with the address that it stated.
 pub type Confirmers = BTreeSet<(ServerId, String)>;
 
+/// How often a save has its parts confirmed anew, because a confirmer left service before the swap.
+pub const RECONFIRMATIONS: u32 = 3;
+
+const OUT_OF_SERVICE: &str =
+    "was retired or replaced after it had confirmed its stripes. Save again";
+
+/// Whether `error` is a refusal of [`Policy::require_in_service`].
+pub fn is_out_of_service(error: &SheafError) -> bool {
+    error.status == Status::Unavailable && error.message.ends_with(OUT_OF_SERVICE)
+}
+
 /// What the servers' cluster files say to a process that claims a number.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Vote {
@@ -47,9 +58,7 @@ impl Policy {
     /// If one of them is [out of service](Self::out_of_service).
     pub fn require_in_service(&self, confirmers: &Confirmers) -> Result<(), SheafError> {
         let Some(server) = self.out_of_service(confirmers).pop_first() else { return Ok(()) };
-        Err(Status::Unavailable.because(format!(
-            "server {server} was retired or replaced after it had confirmed its stripes. Save again"
-        )))
+        Err(Status::Unavailable.because(format!("server {server} {OUT_OF_SERVICE}")))
     }
 
     /// Judges the claim of the process at `address` to the number `server`. The `listings` say where

@@ -87,6 +87,8 @@ pub enum Scenario {
     LostChanges,
     /// Some or all servers go back to a backup, beside the newer catalog or an empty one.
     Backups,
+    /// A server is retired between its confirmation of a save and the commit.
+    LateRetirement,
     /// The catalog has started anew, and servers that could verify it are away or slow.
     Unverified,
     /// More servers than parity covers die, hang or rot. Every call must still end.

@@ -111,6 +111,9 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::NoQuorum => return no_quorum::play(world).await,
         Scenario::LostChanges => return lost_changes::play(world, host).await,
         Scenario::Backups => return crate::scripted::backups::play(world, host, &files[0]).await,
+        Scenario::LateRetirement => {
+            return crate::scripted::late_retirement::play(world, host, &files[0]).await;
+        }
         Scenario::Unverified => return unverified::play(world, host).await,
         Scenario::TooFew => return too_few::play(world, host).await,
         Scenario::SlowFirstTry => return too_few::stall_first_try(world).await,

@@ -144,6 +144,11 @@ fn every_promise_holds_while_the_catalog_is_lost_and_recovered() {
 }
 
 #[test]
+fn a_save_moves_its_stripes_off_a_server_that_is_retired_just_before_the_commit() {
+    holds(Scenario::LateRetirement, 100, "rebuilt, status Ok");
+}
+
+#[test]
 fn only_a_purge_deletes_a_restored_backup() {
     holds(Scenario::Backups, 300, "lost catalogs, newer catalogs, recoveries, purges");
 }

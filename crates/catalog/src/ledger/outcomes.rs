@@ -4,6 +4,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use sheaf_core::catalog_log::Head;
+use sheaf_core::numbers::is_out_of_service;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, Run, RunOutcomes};
 use sheaf_core::tally::check_room_for_run;
@@ -81,6 +82,9 @@ impl Ledger {
     /// has an outcome. Returns the one that it has. `apply` is told how many checkpoints to keep.
     ///
     /// It waits for a quorum of servers without limit only once `apply` has succeeded.
+    ///
+    /// If a confirmer [has left service](is_out_of_service), the attempt may stay open. The caller
+    /// must then commit again, or record the failure.
     pub async fn commit(
         &self,
         id: AttemptId,
@@ -137,6 +141,9 @@ impl Ledger {
             }
             // This succeeds only if the file has changed again, and the commit now fits.
             if let Err(refusal) = self.change_or_refuse(&keys, confirm_refusal).await {
+                if is_out_of_service(&refusal) {
+                    return Err(refusal);
+                }
                 return self.close(id, Err(refusal)).await;
             }
         }

@@ -6,6 +6,7 @@ use async_trait::async_trait;
 use futures::FutureExt;
 use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage};
 use sheaf_core::image::{Manifest, Part, Root};
+use sheaf_core::numbers::is_out_of_service;
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
 use sheaf_core::{AttemptId, Boot, Checkpoint, FileName, Report, RunId, SheafError, timeouts};
 use sheaf_format::Stored;
@@ -28,6 +29,33 @@ async fn make_durable_copy(
     attempt.inherits_from = checkpoint.root.attempts.clone();
     // No rank has a draft's bytes any more, so a segment that cannot be rebuilt cannot be redone.
     attempt.make_durable(manifest, &[]).await
+}
+
+/// Commits `revision` to `file`, by its durable copy at `root`.
+async fn commit_revision(
+    owner: &Attempt<'_>,
+    file: &FileName,
+    revision: &Revision,
+    root: Root,
+) -> Result<Report, SheafError> {
+    let context = owner.context;
+    let new = KeptCheckpoint {
+        attempt: owner.id,
+        declared: owner.report.bytes,
+        time: context.host.date(),
+        root,
+        ..revision.checkpoint.clone()
+    };
+    let add = |record: &mut File, base: DraftBase, keep| {
+        let keep = record.settle_keep(context.cluster.asked_keep, keep);
+        let number = next_number(base.number, file)?;
+        let report = Report { checkpoint: number, ..owner.report.clone() };
+        let replaces = replaced_by_close(context, base);
+        let new = KeptCheckpoint { number, replaces, report: report.clone(), ..new.clone() };
+        record.commit(file, base.attempt, new, keep, File::stored_size).map(|()| report)
+    };
+    let ledger = context.ledger.counting_on(&owner.confirmers);
+    ledger.commit_draft(owner.id, (file, revision), add).await
 }
 
 /// Whether a draft may have to start as an empty image. An open that will find no file must not
@@ -152,24 +180,15 @@ impl Drafts for OnServers {
         let mut hold = Hold::new(&owner, &FileName::of_draft(draft), revision.checkpoint.clone());
         let durable = hold
             .with_checkpoint(&mut owner, |owner, newest| make_durable_copy(owner, newest).boxed());
-        let root = lease.throughout(durable).await?;
-        let new = KeptCheckpoint {
-            attempt: owner.id,
-            declared: owner.report.bytes,
-            time: context.host.date(),
-            root,
-            ..revision.checkpoint.clone()
+        let mut root = lease.throughout(durable).await?;
+        let report = loop {
+            match commit_revision(&owner, file, &revision, root.clone()).await {
+                Err(refusal) if is_out_of_service(&refusal) => {
+                    root = lease.throughout(owner.confirm_anew(&root, refusal)).await?;
+                }
+                outcome => break outcome?,
+            }
         };
-        let add = |record: &mut File, base: DraftBase, keep| {
-            let keep = record.settle_keep(context.cluster.asked_keep, keep);
-            let number = next_number(base.number, file)?;
-            let report = Report { checkpoint: number, ..owner.report.clone() };
-            let replaces = replaced_by_close(context, base);
-            let new = KeptCheckpoint { number, replaces, report: report.clone(), ..new.clone() };
-            record.commit(file, base.attempt, new, keep, File::stored_size).map(|()| report)
-        };
-        let ledger = context.ledger.counting_on(&owner.confirmers);
-        let report = ledger.commit_draft(owner.id, (file, &revision), add).await?;
         if report.checkpoint > Checkpoint(0) {
             events::committed(owner.id, file, &report);
         }

@@ -1,0 +1,44 @@
+//! A server is retired while a coordinator stands still between its confirmations and its commit.
+//! That excuses no error, and the checkpoint must have nothing on that server.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use sheaf_core::ServerId;
+use sheaf_core::roster::Roster;
+use sheaf_net::{Host, Step};
+use sheaf_store::{Reader, SegmentReader, Servers};
+
+use super::{load, save};
+use crate::Promise;
+use crate::pattern::File;
+use crate::times::SECOND;
+use crate::world::{Trigger, World};
+
+const RETIRED: ServerId = ServerId(0);
+
+pub async fn play(world: &Arc<World>, host: &Host, file: &File) {
+    tokio::join!(biased; retire_before_commit(world, host), save(world, file, 1));
+    let reader = Reader::new(&Servers::new(host, &world.cluster, 0, 1), BTreeSet::new());
+    for kept in world.snapshot(host).files.into_values().flat_map(|file| file.checkpoints) {
+        let parts = reader.manifest(&kept.root).await.expect("nothing is lost").parts();
+        if parts.iter().chain(&kept.root.parts).any(|part| part.server == RETIRED) {
+            world.violate(Promise::Durable, "a commit has counted on a retired server");
+        }
+    }
+    load(world, file).await;
+}
+
+async fn retire_before_commit(world: &World, host: &Host) {
+    let confirmed = world.triggers.wait_for(Trigger::Step(Step::Confirmed), 0);
+    let Some(coordinator) = confirmed.await else { return };
+    coordinator.pause();
+    let mut cluster = (*world.cluster).clone();
+    cluster.servers[usize::from(RETIRED.0)].retired = true;
+    let cluster = Arc::new(cluster);
+    world.servers().into_iter().for_each(|site| world.replace_copy(site, &cluster));
+    while world.snapshot(host).head.policy.is_none_or(|it| it.roster != Roster::of(&cluster)) {
+        host.sleep(SECOND / 10).await;
+    }
+    coordinator.resume();
+}
