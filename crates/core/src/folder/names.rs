@@ -196,24 +196,35 @@ pub fn flat_image(attempt: AttemptId) -> ObjectId {
 pub struct Ticket {
     /// The attempt.
     pub attempt: AttemptId,
-    /// A random number. That of a change also [tells its store](Self::of_change).
+    /// A random number. That of a change also [tells its store and file](Self::of_change).
     pub nonce: u64,
 }
 
 impl Ticket {
-    /// The bits of a change's nonce that are random.
-    const RANDOM_BITS: u32 = 48;
+    /// From the bottom up, a change's nonce has random bits, a digest of its file's name, and a depth.
+    const RANDOM_BITS: u32 = 32;
+    const NAME_BITS: u32 = 21;
 
     /// A ticket for a change to `file`. One store may lie inside another, and a file's names in the two
     /// then differ in their number of directories. The top of the nonce holds that number.
     pub fn of_change(file: &FileName, attempt: AttemptId, random: u64) -> Self {
-        let nonce = depth_of(file) << Self::RANDOM_BITS | random >> (u64::BITS - Self::RANDOM_BITS);
-        Self { attempt, nonce }
+        let random = random >> (u64::BITS - Self::RANDOM_BITS);
+        Self { attempt, nonce: Self::bits_of(file) << Self::RANDOM_BITS | random }
+    }
+
+    fn bits_of(file: &FileName) -> u64 {
+        let digest = u64::from_be_bytes(Digest::of_bytes(file.as_str().as_bytes()).short());
+        depth_of(file) << Self::NAME_BITS | digest >> (u64::BITS - Self::NAME_BITS)
     }
 
     /// Whether its change has come through the store in which the file has the name `file`.
     pub fn is_of_same_store(self, file: &FileName) -> bool {
-        self.nonce >> Self::RANDOM_BITS == depth_of(file)
+        self.nonce >> (Self::RANDOM_BITS + Self::NAME_BITS) == depth_of(file)
+    }
+
+    /// Whether its change was begun under the name `file`, and has not been copied or moved there.
+    pub fn is_of_file(self, file: &FileName) -> bool {
+        self.nonce >> Self::RANDOM_BITS == Self::bits_of(file)
     }
 
     /// The ticket that is shown as `name`.
@@ -278,6 +289,8 @@ mod tests {
         assert!(ticket.is_of_same_store(&name("run/f")));
         assert!(!ticket.is_of_same_store(&name("f")));
         assert!(!ticket.is_of_same_store(&name("me/run/f")));
+        assert!(ticket.is_of_file(&name("run/f")));
+        assert!(ticket.is_of_same_store(&name("run/g")) && !ticket.is_of_file(&name("run/g")));
     }
 
     #[test]

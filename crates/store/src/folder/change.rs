@@ -148,7 +148,9 @@ impl Folder {
     ) -> Result<(), SheafError> {
         let Some(file) = &work.file else { return self.end_old_turn(&work.dir, holder).await };
         let failure = Verdict::Decided(Err(why));
-        self.explain_abort_in(&work.dir, holder, &failure).await?;
+        if work.is_original(holder) {
+            self.explain_abort_in(&work.dir, holder, &failure).await?;
+        }
         self.change(file, holder)?.end(failure).await
     }
 
@@ -405,8 +407,9 @@ impl Change {
             }
             return self.end_turn().await;
         }
+        let is_original = Work::of(&self.checkpoints.file).is_original(self.ticket);
         // A record that a dead job has left is not read, or damage to it would stop every later save.
-        if !self.folder.has_result(self.ticket).await? {
+        if is_original && !self.folder.has_result(self.ticket).await? {
             let verdict = match success {
                 Some(success) => success,
                 None => self.folder.reason_unless_damaged(self.ticket).await?.unwrap_or(failure),

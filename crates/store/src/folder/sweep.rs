@@ -154,7 +154,7 @@ impl Folder {
             )
         };
         let abort_if_dead = async |ticket| match is_dead(ticket).await? {
-            true => self.abort_silent(dir, ticket, "for twenty minutes").await,
+            true => self.abort_silent(work, ticket, "for twenty minutes").await,
             false => Ok(()),
         };
         // The saves are listed first: one that begins later has shown life by then. A job whose client
@@ -173,11 +173,20 @@ impl Folder {
 
     /// Aborts a save. No result is recorded unless that is known to be a failure, which takes the
     /// sight of its directory in the trash: it may have committed instead.
-    async fn abort_silent(&self, work: &str, ticket: Ticket, when: &str) -> Result<(), SheafError> {
+    async fn abort_silent(
+        &self,
+        work: &Work,
+        ticket: Ticket,
+        when: &str,
+    ) -> Result<(), SheafError> {
+        let dir = &work.dir;
+        if !work.is_original(ticket) {
+            return self.abort_in(dir, ticket).await;
+        }
         let failure = Verdict::Decided(Err(ended_in_silence(ticket, when)));
-        self.explain_abort_in(work, ticket, &failure).await?;
-        self.abort_in(work, ticket).await?;
-        if self.is_aborted_in(work, ticket).await? {
+        self.explain_abort_in(dir, ticket, &failure).await?;
+        self.abort_in(dir, ticket).await?;
+        if self.is_aborted_in(dir, ticket).await? {
             self.record_result(ticket, failure).await.ok();
         }
         Ok(())
@@ -245,7 +254,7 @@ impl Folder {
             return Ok(());
         }
         for (work, ticket) in saves.iter().filter(|(_, it)| silent.contains(&it.attempt.run)) {
-            self.abort_silent(&work.dir, *ticket, "while its room was needed").await?;
+            self.abort_silent(work, *ticket, "while its room was needed").await?;
             if work.file.is_none() {
                 self.end_old_turn(&work.dir, *ticket).await?;
             }

@@ -36,6 +36,12 @@ impl Work {
     pub fn may_judge(&self, ticket: Ticket) -> bool {
         self.file.as_ref().is_none_or(|file| ticket.is_of_same_store(file))
     }
+
+    /// Whether the change of `ticket` was begun here. A copy of `FILE.sheaf` has a copy of the work. Ending
+    /// that must record no outcome, since the original may yet commit.
+    pub fn is_original(&self, ticket: Ticket) -> bool {
+        self.file.as_ref().is_none_or(|file| ticket.is_of_file(file))
+    }
 }
 
 impl Checkpoints {
