@@ -55,6 +55,11 @@ fn ended_in_silence(ticket: Ticket, when: &str) -> SheafError {
     ))
 }
 
+/// Whether `error` says that somebody has put a file or a link in the way to a directory.
+fn is_obstructed(error: &SheafError) -> bool {
+    matches!(error.status, Status::Invalid | Status::Corrupt)
+}
+
 /// Ends those of the `drafts` whose runs are all `silent`.
 async fn end_silent(drafts: &[StoredDraft], silent: &BTreeSet<RunId>) -> Result<(), SheafError> {
     for draft in drafts {
@@ -89,8 +94,8 @@ impl Folder {
         };
         for work in self.some_work().await? {
             match self.sweep_work_and_hint(&work).await {
-                // Somebody has put a file or a link in its way, which concerns no other file.
-                Err(error) if matches!(error.status, Status::Invalid | Status::Corrupt) => {}
+                // This concerns no other file.
+                Err(error) if is_obstructed(&error) => {}
                 swept => tolerate(swept)?,
             }
         }
@@ -236,7 +241,12 @@ impl Folder {
     /// for a `lease`, and aborts the latter. Only time in which the folder answers counts.
     pub async fn evict_silent(&self, own: RunId, lease: Duration) -> Result<(), SheafError> {
         let saves_in = async |work: Work| {
-            let mut tickets = Vec::from_iter(prepared_tickets(&self.list(&work.dir).await?));
+            let names = match self.list(&work.dir).await {
+                // That file has been closed or moved, which must not keep the room of the others.
+                Err(why) if why.status == Status::Denied || is_obstructed(&why) => Vec::new(),
+                names => names?,
+            };
+            let mut tickets = Vec::from_iter(prepared_tickets(&names));
             // No change of this version ends such a turn, and it may hold checkpoints that have expired.
             if work.file.is_none() {
                 tickets.extend(self.holder_in(&work.dir).await?);
