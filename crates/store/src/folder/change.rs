@@ -64,8 +64,8 @@ pub struct Change {
     pub(super) staged: Arc<OnceLock<Staged>>,
     /// The flat file as it was when this change last found that it may replace it.
     pub(super) vetted: Arc<Mutex<Option<Stamp>>>,
-    /// The last image that this change has read, and found to have all the bytes of its checkpoint.
-    pub(super) compared: Arc<Mutex<Option<Stamp>>>,
+    /// The images that this change has read, and found to have all the bytes of their checkpoints.
+    pub(super) compared: Arc<Mutex<Vec<Stamp>>>,
 }
 
 /// The changes that are being prepared, given the `names` in a file's directory of work.

@@ -9,15 +9,23 @@
 //! | a job or `sheaf verify` has met rot in it | the empty file `.sheaf/damaged/HASH@NUMBER@ATTEMPT` |
 //!
 //! No read depends on any of this. If a doubt is wrong, an older checkpoint is kept for longer.
+//!
+//! `touch`, `cp -r` and `rsync -a` put every image in doubt, and a job script may do that before each
+//! job. So such images are read, when that would let enough checkpoints expire or the folder is full.
 
 use sheaf_core::folder::{Condition, DAMAGED_DIR, Description, Format, Found, OWN_DIR};
 use sheaf_core::folder::{damage_note, parse_damage_note};
+use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{AttemptId, Checkpoint, SheafError, Status};
 
 use super::change::Change;
 use super::checkpoints::objects_named_in;
 use super::objects::for_all;
+use super::ownership::unless_unreadable;
 use super::{Checkpoints, Save};
+
+/// A save reads at most so many images for each checkpoint that may then expire.
+const READS_FOR_AN_EXPIRY: usize = 2;
 
 /// The checkpoints of one file in which jobs have met rot.
 pub(super) type Rotten = [(Checkpoint, AttemptId)];
@@ -141,30 +149,62 @@ impl Change {
         }
         let image = self.image_of(description.checkpoint.number, description.checkpoint.attempt);
         let Some(stamp) = self.folder.stamp(&image).await? else { return Ok(true) };
-        if self.compared.lock().is_some_and(|compared| compared.is_same_version(stamp)) {
+        if self.compared.lock().iter().any(|compared| compared.is_same_version(stamp)) {
             return Ok(false);
         }
         Ok(!self.is_as_marked(stamp, &image).await?)
     }
+
+    /// Those of these `numbers` whose images may have been edited.
+    async fn doubted(&self, numbers: &[Checkpoint]) -> Result<Vec<KeptCheckpoint>, SheafError> {
+        let if_doubted = async |number| match self.checkpoints.get(number).await? {
+            Some(Found { description: Ok(description), .. }) => {
+                Ok(self.may_be_edited(&description).await?.then_some(description.checkpoint))
+            }
+            _ => Ok(None),
+        };
+        Ok(for_all(numbers.to_vec(), if_doubted).await?.into_iter().flatten().collect())
+    }
+
+    /// Reads the images of the `doubted`. From now on this change counts those that are whole.
+    async fn clear_of_doubt(&self, doubted: Vec<KeptCheckpoint>) -> Result<(), SheafError> {
+        for kept in doubted {
+            unless_unreadable(self.check_unedited(&kept).await)?;
+        }
+        Ok(())
+    }
+
+    /// Reads all that is in doubt among the `keep` newest checkpoints, if there are others.
+    pub(super) async fn clear_kept_of_doubt(&self, keep: usize) -> Result<(), SheafError> {
+        let numbers = self.checkpoints.numbers().await?;
+        if numbers.len() <= keep {
+            return Ok(());
+        }
+        self.clear_of_doubt(self.doubted(&numbers[numbers.len() - keep..]).await?).await
+    }
 }
 
 impl Save {
-    /// Reads the image of the base, if that is in doubt and the `next` checkpoint could make one expire.
-    ///
-    /// `touch` and `cp -r` change the time of every image. A folder that has room for only one more
-    /// checkpoint than it keeps would otherwise be full after the next save, and stay so.
-    pub(super) async fn clear_base_of_doubt(&self, next: &Description) -> Result<(), SheafError> {
+    /// Reads what is in doubt among the checkpoints that should stay beside the `next`, if that is worth it.
+    pub(super) async fn clear_staying_of_doubt(
+        &self,
+        next: &Description,
+    ) -> Result<(), SheafError> {
         let change = &self.change;
-        let keep = next.policy.keep.get() as usize;
-        let matters = next.policy.format == Format::Flat && keep > 1;
-        let Some((number, _)) = self.base.filter(|_| matters) else { return Ok(()) };
-        let Some(Found { description: Ok(base), .. }) = change.checkpoints.get(number).await?
-        else {
+        let wanted = next.policy.keep.get() as usize - 1;
+        if next.policy.format != Format::Flat || wanted == 0 || self.base.is_none() {
             return Ok(());
-        };
-        if change.may_be_edited(&base).await? && change.checkpoints.numbers().await?.len() >= keep {
-            change.check_unedited(&base.checkpoint).await?;
         }
-        Ok(())
+        let numbers = change.checkpoints.numbers().await?;
+        let (surplus, staying) = numbers.split_at(numbers.len().saturating_sub(wanted));
+        // A file may keep thousands, and any that is in doubt will be the oldest one day.
+        if surplus.is_empty() || change.doubted(&staying[..1]).await?.is_empty() {
+            return Ok(());
+        }
+        let doubted = change.doubted(staying).await?;
+        if doubted.len() > READS_FOR_AN_EXPIRY * surplus.len() {
+            return Ok(());
+        }
+        change.clear_of_doubt(doubted).await
     }
 }

@@ -12,6 +12,7 @@ use sheaf_core::{Checkpoint, FileName, SheafError, Status};
 
 use super::change::Change;
 use super::objects::for_all;
+use super::ownership::unless_unreadable;
 use super::work::Work;
 use super::{Folder, Save};
 
@@ -69,10 +70,14 @@ impl Folder {
         file: &FileName,
         options: FolderOptions,
     ) -> Result<(), SheafError> {
-        if self.no_change(file)?.overdue(options).await?.is_empty() {
+        let look = self.no_change(file)?;
+        if look.overdue(options).await?.is_empty() {
             return Ok(());
         }
         let expire = async |change: Change| {
+            // No image is read again, in the turn.
+            let compared = look.compared.lock().clone();
+            *change.compared.lock() = compared;
             change.take_turn(|| change.check_holder_is_decided()).await?;
             let overdue = change.overdue(options).await?;
             // A power cut must not take the newest back, and leave the others removed.
@@ -101,6 +106,9 @@ impl Change {
         let mut newest = newest.description?;
         let remembered = newest.policy.after(self.checkpoints.policy(options).await?);
         newest.policy = options.policy_for(&self.checkpoints.file, Some(remembered));
+        if newest.policy.format == Format::Flat {
+            unless_unreadable(self.clear_kept_of_doubt(newest.policy.keep.get() as usize).await)?;
+        }
         // This job may be saving another file, so its setting cannot stand in for a lost description's.
         let options = FolderOptions { keep: None, ..options };
         let numbers = self.checkpoints.numbers().await?;

@@ -399,7 +399,7 @@ impl Change {
         let Some(stamp) = self.folder.stamp(&image).await? else { return Ok(()) };
         if !self.is_as_marked(stamp, &image).await? {
             self.check_image(kept).await?;
-            *self.compared.lock() = Some(stamp);
+            self.compared.lock().push(stamp);
         }
         Ok(())
     }
@@ -588,7 +588,7 @@ impl Change {
             let path = if is_image { &image } else { self.target() };
             match self.folder.has_bytes_of(path, kept, reader).await {
                 Ok(true) => {
-                    *self.compared.lock() = is_image.then_some(stamp);
+                    self.compared.lock().extend(is_image.then_some(stamp));
                     return Ok(true);
                 }
                 Err(why) if why.status != Status::Corrupt => unless_unreadable(Err(why))?,

@@ -183,10 +183,8 @@ impl Save {
     pub async fn describe(&self, description: &Description) -> Result<(), SheafError> {
         let Change { folder, ticket, .. } = &self.change;
         let success = Verdict::Decided(Ok(description.checkpoint.report.clone()));
-        if let Err(why) = self.clear_base_of_doubt(description).await {
-            tracing::info!(
-                "the last checkpoint may not count as one of those that are kept: {why}"
-            );
+        if let Err(why) = self.clear_staying_of_doubt(description).await {
+            tracing::info!("a checkpoint may not count as one of those that are kept: {why}");
         }
         let write = self.write_description(description);
         let mark = self.mark_image(description);
