@@ -5,7 +5,7 @@
 **Cause.** Its leader's answer was in its socket. But on resuming it could send a ping first, which failed and closed the link unread. The rank then asked the folder,
 which had had no room to record the run.
 
-**Fix.** After a broken pipe, a link goes on reading to the end of what has arrived, for a second at most.
+**Fix.** After a broken pipe, or the reset that TCP gives in its place, a link goes on reading to the end of what has arrived, for a second at most.
 
 **Test.** `folder/paused_rank_gets_another_status_from_a_refused_join`, and `a_reply_that_has_arrived_is_not_lost_to_a_broken_pipe` in `crates/net`.
 

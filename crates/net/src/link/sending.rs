@@ -3,7 +3,7 @@
 //! Frames leave in the order in which they were posted. Posting never waits: the memory of a frame
 //! is bounded by whoever made it, whose permit is kept until the frame has been sent.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 
 use sheaf_core::timeouts;
 
@@ -62,7 +62,8 @@ impl Link {
                 let sent = sender.send(frames).await;
                 // The other end may have answered before it went, as to a rank that was paused. If a
                 // ping closed the link now, that answer would be lost, although it has arrived.
-                if sent.as_ref().is_err_and(|error| error.kind() == ErrorKind::BrokenPipe) {
+                let kind = sent.as_ref().err().map(io::Error::kind);
+                if matches!(kind, Some(ErrorKind::BrokenPipe | ErrorKind::ConnectionReset)) {
                     self.0.host.sleep(timeouts::LINK_DRAIN).await;
                 }
                 sent?;

@@ -293,6 +293,7 @@ struct Paused<T> {
     half: T,
     host: Host,
     has_resumed: Arc<Watched<bool>>,
+    failure: io::ErrorKind,
 }
 
 #[async_trait]
@@ -301,7 +302,7 @@ impl Sender for Paused<Box<dyn Sender>> {
         self.half.send(frames).await?;
         self.host.sleep(SILENCE / 4).await;
         self.has_resumed.update(|has_resumed| *has_resumed = true);
-        Err(io::ErrorKind::BrokenPipe.into())
+        Err(self.failure.into())
     }
 }
 
@@ -323,13 +324,24 @@ impl Receiver for Paused<Box<dyn Receiver>> {
 
 #[test]
 fn a_reply_that_has_arrived_is_not_lost_to_a_broken_pipe() {
+    assert_reply_outlasts(io::ErrorKind::BrokenPipe);
+}
+
+/// TCP gives this error if the other end has gone with a ping unread.
+#[test]
+fn a_reply_that_has_arrived_is_not_lost_to_a_reset() {
+    assert_reply_outlasts(io::ErrorKind::ConnectionReset);
+}
+
+fn assert_reply_outlasts(failure: io::ErrorKind) {
     let rig = Rig::new("");
     let server = Server::plain(&rig);
     rig.run(async {
         let Pipe { sender, receiver, progress } = rig.host.dial(&server.address).await.unwrap();
-        let sender = Paused { half: sender, host: rig.host.clone(), has_resumed: Arc::default() };
+        let sender =
+            Paused { half: sender, host: rig.host.clone(), has_resumed: Arc::default(), failure };
         let has_resumed = sender.has_resumed.clone();
-        let receiver = Paused { half: receiver, host: rig.host.clone(), has_resumed };
+        let receiver = Paused { half: receiver, host: rig.host.clone(), has_resumed, failure };
         let pipe = Pipe { sender: Box::new(sender), receiver: Box::new(receiver), progress };
         assert_echoes(&Link::open(&rig.host, pipe, Service::default(), FOR_EVER), 0, 10).await;
     });
