@@ -55,6 +55,11 @@ fn ended_in_silence(ticket: Ticket, when: &str) -> SheafError {
     ))
 }
 
+/// Whether `error` says that somebody has put a file or a link in the way to a directory.
+fn is_obstructed(error: &SheafError) -> bool {
+    matches!(error.status, Status::Invalid | Status::Corrupt)
+}
+
 /// Ends those of the `drafts` whose runs are all `silent`.
 async fn end_silent(drafts: &[StoredDraft], silent: &BTreeSet<RunId>) -> Result<(), SheafError> {
     for draft in drafts {
@@ -89,8 +94,8 @@ impl Folder {
         };
         for work in self.some_work().await? {
             match self.sweep_work_and_hint(&work).await {
-                // Somebody has put a file or a link in its way, which concerns no other file.
-                Err(error) if matches!(error.status, Status::Invalid | Status::Corrupt) => {}
+                // This concerns no other file.
+                Err(error) if is_obstructed(&error) => {}
                 swept => tolerate(swept)?,
             }
         }
@@ -154,7 +159,7 @@ impl Folder {
             )
         };
         let abort_if_dead = async |ticket| match is_dead(ticket).await? {
-            true => self.abort_silent(dir, ticket, "for twenty minutes").await,
+            true => self.abort_silent(work, ticket, "for twenty minutes").await,
             false => Ok(()),
         };
         // The saves are listed first: one that begins later has shown life by then. A job whose client
@@ -173,11 +178,20 @@ impl Folder {
 
     /// Aborts a save. No result is recorded unless that is known to be a failure, which takes the
     /// sight of its directory in the trash: it may have committed instead.
-    async fn abort_silent(&self, work: &str, ticket: Ticket, when: &str) -> Result<(), SheafError> {
+    async fn abort_silent(
+        &self,
+        work: &Work,
+        ticket: Ticket,
+        when: &str,
+    ) -> Result<(), SheafError> {
+        let dir = &work.dir;
+        if !work.is_original(ticket) {
+            return self.abort_in(dir, ticket).await;
+        }
         let failure = Verdict::Decided(Err(ended_in_silence(ticket, when)));
-        self.explain_abort_in(work, ticket, &failure).await?;
-        self.abort_in(work, ticket).await?;
-        if self.is_aborted_in(work, ticket).await? {
+        self.explain_abort_in(dir, ticket, &failure).await?;
+        self.abort_in(dir, ticket).await?;
+        if self.is_aborted_in(dir, ticket).await? {
             self.record_result(ticket, failure).await.ok();
         }
         Ok(())
@@ -227,7 +241,12 @@ impl Folder {
     /// for a `lease`, and aborts the latter. Only time in which the folder answers counts.
     pub async fn evict_silent(&self, own: RunId, lease: Duration) -> Result<(), SheafError> {
         let saves_in = async |work: Work| {
-            let mut tickets = Vec::from_iter(prepared_tickets(&self.list(&work.dir).await?));
+            let names = match self.list(&work.dir).await {
+                // That file has been closed or moved, which must not keep the room of the others.
+                Err(why) if why.status == Status::Denied || is_obstructed(&why) => Vec::new(),
+                names => names?,
+            };
+            let mut tickets = Vec::from_iter(prepared_tickets(&names));
             // No change of this version ends such a turn, and it may hold checkpoints that have expired.
             if work.file.is_none() {
                 tickets.extend(self.holder_in(&work.dir).await?);
@@ -245,7 +264,7 @@ impl Folder {
             return Ok(());
         }
         for (work, ticket) in saves.iter().filter(|(_, it)| silent.contains(&it.attempt.run)) {
-            self.abort_silent(&work.dir, *ticket, "while its room was needed").await?;
+            self.abort_silent(work, *ticket, "while its room was needed").await?;
             if work.file.is_none() {
                 self.end_old_turn(&work.dir, *ticket).await?;
             }
