@@ -24,7 +24,9 @@ impl Context {
         file: &FileName,
         result: Result<T, SheafError>,
     ) -> Result<T, SheafError> {
-        if result.as_ref().is_err_and(|error| error.status == Status::NotCommitted) {
+        let is_absent = result.as_ref().is_err_and(|error| error.status == Status::NotCommitted);
+        // A draft has no path at which anybody could have put a file.
+        if is_absent && file.draft_owner().is_none() {
             self.backend.refuse_unimported(self, file).await?;
         }
         result
