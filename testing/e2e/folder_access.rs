@@ -71,11 +71,13 @@ fn only_the_run_gets_through_its_ports_and_only_its_user_through_its_sockets() {
     let (site, job) = (Site::open(&setup.rig.location()).unwrap(), setup.rig.share(2));
     let mut dead = start(&setup, &job, 0);
     eventually("the first run has a secret", || secrets(&site, &job).len() == 1);
+    let job_files = || files_under(&setup.rig.store().join(".sheaf/jobs"));
+    // A kill before this would leave a temporary file, which only its age gets removed.
+    eventually("it has finished publishing that", || job_files().len() == 1);
     let old = Keys::from_secret(&secrets(&site, &job)[0]);
     dead.signal(sheaf::Rank(0), sheaf_local::Signal::SIGKILL).unwrap();
     dead.wait().unwrap();
 
-    let job_files = || files_under(&setup.rig.store().join(".sheaf/jobs"));
     let (left_over, mut root) = (job_files(), start(&setup, &job, 0));
     eventually("the second run has replaced it", || {
         job_files().iter().all(|file| !left_over.contains(file)) && secrets(&site, &job).len() == 1
