@@ -1,6 +1,7 @@
 #!/usr/bin/python3
-"""A limit that no design removes. Two runs whose ranks are numbered by hand have one SHEAF_JOB and size. Rank 1 of the first is late, as is
-rank 0 of the second. The two that are there have the very inputs of one run, so they must be one: with one outcome, and each one's bytes."""
+"""A limit that no design removes. Two runs whose ranks are numbered by hand have one SHEAF_JOB and size. Rank 1 of the first is late, as
+is rank 0 of the second. The two that are there have the very inputs of one run, so they must be one: with one outcome, and each one's
+bytes."""
 from trap import *
 
 folder = Folder()
@@ -30,4 +31,4 @@ call(lambda seed: ["fill", seed])
 saved = call(lambda seed: ["write", "f", 1])
 is_exported = folder.sheaf("export", "f", SCRATCH / "f").returncode == 0
 is_right = is_exported and (SCRATCH / "f").read_bytes() == image(MiB, 1)[:MiB // 2] + image(MiB, 2)[MiB // 2:]
-verdict(joined == saved == [OK, OK] and is_right, f"the joins gave {joined} and the saves {saved}; each rank's bytes are stored: {is_right}")
+verdict(joined == saved == [OK, OK] and is_right, f"the joins gave {joined} and the saves {saved}; the bytes are right: {is_right}")

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""A limit that no design removes: what is added to a layout must outlive it, and a compiler's temporary copy does not. A Fortran model passes
-one component of its cells to a procedure of its own, which adds that. The guide's two ways must hold: an array of its own is saved with its
-later values, and a pointer to the component is refused."""
+"""A limit that no design removes: what is added to a layout must outlive it, and a compiler's temporary copy does not. A Fortran model
+passes one component of its cells to a procedure of its own, which adds that. The guide's two ways must hold: an array of its own is saved
+with its later values, and a pointer to the component is refused."""
 import sys
 from pathlib import Path
 

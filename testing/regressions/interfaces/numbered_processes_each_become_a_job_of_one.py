@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""Processes that a launcher has numbered never each become a job of one, and a program that is started once is one. Flux, jsrun and Slurm are
-played by their variables."""
+"""Processes that a launcher has numbered never each become a job of one, and a program that is started once is one. Flux, jsrun and Slurm
+are played by their variables."""
 from restarting import *
 
 folder = Folder(SHEAF_LATENESS="20")

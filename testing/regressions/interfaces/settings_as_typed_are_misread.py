@@ -5,8 +5,8 @@ from restarting import *
 
 old, new = Folder(), Folder()
 require(model(old, "ocean", 60).status == OK, "the first run did not save")
-typed = {"HOME": str(SCRATCH), "SHEAF_STORE": f"~/{new.dir.name}\r", "SHEAF_CLUSTER": "\r", "SHEAF_FROM": f'"{old.dir}" ', "SHEAF_FORMAT": "Flat",
-         "SHEAF_KEEP": "'1'", "SHEAF_LATENESS": "10min", "SHEAF_SHARED_WINDOWS": "no"}
+typed = {"HOME": str(SCRATCH), "SHEAF_STORE": f"~/{new.dir.name}\r", "SHEAF_CLUSTER": "\r", "SHEAF_FROM": f'"{old.dir}" ',
+         "SHEAF_FORMAT": "Flat", "SHEAF_KEEP": "'1'", "SHEAF_LATENESS": "10min", "SHEAF_SHARED_WINDOWS": "no"}
 check("the restart", model(new, "ocean", **typed)[:2], (OK, 60))
 check("the saves", [model(new, "ocean", step, **typed).status for step in (61, 62)], [OK, OK])
 check("what is kept", (kept(new), (new.dir / "ocean").is_file()), ({"ocean": [62]}, True))

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""A model never starts cold by mistake. A workflow puts the last run's restart in a new run's folder: it copies or links the flat file, or links
-a directory. The model must be told what to do, and never that there is no checkpoint, or that one is damaged."""
+"""A model never starts cold by mistake. A workflow puts the last run's restart in a new run's folder: it copies or links the flat file,
+or links a directory. The model must be told what to do, and never that there is no checkpoint, or that one is damaged."""
 from restarting import *
 
 old = Folder(SHEAF_FORMAT="flat")

@@ -1,13 +1,14 @@
 #!/usr/bin/python3
-"""A model never starts cold by mistake, through MPI-IO too. All spellings of a name are one file, also for handles that are open together,
-and a file that was copied into the folder is not reported as missing."""
+"""A model never starts cold by mistake, through MPI-IO too. All spellings of a name are one file, also for handles that are open
+together, and a file that was copied into the folder is not reported as missing."""
 from steps import *
 
 wrong = []
 
 
 def try_spellings(store, last):
-    take(store, ["open a world new sheaf:./r/f", "open b world new sheaf:r//f", "write_all a 0+ 4 a", "write_all b 8+ 4 b", "close a", "close b"])
+    take(store, ["open a world new sheaf:./r/f", "open b world new sheaf:r//f", "write_all a 0+ 4 a", "write_all b 8+ 4 b",
+                 "close a", "close b"])
     job = take(store, [f"open a world read sheaf:{last}", "size a => size", "close a"])
     found = exported(store, "r/f")
     take(store, [f"0: delete sheaf:{last}"])
