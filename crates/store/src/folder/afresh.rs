@@ -151,11 +151,11 @@ impl Folder {
 
     /// On Lustre a sync makes a file, and so it may need the reserve.
     pub(super) async fn sync_dir(&self, dir: &str) -> Result<(), SheafError> {
-        self.with_room_to_remove(|| self.sync_as_reader(dir)).await
+        self.with_room_to_remove(|| self.sync_without_reserve(dir)).await
     }
 
-    /// As [`Self::sync_dir`], for a process that must leave the reserve alone.
-    pub(super) async fn sync_as_reader(&self, dir: &str) -> Result<(), SheafError> {
+    /// As [`Self::sync_dir`], for a reader, or a change that has yet to commit.
+    pub(super) async fn sync_without_reserve(&self, dir: &str) -> Result<(), SheafError> {
         self.files.sync_dir(dir).await.map_err(self.cannot("sync", dir))
     }
 

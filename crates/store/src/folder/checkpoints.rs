@@ -376,7 +376,7 @@ impl Checkpoints {
     /// Whoever committed a checkpoint may not have synced its name yet, and nobody may read what a
     /// power cut could still take back.
     pub async fn make_durable(&self) -> Result<(), SheafError> {
-        match try_join(self.folder.sync_as_reader(&self.dir), self.sync_old_names()).await {
+        match try_join(self.folder.sync_without_reserve(&self.dir), self.sync_old_names()).await {
             // A mount that is read-only may refuse the sync, and so does Lustre to a user who may make no
             // more files. Such a user must still be able to restart.
             Err(error) if matches!(error.status, Status::Denied | Status::NoSpace) => Ok(()),

@@ -195,7 +195,8 @@ impl Save {
         self.sync_way().await?;
         self.progress.lock().success = success;
         if !folder.host.has_bug(InjectedBug::UnsyncedNames) {
-            let sync = async |dir: String| folder.sync_dir(&dir).await;
+            // A save that can still fail must not take the room that `sheaf rm` will need.
+            let sync = async |dir: String| folder.sync_without_reserve(&dir).await;
             for_all(dirs_of(&self.dir(), &description.objects.keys().copied().collect()), sync)
                 .await?;
         }
