@@ -97,6 +97,8 @@ impl DirCalls for OsDir<'_> {
             // Its names are not this user's doing. A denial alone does not show that, since a server
             // also denies a user whom it has failed to look up.
             Err(error) if is_denial(&error) && self.is_closed() => Ok(()),
+            // Callers forgive a denial, and must not forgive this one.
+            Err(error) if is_denial(&error) => Err(io::Error::other(error.to_string())),
             created => created?.sync_all(),
         }
     }

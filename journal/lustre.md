@@ -1,0 +1,76 @@
+# Lustre: syncs that do nothing, and errors taken for answers
+
+## The problem
+
+On Lustre 2.17.0 over ZFS, in an emulated machine, 3f5e5dc8 lost data in two ways, and overrode its user in a third.
+
+1. A power cut took back a save that had succeeded. Since 2.16 (LU-11404), `fsync` of a directory sends nothing, and only a file's first `fsync` reaches its metadata server.
+2. A save succeeded with wrong bytes. `fstatfs` fails at once while no metadata server is connected. That was taken for "not Lustre", which turned the read-back off.
+   A storage server then lost writes that it had yet to commit, and `fsync` returned 0.
+3. `flat` asked for wide stripes whatever its directory said, which dropped mirrors, and put a whole file in the pool of its first component.
+
+## Making names durable
+
+| option | result |
+| --- | --- |
+| `syncfs` | Read only: the 2.17 client has no `sync_fs` |
+| sync a file that exists | Read only: the client sends one such request for each file, and the server skips it unless that file has changed |
+| take a bit from the directory's mode, which the server commits at once | Read only. It needs no inode. But only the owner may, it races with the user's `chmod`, and with `sync_permission=0` it silently does nothing |
+| create and sync a named file | Survived 2 of 2 cuts with one metadata server. But its name picks the server, a crash leaves it behind, and it would stop a rival's `rmdir` |
+| **create and sync a volatile file on each of the directory's servers** | Chosen. It has no entry, its name says which server makes it, and without a layout it waits for no storage target |
+
+`LL_IOC_LMV_GETSTRIPE` lists a striped directory's servers, and `LL_IOC_GET_MDTIDX` gives a plain one's. Where a layer in between reports Lustre's type and
+refuses both, a named file is made and unlinked. That has run only under a preloaded library.
+
+Every sync of a directory on which a promise rests goes through `make_names_durable`: a folder's, an ordinary path's, an export's, a server's and the catalog's.
+
+The file needs an inode. A change therefore draws on the reserve, and a reader goes without the sync, as on a read-only mount.
+A denial is excused only if `faccessat` agrees with it, since a server also denies a user whom it has failed to look up.
+
+RESULTS
+
+## No error is an answer
+
+The type is remembered for each device, so a job that has asked once is not affected by a restart. If it must be asked and that fails, the call fails.
+A search for errors that become a `bool` or an `Option` found these twins.
+
+| what failed | was taken for | now |
+| --- | --- | --- |
+| `fstatfs`, before a description's read-back or a layout | not Lustre | an error |
+| `statfs` under `SHEAF_PATHS` | an incoherent file system, so the file went unprotected | asked again, and then an error |
+| `fstatfs`, before an exchange of names | no exchange, so a plain rename could destroy a person's file | an error |
+| `fstatfs`, before the care that ceph-fuse and ext4 without a journal need | another type | that care is taken |
+| reading an access control list | no list, so a flat save let in whom it kept out | an error |
+| `stat` of a directory above the folder | another file system, so it was not synced | an error |
+| `stat`, before an export onto a flat file | another directory | an error |
+| reading `uid_map` | the overflow user is a real one | it may be anybody |
+| the first look at a folder, its listing, or resolving `SHEAF_FROM` | still mounted | looked at again, or not believed |
+
+Only the first and the list have a script of their own. Two were left: a flush that only speeds CephFS up, and `inotify`, without which every flat save would be copied.
+
+## Three more losses, found on the way
+
+- **A length can be lost as a write can.** The read-back checked only bytes, so a flat image that ends in a hole could be committed too short.
+  The simulator's Lustre found it in 18 of its first 1,398 seeds. The last byte is now read too.
+- **`export` read nothing back**, nor did the list of arrays beside a flat file.
+- **An eviction undoes a rename.** The sync that is in progress fails, the next succeeds, and the save was reported. With `SHEAF_KEEP=1` it then expired the only checkpoint.
+  A save now looks after the sync whether its prepared directory is back, and is then settled as an aborted one. Renaming again was rejected, since its turn may have been undone too.
+
+## Layouts
+
+An image is made in Sheaf's own directory, which inherits nothing that is chosen after the first save. So the layout of the flat file's directory is read from `lustre.lov`.
+
+- Giving that to the image kept 13 of 14 layouts. A component that names no pool did not come out as in a plain file. Giving it to the image's directory is what is done now.
+- I expected Lustre to mark the default that it makes up. It gives `ENODATA`, and a default that was set on the root looks just like a directory's own.
+  So a layout counts as chosen unless it is plain and equals that of the top directory. Otherwise a site's `-c 1` would put terabytes on one target.
+
+## The simulator
+
+Its folder runs `make_names_durable` and `ReadBack` themselves. In the scenario `lustre` a directory's sync does nothing, names are spread over up to three servers, asking for the type
+fails, and writes are lost in silence. Two more of the first seeds failed because the new faults went on into the last checks, where all others have healed. With that and the length mended,
+2,000 seeds held. `TrustsDirSync`, `OneMetadataServer` and `GuessedType` put the bugs back. It does not undo renames under a running job.
+
+## etcd 3.7
+
+It lacks `--experimental-peer-skip-client-san-verification`, and 3.6 has both names. By their sources, 3.4.23, 3.5.0, 3.6.0 and 3.7.5 have every other flag that Sheaf passes.
+3.4.23 and 3.5.30 were run. No later build was to be had, so a script stands in for 3.7's flags.
