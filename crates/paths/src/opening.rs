@@ -152,7 +152,7 @@ fn open_once(
         departures::store(place, request.job);
     }
     let survey = match request.writes {
-        true => Survey::take(comm, place, request.is_whole_job),
+        true => Survey::take(comm, place, request.job, request.is_whole_job),
         false => Survey::default(),
     };
     let mut opened = Opened::default();
@@ -180,7 +180,7 @@ fn open_once(
             let is_made = draft.is_unborn() && place.draft(draft.id).is_file();
             let may_be_written = || {
                 survey.has_writing_descriptor
-                    || (draft.writers == 0 && survey.has_writer_outside(place))
+                    || (draft.writers == 0 && survey.has_writer_outside(place).unwrap_or(true))
             };
             let copies_at_once =
                 request.writes && draft.stage == Stage::Uncopied && may_be_written();
