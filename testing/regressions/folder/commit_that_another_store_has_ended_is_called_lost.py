@@ -1,7 +1,10 @@
 #!/usr/bin/python3
-"""Promise 6: a failed attempt never becomes visible. A save of `run/f` has committed, and is paused. A job of the store DIR/run commits over it,
-and then the first one's coordinator dies. Its other rank must learn of the success, and the next job of its store must clear that record away."""
-from trap import *
+"""Promise 6: a failed attempt never becomes visible. A save of `run/f` has committed, and is paused. A job of the store DIR/run commits
+over it, and then the first one's coordinator dies. Its other rank must learn of the success, and the next job of its store must clear that
+record away."""
+import os
+
+from trap import OK, Folder, Job, MiB, Trap, name, require, restart, saves, verdict, whole
 
 load, outer = whole(2 * MiB), Folder()
 saves(outer, load, "run/f", 1)

@@ -1,9 +1,12 @@
 #!/usr/bin/python3
-"""Promise 33. A job of a version that kept its work in .sheaf/files has died just before or just after its commit, in a folder with room for
-three checkpoints. The next job must restart, save, and free what is left. The script moves a dead job's work there. Needs root, for a tmpfs."""
+"""Promise 33. A job of a version that kept its work in .sheaf/files has died just before or just after its commit, in a folder with room
+for three checkpoints. The next job must restart, save, and free what is left. The script moves a dead job's work there. Needs root, for a
+tmpfs."""
 from concurrent.futures import ThreadPoolExecutor
 
-from trap import *
+from trap import (
+    HERE, KIT, OK, Folder, MiB, client, digest_of, image, killed_save, mounted, name, restart, save, saves, shim, verdict, whole,
+)
 
 SIZE = 8 * MiB
 load = whole(SIZE)

@@ -1,14 +1,16 @@
 #!/usr/bin/python3
-"""Promise 79: a flat save keeps the rights of DIR/FILE and of its list of arrays. Both get another mode before a save, at each of its last steps,
-or after its job has died in the commit."""
+"""Promise 79: a flat save keeps the rights of DIR/FILE and of its list of arrays. Both get another mode before a save, at each of its last
+steps, or after its job has died in the commit."""
+import os
 from concurrent.futures import ThreadPoolExecutor
 from itertools import product
 
-from trap import *
+from trap import HERE, KIT, OK, RELEASE, Folder, Job, MiB, Trap, client, killed_save, require, restart, run, saves, shim, verdict, whole
 
 os.umask(0o022)
 load, model = whole(MiB), client("examples/arrays.c")
-STEPS = ["link */image", "rename * -> sea.sheaf/100", "rename */arrays-between -> *", "@(rename|exchange) * -> sea", "rename */arrays-after -> *"]
+STEPS = ["link */image", "rename * -> sea.sheaf/100", "rename */arrays-between -> *", "@(rename|exchange) * -> sea",
+         "rename */arrays-after -> *"]
 CHANGES = [(0o644, 0o600), (0o600, 0o644), (0o644, 0o664), (0o644, 0o444)]
 
 

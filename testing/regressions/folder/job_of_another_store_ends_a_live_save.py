@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""Promise 24. A save of the flat `run/f` is slow, before it has the turn or in it. A job that only reads `f` through the store DIR/run sees no
-run of that name, and finds the ordinary file missing. It must leave the save alone."""
-from trap import *
+"""Promise 24. A save of the flat `run/f` is slow, before it has the turn or in it. A job that only reads `f` through the store DIR/run sees
+no run of that name, and finds the ordinary file missing. It must leave the save alone."""
+from trap import OK, Folder, Job, MiB, Trap, name, require, restart, saves, verdict, whole
 
 load, found = whole(MiB), {}
 for step in "rename * -> */turn", "rename * -> run/f.sheaf/2":

@@ -2,7 +2,9 @@
 """A limit that no design removes. Two runs whose ranks are numbered by hand have one SHEAF_JOB and size. Rank 1 of the first is late, as
 is rank 0 of the second. The two that are there have the very inputs of one run, so they must be one: with one outcome, and each one's
 bytes."""
-from trap import *
+import atexit
+
+from trap import OK, SCRATCH, Folder, Job, MiB, deal, image, layout, verdict
 
 folder = Folder()
 halves = deal(MiB, MiB // 2, 2)

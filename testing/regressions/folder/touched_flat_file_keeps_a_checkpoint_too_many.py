@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Promise 41. `touch` and `cp -r` change the times of a flat file's images, and none of their bytes. The next save must leave only as many
 checkpoints as the file keeps, or a folder with little room would be full."""
-from trap import *
+from trap import Folder, MiB, kept, run, saves, verdict, whole
 
 load = whole(MiB)
 

@@ -1,7 +1,10 @@
 #!/usr/bin/python3
-"""Promises 42 and 79. Another user's `sheaf verify` finds rot in a folder that has no .sheaf. It must report that whether or not it may leave
-its note, write nothing outside .sheaf, and leave the owner able to save."""
-from rot import *
+"""Promises 42 and 79. Another user's `sheaf verify` finds rot in a folder that has no .sheaf. It must report that whether or not it may
+leave its note, write nothing outside .sheaf, and leave the owner able to save."""
+import os
+import shutil
+
+from rot import OK, RELEASE, Folder, MiB, attempt, kept, require_root, rot, save, saves, verdict, whole
 
 require_root("play other users")
 OWNER, OTHER, load = 47001, 47002, whole(MiB)

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A model never starts cold by mistake. One job saves under one spelling of a name, and jobs and commands ask for another."""
-from restarting import *
+from restarting import check, conclude, kept, model
+from kit import INVALID, OK, SCRATCH, Cluster, Folder
 
 (SCRATCH / "bytes").write_bytes(bytes(8))
 

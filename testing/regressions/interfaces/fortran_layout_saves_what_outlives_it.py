@@ -5,10 +5,9 @@ with its later values, and a pointer to the component is refused."""
 import sys
 from pathlib import Path
 
-sys.dont_write_bytecode = True
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
-from kit import *
-from common import *
+from kit import INVALID, OK, RELEASE, Folder, verdict
+from common import HERE, SCRATCH, run
 
 
 def outcome(*flags):

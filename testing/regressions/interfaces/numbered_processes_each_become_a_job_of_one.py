@@ -1,7 +1,11 @@
 #!/usr/bin/python3
 """Processes that a launcher has numbered never each become a job of one, and a program that is started once is one. Flux, jsrun and Slurm
 are played by their variables."""
-from restarting import *
+import os
+import subprocess
+
+from restarting import MODEL, answers, check, conclude
+from kit import INVALID, MPIEXEC, NOT_COMMITTED, RELEASE, Folder
 
 folder = Folder(SHEAF_LATENESS="20")
 STEP = "SLURM_JOB_ID=7 SLURM_STEP_ID=0"

@@ -1,10 +1,11 @@
 """Drives restarting.c, a model that saves or loads one number, and collects what goes wrong."""
+import json
 import sys
+from collections import namedtuple
 from pathlib import Path
 
-sys.dont_write_bytecode = True
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
-from kit import *
+from kit import client, run, verdict
 
 MODEL = client(Path(__file__).resolve().parent / "restarting.c")
 Answer = namedtuple("Answer", "status step size message")

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """On servers too, SHEAF_KEEP sets a new file's number, and can only raise an existing file's. Other files have the cluster's."""
-from restarting import *
+from restarting import check, conclude, kept, model
+from kit import INVALID, OK, RELEASE, Cluster, require, run
 
 with Cluster(3, 0, flags=["--keep", 3]) as cluster:
     def save(file, steps, keep=""):

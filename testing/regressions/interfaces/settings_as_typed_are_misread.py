@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Settings come from scripts written on Windows, and from files that no shell expands. They must mean what they say. One that is misspelt
 must be named, and ranks of one node that differ must not leave the restart to chance."""
-from restarting import *
+from restarting import MODEL, answers, check, conclude, kept, model
+from kit import INVALID, MPIEXEC, OK, RELEASE, SCRATCH, Folder, attempt, require, run
 
 old, new = Folder(), Folder()
 require(model(old, "ocean", 60).status == OK, "the first run did not save")

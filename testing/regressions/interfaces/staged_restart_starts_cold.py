@@ -1,7 +1,11 @@
 #!/usr/bin/python3
 """A model never starts cold by mistake. A workflow puts the last run's restart in a new run's folder: it copies or links the flat file,
 or links a directory. The model must be told what to do, and never that there is no checkpoint, or that one is damaged."""
-from restarting import *
+import os
+import shutil
+
+from restarting import check, conclude, kept, model
+from kit import CONFLICT, INVALID, NOT_COMMITTED, OK, SCRATCH, Folder, require
 
 old = Folder(SHEAF_FORMAT="flat")
 require(model(old, "ocean", 60).status == OK, "the first run did not save")

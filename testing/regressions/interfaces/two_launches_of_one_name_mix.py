@@ -1,7 +1,11 @@
 #!/usr/bin/python3
 """Runs that a launcher numbers and names never mix. Two launches of two ranks have one SHEAF_JOB, and each saves a file of its own. Rank
 1 of the first is late, as is rank 0 of the second."""
-from restarting import *
+import os
+import subprocess
+
+from restarting import MODEL, answers, check, conclude, kept
+from kit import MPIEXEC, OK, RELEASE, Folder
 
 LATE = '[ "${SHEAF_RANK:-${OMPI_COMM_WORLD_RANK:-$PMI_RANK}}" = "$0" ] && sleep 5; exec "$@"'
 

@@ -1,7 +1,10 @@
 #!/usr/bin/python3
 """Promise 12. A language may close a file whose save is unfinished. So the version that a close replaces must stay in sheaf-incomplete,
 until the file is next opened for writing, or every rank has finalized and exited with 0. The file is renamed, or is written in place."""
-from in_place import *
+from pathlib import Path
+
+from in_place import linked, old_versions
+from rig import SCRATCH, Mpi, folder, program, require, runs, verdict
 
 SAVE = "open,0,world,w,rst write,0,a,0,2 close,0"
 SOURCE = """

@@ -2,7 +2,10 @@
 """A crash loses no save, link or owner. A job saves another user's file with two names, and keeps a handle that only reads.
 Rank 0 opens it for writing and writes, and the job dies. Once the copy is moved back, both names must have the save, and their owner.
 In the control all ranks open it."""
-from in_place import *
+import os
+
+from in_place import move_copy_back
+from rig import MEMBER, OWNER, Mpi, as_user, copy_of_layer, folder, give, require, runs, verdict
 
 
 def job_on(where, steps, sheaf=True):

@@ -1,7 +1,10 @@
 #!/usr/bin/python3
-"""Promise 12: until a close the previous file stays whole, in its copy. A job has a descriptor of a file by its second hard link. It opens the file
-with MPI-IO, writes through the descriptor, and dies."""
-from in_place import *
+"""Promise 12: until a close the previous file stays whole, in its copy. A job has a descriptor of a file by its second hard link. It opens
+the file with MPI-IO, writes through the descriptor, and dies."""
+import os
+
+from in_place import move_copy_back
+from rig import Mpi, folder, require, runs, verdict
 
 where = folder(rst=b"o" * 16)
 os.link(where / "rst", where / "latest")

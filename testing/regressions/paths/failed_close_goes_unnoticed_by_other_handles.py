@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Promise 12. A close fails, so its draft will never be the file. The job's other handles on that draft must then give errors,
 and not read its bytes or write where nobody will look. A save after that must succeed."""
-from rig import *
+from rig import after_a_failed_sync, runs, verdict
 
 # Each is how the other handle is opened, and what is done with it after the failure.
 CASES = [("1/open,1,self,r,rst", "1/get,1,0,8"), ("1/open,1,self,w,rst", "1/get,1,0,8 1/put,1,c,8,4"),

@@ -1,7 +1,10 @@
 #!/usr/bin/python3
-"""Promise 2: a failed attempt never becomes visible. A file has a second hard link, and the sync in its close fails. No other job may open it,
-and once the copy is moved back, both names must have the previous bytes."""
-from in_place import *
+"""Promise 2: a failed attempt never becomes visible. A file has a second hard link, and the sync in its close fails. No other job may open
+it, and once the copy is moved back, both names must have the previous bytes."""
+import os
+
+from in_place import move_copy_back
+from rig import KIT, Mpi, folder, require, runs, shim, verdict
 
 where, counter = folder(rst=b"o" * 4096), folder(count=bytes(8))
 os.link(where / "rst", where / "latest")

@@ -1,6 +1,9 @@
 #!/usr/bin/python3
 """Promises 47 to 49. The file system refuses to store the job's record a few times, at a call that has had its effect already."""
-from in_place import *
+import os
+
+from in_place import move_copy_back
+from rig import KIT, Mpi, folder, require, runs, shim, verdict
 
 
 def job(ranks, steps, sick, verb, skipped, span):

@@ -1,5 +1,8 @@
 """Files that are written in place, for the scripts of this folder."""
-from rig import *
+import os
+from pathlib import Path
+
+from rig import Mpi, folder, require, run, runs, verdict
 
 
 def linked(content: bytes = b"o" * 16) -> Path:

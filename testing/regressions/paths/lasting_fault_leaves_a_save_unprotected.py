@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""Promise 12. One kind of the layer's own calls fails with EIO for as long as the job runs, while the file itself can be written. The job opens
-the file, writes if it can, and dies. A fault is no reason to write without protection, so the previous file must be whole."""
-from rig import *
+"""Promise 12. One kind of the layer's own calls fails with EIO for as long as the job runs, while the file itself can be written. The job
+opens the file, writes if it can, and dies. A fault is no reason to write without protection, so the previous file must be whole."""
+from rig import KIT, Mpi, folder, require, runs, shim, verdict
 
 wrong = []
 for calls in ["open *.new", "rename *.record", "open /."]:

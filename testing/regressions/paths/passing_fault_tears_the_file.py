@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Promise 12: until the close the previous file stays whole. One call fails once, with EIO, as the layer sets up its draft or its copy.
 The job then writes, and dies. So brief a fault is no reason to leave the file to MPI."""
-from in_place import *
+from in_place import linked, old_versions
+from rig import HERE, Mpi, folder, require, runs, shim, verdict
 
 FAULTS = ["open 0 5 sheaf-incomplete/rst.*", "fsync 0 5 *.copy", "open 0 5 *.copy"]
 wrong = []

@@ -1,7 +1,10 @@
 #!/usr/bin/python3
 """Promise 12: the other names of a file that is written in place, and readers that had it open, fare as without Sheaf. A job reads half
 of a file with two names, which it has saved itself or has not. Another job then writes it by either name, and closes it or does not."""
-from in_place import *
+import itertools
+
+from in_place import both_names, linked
+from rig import Mpi, folder, reaches, require, verdict
 
 READERS = ["open,1,world,r,rst", "open,0,world,w,rst open,1,world,r,rst put,0,a,0,16 close,0"]
 RIVALS = ["open,0,world,w,rst write,0,n,0,8 close,0", "open,0,world,w,latest write,0,n,0,8 close,0", "0/open,0,self,w,rst 0/put,0,n,0,12"]

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""Promise 13. A job has a file open for reading, and rank 1, which has no descriptor of it, saves it by itself. The reader is rank 0's own, or
-is all ranks' and has the hint romio_no_indep_rw. It must see the save. Once it has been closed, the file must be replaced at one stroke again.
-In the last case the job gets its name only after the reader has been opened."""
-from rig import *
+"""Promise 13. A job has a file open for reading, and rank 1, which has no descriptor of it, saves it by itself. The reader is rank 0's own,
+or is all ranks' and has the hint romio_no_indep_rw. It must see the save. Once it has been closed, the file must be replaced at one stroke
+again. In the last case the job gets its name only after the reader has been opened."""
+from rig import Mpi, folder, name_server, require, runs, verdict
 
 SAVE = "barrier 1/open,0,self,w,rst 1/put,0,{},0,8"
 wrong = []

@@ -1,9 +1,14 @@
 #!/usr/bin/python3
-"""Promises 12 and 13. On a disk of 13 MiB, a job replaces a file of 4 MiB, and the old version stays. What the job writes next needs that room:
-another file's new version, a new file, or a file that SHEAF_PATHS does not cover. All must succeed, and no file be left unprotected."""
-from in_place import *
+"""Promises 12 and 13. On a disk of 13 MiB, a job replaces a file of 4 MiB, and the old version stays. What the job writes next needs that
+room: another file's new version, a new file, or a file that SHEAF_PATHS does not cover. All must succeed, and no file be left
+unprotected."""
+import itertools
 
-CASES = [("run/ice", "write,1,b,0,{}", 4, 4), ("run/ice", "write,1,b,0,{}", 0, 8), ("run/ice", "0/iput,1,b,0,{0} 1/iput,1,b,{0},{0} wait", 0, 8),
+from in_place import old_versions
+from rig import MiB, Mpi, folder, reaches, require, runs, small_disk, verdict
+
+CASES = [("run/ice", "write,1,b,0,{}", 4, 4), ("run/ice", "write,1,b,0,{}", 0, 8),
+         ("run/ice", "0/iput,1,b,0,{0} 1/iput,1,b,{0},{0} wait", 0, 8),
          ("run/deeper/ice", "write,1,b,0,{}", 4, 4), ("history", "write,1,b,0,{}", 0, 8)]
 wrong = []
 for flavour, (name, write, old, new) in itertools.product(["mpich", "ompio"], CASES):
@@ -12,7 +17,8 @@ for flavour, (name, write, old, new) in itertools.product(["mpich", "ompio"], CA
     (where / "run/rst").write_bytes(b"o" * 4 * MiB)
     if old:
         (where / name).write_bytes(b"o" * old * MiB)
-    steps = f"open,0,world,w,run/rst write,0,a,0,{2 * MiB} close,0 pause,{gate} open,1,world,wc,{name} {write.format(new * MiB // 2)} close,1"
+    steps = f"open,0,world,w,run/rst write,0,a,0,{2 * MiB} close,0 pause,{gate} "
+    steps += f"open,1,world,wc,{name} {write.format(new * MiB // 2)} close,1"
     job = Mpi(flavour, 2, where, steps, paths=where / "run")
     reaches(gate)
     require(old_versions(where / "run", "replaced") == [f"o{4 * MiB}"], "the replaced version did not stay")

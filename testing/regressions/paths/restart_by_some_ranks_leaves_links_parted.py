@@ -1,7 +1,10 @@
 #!/usr/bin/python3
 """Promise 13. One rank of two updates a file that has a second hard link, and is killed. The copy is moved back,
 and the restart saves it in the same way."""
-from in_place import *
+import os
+
+from in_place import move_copy_back
+from rig import Mpi, folder, require, runs, verdict
 
 where = folder(rst=b"o" * 16)
 os.link(where / "rst", where / "latest")

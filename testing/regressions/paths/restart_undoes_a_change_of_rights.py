@@ -1,9 +1,11 @@
 #!/usr/bin/python3
 """Promise 13: a close keeps the file's owner, access control list and user attributes. A job writes a file that has a
 second hard link, and is killed. The user then takes a reader off its list, and changes an attribute. The restart must keep both."""
+import os
 import struct
 
-from in_place import *
+from in_place import move_copy_back
+from rig import MEMBER, OWNER, Mpi, folder, require, runs, verdict
 
 ACL = "system.posix_acl_access"
 

@@ -1,7 +1,11 @@
 #!/usr/bin/python3
 """Promises 12 and 54: a job with a descriptor of its file has a failed close, and saves again. Before that open the user sets an attribute,
-or moves the copy back. That must stand, and the save must succeed. If the job dies in that save, or writes nothing, the first copy must stay."""
-from in_place import *
+or moves the copy back. That must stand, and the save must succeed. If the job dies in that save, or writes nothing, the first copy must
+stay."""
+import os
+
+from in_place import move_copy_back, old_versions
+from rig import KIT, Mpi, folder, reaches, require, runs, shim, verdict
 
 STEPS = "fopen,1,rst open,0,world,w,rst put,0,a,0,10 close,0 pause,{} open,0,world,w,rst {}"
 

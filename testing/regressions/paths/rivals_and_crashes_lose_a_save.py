@@ -1,9 +1,11 @@
 #!/usr/bin/python3
-"""Promises 47, 48 and 53, under load. Six jobs at a time save one file, each into two cells of its own. Some rename it and some write in place,
-and a third die between their two writes. The copy is moved back after each round. The file must then have the cells of just those whose close succeeded."""
+"""Promises 47, 48 and 53, under load. Six jobs at a time save one file, each into two cells of its own. Some rename it and some write in
+place, and a third die between their two writes. The copy is moved back after each round. The file must then have the cells of just those
+whose close succeeded."""
 import random
 
-from in_place import *
+from in_place import linked, move_copy_back, old_versions
+from rig import Mpi, folder, reaches, require, verdict
 
 ROUNDS, JOBS = 15, 6
 CELLS = ROUNDS * JOBS
@@ -16,7 +18,8 @@ for where in [folder(rst=b"o" * 2 * CELLS), linked(b"o" * 2 * CELLS)]:
         jobs, gates = {}, folder()
         for cell in range(first, first + JOBS):
             middle = "barrier crash" if draw.randrange(3) == 0 else ""
-            steps = f"pause,{gates}/{cell} sleep,{draw.randrange(150)} {draw.choice(OPENS)} 0/put,0,x,{cell},1 {middle} 0/put,0,x,{CELLS + cell},1 close,0"
+            steps = f"pause,{gates}/{cell} sleep,{draw.randrange(150)} {draw.choice(OPENS)} "
+            steps += f"0/put,0,x,{cell},1 {middle} 0/put,0,x,{CELLS + cell},1 close,0"
             jobs[cell] = Mpi("mpich", 2, where, steps)
         for cell in jobs:
             reaches(gates / str(cell))

@@ -1,8 +1,11 @@
 #!/usr/bin/python3
-"""Promise 12: the other names of a file that is written in place fare as without Sheaf. A job saves a file with two names, and is held at each
-sync and write of its close in turn. Meanwhile another job saves the file by its other name. Both must succeed, and both names must have the later save.
-The file system has locks that other nodes do not see, or has none."""
-from in_place import *
+"""Promise 12: the other names of a file that is written in place fare as without Sheaf. A job saves a file with two names, and is held at
+each sync and write of its close in turn. Meanwhile another job saves the file by its other name. Both must succeed, and both names must
+have the later save. The file system has locks that other nodes do not see, or has none."""
+from pathlib import Path
+
+from in_place import both_names, linked
+from rig import HERE, Mpi, folder, reaches, require, shim, verdict
 
 SAVE = "open,0,world,w,{} put,0,{},0,16 {} close,0"
 TRIP = shim(HERE / "trip.c")

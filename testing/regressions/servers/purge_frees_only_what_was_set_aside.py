@@ -1,12 +1,18 @@
 #!/usr/bin/python3
 """Promise 81. After a recovery nothing that the servers had is deleted, and `recover` and `status` name `sheaf purge`. That lists what
 would be lost. With --yes it frees that, but nothing that a kept checkpoint, a running save or a file that is open in a mount needs."""
+import json
+import os
+import shutil
+import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "kit"))
-from kit import *
+from kit import RELEASE, SCRATCH, Cluster, MiB, eventually, found_in, image, kill_and_wait, require, require_root, run, verdict
 from operating import having_set_aside
 
 SIZE = 8 * MiB

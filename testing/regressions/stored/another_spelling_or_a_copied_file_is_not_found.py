@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A model never starts cold by mistake, through MPI-IO too. All spellings of a name are one file, also for handles that are open
 together, and a file that was copied into the folder is not reported as missing."""
-from steps import *
+from steps import Cluster, Folder, exported, take, verdict
 
 wrong = []
 

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""A limit: in a stripped static program, nc_abort is a close and a removal. The version that the close has replaced on an ordinary path must
-then outlast a job that fails. Debian has no static netCDF for MPI, so the program makes those two calls itself."""
-from hdf5_endings import *
+"""A limit: in a stripped static program, nc_abort is a close and a removal. The version that the close has replaced on an ordinary path
+must then outlast a job that fails. Debian has no static netCDF for MPI, so the program makes those two calls itself."""
+from hdf5_endings import Run, hdf5_program, require, run, verdict
 
 program = hdf5_program("hdf5_last_steps.c", linking="static")
 run("strip", program)

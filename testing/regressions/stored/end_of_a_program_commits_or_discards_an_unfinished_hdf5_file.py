@@ -3,7 +3,7 @@
 Each case follows a whole save of ones, and gives what the restart must read, and what the unfinished file must hold."""
 from concurrent.futures import ThreadPoolExecutor
 
-from hdf5_endings import *
+from hdf5_endings import ROUTES, Run, hdf5_program, run, verdict
 
 COMMITTED = "2 2", None
 CASES = {

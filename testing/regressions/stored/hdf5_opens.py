@@ -1,5 +1,5 @@
 """Runs hdf5_two_opens.c, for the scripts about a job that has an HDF5 file open twice."""
-from steps import *
+from steps import Cluster, Folder, Launch, Plain, hdf5_program, require, verdict
 
 
 def reads(store, name, case):

@@ -1,7 +1,12 @@
 #!/usr/bin/python3
 """Promises 24 and 89. As `hdf5_write_that_has_returned_is_not_visible`, while the connections between the ranks are reset over and over,
 and for ranks whose hubs cannot listen. Argument: another seed."""
-from steps import *
+import sys
+from pathlib import Path
+
+from steps import (
+    HERE, Folder, Launch, attempt, descendants, eventually, hdf5_program, read_or_empty, require, require_root, run, shim, verdict,
+)
 
 require_root("reset connections")
 SEED = int(sys.argv[1]) if sys.argv[1:] else 1

@@ -1,9 +1,15 @@
 #!/usr/bin/python3
 """Promise 89. Ranks take random turns at reading and overwriting one dataset, and check every read and the committed file. They do so
 in a folder, with few descriptors, and on servers while one is killed and ranks are paused. Argument: another seed."""
+import itertools
 import random
+import re
+import signal
+import sys
+import time
+from pathlib import Path
 
-from steps import *
+from steps import Cluster, Folder, Launch, descendants, eventually, hdf5_program, kill_and_wait, read_or_empty, require, send, verdict
 
 SEED = int(sys.argv[1]) if sys.argv[1:] else 1
 FEW_DESCRIPTORS = ["sh", "-c", '[ "$OMPI_COMM_WORLD_RANK" != 0 ] || ulimit -n 90; exec "$@"', "sh"]

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""Promises 23, 53 and 58: a rank of a writer, of a rival and of a reader is each stopped for longer than any lease, while another job saves.
-They may get errors afterwards. They may not get wrong bytes, commit over the other job, or hold it up."""
+"""Promises 23, 53 and 58: a rank of a writer, of a rival and of a reader is each stopped for longer than any lease, while another job
+saves. They may get errors afterwards. They may not get wrong bytes, commit over the other job, or hold it up."""
 import signal
 import time
 

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""Promises 47 and 55: a close commits what was written last. Rank 1 writes over a collective write where MPI promises the order:
-over its own part, over another's after a sync, or in atomic mode. Barriers of only some ranks follow, and perhaps a second handle's write."""
+"""Promises 47 and 55: a close commits what was written last. Rank 1 writes over a collective write where MPI promises the order: over its
+own part, over another's after a sync, or in atomic mode. Barriers of only some ranks follow, and perhaps a second handle's write."""
 import itertools
 
 import numpy as np

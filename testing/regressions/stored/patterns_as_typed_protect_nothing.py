@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Promise 12, with SHEAF_PATHS and SHEAF_FILES as people type them, and with the colons of a WRF name. A job dies while it rewrites its
 restart file, and the previous one must be whole. If only the first rank has the setting, the open follows that."""
-from steps import *
+from steps import HERE, SCRATCH, Folder, Launch, compiled, exported, require, take, verdict
 
 NAME = "wrfrst_d01_2027-01-08_06:00:00"
 folder = Folder(SCRATCH / "run", HOME=str(SCRATCH))

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Promise 62: memory does not grow with what is written. Rank 0 keeps track of the independent writes to an HDF5 file. Four ranks make
 100,000 each, with no collective call on the file. A record of all would take over 20 MB."""
-from steps import *
+from steps import Folder, Launch, hdf5_program, require, verdict
 
 with Launch(Folder(), [hdf5_program("hdf5_scattered.c"), "sheaf:f.h5", 100_000], 4) as job:
     require(job.ends(600), "the job did not end")

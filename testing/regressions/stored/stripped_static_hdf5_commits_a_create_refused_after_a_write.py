@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Promise 90: a refused create commits nothing. As `hdf5_create_refused_after_a_write_replaces_the_last_save`, with a static HDF5 in a
 stripped program. In the control the second save succeeds."""
-from hdf5_endings import *
+from hdf5_endings import ROUTES, Run, hdf5_program, require, run, verdict
 
 program = hdf5_program("hdf5_refused_late.c", linking="static")
 run("strip", program)
