@@ -576,3 +576,26 @@ fn an_abort_of_a_file_that_keeps_its_inode_puts_back_the_copy() {
     assert_eq!([text(&path), text(&twin)], ["before"; 2]);
     assert!(is_tidy(&path));
 }
+
+#[test]
+fn a_copy_that_gets_the_number_of_a_replaced_inode_does_not_pass_for_it() {
+    let (dir, path) = file_with("before");
+    let old_inode = fs::metadata(&path).unwrap().ino();
+    let mut first = Open::new(&path, 1, false).unwrap();
+    let mut mpi = Descriptor { path: path.clone(), file: None };
+    let reading = Request { writes: false, ..request(1, false) };
+    let _reader = crate::open(Comm::ALONE, first.handle.place(), reading, &mut mpi).unwrap();
+    first.write(0, b"a").unwrap();
+    first.end(Ending::Commit).unwrap();
+
+    let mut second = Open::new(&path, 1, false).unwrap();
+    second.write(1, b"b").unwrap();
+    let copy = File::open(second.handle.place().previous(1).path()).unwrap();
+    // The clock may not have moved since the file was made.
+    copy.set_modified(std::time::UNIX_EPOCH).unwrap();
+    let notes = dir.path().join("sheaf-incomplete/.state");
+    let note = |inode: u64| notes.join(format!("{:016x}.{inode}.outdated", 1));
+    fs::rename(note(old_inode), note(copy.metadata().unwrap().ino())).unwrap();
+    second.end(Ending::Commit).unwrap();
+    assert!(Open::new(&path, 1, false).is_ok());
+}

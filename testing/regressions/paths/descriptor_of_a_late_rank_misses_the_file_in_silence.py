@@ -2,9 +2,11 @@
 """Promise 13. Rank 0 has a descriptor of a file, and opens the file apart from rank 1. There are no leases, as on Lustre.
 Either all is as without the layer, or a call fails. None may fail if rank 0 comes first, or the program has removed
 the descriptor's file or closed it in time."""
+import itertools
+import os
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import *
+from rig import HERE, Mpi, folder, program, require, runs, shim, verdict
 
 BEGIN = "1/open,0,self,wc,rst 1/put,0,a,0,4"
 SAVE = f"{BEGIN} 1/close,0 barrier"

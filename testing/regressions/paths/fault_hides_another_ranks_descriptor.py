@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Promise 12: a file that is open in the job is written in place. Rank 0 has a descriptor, of which rank 1 learns through a lease.
 Three of rank 1's opens of the file in a row fail with EIO, from each in turn. The descriptor's write must still reach the file."""
-from rig import *
+from rig import KIT, Mpi, folder, require, runs, shim, verdict
 
 STEPS = "0/fopen,1,rst barrier 1/open,0,self,w,rst 1/put,0,a,0,4 1/close,0 barrier 0/fput,1,d,8,4"
 wrong = []

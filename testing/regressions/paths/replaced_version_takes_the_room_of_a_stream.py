@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Promise 13. On a disk of 13 MiB, a job replaces a file of 4 MiB, and the old version stays. The job then writes 8 MiB with fwrite,
 at once or in small pieces. That fits without the layer."""
-from rig import *
+from rig import MiB, Mpi, SCRATCH, program, require, runs, small_disk, verdict
 
 SOURCE = """
 #include <mpi.h>

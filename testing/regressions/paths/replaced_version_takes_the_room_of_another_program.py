@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Promise 13. On a disk of 10 MiB, a job replaces a file of 4 MiB, and then has `cp` copy it. That fits without the layer."""
-from rig import *
+from rig import MiB, Mpi, program, require, runs, small_disk, verdict
 
 for sheaf in [False, True]:
     where = small_disk("10m")

@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Promises 47 and 53. A job writes and syncs a file with two names, and deletes the name by which it has it open. Before its close,
 another job saves a new file there. Whatever that close then gives, each name must have its job's bytes."""
-from in_place import *
+from in_place import both_names, linked
+from rig import Mpi, folder, reaches, verdict
 
 where, gate = linked(), folder() / "gate"
 job = Mpi("mpich", 1, where, f"open,0,world,w,rst write,0,a,0,8 sync,0 delete,rst pause,{gate} close,0")
