@@ -9,7 +9,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 HERE = Path(__file__).resolve().parent
 sys.path.insert(0, str(HERE.parent / "kit"))
-from kit import KIT, MiB, SCRATCH, client, deal, eventually, layout, require, require_root, run
+from kit import KIT, MiB, SCRATCH, attempt, client, deal, eventually, layout, require, require_root, run
 
 # Users that need not exist.
 OWNER, STRANGER = 47001, 47002
