@@ -78,3 +78,24 @@ These are 55 of the tests, 32 at a time on 8 busy cores, one run each. A stall i
 
 The same run found a real race: "catalog-2 ended as it started", with nothing in that member's log, because it had not ended. `sheaf up` looked at
 the member's child to see whether etcd was paused, found `etcd --version` just as that ended, and took this for the member's death.
+
+## Three lanes
+
+The gate grew again, to 34 minutes on 32 cores, and the aim was 20. It ran five rounds in a row, each of which mostly waited, and made two release builds.
+
+| change | why |
+| --- | --- |
+| one release build | The command's dev-dependencies turned on test features, so its end-to-end tests compiled everything again. Only one module needed those, and it moved to the store |
+| three lanes in place of five rounds, on 16 cores or more | The scripts used 2,006 s of processor time in 991 s, and the end-to-end tests 1,060 s in 317 s, without their servers |
+| scripts start while processors are free, up to 24 on 32 cores, the slow folders first | Ten at a time left most cores idle |
+
+There is no time from an idle machine yet, and so no gain for each change alone. In one run from a fresh clone, with CephFS, while other work kept the load between 100 and 380:
+
+| part | from | to |
+| --- | ---: | ---: |
+| debug build; release build | 0 | 289; 541 s |
+| end-to-end tests, the crates', and those of the release | 289 | 1,317 s |
+| bindings, MPI-IO and the recorded check | 538 | 1,527 s |
+| regression scripts | 541 | 1,532 s |
+
+The simulator, at idle priority, had not ended by then. One script, `servers/etcd_outgrows_the_reserve`, took 719 s, and so sets the floor after the release build.

@@ -15,4 +15,7 @@ with mounted("-t", "tmpfs", "tmpfs") as place:
         trap.go()
         job.finish()
     newest = restart(outer, OF_FAST, "run/f", 0, 2)
+if newest.number == 2:
+    # The slow save has been overtaken, and so never came to its rename.
+    may_not_fire("rename * -> run/f.sheaf/3")
 verdict(fast.status != OK or not newest.wrong, f"save 2 gave {name(fast.status)}, and checkpoint {newest.number} lacks {newest.wrong} of its bytes")

@@ -14,4 +14,6 @@ with Job(folder, 2, **trap.env) as job:
     trap.go()
     told = job.finish(without=[0]).status
 read = restart(folder, LOAD, "f")
+# Only a build that takes a commit back makes this call.
+may_not_fire("rename f.sheaf/3 -> *")
 verdict(told == OK or read.number != 3, f"rank 1 got {name(told)}, and a restart reads checkpoint {read.number}")

@@ -7,6 +7,8 @@ from moved_back import *
 def meet(call, *fault):
     def befall(folder):
         trap = Trap(folder).on(f"{call} *removed*", *fault).on(f"{call} f.sheaf/2/*", *fault)
+        # The image is marked under one of its two names, and a hit on either is required below.
+        may_not_fire(f"{call} *removed*", f"{call} f.sheaf/2/*")
         folder.sheaf("rm", "f", "--after", 1, **trap.env)
         require(trap.hits(), "the trap was not reached")
     return befall

@@ -2,38 +2,26 @@
  *
  * With UNTOLD_LOSS_OF, it is the first write to a small file of that name instead.
  * The file UNTOLD_LOSS_LOG is made when the write is lost. */
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <fcntl.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
-#include <sys/vfs.h>
-#include <unistd.h>
+#include "operations.h"
 
-#define REAL(f) ((__typeof__(&f))dlsym(RTLD_NEXT, #f))
+enum { LUSTRE = 0x0BD00BD0 };
 
-int fstatfs64(int fd, struct statfs64 *found) {
-    int result = REAL(fstatfs64)(fd, found);
-    found->f_type = 0x0BD00BD0;
-    return result;
-}
-
-static int is_first_loss(void) {
+static bool is_first_loss(void) {
     int log = open(getenv("UNTOLD_LOSS_LOG"), O_CREAT | O_EXCL | O_WRONLY, 0600);
     return log >= 0 && close(log) == 0;
 }
 
-ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t at) {
-    if (!getenv("UNTOLD_LOSS_OF") && count >= 65536 && is_first_loss()) return count;
-    return REAL(pwrite64)(fd, bytes, count, at);
+static bool is_aimed_at(struct operation *op) {
+    const char *wanted = getenv("UNTOLD_LOSS_OF");
+    return wanted ? !strcmp(basename(path_of(op)), wanted) : length_of(op) >= 65536 && is_on(op, "/*");
 }
 
-ssize_t write(int fd, const void *bytes, size_t count) {
-    char link[40], path[4096] = "";
-    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-    const char *wanted = getenv("UNTOLD_LOSS_OF");
-    const char *name = wanted && readlink(link, path, sizeof path - 1) > 0 ? strrchr(path, '/') : NULL;
-    if (name && !strcmp(name + 1, wanted) && is_first_loss()) return count;
-    return REAL(write)(fd, bytes, count);
+long fault(struct operation *op) {
+    if (is(op, "write") && is_aimed_at(op) && is_first_loss()) {
+        fire("a lost write", path_of(op));
+        return length_of(op);
+    }
+    long result = perform(op);
+    if (is(op, "statfs")) op->file_system->f_type = LUSTRE;
+    return result;
 }

@@ -23,4 +23,6 @@ with mounted("-t", "tmpfs", "tmpfs") as place:
     newest = restart(outer, LOAD, "run/f").number
     shown = next(number for number in (1, 2, 3) if (place / "run/f").read_bytes() == image(SIZE, number))
     then = save(outer, LOAD, "run/f", 4)
+# Only a build that takes a commit back makes the first call, and leaves the second to a reader.
+may_not_fire("rename run/f.sheaf/3 -> *", "setxattr run/f.sheaf/3/*")
 verdict(shown == newest and then.status == OK, f"save 3 gave {name(slow.status)}, the newest is {newest}, DIR/run/f is {shown}, and the next save gives {name(then.status)}")

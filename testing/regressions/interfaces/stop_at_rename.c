@@ -1,14 +1,11 @@
 /* LD_PRELOAD: the process stops itself just before the rename that follows its first STOP_AFTER. */
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <fcntl.h>
-#include <signal.h>
-#include <stdlib.h>
+#include "operations.h"
 
-int renameat(int a, const char *from, int b, const char *to) {
+long fault(struct operation *op) {
     static int done;
-    if (done++ == atoi(getenv("STOP_AFTER"))) raise(SIGSTOP);
-    return ((__typeof__(&renameat))dlsym(RTLD_NEXT, "renameat"))(a, from, b, to);
+    if (is(op, "rename") && done++ == atoi(getenv("STOP_AFTER"))) {
+        fire("a stop", destination_of(op));
+        raise(SIGSTOP);
+    }
+    return perform(op);
 }
-
-int rename(const char *from, const char *to) { return renameat(AT_FDCWD, from, AT_FDCWD, to); }

@@ -22,6 +22,7 @@ sys.stdin.read()
 stranger, folder, load = as_user(STRANGER), Folder(SHEAF_FORMAT="flat"), whole(SIZE)
 trap = Trap(folder).on("*sync */unsealed.*", "hold")
 # That shim also makes the folder seem to be on Lustre. It loses no write, since its log exists.
+may_not_fire("untold_loss.c")
 lustre = {"LD_PRELOAD": f"{trap.env['LD_PRELOAD']}:{shim(HERE.parent / 'folder/untold_loss.c')}", "UNTOLD_LOSS_LOG": str(SCRATCH)}
 with Job(folder, 2, **trap.env | lustre) as job:
     job.call("load", load)

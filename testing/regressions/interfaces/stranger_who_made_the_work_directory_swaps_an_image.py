@@ -16,6 +16,8 @@ run("chown", "-R", OWNER, trap.dir)
 run(*stranger, "sh", "-c", f"umask 0; mkdir -p {files}")
 with Job(folder, wrap=lambda rank: owner + trap.only(rank)(rank)) as job:
     if job.joined.status != OK or job.save(load, "sea", 1).status != OK:
+        # The trap is for a later save, which this refusal prevents.
+        may_not_fire("trap.c")
         verdict(True, "the owner's job refuses the folder")
     require(attempt(*stranger, "rm", "-f", sea).returncode != 0, "the stranger can remove the file himself")
     trap.on("rename */save-* -> sea.sheaf/2", "holdafter")

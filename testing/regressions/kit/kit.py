@@ -29,6 +29,7 @@ NAMES = "OK INVALID NOT_COMMITTED EXPIRED PEER_LOST UNAVAILABLE NO_SPACE CORRUPT
 OK, INVALID, NOT_COMMITTED, EXPIRED, PEER_LOST, UNAVAILABLE, NO_SPACE, CORRUPT, CONFLICT, DENIED, NO_MEMORY = range(11)
 MiB = 1 << 20
 COMPILING = threading.Lock()
+EXCUSED_FAULTS = set()
 NAMING, NAMES_GIVEN = threading.Lock(), set()
 # Open MPI's launchers fail if one makes a folder that they share just as another makes or removes it.
 OWN_TMPDIR = ["sh", "-c", f'TMPDIR=$(mktemp -d -p {SCRATCH}) exec "$@"', "sh"]
@@ -55,7 +56,8 @@ def within_reach(build):
 
 
 def verdict(holds, figure):
-    """Exits with 0 if the promise holds, and 1 if the bug shows."""
+    """Exits with 0 if the promise holds, and 1 if the bug shows. If a fault never fired, the script has missed."""
+    require_faults_fired()
     print("holds:" if holds else "BUG:", figure, flush=True)
     sys.exit(0 if holds else 1)
 
@@ -133,8 +135,43 @@ def client(source):
 
 
 def shim(source):
-    """A library for LD_PRELOAD."""
-    return compiled(source, "-shared", "-fPIC", "-ldl")
+    """A library for LD_PRELOAD. If it includes operations.h or fired.h, the script misses unless it fires."""
+    text = Path(source).read_text()
+    flags = [KIT / "operations.c"] if '#include "operations.h"' in text else []
+    if flags or '#include "fired.h"' in text:
+        marks = SCRATCH / f"{Path(source).name}.marks"
+        marks.mkdir(exist_ok=True)
+        marks.chmod(0o777)
+        flags += [f"-I{KIT}", f'-DMARKS="{marks}"']
+    return compiled(source, "-shared", "-fPIC", *flags, "-ldl")
+
+
+def mark_name(fault):
+    return fault[:200].replace("/", "|")
+
+
+def arm(source, fault):
+    """As `arm` in fired.h: the script misses unless the shim that is made of `source` fires this fault."""
+    shim(source)
+    (SCRATCH / f"{Path(source).name}.marks" / f"armed {mark_name(fault)}").touch()
+
+
+def may_not_fire(*faults):
+    """Excuses these faults, or shims by their sources' names. Say why at the call."""
+    EXCUSED_FAULTS.update(map(mark_name, faults))
+
+
+def require_faults_fired():
+    unfired = []
+    for marks in sorted(SCRATCH.glob("*.c.marks")):
+        fired = {mark.name.removeprefix("fired "): os.readlink(mark) for mark in marks.glob("fired *")}
+        armed = {mark.name.removeprefix("armed ") for mark in marks.glob("armed *")}
+        for fault, where in fired.items():
+            print(f"{marks.stem} fired {fault!r}, first at {where!r}")
+        unfired += [f"{fault!r} of {marks.stem}" for fault in sorted(armed - set(fired) - EXCUSED_FAULTS)]
+        if not fired and not armed and marks.stem not in EXCUSED_FAULTS:
+            unfired.append(marks.stem)
+    require(not unfired, f"a fault never fired: {', '.join(unfired)}")
 
 
 class LostRenames:
@@ -305,6 +342,7 @@ class Cluster:
         self.flags = ["--servers", servers, "--aggregators", aggregators, "--catalog", catalog, *flags]
         self.faults = self.dir.with_suffix(".faults")
         self.faults.mkdir()
+        self.is_sick = sick
         if sick:
             self.env |= {"LD_PRELOAD": str(shim(KIT / "disk_shim.c")), "SHIM_DIR": str(self.faults)}
 
@@ -342,6 +380,8 @@ class Cluster:
         shutil.rmtree(folder)
 
     def fault(self, server, flag):
+        if self.is_sick:
+            arm(KIT / "disk_shim.c", flag)
         (self.faults / f"{server}.{flag}").touch()
 
     def heal(self):

@@ -10,6 +10,8 @@
 #include <string.h>
 #include <time.h>
 
+#include "fired.h"
+
 static atomic_long rejects_until;
 
 static int is_spared(const struct sockaddr_in *address) {
@@ -40,6 +42,7 @@ int connect(int socket, const struct sockaddr *address, socklen_t length) {
     if (is_first && getenv("RESETS"))
         reset_connections(real);
     if (is_first ? getenv("RESETS") != NULL : time(NULL) < until) {
+        fire("a refusal", "");
         errno = ECONNREFUSED;
         return -1;
     }

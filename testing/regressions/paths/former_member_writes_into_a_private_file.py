@@ -19,6 +19,9 @@ for case, maker, mode, group in [("g-w", OWNER, 0o2755, GROUP), ("+t", OWNER, 0o
         attempt(*as_user(MEMBER), "ln", "-sf", home / "profile", shared / f"sheaf-incomplete/rst.{note.stem}")
     (gates / "gate").touch()
     job.wait()
+    if maker == MEMBER:
+        # Sheaf need not make a draft in another user's directory.
+        may_not_fire(f"open 0 {gates}/gate sheaf-incomplete/rst.*")
     is_protected = (gates / "gate.ready").exists() and "is left to MPI" not in job.err
     is_saved = job.is_clean and runs(shared / "rst") == "a4" and (is_protected or maker == MEMBER)
     if (home / "profile").read_text() != "mine" or not is_saved:

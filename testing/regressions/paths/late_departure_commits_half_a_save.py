@@ -20,10 +20,11 @@ def case(at):
     fault = dict(SHIM_COUNT=own / "n", SHIM_PREFIX=where, SHIM_AT=ON + at, SHIM_SPAN=3)
     job = Mpi("mpich", 3, where, [steps_program, *steps], preload=preload, each={1: fault}).wait(60)
     require(not job.hung and job.outcomes("put") == ["ok"] * 2, f"the job did not get to its end: {job}")
-    return runs(where / "rst")
+    return runs(where / "rst"), int.from_bytes((own / "n").read_bytes(), "little") - ON
 
 
-require(case(NEVER) == "o16", "without a fault the file was replaced too")
+control, calls = case(NEVER)
+require(control == "o16", "without a fault the file was replaced too")
 with ThreadPoolExecutor(2) as pool:
-    wrong = {at: found for at, found in enumerate(pool.map(case, range(12))) if found != "o16"}
+    wrong = {at: found for at, (found, _) in enumerate(pool.map(case, range(max(12, calls)))) if found != "o16"}
 verdict(not wrong, f"the file, by the first call that failed: {wrong}" if wrong else "the previous file stayed")

@@ -1,13 +1,8 @@
 /* LD_PRELOAD: the file system has no locks of the kind that belongs to an open file. */
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <errno.h>
-#include <fcntl.h>
-#include <stdarg.h>
+#include "operations.h"
 
-#define REFUSE(name) int name(int file, int what, ...) { \
-    va_list rest; va_start(rest, what); void *third = va_arg(rest, void *); va_end(rest); \
-    if (what == F_OFD_SETLK || what == F_OFD_GETLK) return errno = ENOLCK, -1; \
-    return ((__typeof__(&name))dlsym(RTLD_NEXT, #name))(file, what, third); }
-
-REFUSE(fcntl) REFUSE(fcntl64)
+long fault(struct operation *op) {
+    if (!is(op, "lock") || (op->flags != F_OFD_SETLK && op->flags != F_OFD_GETLK)) return perform(op);
+    fire("a refused lock", path_of(op));
+    return fail(op, ENOLCK);
+}

@@ -5,7 +5,7 @@ have the later save. The file system has locks that other nodes do not see, or h
 from pathlib import Path
 
 from in_place import both_names, linked
-from rig import HERE, Mpi, folder, reaches, require, shim, verdict
+from rig import HERE, Mpi, folder, may_not_fire, reaches, require, shim, verdict
 
 SAVE = "open,0,world,w,{} put,0,{},0,16 {} close,0"
 TRIP = shim(HERE / "trip.c")
@@ -26,6 +26,8 @@ def calls_of_the_close(locks: Path) -> list[tuple[str, int]]:
     return [(verb, skip) for verb, first in before.items() for skip in range(first, count(verb))]
 
 
+# Sheaf takes no such lock. These two keep it from coming to rely on one.
+may_not_fire("local_locks.c", "no_locks.c")
 wrong = []
 for locks in [shim(HERE / "local_locks.c"), shim(HERE / "no_locks.c")]:
     calls = calls_of_the_close(locks)

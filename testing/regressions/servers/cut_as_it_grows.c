@@ -1,45 +1,26 @@
 /* LD_PRELOAD: while the file $CUT exists, the power goes at the first write of the catalog's header after its file has grown.
  * A write in place may reach the disk at any moment, and so the header has. The file's length is that of its last sync. */
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <signal.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
-#include <sys/stat.h>
-#include <unistd.h>
+#include "operations.h"
 
-#define REAL(name) ((__typeof__(name) *)dlsym(RTLD_NEXT, #name))
+static off_t synced_length;
+static bool has_grown;
 
-static off64_t synced_length;
-static int has_grown;
-
-static int is_catalog(int file) {
-    char link[64], path[4096] = "";
-    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "catalog.redb");
+static off_t size_of(int file) {
+    struct stat found;
+    return fstat(file, &found) ? 0 : found.st_size;
 }
 
-static off64_t length_of(int file) {
-    struct stat64 found;
-    return fstat64(file, &found) ? 0 : found.st_size;
-}
-
-int fdatasync(int file) {
-    if (is_catalog(file)) synced_length = length_of(file);
-    return REAL(fdatasync)(file);
-}
-
-int ftruncate64(int file, off64_t length) {
-    if (is_catalog(file) && length > length_of(file) && !access(getenv("CUT"), F_OK)) has_grown = 1;
-    return REAL(ftruncate64)(file, length);
-}
-
-ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
-    ssize_t written = REAL(pwrite64)(file, bytes, length, offset);
-    if (has_grown && offset == 0 && is_catalog(file)) {
-        if (REAL(ftruncate64)(file, synced_length) || unlink(getenv("CUT"))) abort();
+long fault(struct operation *op) {
+    if (!is(op, "fsync truncate allocate write") || !is_on(op, "*catalog.redb*")) return perform(op);
+    off_t length_before = size_of(op->fd);
+    bool writes_header = is(op, "write") && offset_of(op) == 0;
+    if (is(op, "fsync")) synced_length = length_before;
+    long result = perform(op);
+    if (has_grown && writes_header) {
+        fire("a power cut", path_of(op));
+        if (ftruncate(op->fd, synced_length) || unlink(getenv("CUT"))) abort();
         kill(getpid(), SIGKILL);
     }
-    return written;
+    if (result >= 0 && size_of(op->fd) > length_before && has_flag("CUT")) has_grown = true;
+    return result;
 }
