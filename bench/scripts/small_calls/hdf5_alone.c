@@ -1,6 +1,7 @@
 /* hdf5_alone PATH PATTERN CELLS CALLS: each rank makes so many independent H5Dwrite calls of so many integers.
  *   blocked   a rank's calls follow each other in the file      strided   the ranks' calls interleave
  *   stepped   as strided, with a message after each call        relayed   as stepped, and a rank then reads its neighbour's cells
+ *   shuffled  as strided, in no regular order. CALLS must be a power of two
  * Prints the seconds from the creation to the end of the close, and then checks every cell. */
 #include <hdf5.h>
 #include <stdio.h>
@@ -36,7 +37,8 @@ int main(int, char **arguments) {
     hid_t space = H5Screate_simple(1, &(hsize_t){cells * calls * size}, NULL);
     hid_t set = H5Dcreate2(file, "cells", H5T_NATIVE_INT, space, H5P_DEFAULT, H5P_DEFAULT, H5P_DEFAULT);
     for (hsize_t call = 0; call < calls; call++) {
-        move(set, 1, cells * (IS("blocked") ? rank * calls + call : call * size + rank), cells, values);
+        hsize_t row = IS("shuffled") ? call * (call + 1) / 2 % calls : call;
+        move(set, 1, cells * (IS("blocked") ? rank * calls + row : row * size + rank), cells, values);
         if (IS("stepped") || IS("relayed"))
             MPI_Sendrecv_replace(&(int){0}, 1, MPI_INT, (rank + 1) % size, 0, before, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
         if (IS("relayed")) move(set, 0, cells * (call * size + before), cells, values);

@@ -9,7 +9,7 @@
 use parking_lot::MutexGuard;
 use sheaf::drafts::{ByteRange, decode, encode};
 use sheaf_core::comm::Comm;
-use sheaf_core::open_file::{ClaimRequest, Claims, Release};
+use sheaf_core::open_file::{ClaimRequest, Claims, EvenRuns, Release};
 
 use crate::Result;
 use crate::access::Access;
@@ -178,7 +178,7 @@ fn recall_all<'a>(
     let mut locked = state.lock();
     let current = locked.holdings().filter(|(_, draft)| draft.round == recall.round);
     let Some((holdings, draft)) = current else { return Ok(None) };
-    holdings.note_access(range, need, ByteRange::default());
+    holdings.note_access(range, need, EvenRuns::default());
     answers.iter().for_each(|answer| draft.catch_up_with(answer.revision, answer.size));
     draft.borrow(answers.iter().flat_map(|answer| &answer.lent))?;
     Ok(Some(locked))

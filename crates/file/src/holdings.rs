@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use sheaf::Status;
 use sheaf::drafts::{ByteRange, decode, encode};
 use sheaf_core::comm::Comm;
-use sheaf_core::open_file::{ClaimRequest, Release, Ruling};
+use sheaf_core::open_file::{ClaimRequest, EvenRuns, Release, Ruling, WritePattern};
 
 use crate::draft::OpenDraft;
 use crate::{Result, budget};
@@ -24,9 +24,6 @@ const BUDGET_A_CLAIM: u64 = 128;
 /// After so many reads by others with no write between, a holder stores its bytes. That costs about as
 /// much as those reads have, and lets the readers go on without it.
 const MOST_LOANS: u32 = 64;
-/// A rank that writes in sequence claims ahead so many times what it has written, up to a limit.
-const AHEAD_FACTOR: u64 = 4;
-const MOST_AHEAD: u64 = 16 << 20;
 /// A rank asks for a read lease after so many reads in a row for each rank of the open, since each of
 /// those may have to recall it.
 const READS_FOR_A_LEASE: u64 = 4;
@@ -66,7 +63,7 @@ impl Visibility {
             ranks: comm.size.into(),
             serial: 0,
             done: 0,
-            sequence: ByteRange::default(),
+            pattern: WritePattern::default(),
             reads: 0,
             held: Held::default(),
         }))
@@ -103,8 +100,7 @@ pub struct Holdings {
     /// The serial numbers of the last request, and of the last whose access is over.
     serial: u64,
     done: u64,
-    /// What the latest writes cover, each of which began where the one before it ended.
-    sequence: ByteRange,
+    pattern: WritePattern,
     /// How many reads there have been since a write, or the recall of a read lease.
     reads: u64,
     held: Held,
@@ -117,7 +113,7 @@ struct Held {
     /// At most so many claims are the rank's.
     claims: u64,
     /// What it has claimed ahead, and has yet to write.
-    unused: ByteRange,
+    unused: EvenRuns,
     read_lease: ByteRange,
     /// How often it has lent bytes since it last wrote.
     loans: u32,
@@ -165,19 +161,15 @@ impl Holdings {
         Recall { round: self.held.round, rank, serial, need, range, claimed: ByteRange::default() }
     }
 
-    /// Says whether a lease covers the access, and if so notes it.
+    /// Begins each access, and says whether a lease covers it.
     pub fn use_lease(&mut self, range: ByteRange, need: Need) -> bool {
-        let lease = if need.writes() { self.held.unused } else { self.held.read_lease };
-        let is_covered = !lease.is_empty() && lease.contains(range);
-        // A gap would stay claimed, and each write of another rank there would be contested.
-        if !is_covered || (need.writes() && range.start != lease.start) {
-            return false;
+        if !need.writes() {
+            return self.held.read_lease.contains(range);
         }
-        if need.writes() {
-            self.held.unused.start = range.end;
-            self.sequence.end = range.end;
-        }
-        true
+        self.pattern.note(range);
+        self.held.loans = 0;
+        self.reads = 0;
+        self.held.unused.take(range)
     }
 
     /// Gives up the write lease if it `ends`, and all claims if nothing is left to publish.
@@ -189,6 +181,9 @@ impl Holdings {
         }
         if ends || release.stored_in.is_some() {
             release.unused = std::mem::take(&mut self.held.unused);
+            // The first of those runs may have been written in part.
+            self.held.claims =
+                self.held.claims.saturating_sub(release.unused.count.saturating_sub(1));
         }
         Ok(release)
     }
@@ -202,18 +197,27 @@ impl Holdings {
         has_turn: bool,
     ) -> Result<Ruling> {
         let writes = need.writes();
-        let ahead = match need {
-            Need::Overwrite if range.start == self.sequence.end => {
-                MOST_AHEAD.min(self.sequence.len() * AHEAD_FACTOR)
+        let wanted = match need {
+            Need::Overwrite => {
+                self.pattern.expected(self.most_claims().saturating_sub(self.held.claims))
             }
-            Need::Borrow if self.reads >= READS_FOR_A_LEASE * self.ranks => u64::MAX,
-            _ => 0,
+            Need::Borrow if self.reads >= READS_FOR_A_LEASE * self.ranks => {
+                EvenRuns::only(ByteRange::ALL)
+            }
+            _ => EvenRuns::default(),
         };
         let release = self.release(draft, writes)?;
         self.serial += 1;
         let Self { rank, serial, .. } = *self;
-        let request =
-            ClaimRequest { rank, address: peers.address(), serial, range, writes, has_turn, ahead };
+        let request = ClaimRequest {
+            rank,
+            address: peers.address(),
+            serial,
+            range,
+            writes,
+            has_turn,
+            wanted,
+        };
         let ruling: Ruling =
             parse(&peers.ask(&encode(&(self.held.round, vec![release], Some(request))))?)?;
         draft.catch_up_with(ruling.revision, 0);
@@ -221,25 +225,26 @@ impl Holdings {
     }
 
     /// Notes an access that has been granted with this `lease`. It must be made before the lock is given up.
-    pub fn note_access(&mut self, range: ByteRange, need: Need, lease: ByteRange) {
+    pub fn note_access(&mut self, range: ByteRange, need: Need, lease: EvenRuns) {
         self.done = self.serial;
-        if !need.writes() {
-            self.reads += 1;
-            if !lease.is_empty() {
-                self.held.read_lease = lease;
-            }
+        if need.writes() {
+            let is_joined = lease.count == 1 && lease.first.start == range.end;
+            self.held.claims += if is_joined { 1 } else { 1 + lease.count };
+            self.held.unused = lease;
             return;
         }
-        let continues = range.start == self.sequence.end && self.held.claims > 0;
-        self.sequence = if continues { self.sequence.cover(range) } else { range };
-        self.held.claims += u64::from(!continues);
-        self.held.unused = lease;
-        self.held.loans = 0;
-        self.reads = 0;
+        self.reads += 1;
+        if lease.count > 0 {
+            self.held.read_lease = lease.first;
+        }
+    }
+
+    fn most_claims(&self) -> u64 {
+        (MOST_CLAIMS / self.ranks).min(budget::equal_part() / BUDGET_A_CLAIM)
     }
 
     pub fn has_too_many_claims(&self) -> bool {
-        self.held.claims > (MOST_CLAIMS / self.ranks).min(budget::equal_part() / BUDGET_A_CLAIM)
+        self.held.claims > self.most_claims()
     }
 
     /// Drops, lends or stores the rank's unpublished bytes in the range. Gives those that it lends.
@@ -252,10 +257,10 @@ impl Holdings {
         let last = self.held.recalls.entry(recall.rank).or_default();
         let is_repeated = recall.serial <= *last;
         *last = recall.serial.max(*last);
+        let is_unused = self.held.unused.iter().any(|run| run.contains(claimed));
         // A copy of a recall may come late, when this rank has written the range anew.
         let is_done = is_repeated && need.writes();
-        if is_done || claimed.is_empty() || self.held.unused.contains(claimed) || need == Need::Size
-        {
+        if is_done || claimed.is_empty() || is_unused || need == Need::Size {
             return Ok(Vec::new());
         }
         let is_buffered = !draft.has_segments_in(claimed);
@@ -278,17 +283,13 @@ impl Holdings {
     pub fn conclude(&mut self, draft: &mut OpenDraft, recall: &Recall) -> Result<Recalled> {
         let revision = draft.revision_number()?;
         let is_in_the_way = |lease: ByteRange| lease.intersect(recall.range).is_some();
-        let mut release = self.release(draft, is_in_the_way(self.held.unused))?;
+        let mut release = self.release(draft, self.held.unused.iter().any(is_in_the_way))?;
         if recall.need.writes()
             && (recall.claimed.is_empty() || is_in_the_way(self.held.read_lease))
         {
             self.held.read_lease = ByteRange::default();
             self.reads = 0;
             release.ends_reading = true;
-        }
-        if recall.need.writes() && is_in_the_way(self.sequence) {
-            // The next write could otherwise pass for a part of a claim that has gone, and not be counted.
-            self.sequence = ByteRange::default();
         }
         Ok(Recalled { lent: Vec::new(), revision, size: draft.known_size(), release })
     }

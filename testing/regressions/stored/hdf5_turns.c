@@ -36,16 +36,19 @@ static void fill(int start, int count) {
 static void use_a_lane(void) {
     static int holders[LANES];
     int lane = below(LANES), actor = below(size), writes = below(2), is_large = below(60) == 0;
-    /* Calls in sequence get leases. */
+    /* Calls in sequence, or evenly spaced, get leases. */
     int calls = is_large || below(4) ? 1 : 1 + below(10 * size), count = is_large ? PART - below(PART) / (1 + below(9)) : 1 + below(12);
     int start = (below(ROWS) * (LANES + 1) + lane) * PART, from_edge = is_large ? 0 : below(80);
-    start += below(2) ? from_edge : PART - calls * count - from_edge;
+    int stride = calls > 1 && below(2) ? count + below(12) : count;
+    start += below(2) ? from_edge : PART - calls * stride - from_edge;
     int holder = holders[lane];
     holders[lane] = actor;
     if (holder != actor && rank == holder) MPI_Send(NULL, 0, MPI_INT, actor, lane, MPI_COMM_WORLD);
     if (holder != actor && rank == actor) MPI_Recv(NULL, 0, MPI_INT, holder, lane, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-    if (writes) fill(start, calls * count);
-    for (int i = 0; i < calls && rank == actor; i++) move(writes, start + i * count, count, H5P_DEFAULT);
+    for (int i = 0; i < calls; i++) {
+        if (writes) fill(start + i * stride, count);
+        if (rank == actor) move(writes, start + i * stride, count, H5P_DEFAULT);
+    }
 }
 
 static void write_the_same_cells(void) {

@@ -17,6 +17,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::pattern::EvenRuns;
 use crate::ByteRange;
 
 /// How many of its own claims a rank's read lease may pass over on each side. It bounds the search.
@@ -37,8 +38,9 @@ pub struct ClaimRequest {
     pub writes: bool,
     /// Whether the rank has its turn at the range, and will recall it from any holders.
     pub has_turn: bool,
-    /// How many bytes beyond the range the rank would like to use without asking again.
-    pub ahead: u64,
+    /// Where the rank would like to go on without asking again. For a write that lies beyond the range,
+    /// and for a read it is one run around it.
+    pub wanted: EvenRuns,
 }
 
 /// What a rank no longer holds. Another rank may report it, and late.
@@ -49,7 +51,7 @@ pub struct Release {
     /// The rank's last request whose access is over. What it has asked for since then stays.
     pub serial: u64,
     /// What it had claimed ahead, and has not written.
-    pub unused: ByteRange,
+    pub unused: EvenRuns,
     /// Whether it has given up its read lease.
     pub ends_reading: bool,
     /// The number of a revision that has all its writes, if one has.
@@ -59,7 +61,7 @@ pub struct Release {
 impl Release {
     /// Whether it releases nothing.
     pub fn is_empty(&self) -> bool {
-        self.unused.is_empty() && !self.ends_reading && self.stored_in.is_none()
+        self.unused.count == 0 && !self.ends_reading && self.stored_in.is_none()
     }
 }
 
@@ -80,7 +82,7 @@ pub struct Ruling {
     /// Only a rank that has its turn is given any.
     pub holders: Vec<Holder>,
     /// Where the rank may go on to make the same kind of access, until that is recalled.
-    pub lease: ByteRange,
+    pub lease: EvenRuns,
     /// The number of the oldest revision that the rank may use.
     pub revision: u64,
 }
@@ -146,7 +148,7 @@ impl Claims {
             self.revision = self.revision.max(revision);
             self.claims.retain(|_, claim| !is_released(claim));
         }
-        self.remove(release.unused, is_released);
+        release.unused.iter().for_each(|run| self.remove(run, is_released));
         let lease = self.readers.get(&release.rank);
         if release.ends_reading && lease.is_some_and(|(_, serial)| *serial <= release.serial) {
             self.readers.remove(&release.rank);
@@ -158,11 +160,13 @@ impl Claims {
         if !holders.is_empty() && !request.has_turn {
             return contested();
         }
-        let ahead = if request.has_turn { 0 } else { request.ahead };
+        let wanted = if request.has_turn { EvenRuns::default() } else { request.wanted };
         let lease = match request.writes {
-            true => self.claim(request, ahead),
-            false if ahead > 0 => self.lease_for_reading(request, ahead),
-            false => ByteRange::default(),
+            true => self.claim(request, wanted),
+            false if wanted.count > 0 => {
+                EvenRuns::only(self.lease_for_reading(request, wanted.first))
+            }
+            false => EvenRuns::default(),
         };
         Ruling { is_contested: false, holders, lease, revision: self.revision }
     }
@@ -182,31 +186,38 @@ impl Claims {
         held.into_iter().map(holder).collect()
     }
 
-    /// Gives the rank its range, and returns as much beyond that as is free.
-    fn claim(
-        &mut self,
-        &ClaimRequest { rank, serial, range, .. }: &ClaimRequest,
-        ahead: u64,
-    ) -> ByteRange {
-        self.remove(range, |_| true);
-        let next =
-            self.claims.range(range.end..).next().map_or(ByteRange::ALL.end, |(start, _)| *start);
-        let mut lease = ByteRange::new(range.end, next.min(range.end.saturating_add(ahead)));
-        if self.readers_of(lease).any(|reader| reader != rank) {
-            lease.end = lease.start;
+    /// Gives the rank its range, and returns as much of the start of `wanted` as was free for it too.
+    fn claim(&mut self, request: &ClaimRequest, mut wanted: EvenRuns) -> EvenRuns {
+        self.remove(request.range, |_| true);
+        self.add(request, request.range);
+        if wanted.count == 1
+            && let Some((taken, _)) = self.within(wanted.first).last()
+        {
+            wanted = EvenRuns::only(ByteRange::new(wanted.first.start, taken.start));
         }
-        let before = self.claims.range(..range.start).next_back();
-        let continued = before.filter(|(_, claim)| claim.end == range.start && claim.rank == rank);
-        let start = continued.map_or(range.start, |(start, _)| *start);
-        self.claims.insert(start, Claim { end: lease.end, rank, serial });
-        lease
+        let is_free = |run: &ByteRange| {
+            self.within(*run).next().is_none()
+                && self.readers_of(*run).all(|rank| rank == request.rank)
+        };
+        let granted =
+            EvenRuns { count: wanted.iter().take_while(is_free).count() as u64, ..wanted };
+        granted.iter().for_each(|run| self.add(request, run));
+        granted
     }
 
-    /// Leases up to `reach` bytes on each side of the range, as far as no other rank claims any.
+    /// Claims a `run` that is free.
+    fn add(&mut self, &ClaimRequest { rank, serial, .. }: &ClaimRequest, run: ByteRange) {
+        let before = self.claims.range(..run.start).next_back();
+        let continued = before.filter(|(_, claim)| claim.end == run.start && claim.rank == rank);
+        let start = continued.map_or(run.start, |(start, _)| *start);
+        self.claims.insert(start, Claim { end: run.end, rank, serial });
+    }
+
+    /// Leases `wanted` on each side of the range, as far as no other rank claims any of it.
     fn lease_for_reading(
         &mut self,
         &ClaimRequest { rank, serial, range, .. }: &ClaimRequest,
-        reach: u64,
+        wanted: ByteRange,
     ) -> ByteRange {
         let stops = |(skipped, (_, claim)): &(usize, (&u64, &Claim))| {
             claim.rank != rank || *skipped == MOST_SKIPPED
@@ -215,10 +226,7 @@ impl Claims {
         let after = self.claims.range(range.end..).enumerate().find(stops);
         let start = before.map_or(0, |(_, (_, claim))| claim.end);
         let end = after.map_or(ByteRange::ALL.end, |(_, (start, _))| *start);
-        let lease = ByteRange::new(
-            start.max(range.start.saturating_sub(reach)),
-            end.min(range.end.saturating_add(reach)),
-        );
+        let lease = ByteRange::new(start.max(wanted.start), end.min(wanted.end));
         self.readers.insert(rank, (lease, serial));
         lease
     }
@@ -272,6 +280,10 @@ mod tests {
         ClaimRequest { writes: true, ..read(rank, serial, start, end) }
     }
 
+    fn wanting(start: u64, end: u64, request: ClaimRequest) -> ClaimRequest {
+        ClaimRequest { wanted: EvenRuns::only(ByteRange::new(start, end)), ..request }
+    }
+
     fn in_turn(request: ClaimRequest) -> ClaimRequest {
         ClaimRequest { has_turn: true, ..request }
     }
@@ -306,18 +318,25 @@ mod tests {
     #[test]
     fn leases_end_where_other_ranks_hold_something() {
         let mut claims = Claims::default();
-        let far = |request| ClaimRequest { ahead: 1000, ..request };
+        let lease =
+            |ruling: Ruling| Vec::from_iter(ruling.lease.iter().map(|run| (run.start, run.end)));
         ask(&mut claims, write(0, 1, 50, 60));
-        assert_eq!(ask(&mut claims, far(write(1, 1, 20, 30))).lease, ByteRange::new(30, 50));
-        assert_eq!(ask(&mut claims, far(read(2, 1, 5, 6))).lease, ByteRange::new(0, 20));
-        ask(&mut claims, ClaimRequest { ahead: 1, ..read(3, 1, 90, 91) });
-        assert!(ask(&mut claims, far(write(0, 2, 60, 70))).lease.is_empty());
+        assert_eq!(lease(ask(&mut claims, wanting(30, 99, write(1, 1, 20, 30)))), [(30, 50)]);
+        assert_eq!(lease(ask(&mut claims, wanting(0, 99, read(2, 1, 5, 6)))), [(0, 20)]);
+        ask(&mut claims, wanting(89, 92, read(3, 1, 90, 91)));
+        assert_eq!(lease(ask(&mut claims, wanting(62, 99, write(0, 2, 60, 62)))), []);
+
+        let wanted = EvenRuns { first: ByteRange::new(70, 72), stride: 10, count: 5 };
+        let strided = ClaimRequest { wanted, ..write(0, 3, 60, 62) };
+        assert_eq!(lease(ask(&mut claims, strided)), [(70, 72), (80, 82)]);
+        assert!(!ask(&mut claims, write(1, 2, 72, 80)).is_contested);
+        assert!(ask(&mut claims, write(1, 3, 81, 82)).is_contested);
     }
 
     #[test]
     fn every_writer_waits_until_the_end_of_a_read_lease_is_reported() {
         let mut claims = Claims::default();
-        ask(&mut claims, ClaimRequest { ahead: 100, ..read(0, 1, 0, 1) });
+        ask(&mut claims, wanting(0, 99, read(0, 1, 0, 1)));
         assert_eq!(ask(&mut claims, in_turn(write(1, 1, 10, 20))).holders.len(), 1);
         assert!(ask(&mut claims, write(2, 1, 30, 40)).is_contested);
         claims.answer(0, &[Release { serial: 1, ends_reading: true, ..Release::default() }], None);

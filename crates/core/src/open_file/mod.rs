@@ -21,6 +21,7 @@
 mod claims;
 mod handles;
 mod overlay;
+mod pattern;
 mod pending;
 #[cfg(test)]
 mod tests;
@@ -28,4 +29,5 @@ mod tests;
 pub use self::claims::{ClaimRequest, Claims, Holder, Release, Ruling};
 pub use self::handles::{Changes, CloseVote, HandleId, Handles};
 pub use self::overlay::Overlay;
+pub use self::pattern::{EvenRuns, WritePattern};
 pub use self::pending::{ByteBuffer, PendingWrites, RUN_BYTES};
