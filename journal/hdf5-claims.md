@@ -1,0 +1,44 @@
+# An HDF5 write that has returned is visible to all ranks
+
+**Problem.** HDF5 counts on POSIX: a write that has returned lies before whatever another rank does on hearing of it. The layer took over every call that sends a message, and published before each.
+That list could not be complete: reads were stale after `MPI_Put` and `MPI_Pready`. Publishing ran on whichever thread sent, and crashed one with a stack of 64 KiB. Each message made a revision,
+so 1,100 steps of four ranks took 1 GB.
+
+**Rule.** Unpublished bytes stay with their writer, and rank 0 keeps *claims* that say who has which range (`core/open_file/claims.rs`). A rank asks before an independent access. If another holds
+the range, it takes a turn there and *recalls* it: a thread of the holder drops its bytes for an overwrite, lends them for a read, or stores them if they have left its buffer. Any collective publishing clears all claims.
+`shim/ordering.c` and `shim/hdf5.c` are gone. Only `MPI_Barrier` still publishes, as it does for every file.
+
+Ranks that cannot connect publish each write, and the job says that this is slow. A read-only open in a process that writes the file recalls everything before each read.
+
+## Options
+
+| | |
+| --- | --- |
+| Publish each write | 70 to 110 ms a step of eight ranks, as the old row `relayed` shows. Kept only for ranks that cannot connect |
+| Send the bytes to rank 0 | All independent data would pass through one process, and large writes would need a second mechanism. Not built |
+| Order writes by clocks, or by a counter in shared memory | The first is wrong under skew, and the second works on one machine only. Not built |
+| **Claims and recalls** | Chosen. The path of the data is unchanged |
+
+## Measurements
+
+`bench/scripts/small_calls/run BUILD segments hdf5_alone,...`: eight ranks on an idle machine of 32 cores, with every cell checked. Seconds from the creation to the close: the median, and the worst of three runs that alternated with the old build.
+
+| calls of each rank | messages taken over | claims, with leases for sequences | and for even spacing |
+| --- | --- | --- | --- |
+| `blocked`, 50,000 of 4 B | 0.26 (0.26) | 0.24 (0.26) | 0.25 (0.28) |
+| `strided`, 20,000 of 4 B | 0.15 (0.15) | 3.59 (4.29) | 0.35 (0.36) |
+| the same, bound to cores | 0.14 (0.15) | 6.60 (7.17) | 0.26 (0.36) |
+| `strided`, 4,000 of 4 KiB | 0.12 (0.13) | 0.80 (0.86) | 0.13 (0.16) |
+| `strided`, 32 of 1 MiB | 0.16 (0.18) | 0.18 (0.19) | 0.18 (0.20) |
+| `shuffled`, 4,096 of 4 B | 0.08 (0.09) | | 0.81 (0.90) |
+| `relayed`, 100 steps | 10.5 (10.7) | 0.20 (0.21) | 0.19 (0.23) |
+| `hdf5.c`: 500 datasets, 20,000 reads | 0.31 (0.33) | 0.45 (0.46) | 0.43 (0.44) |
+
+I had guessed that a round trip for each interleaved write would do. It was 25 to 45 times slower than before, since rank 0's one thread answers about 45,000 requests a second.
+So a rank now claims the rest of an evenly spaced series with one request (`pattern.rs`).
+
+## What remains
+
+- Writes in no regular order pay that round trip. Spreading the claims over the ranks would lift the limit. Nothing was measured across nodes.
+- Rank 0 keeps at most 262,144 claims, so a rank that has used its share publishes alone. On thousands of ranks that comes after some dozens of scattered writes.
+- A rank outside the writer's open sees a write only after a sync (`stored/hdf5_write_is_not_visible_to_a_rank_outside_its_open`). Separate opens meet only in the store, whose records have no addresses.
