@@ -183,6 +183,9 @@ struct Batch {
 impl Batch {
     /// Takes as much of `range` as there is room for. Returns the batch if that has filled it.
     fn fill_from(&mut self, range: &mut ByteRange) -> Option<Self> {
+        if range.is_empty() {
+            return None;
+        }
         let taken = ByteRange::at(range.start, range.len().min(BATCH_BYTES - self.bytes));
         let is_near = |last: &mut Piece| taken.start < last.offset + last.length + BLOCK;
         let last = self.pieces.pop_if(is_near).unwrap_or(Piece { offset: taken.start, length: 0 });
