@@ -6,7 +6,7 @@ use std::fmt;
 use anyhow::Result;
 use serde::Serialize;
 use sheaf_coordinator::AsideSurvey;
-use sheaf_core::ServerId;
+use sheaf_core::{FileName, ServerId};
 use sheaf_local::options::ClusterOption;
 
 use crate::output::Output;
@@ -38,6 +38,8 @@ struct Findings {
     lost: BTreeMap<String, BTreeSet<u64>>,
     /// Whether there are more than `lost` has.
     more_lost: bool,
+    /// The files whose kept checkpoints lack more than parity covers.
+    damaged: Vec<String>,
     missing: BTreeSet<ServerId>,
     removed: bool,
 }
@@ -55,17 +57,21 @@ impl Args {
         let client = self.cluster.connect()?;
         let spinner = show::spinner(if self.yes { "Purging" } else { "Listing" });
         let survey = client.runtime.block_on(client.store.survey_aside())?;
+        let damaged = match survey.found.is_empty() {
+            true => BTreeSet::new(),
+            false => client.runtime.block_on(client.store.files_beyond_parity())?,
+        };
         if self.yes {
             client.runtime.block_on(client.store.purge(&survey))?;
         }
         drop(spinner);
-        let findings = Findings::of(survey, self.yes);
+        let findings = Findings::of(survey, &damaged, self.yes);
         self.output.print(&findings, &findings)
     }
 }
 
 impl Findings {
-    fn of(survey: AsideSurvey, removed: bool) -> Self {
+    fn of(survey: AsideSurvey, damaged: &BTreeSet<FileName>, removed: bool) -> Self {
         let more_lost = survey.found.values().any(|aside| aside.has_more_checkpoints);
         let mut servers = Vec::new();
         let mut lost = BTreeMap::<_, BTreeSet<_>>::new();
@@ -80,7 +86,8 @@ impl Findings {
                 bytes: aside.bytes,
             });
         }
-        Self { servers, lost, more_lost, missing: survey.missing, removed }
+        let damaged = damaged.iter().map(FileName::to_string).collect();
+        Self { servers, lost, more_lost, damaged, missing: survey.missing, removed }
     }
 }
 
@@ -104,11 +111,10 @@ impl fmt::Display for Findings {
         }
         let heading = ["SERVER", "CATALOG COPIES", "OBJECTS", "SIZE"];
         writeln!(formatter, "{}\n", show::table(heading, self.servers.iter().map(Server::row)))?;
-        match self.lost.is_empty() {
-            true => {
-                writeln!(formatter, "The cluster keeps every checkpoint that those copies name.")?
-            }
-            false => writeln!(formatter, "These checkpoints are not kept, and go with the purge:")?,
+        if !self.lost.is_empty() {
+            writeln!(formatter, "These checkpoints are not kept, and go with the purge:")?;
+        } else if self.damaged.is_empty() {
+            writeln!(formatter, "The cluster keeps every checkpoint that those copies name.")?;
         }
         for (file, numbers) in &self.lost {
             let numbers = Vec::from_iter(numbers.iter().map(u64::to_string));
@@ -116,6 +122,14 @@ impl fmt::Display for Findings {
         }
         if self.more_lost {
             writeln!(formatter, "  and more")?;
+        }
+        if !self.damaged.is_empty() {
+            writeln!(
+                formatter,
+                "These files lack more than parity covers, so their last readable copy may go with \
+                 the purge. Check them with `sheaf verify`:\n  {}",
+                self.damaged.join("\n  ")
+            )?;
         }
         let total = Size(self.servers.iter().map(|server| server.bytes).sum());
         match self.removed {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use sheaf_core::message::server::{ListAside, ReleaseAside, SetAside};
-use sheaf_core::{ServerId, SheafError, Status};
+use sheaf_core::{FileName, ServerId, SheafError, Status};
 
 use super::StoreClient;
 use crate::Context;
@@ -42,6 +42,21 @@ impl StoreClient {
             }
         }
         Ok(survey)
+    }
+
+    /// The files whose kept checkpoints lack parts on more servers than parity covers. What is set
+    /// aside may be all that is left of them, even of a checkpoint that the catalog still names.
+    ///
+    /// # Errors
+    /// If the catalog cannot be used.
+    pub async fn files_beyond_parity(&self) -> Result<BTreeSet<FileName>, SheafError> {
+        let Some(policy) = self.context.snapshot().await?.head.policy else {
+            return Ok(BTreeSet::new());
+        };
+        let quorums = policy.quorums();
+        let mut degraded = self.all_degraded_files().await?;
+        degraded.retain(|_, file| !quorums.all(|quorums| quorums.can_lose(&file.servers)));
+        Ok(degraded.into_keys().collect())
     }
 
     /// Removes what the `survey` has found, except what a kept checkpoint or a running call needs.

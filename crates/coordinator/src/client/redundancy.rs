@@ -47,6 +47,13 @@ impl StoreClient {
 
     /// How many stored bytes of kept checkpoints no server in service confirms just now.
     pub async fn degraded_bytes(&self) -> Result<u64, SheafError> {
+        Ok(self.all_degraded_files().await?.values().map(|file| file.bytes).sum())
+    }
+
+    /// Every file that lacks redundancy just now.
+    pub(super) async fn all_degraded_files(
+        &self,
+    ) -> Result<BTreeMap<FileName, DegradedFile>, SheafError> {
         // A checkpoint may expire and be reclaimed while the servers are asked, which looks like a
         // loss. So a degraded file that has changed meanwhile is checked again.
         const TRIES: usize = 3;
@@ -63,7 +70,7 @@ impl StoreClient {
             stale.iter().for_each(|name| _ = degraded.remove(name));
             degraded.extend(self.degraded_files(&snapshot, &stale).await);
         }
-        Ok(degraded.values().map(|file| file.bytes).sum())
+        Ok(degraded)
     }
 
     /// Those of the files `names` that lack redundancy.
