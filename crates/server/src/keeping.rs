@@ -68,23 +68,22 @@ impl Server {
         Ok((!self.was_only_away(theirs).await).then_some(Reason::MayBeBackup))
     }
 
-    /// Whether it has objects of a save that was both committed and dropped after its copy ends. A
-    /// backup that is made just after a save has that commit on only a quorum of its servers.
+    /// Whether it may have objects of a checkpoint that was committed after its copy ends, and has
+    /// been dropped or repaired since. A backup that is made just after a save has that commit on only
+    /// a quorum of its servers.
     async fn has_missed_checkpoint(
         self: &Arc<Self>,
         update: &CopyUpdate,
     ) -> Result<bool, ServerError> {
-        if update.committed.as_ref().is_some_and(BTreeSet::is_empty) {
+        let standing = BTreeSet::from_iter(CopyCheckpoints::of(&update.changes).last_commits());
+        if update.committed.as_ref().is_some_and(|committed| committed.is_subset(&standing)) {
             return Ok(false);
         }
         let list = |server: &Self| {
             attempts_with_objects(&*server.disk).map_err(|error| server.handle_other_error(&error))
         };
-        let mut attempts = self.on_disk(list).await?;
-        if let Some(committed) = &update.committed {
-            attempts.retain(|attempt| committed.contains(attempt));
-        }
-        Ok(!attempts.is_subset(&CopyCheckpoints::of(&update.changes).attempts().collect()))
+        // Not only those that committed: a close commits what the attempts of its writes have stored.
+        Ok(!self.on_disk(list).await?.is_subset(&standing))
     }
 
     /// The checkpoints in the copy, unless the disk has less than this server has confirmed.

@@ -53,10 +53,9 @@ impl CopyCheckpoints {
             .all(|(attempt, ours)| is_untouched(&ours.file) || changed.0.get(attempt) == Some(ours))
     }
 
-    /// The attempts that saved them, and those that last repaired them.
-    pub fn attempts(&self) -> impl Iterator<Item = AttemptId> {
-        let manifests = self.0.values().filter_map(|named| named.manifest);
-        self.0.keys().copied().chain(manifests.map(|object| object.attempt))
+    /// For each, the attempt that last repaired it, or else the one that saved it.
+    pub fn last_commits(&self) -> impl Iterator<Item = AttemptId> {
+        self.0.iter().map(|(saved_by, named)| named.manifest.map_or(*saved_by, |it| it.attempt))
     }
 
     /// The files and numbers of those that `other` lacks.

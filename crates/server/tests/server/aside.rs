@@ -47,14 +47,31 @@ async fn commit(site: &Site, attempt: AttemptId, number: u64, base: Option<Attem
     site.catalog.ledger(&site.host).commit(attempt, &file, add).await.unwrap();
 }
 
-/// Saves checkpoint 2, by which the one of [`ATTEMPT`] expires.
-async fn save_over(site: &Site) {
-    let next = AttemptId { run: RunId(2), ..ATTEMPT };
+/// Opens the attempt of a new `run`.
+async fn open(site: &Site, run: u64, purpose: Purpose) -> AttemptId {
+    let attempt = AttemptId { run: RunId(run), ..ATTEMPT };
     let ledger = site.catalog.ledger(&site.host);
-    let file = FileName::new("file").unwrap();
-    ledger.start_run("next", next.run, None).await.unwrap();
-    ledger.open(next, &file, Purpose::Save(Checkpoint(2)), seconds(20.0)).await.unwrap();
-    commit(site, next, 2, Some(ATTEMPT)).await;
+    ledger.start_run(&format!("job-{run}"), attempt.run, None).await.unwrap();
+    ledger.open(attempt, &FileName::new("file").unwrap(), purpose, seconds(20.0)).await.unwrap();
+    attempt
+}
+
+/// Saves the checkpoint `number`, by which the one of `base` expires.
+async fn save_over(site: &Site, number: u64, base: Option<AttemptId>) -> AttemptId {
+    let attempt = open(site, number, Purpose::Save(Checkpoint(number))).await;
+    commit(site, attempt, number, base).await;
+    attempt
+}
+
+/// What the server keeps of an object that is reclaimed, after it was down for a `change`.
+async fn aside_after_missing(rig: Rig, change: impl AsyncFnOnce(&Site)) -> SetAside {
+    rig.site.catalog.down.store(true, Relaxed);
+    let rig = rig.restart().await;
+    change(&rig.site).await;
+    rig.site.catalog.down.store(false, Relaxed);
+    rig.copy_a_change().await.unwrap();
+    rig.delete([object(0)]).await.unwrap();
+    listed(&rig).await
 }
 
 #[tokio::test(start_paused = true)]
@@ -100,15 +117,44 @@ async fn a_server_that_starts_with_a_dropped_checkpoint_keeps_it_even_if_it_miss
         if has_seen_commit {
             rig.copy_a_change().await.unwrap();
         }
-        rig.site.catalog.down.store(true, Relaxed);
-        let rig = rig.restart().await;
-        save_over(&rig.site).await;
-        rig.site.catalog.down.store(false, Relaxed);
-        rig.copy_a_change().await.unwrap();
-        rig.delete([object(0)]).await.unwrap();
-        let aside = listed(&rig).await;
+        let expire = async |site: &Site| _ = save_over(site, 2, Some(ATTEMPT)).await;
+        let aside = aside_after_missing(rig, expire).await;
         assert_eq!((aside.objects, aside.checkpoints.len()), (1, has_seen_commit.into()));
     }
+}
+
+/// A close commits the objects that the attempts of its writes have stored.
+#[tokio::test(start_paused = true)]
+async fn a_server_that_missed_a_close_keeps_its_writes_only_if_it_has_been_dropped() {
+    for is_dropped in [true, false] {
+        let rig = Rig::new().await;
+        rig.store(0, &[STRIPE]).await;
+        let close = async |site: &Site| {
+            let closed = save_over(site, 2, None).await;
+            if is_dropped {
+                save_over(site, 3, Some(closed)).await;
+            }
+        };
+        assert_eq!(aside_after_missing(rig, close).await.objects, u64::from(is_dropped));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_missed_a_commit_keeps_what_a_repair_has_replaced() {
+    let rig = Rig::new().await;
+    let mut manifest = rig.store(0, &[STRIPE]).await;
+    let commit_and_repair = async |site: &Site| {
+        commit(site, ATTEMPT, 1, None).await;
+        let repair = open(site, 2, Purpose::Repair).await;
+        manifest.object.attempt = repair;
+        let replace = |record: &mut File, _| {
+            record.checkpoints[0].root.parts = vec![manifest];
+            Ok(Report::default())
+        };
+        let ledger = site.catalog.ledger(&site.host);
+        ledger.commit(repair, &FileName::new("file").unwrap(), replace).await.unwrap();
+    };
+    assert_eq!(aside_after_missing(rig, commit_and_repair).await.objects, 1);
 }
 
 #[tokio::test(start_paused = true)]
