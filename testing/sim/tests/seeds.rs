@@ -144,8 +144,8 @@ fn every_promise_holds_while_the_catalog_is_lost_and_recovered() {
 }
 
 #[test]
-fn a_save_moves_its_stripes_off_a_server_that_is_retired_just_before_the_commit() {
-    holds(Scenario::LateRetirement, 100, "rebuilt, status Ok");
+fn a_save_or_a_close_moves_its_stripes_off_a_server_that_is_retired_just_before_the_commit() {
+    holds(Scenario::LateRetirement, 200, "saves, closes, rebuilt, status Ok");
 }
 
 #[test]

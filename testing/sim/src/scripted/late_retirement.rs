@@ -1,9 +1,10 @@
-//! A server is retired while a coordinator stands still between its confirmations and its commit.
+//! A server is retired while a save or a close stands still between its confirmations and its commit.
 //! That excuses no error, and the checkpoint must have nothing on that server.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use sheaf_coordinator::OpenFlags;
 use sheaf_core::ServerId;
 use sheaf_core::roster::Roster;
 use sheaf_net::{Host, Step};
@@ -11,6 +12,7 @@ use sheaf_store::{Reader, SegmentReader, Servers};
 
 use super::{load, save};
 use crate::Promise;
+use crate::owner::{Ending, Owner};
 use crate::pattern::File;
 use crate::times::SECOND;
 use crate::world::{Trigger, World};
@@ -18,7 +20,20 @@ use crate::world::{Trigger, World};
 const RETIRED: ServerId = ServerId(0);
 
 pub async fn play(world: &Arc<World>, host: &Host, file: &File) {
-    tokio::join!(biased; retire_before_commit(world, host), save(world, file, 1));
+    if world.rng.one_in(2) {
+        tokio::join!(biased; retire_before_commit(world, host), save(world, file, 1));
+        world.count("saves");
+    } else {
+        let opening = OpenFlags { create: true, ..OpenFlags::default() };
+        let owner =
+            Owner::begin(world, 0, file.clone(), opening).await.expect("nothing has failed");
+        save(world, &owner.draft, 2).await;
+        tokio::join!(biased; retire_before_commit(world, host), owner.end(Ending::Commit));
+        world.count("closes");
+    }
+    if world.history.kept(&file.name).is_empty() {
+        world.violate(Promise::Progress, "nothing was committed");
+    }
     let reader = Reader::new(&Servers::new(host, &world.cluster, 0, 1), BTreeSet::new());
     for kept in world.snapshot(host).files.into_values().flat_map(|file| file.checkpoints) {
         let parts = reader.manifest(&kept.root).await.expect("nothing is lost").parts();

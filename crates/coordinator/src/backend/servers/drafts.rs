@@ -10,6 +10,7 @@ use sheaf_core::numbers::is_out_of_service;
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
 use sheaf_core::{AttemptId, Boot, Checkpoint, FileName, Report, RunId, SheafError, timeouts};
 use sheaf_format::Stored;
+use sheaf_net::Step;
 use sheaf_store::{SegmentWriter, Voucher};
 
 use super::OnServers;
@@ -181,6 +182,7 @@ impl Drafts for OnServers {
         let durable = hold
             .with_checkpoint(&mut owner, |owner, newest| make_durable_copy(owner, newest).boxed());
         let mut root = lease.throughout(durable).await?;
+        context.host.step(Step::Confirmed).await;
         let report = loop {
             match commit_revision(&owner, file, &revision, root.clone()).await {
                 Err(refusal) if is_out_of_service(&refusal) => {
