@@ -7,7 +7,7 @@ use std::time::Duration;
 use sheaf_catalog::Snapshot;
 use sheaf_coordinator::{StoreClient, VerifyReport};
 use sheaf_core::message::server::Scrub;
-use sheaf_core::{Checkpoint, timeouts};
+use sheaf_core::{Checkpoint, ObjectId, ServerId, timeouts};
 use sheaf_net::Host;
 use sheaf_server::format::Kind;
 use sheaf_store::{Reader, SegmentReader, Servers};
@@ -69,10 +69,6 @@ async fn examine(
     host: &Host,
     client: &StoreClient,
 ) -> Result<(), Box<dyn std::error::Error>> {
-    purge(world, host).await?;
-    if has_set_aside(world) {
-        return Err("something is still set aside after a purge".into());
-    }
     let (servers, snapshot) = (Servers::new(host, &world.cluster, 0, 1), world.snapshot(host));
     require_nothing_open(&snapshot)?;
     let degraded = client.degraded_bytes().await?;
@@ -85,12 +81,13 @@ async fn examine(
         let parts = reader.manifest(root).await?.parts();
         needed.extend(parts.iter().chain(&root.parts).map(|part| (part.server, part.object)));
     }
-    for id in world.cluster.servers.iter().map(|server| server.id) {
-        let objects = world.disk(id).names().into_iter().filter_map(|name| Kind::parse(&name));
-        if let Some(leftover) = { objects }.find(|(object, _)| !needed.contains(&(id, *object))) {
-            return Err(format!("server {id} still has {} {:?}", leftover.0, leftover.1).into());
-        }
+    // Also before the purge, which reclaims, and would hide that maintenance does not.
+    require_only(world, &needed)?;
+    purge(world, host).await?;
+    if has_set_aside(world) {
+        return Err("something is still set aside after a purge".into());
     }
+    require_only(world, &needed)?;
     // Rot is found only by reading, and the servers' own scrubs take a day.
     let has_rot = world.servers().into_iter().any(|site| world.fault_log.has_rotted(site));
     for name in snapshot.files.keys().filter(|_| has_rot) {
@@ -101,6 +98,17 @@ async fn examine(
     }
     for server in &world.cluster.servers {
         servers.ask(server.id, Scrub(Vec::new())).await.ok_or("a server is down")?;
+    }
+    Ok(())
+}
+
+/// Fails if a server has any object that is neither `needed` nor set aside.
+fn require_only(world: &World, needed: &BTreeSet<(ServerId, ObjectId)>) -> Result<(), String> {
+    for id in world.cluster.servers.iter().map(|server| server.id) {
+        let objects = world.disk(id).names().into_iter().filter_map(|name| Kind::parse(&name));
+        if let Some(leftover) = { objects }.find(|(object, _)| !needed.contains(&(id, *object))) {
+            return Err(format!("server {id} still has {} {:?}", leftover.0, leftover.1));
+        }
     }
     Ok(())
 }
