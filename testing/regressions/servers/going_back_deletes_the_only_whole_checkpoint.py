@@ -9,11 +9,11 @@ from kit import *
 
 SIZE = 8 * MiB
 load, first = layout(deal(SIZE, 8192, 2), SIZE), image(SIZE, 1)
+samples = {first[at:at + 8] for at in range(0, SIZE, 8)}
 
 
 def spoil(server):
     """Flips a bit in every 4 KiB of the server's files that is part of checkpoint 1."""
-    samples = {first[at:at + 8] for at in range(0, SIZE, 8)}
     for path in filter(Path.is_file, (cluster.dir / server["dir"]).rglob("*")):
         with suppress(FileNotFoundError), open(path, "r+b", buffering=0) as file:
             for at in range(0, min(path.stat().st_size, 4 * SIZE), 4096):
@@ -27,8 +27,13 @@ def go_back(servers):
     with Job(cluster, 2) as job:
         require(all(job.save(load, "f", number).status == OK for number in (1, 2)), "a save failed")
         job.leave()
+    # Or maintenance could repair one server's part before the next one's is spoiled.
+    for server in servers:
+        send(server["pid"], signal.SIGSTOP)
     for server in servers:
         spoil(server)
+    for server in servers:
+        send(server["pid"], signal.SIGCONT)
     succeeds = cluster.sheaf("rm", "f", "--after", 1).returncode == 0
     out = SCRATCH / f"out-{len(servers)}"
     is_read = cluster.sheaf("export", "f", out).returncode == 0
