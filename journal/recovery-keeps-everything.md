@@ -35,6 +35,18 @@ A server keeps everything unless it has proof that history went on without a bre
 | at a start, compare only the checkpoints that the copy names | a backup made just after a save may have its commit on a bare quorum. So a server also looks for objects of commits that it missed |
 | keep objects aside, and leave it at that | a file that was open in a mount still gave `EIO`, since a recovery ends every hold. So servers read what is aside, and the mount takes its hold again |
 
+## What a second tester found
+
+| tried | result |
+| --- | --- |
+| a backup on 1 to 4 of five servers, and on 1 to 3 of three with etcd, beside the newer catalog or an empty one | no object was deleted |
+| an upgrade from 3f5e5dc8, and then a backup that it had made; a second cluster from what was set aside; 1, 2 and all servers moved, and one replaced | all read the right bytes. Neither the upgrade nor a move set anything aside |
+| 39 saves and reads, beside purges without a pause and a `recover --without` every 5 s | all right |
+| 20 times `sheaf down` and `up` just after a save or an `rm`, and 6 kills of every process | nothing was set aside |
+| 10 times `sheaf down` under a job that does nothing but save | once, all servers set aside. The likely cause is a commit that the catalog had and no server yet, and a backup beside a newer catalog looks just the same |
+| a checkpoint is repaired after its backup, which is then put back beside the newer catalog | **the purge said that nothing would be lost,** and removed the only copies of the catalog by which it could be read. It now names each file that lacks more than parity covers. Naming every repaired checkpoint instead would warn after each ordinary outage |
+| a server's backup lacks the last commit, which was a close, or has been repaired since | **its objects were deleted.** The server looked only for objects of the attempt that had committed, and only if that was no longer kept |
+
 ## The price
 
 Needless setting aside cannot be ruled out as well. Every recovery costs room until a purge, and so do outages in turns. In `doubt_spans_two_outages`, four of seven servers
