@@ -85,6 +85,8 @@ enum Fact {
     Removed,
     /// `sheaf rm` has gone back to it or to a later one, and could not [note](GoneBack) that.
     Outlives,
+    /// It has been read at this stamp, and was whole. Only expiry goes by this.
+    Compared(Stamp),
 }
 
 impl Fact {
@@ -101,6 +103,7 @@ impl Fact {
             Self::Pending => "pending".into(),
             Self::Removed => "removed".into(),
             Self::Outlives => "outlives".into(),
+            Self::Compared(it) => format!("compared {}", it.version()),
             Self::Replaces(it) => {
                 format!("replaces {} {} {} {}", it.inode, it.born, it.modified, it.length)
             }
@@ -161,6 +164,18 @@ impl Mark {
     /// This mark for an image that is no successor of any checkpoint, unless there is none to change.
     pub fn as_removed(&self) -> Option<Self> {
         self.with(Fact::Removed)
+    }
+
+    /// This mark for an `image` that has been read and found whole, unless it must be left alone.
+    pub fn as_compared(&self, image: Stamp) -> Option<Self> {
+        // The caller has no turn, and must not bring back a claim that is being withdrawn.
+        let is_settled = !self.has(Fact::Pending);
+        is_settled.then(|| Self([&self.0[..], &Fact::Compared(image).digest()].concat()))
+    }
+
+    /// Whether the marked `image` is unchanged since it was read and found whole.
+    pub fn was_compared(&self, image: Stamp) -> bool {
+        self.has(Fact::Compared(image))
     }
 
     /// This mark for an image that has outlived later ones, unless there is none to change.

@@ -11,9 +11,9 @@
 //! No read depends on any of this. If a doubt is wrong, an older checkpoint is kept for longer.
 //!
 //! `touch`, `cp -r` and `rsync -a` put every image in doubt, and a job script may do that before each
-//! job. So such images are read, when that would let enough checkpoints expire or the folder is full.
+//! job. So such an image is read once another could expire for its sake, and is marked if it is whole.
 
-use sheaf_core::folder::{Condition, DAMAGED_DIR, Description, Format, Found, OWN_DIR};
+use sheaf_core::folder::{Condition, DAMAGED_DIR, Description, Format, Found, OWN_DIR, Stamp};
 use sheaf_core::folder::{damage_note, parse_damage_note};
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{AttemptId, Checkpoint, SheafError, Status};
@@ -25,7 +25,7 @@ use super::ownership::unless_unreadable;
 use super::{Checkpoints, Save};
 
 /// A save reads at most so many images for each checkpoint that may then expire.
-const READS_FOR_AN_EXPIRY: usize = 2;
+const READS_FOR_AN_EXPIRY: usize = 8;
 
 /// The checkpoints of one file in which jobs have met rot.
 pub(super) type Rotten = [(Checkpoint, AttemptId)];
@@ -149,10 +149,17 @@ impl Change {
         }
         let image = self.image_of(description.checkpoint.number, description.checkpoint.attempt);
         let Some(stamp) = self.folder.stamp(&image).await? else { return Ok(true) };
-        if self.compared.lock().iter().any(|compared| compared.is_same_version(stamp)) {
+        if self.has_compared(stamp) {
             return Ok(false);
         }
-        Ok(!self.is_as_marked(stamp, &image).await?)
+        if self.is_as_marked(stamp, &image).await? {
+            return Ok(false);
+        }
+        Ok(!self.mark_on(&image).await?.was_compared(stamp))
+    }
+
+    fn has_compared(&self, image: Stamp) -> bool {
+        self.compared.lock().iter().any(|compared| compared.is_same_version(image))
     }
 
     /// Those of these `numbers` whose images may have been edited.
@@ -166,10 +173,18 @@ impl Change {
         Ok(for_all(numbers.to_vec(), if_doubted).await?.into_iter().flatten().collect())
     }
 
-    /// Reads the images of the `doubted`. From now on this change counts those that are whole.
+    /// Reads the images of the `doubted`, so that those which are whole count again.
     async fn clear_of_doubt(&self, doubted: Vec<KeptCheckpoint>) -> Result<(), SheafError> {
         for kept in doubted {
             unless_unreadable(self.check_unedited(&kept).await)?;
+            let image = self.image_of(kept.number, kept.attempt);
+            let stamp = self.folder.stamp(&image).await?;
+            // Otherwise each of the next saves would read it again.
+            if let Some(stamp) = stamp.filter(|stamp| self.has_compared(*stamp))
+                && let Some(mark) = self.mark_on(&image).await?.as_compared(stamp)
+            {
+                self.change_mark(&image, mark).await?;
+            }
         }
         Ok(())
     }
@@ -202,9 +217,7 @@ impl Save {
             return Ok(());
         }
         let doubted = change.doubted(staying).await?;
-        if doubted.len() > READS_FOR_AN_EXPIRY * surplus.len() {
-            return Ok(());
-        }
-        change.clear_of_doubt(doubted).await
+        let newest = doubted.into_iter().rev().take(READS_FOR_AN_EXPIRY * surplus.len());
+        change.clear_of_doubt(newest.collect()).await
     }
 }

@@ -316,7 +316,7 @@ impl Change {
         self.folder.stamp(self.target()).await
     }
 
-    async fn mark_on(&self, path: &str) -> Result<Mark, SheafError> {
+    pub(super) async fn mark_on(&self, path: &str) -> Result<Mark, SheafError> {
         let files = &self.folder.files;
         let mark = unless_absent(files.mark(path).await).map(|it| Mark(it.unwrap_or_default()));
         unless_unreadable(mark.map_err(files.error("look at", path)))
@@ -500,7 +500,7 @@ impl Change {
         Ok(GoneBack(mark.unwrap_or_default()))
     }
 
-    async fn change_mark(&self, image: &str, mark: Mark) -> Result<(), SheafError> {
+    pub(super) async fn change_mark(&self, image: &str, mark: Mark) -> Result<(), SheafError> {
         let marked = unless_absent(self.folder.files.set_mark(image, mark.0).await);
         unless_unreadable(marked.map(drop).map_err(self.folder.cannot("mark", image)))
     }
