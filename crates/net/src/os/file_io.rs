@@ -9,7 +9,7 @@
 //!
 //! journal/folder-speed.md has the measurements.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, IoSlice};
 use std::os::unix::fs::{FileExt, MetadataExt};
 
@@ -22,7 +22,7 @@ use sheaf_core::extents::Extents;
 
 use super::beneath::{Dir, FILE_MODE};
 use super::client_cache::ClientCache;
-use super::sys;
+use super::{marks, sys};
 use crate::{Buffer, OpenMode, ReadBack};
 
 /// Direct I/O needs addresses, offsets and lengths that are multiples of this.
@@ -58,6 +58,19 @@ fn check_only_name(dir: &Dir, path: &str, inode: u64) -> io::Result<()> {
         return Ok(());
     }
     Err(io::Error::new(ErrorKind::InvalidData, "another program has linked or replaced it"))
+}
+
+/// As [`check_only_name`], but it allows for a backup by `cp -al`, which links a `file` that is being saved.
+/// So a new file is marked with its name, which only one who may write it can do. Its seal replaces that mark.
+fn check_is_own(dir: &Dir, path: &str, file: &File, found: &Metadata) -> io::Result<()> {
+    let name = path.rsplit('/').next().unwrap_or(path).as_bytes();
+    match check_only_name(dir, path, found.ino()) {
+        Err(error) if error.kind() == ErrorKind::InvalidData && marks::get_from(file)? == name => {}
+        // Without the mark, only such a backup fails the save.
+        Ok(()) if found.len() == 0 => _ = marks::attach(file, name),
+        checked => checked?,
+    }
+    Ok(())
 }
 
 /// Calls `transfer` for each run of `places`. A run goes on while the next place `joins` it.
@@ -107,8 +120,10 @@ impl FileIo {
         } else {
             dir.open_file(path, access)?
         };
-        if matches!(mode, OpenMode::Write | OpenMode::CreateShared) {
-            check_only_name(dir, path, found.ino())?;
+        match mode {
+            OpenMode::Write => check_is_own(dir, path, &cached, &found)?,
+            OpenMode::CreateShared => check_only_name(dir, path, found.ino())?,
+            _ => {}
         }
         if reads_back {
             // An image that seems to have been read by another program is copied, which only takes time.

@@ -68,15 +68,18 @@ fn stamp_from(found: Statx) -> Stamp {
     }
 }
 
+pub fn attach(file: &File, mark: &[u8]) -> Result<(), Errno> {
+    fs::fsetxattr(file, ATTRIBUTE, mark, XattrFlags::empty())
+}
+
 pub fn set(root: &Dir, path: &str, mark: &[u8]) -> io::Result<()> {
     let (file, found) = root.open_file(path, OFlags::RDONLY)?;
-    let attach = || fs::fsetxattr(&file, ATTRIBUTE, mark, XattrFlags::empty());
     let mode = Mode::from_raw_mode(found.mode());
-    let mut attached = attach();
+    let mut attached = attach(&file, mark);
     // An image is read-only if its user has made the flat file so. Not even its owner can mark it then.
     let is_read_only = attached == Err(Errno::ACCESS) && !mode.contains(Mode::WUSR);
     if is_read_only && fs::fchmod(&file, mode | Mode::WUSR).is_ok() {
-        attached = attach();
+        attached = attach(&file, mark);
         fs::fchmod(&file, mode)?;
     }
     unless_refused(attached)
