@@ -25,3 +25,4 @@ That was once undone, because files in `.sheaf` inherit the folder's list and no
 ## What remains
 
 A colleague who finishes a dead job's commit cannot change that job's file. It then has the rights of the time of its sealing, and he is warned.
+`interfaces/colleague_who_finishes_a_commit_undoes_a_chmod` shows it. If he refused, he would be locked out. If he left the old file, a paused rank could see success before it was replaced.

@@ -9,16 +9,17 @@ hid the edit. And `sheaf verify` wrote nothing, so rot that it had reported stil
 
 A commit compares the time and length of each flat image with its mark, and `verify` leaves the note that jobs leave. The two places that noted edits have gone.
 
-`touch` and `cp -r` change the time too, and people touch files to escape a purge. These options were reasoned, and only the last was built.
+`touch` and `cp -r` change the time too, `rsync -a` and `tar` drop the mark, and people touch files to escape a purge. The first two options were reasoned, and the others built.
 
 | an image whose time has changed | cost |
 | --- | --- |
 | never counts | With `keep` = 2 the next save keeps three. A folder with room for three then refuses every save |
-| is read | After a copy, a file that keeps 200 reads 199 images in one save |
-| is read and marked afresh | As that, once. It writes to old checkpoints, and fails for a colleague's |
-| **is read only if it is the base of the save** | At most one image, before the turn. It is exact for `keep` = 2. A higher `keep` keeps up to `keep` - 1 too many for a while |
+| is read | After a copy, a file that keeps 200 reads 199 images in one save, and 198 in the next |
+| is read only if it is the base of the save | Exact for `keep` = 2. With a `touch` before each save, a file that keeps 3 had 4, 5, 6 and then 7. After one `touch`, a folder with room for `keep` + 1 took one save and refused the next two |
+| is read once two readings let one checkpoint expire, or the folder is full | Bounded. But the save that meets the full folder must copy its image, and failed for want of those few MiB |
+| **is read, up to eight for each checkpoint too many, and marked as compared. A full folder has all read** | Exact up to `keep` = 9, and a file that keeps 12 had at most 13. Each image is read about once for each `touch`, within a save |
 
-After `touch` that reading is the one by which the save already tells `DIR/FILE` for its own. After `cp -r` of a whole folder it is a second one.
+An image that cannot be marked, such as a colleague's, is read by each save that needs it. Only expiry goes by the new mark: many touched files have one time, which would be too weak a reason to replace `DIR/FILE`.
 
 `verify` leaves no note in a sticky folder that lacks `.sheaf`, since whoever makes that directory there locks everybody else out.
 A note is known only to its own store, and goes with `.sheaf`. Rot that nobody has read still counts: it can come just after any check.
