@@ -144,29 +144,34 @@ impl Change {
 
     /// Whether a checkpoint has a flat image, and nothing shows that to be as it was saved.
     async fn may_be_edited(&self, description: &Description) -> Result<bool, SheafError> {
+        Ok(self.lacks_mark(description).await?
+            && self.as_compared(&description.checkpoint).await?.is_none())
+    }
+
+    /// Whether a checkpoint has a flat image, and no mark vouches for that as it is now.
+    async fn lacks_mark(&self, description: &Description) -> Result<bool, SheafError> {
         if description.policy.format != Format::Flat {
             return Ok(false);
         }
         let image = self.image_of(description.checkpoint.number, description.checkpoint.attempt);
         let Some(stamp) = self.folder.stamp(&image).await? else { return Ok(true) };
-        if self.has_compared(stamp) {
-            return Ok(false);
-        }
         if self.is_as_marked(stamp, &image).await? {
             return Ok(false);
         }
         Ok(!self.mark_on(&image).await?.was_compared(stamp))
     }
 
-    fn has_compared(&self, image: Stamp) -> bool {
-        self.compared.lock().iter().any(|compared| compared.is_same_version(image))
+    /// The stamp of the image of `kept`, if that is unchanged since this change found it whole.
+    async fn as_compared(&self, kept: &KeptCheckpoint) -> Result<Option<Stamp>, SheafError> {
+        let stamp = self.folder.stamp(&self.image_of(kept.number, kept.attempt)).await?;
+        Ok(stamp.filter(|now| self.compared.lock().iter().any(|then| then.is_same_version(*now))))
     }
 
-    /// Those of these `numbers` whose images may have been edited.
+    /// Those of these `numbers` whose images lack a mark that vouches for them.
     async fn doubted(&self, numbers: &[Checkpoint]) -> Result<Vec<KeptCheckpoint>, SheafError> {
         let if_doubted = async |number| match self.checkpoints.get(number).await? {
             Some(Found { description: Ok(description), .. }) => {
-                Ok(self.may_be_edited(&description).await?.then_some(description.checkpoint))
+                Ok(self.lacks_mark(&description).await?.then_some(description.checkpoint))
             }
             _ => Ok(None),
         };
@@ -176,11 +181,12 @@ impl Change {
     /// Reads the images of the `doubted`, so that those which are whole count again.
     async fn clear_of_doubt(&self, doubted: Vec<KeptCheckpoint>) -> Result<(), SheafError> {
         for kept in doubted {
-            unless_unreadable(self.check_unedited(&kept).await)?;
+            if self.as_compared(&kept).await?.is_none() {
+                unless_unreadable(self.check_unedited(&kept).await)?;
+            }
             let image = self.image_of(kept.number, kept.attempt);
-            let stamp = self.folder.stamp(&image).await?;
             // Otherwise each of the next saves would read it again.
-            if let Some(stamp) = stamp.filter(|stamp| self.has_compared(*stamp))
+            if let Some(stamp) = self.as_compared(&kept).await?
                 && let Some(mark) = self.mark_on(&image).await?.as_compared(stamp)
             {
                 self.change_mark(&image, mark).await?;
@@ -212,8 +218,9 @@ impl Save {
         }
         let numbers = change.checkpoints.numbers().await?;
         let (surplus, staying) = numbers.split_at(numbers.len().saturating_sub(wanted));
-        // A file may keep thousands, and any that is in doubt will be the oldest one day.
-        if surplus.is_empty() || change.doubted(&staying[..1]).await?.is_empty() {
+        // A file may keep thousands, and any that is in doubt will be among the oldest one day.
+        let oldest = &staying[..staying.len().min(READS_FOR_AN_EXPIRY)];
+        if surplus.is_empty() || change.doubted(oldest).await?.is_empty() {
             return Ok(());
         }
         let doubted = change.doubted(staying).await?;
