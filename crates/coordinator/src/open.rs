@@ -61,6 +61,8 @@ impl Attempt<'_> {
             loop {
                 let answer =
                     ledger.open(self.id, file, purpose, timeouts::lease(self.silence)).await;
+                // Otherwise the wait for aggregators would begin only after this one for servers.
+                self.retry.note_aggregators_down(self.pool.are_all_down());
                 match answer {
                     Err(error) if error == CatalogError::NoQuorum.into() => {
                         retries.wait_or_fail(error).await?

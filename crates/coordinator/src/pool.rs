@@ -62,6 +62,11 @@ impl AggregatorPool {
         self.aggregators.iter().for_each(|aggregator| drop(aggregator.peer.link()));
     }
 
+    /// Whether there are aggregators, and each failed to answer last time.
+    pub fn are_all_down(&self) -> bool {
+        !self.aggregators.is_empty() && self.aggregators.iter().all(|it| it.peer.is_down())
+    }
+
     /// Whether any aggregator can be reached.
     pub async fn any_answers(&self) -> bool {
         let links = self.aggregators.iter().map(|aggregator| aggregator.peer.link());

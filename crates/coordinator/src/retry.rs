@@ -131,6 +131,14 @@ impl<'a> RetryPolicy<'a> {
         self.state().clock.tasks_ended();
     }
 
+    /// For an attempt that has no tasks yet. Its first one counts as failing while all aggregators `are_down`.
+    pub fn note_aggregators_down(&self, are_down: bool) {
+        match are_down {
+            true => self.state().clock.count_as_failing(Work::Task(0)),
+            false => self.tasks_ended(),
+        }
+    }
+
     /// Gives the attempt up, for want of `task`, so that no outer step tries again.
     pub fn refuse(&self, task: Option<Arc<Task>>) {
         let mut state = self.state();
@@ -268,7 +276,7 @@ impl Retries<'_> {
 
     /// For a step that needs every server, and so counts as failing whenever they are short.
     pub fn need_all_servers(&self) {
-        self.policy.state().clock.failed(self.work, Lack::Service);
+        self.policy.state().clock.count_as_failing(self.work);
     }
 }
 

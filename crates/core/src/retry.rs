@@ -169,6 +169,14 @@ impl RefusalClock {
         !self.unsettled_for.is_zero() || self.failing.values().all(|time| *time < limit)
     }
 
+    /// Has later failures count for `work` too, which is known to be unable to succeed just now.
+    pub fn count_as_failing(&mut self, work: Work) {
+        if self.failing.is_empty() {
+            self.begin_failing(work);
+        }
+        self.failing.entry(work).or_default();
+    }
+
     fn begin_failing(&mut self, work: Work) {
         if self.failing.is_empty() {
             self.lack = Lack::Service;
@@ -180,6 +188,10 @@ impl RefusalClock {
             self.since_failure = Duration::ZERO;
         }
         self.failing.entry(work).or_default();
+        self.note_hurt();
+    }
+
+    fn note_hurt(&mut self) {
         self.has_shortage_hurt |= self.short_for < self.limits.shortage;
     }
 
@@ -275,6 +287,7 @@ impl TaskTries {
             clock.begin_failing(task);
             true
         };
+        clock.note_hurt();
         is_excused || clock.failed(task, lack)
     }
 

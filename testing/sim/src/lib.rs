@@ -97,6 +97,8 @@ pub enum Scenario {
     DeadAndCrawling,
     /// As `TooFew`, where a server whose disk hangs is also paused.
     HungAndPaused,
+    /// A call first waits for servers, and then finds no aggregator.
+    TwoLacks,
     /// As `Crawling`, where disks stall briefly beside an aggregator that reaches no server.
     ShortStall,
     /// Every disk crawls, and perhaps one aggregator or server is lost. No call may be refused.
@@ -278,6 +280,7 @@ pub fn simulate(
             cluster = world::plain_cluster(3, 2, 1, 64)
         }
         Scenario::HungAndPaused => cluster = world::plain_cluster(2, 1, 1, 256),
+        Scenario::TwoLacks => cluster = world::plain_cluster(8, 1, 1, 256),
         Scenario::ShortStall => cluster = world::plain_cluster(4, 2, 1, 4096),
         Scenario::Crawling => cluster = scripted::crawling::cluster(&rng),
         Scenario::SilentNode => cluster = scripted::silent_node::cluster(&rng),

@@ -210,6 +210,11 @@ fn a_pause_of_a_server_whose_disk_hangs_does_not_put_off_a_refusal() {
 }
 
 #[test]
+fn the_waits_for_servers_and_for_aggregators_do_not_add_up() {
+    holds(Scenario::TwoLacks, 100, "status Unavailable");
+}
+
+#[test]
 fn a_short_stall_refuses_no_call_beside_an_aggregator_that_keeps_failing() {
     holds(Scenario::ShortStall, 100, "revoked");
 }

@@ -166,6 +166,33 @@ pub async fn pause_hung_server(world: &Arc<World>) {
     }
 }
 
+/// The only aggregator is gone for good, and most servers for nearly as long as a call waits for them.
+pub async fn lack_servers_then_aggregators(world: &Arc<World>) {
+    let file = File::dense("climate", 8 * world.cluster.stripe);
+    let cut_off = async |site, length| {
+        world.fault_log.add(site, Effect::Impaired, world.now(), length);
+        let _cut = world.impose(&[Condition::Cut(Some(site), None)]);
+        world.sleep(length).await;
+    };
+    let length = Duration::from_secs(world.rng.within(25..=35));
+    let servers = world.servers().into_iter().skip(1).map(|site| (site, length));
+    let outages = servers.chain([(world.aggregators()[0], OUTAGE)]);
+    let cuts = Vec::from_iter(outages.map(|(site, length)| cut_off(site, length)));
+    let fail = async {
+        world.triggers.wait_for(Trigger::Step(Step::RankEntering), 0).await;
+        join_all(cuts).await;
+    };
+    tokio::select! {
+        biased;
+        () = fail => {}
+        () = run(world, save(world, &file, 1, file.limit)) => {}
+        // The two waits together would leave nothing of the 60 s for any other delay.
+        () = world.sleep(length + 20 * SECOND) => {
+            world.violate(Promise::Progress, "the wait for an aggregator began anew".to_owned());
+        }
+    }
+}
+
 /// Mostly one server more than parity covers. Otherwise many, which all fail in the same way.
 fn draw_faults(world: &World) -> Vec<(ServerId, Fault)> {
     let rng = &world.rng;
