@@ -309,6 +309,26 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_step_ends_at_once_with_an_error_that_cannot_pass() {
+        let context = context(cluster(0, 0));
+        let mut retries = RetryPolicy::new(&context, Duration::from_secs(20)).start_rounds();
+        assert!(retries.wait_or_fail(Status::Corrupt.because("")).await.is_err());
+        assert_eq!(context.host.now(), Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_repaired_record_gives_a_refused_attempt_one_more_try_and_only_once() {
+        let context = context(cluster(0, 0));
+        let policy = RetryPolicy::new(&context, Duration::from_secs(20));
+        let mut retries = policy.start("fail");
+        while retries.wait_or_fail(Status::Unavailable.because("")).await.is_ok() {}
+        drop(retries);
+        assert!(policy.start_again());
+        assert!(policy.start("fail").note_or_fail(Status::Unavailable.because("")).is_err());
+        assert!(!policy.start_again());
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_prompt_answer_from_the_catalog_adds_no_time() {
         assert!((24..27).contains(&given_up_after(Duration::from_secs(3)).await.as_secs()));
     }

@@ -199,6 +199,8 @@ impl RefusalClock {
     fn time_added_by(&self, work: Work) -> Duration {
         let Limits { failing, shortage, one_try, .. } = self.limits;
         let is_second_slow_try = self.since_failure > one_try && self.since_progress >= 2 * one_try;
+        // Tasks were at work for most of so long a gap, unless the attempt was making room.
+        let is_other_trouble = self.since_failure >= 2 * one_try && self.lack == Lack::Service;
         let lasting = if self.short_for >= shortage { self.supply } else { Supply::Enough };
         let most = match (work, lasting) {
             // One more try would end too late.
@@ -208,8 +210,7 @@ impl RefusalClock {
             (_, Supply::Lagging | Supply::Crawling) => failing / TRIES_WITH_A_SLOW_SERVER,
             // Each round may have met another fault, and spent most of its time on mending that.
             (Work::Rounds, _) => failing / (LEAST_ROUNDS - 1),
-            // Tasks were at work for most of such a gap, and this is other trouble.
-            (Work::Task(_), _) if self.since_failure >= 2 * one_try => one_try / 4,
+            (Work::Task(_), _) if is_other_trouble => one_try / 4,
             // A try that took longer was at work for the rest of the time.
             _ => one_try,
         };

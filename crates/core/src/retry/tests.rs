@@ -91,6 +91,12 @@ fn lack_of_space_outlasts_a_cut_from_a_server_that_may_have_room() {
 }
 
 #[test]
+fn a_long_search_for_room_counts_as_lack_of_space() {
+    let ended = attempt().ends_at([1, 45], |it, _| it.clock.failed(Work::Task(0), Lack::Room));
+    assert_eq!(ended, Some(45));
+}
+
+#[test]
 fn an_error_that_cannot_pass_is_not_retried() {
     assert!(!may_pass(&Status::Corrupt.because("")));
     assert!(!may_pass(&SheafError::broken_invariant("a rule", "a file", 1)));
