@@ -178,6 +178,10 @@ impl FaultLog {
         self.failed_disks.lock().get(&server).is_some_and(|since| *since < moment)
     }
 
+    pub fn was_any_server_out(&self, since: Duration) -> bool {
+        self.any(|fault| matches!(fault.site, Site::Server(_)) && fault.has_effect_at(since))
+    }
+
     pub fn has_unrepaired_loss(&self) -> bool {
         self.any(|fault| fault.is_loss() && fault.repaired_at.is_none())
     }

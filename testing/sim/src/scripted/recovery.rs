@@ -50,7 +50,9 @@ pub async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         injector.phase.enter(Phase::Healing);
     };
     let rollbacks = async {
+        let mut last_began = world.now();
         for _ in 0..world.rng.within(1..=3) {
+            last_began = world.now();
             match scenario {
                 Scenario::Partition => rollback_in_partition(world, host, &jobs_are_over).await,
                 Scenario::OldDisk => {
@@ -67,6 +69,9 @@ pub async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
             if world.rng.one_in(2) {
                 purge(world, host).await.ok();
             }
+        }
+        if !world.fault_log.was_any_server_out(last_began) {
+            return;
         }
         tokio::select! {
             biased;
