@@ -279,7 +279,7 @@ fn holds(faults: &[Fault]) {
             // The other tasks need an aggregator too.
             Fault::HopelessTask => 2..=3,
             // With three, each has millions of states.
-            Fault::ShortCut | Fault::Isolation => 1..=2,
+            Fault::ShortCut | Fault::Isolation | Fault::Crawl => 1..=2,
             _ => 1..=3,
         };
         for aggregators in counts {

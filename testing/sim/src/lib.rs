@@ -290,7 +290,10 @@ pub fn simulate(
     }
     let needs_aggregators = matches!(
         scenario,
-        Scenario::DeadAggregators | Scenario::StalledJobs | Scenario::ShortStall
+        Scenario::DeadAggregators
+            | Scenario::StalledJobs
+            | Scenario::ShortStall
+            | Scenario::TwoLacks
     );
     if seed % 3 == 2 && !needs_aggregators {
         cluster.aggregators.clear();

@@ -255,6 +255,15 @@ fn the_wait_for_many_hung_disks_counts_once_anything_has_failed() {
 }
 
 #[test]
+fn a_failure_that_adds_no_time_still_shows_that_a_shortage_hurts() {
+    let mut attempt = attempt();
+    attempt.tasks_fail(&[], [1]);
+    attempt.clock.observe(Supply::Crawling);
+    attempt.tasks_fail(&[grant(1, 1, 0)], [10]);
+    assert_eq!(attempt.lacks_servers_at(10..100), Some(41));
+}
+
+#[test]
 fn progress_outweighs_a_shortage_unless_the_rest_cannot_take_a_save() {
     let ends_at = |supply| {
         let mut attempt = attempt();
