@@ -169,6 +169,14 @@ impl RefusalClock {
         !self.unsettled_for.is_zero() || self.failing.values().all(|time| *time < limit)
     }
 
+    /// Has later failures count for `work` too, which is known to be unable to succeed just now.
+    pub fn count_as_failing(&mut self, work: Work) {
+        if self.failing.is_empty() {
+            self.begin_failing(work);
+        }
+        self.failing.entry(work).or_default();
+    }
+
     fn begin_failing(&mut self, work: Work) {
         if self.failing.is_empty() {
             self.lack = Lack::Service;
@@ -180,6 +188,10 @@ impl RefusalClock {
             self.since_failure = Duration::ZERO;
         }
         self.failing.entry(work).or_default();
+        self.note_hurt();
+    }
+
+    fn note_hurt(&mut self) {
         self.has_shortage_hurt |= self.short_for < self.limits.shortage;
     }
 
@@ -187,6 +199,8 @@ impl RefusalClock {
     fn time_added_by(&self, work: Work) -> Duration {
         let Limits { failing, shortage, one_try, .. } = self.limits;
         let is_second_slow_try = self.since_failure > one_try && self.since_progress >= 2 * one_try;
+        // Tasks were at work for most of so long a gap, unless the attempt was making room.
+        let is_other_trouble = self.since_failure >= 2 * one_try && self.lack == Lack::Service;
         let lasting = if self.short_for >= shortage { self.supply } else { Supply::Enough };
         let most = match (work, lasting) {
             // One more try would end too late.
@@ -196,8 +210,7 @@ impl RefusalClock {
             (_, Supply::Lagging | Supply::Crawling) => failing / TRIES_WITH_A_SLOW_SERVER,
             // Each round may have met another fault, and spent most of its time on mending that.
             (Work::Rounds, _) => failing / (LEAST_ROUNDS - 1),
-            // Tasks were at work for most of such a gap, and this is other trouble.
-            (Work::Task(_), _) if self.since_failure >= 2 * one_try => one_try / 4,
+            (Work::Task(_), _) if is_other_trouble => one_try / 4,
             // A try that took longer was at work for the rest of the time.
             _ => one_try,
         };
@@ -275,6 +288,7 @@ impl TaskTries {
             clock.begin_failing(task);
             true
         };
+        clock.note_hurt();
         is_excused || clock.failed(task, lack)
     }
 

@@ -91,6 +91,12 @@ fn lack_of_space_outlasts_a_cut_from_a_server_that_may_have_room() {
 }
 
 #[test]
+fn a_long_search_for_room_counts_as_lack_of_space() {
+    let ended = attempt().ends_at([1, 45], |it, _| it.clock.failed(Work::Task(0), Lack::Room));
+    assert_eq!(ended, Some(45));
+}
+
+#[test]
 fn an_error_that_cannot_pass_is_not_retried() {
     assert!(!may_pass(&Status::Corrupt.because("")));
     assert!(!may_pass(&SheafError::broken_invariant("a rule", "a file", 1)));
@@ -246,6 +252,15 @@ fn the_wait_for_many_hung_disks_counts_once_anything_has_failed() {
     assert_eq!(attempt.lacks_servers_at(0..100), None);
     attempt.tasks_fail(&[], [100]);
     assert!(attempt.clock.lacks_servers());
+}
+
+#[test]
+fn a_failure_that_adds_no_time_still_shows_that_a_shortage_hurts() {
+    let mut attempt = attempt();
+    attempt.tasks_fail(&[], [1]);
+    attempt.clock.observe(Supply::Crawling);
+    attempt.tasks_fail(&[grant(1, 1, 0)], [10]);
+    assert_eq!(attempt.lacks_servers_at(10..100), Some(41));
 }
 
 #[test]
