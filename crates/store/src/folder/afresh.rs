@@ -172,6 +172,14 @@ impl Folder {
         Box::pin(self.sync_unless_removed(parent_dir(dir))).await
     }
 
+    /// A Lustre server that restarts may undo a rename that it had yet to commit, and a later sync
+    /// succeeds. So a rename is looked at again after its sync, and this is the error for its `path`.
+    pub(super) fn undone(&self, path: &str) -> SheafError {
+        let path = self.files.show(path);
+        let why = format!("the file system has undone the change to {path}; try again");
+        sheaf_core::Status::Unavailable.because(why)
+    }
+
     pub(super) async fn remove_tree(&self, dir: &str) -> Result<(), SheafError> {
         self.refresh(dir).await?;
         self.files.remove_tree(dir).await.map_err(self.cannot("remove", dir))

@@ -529,11 +529,8 @@ impl Change {
             let old_name = self.folder.with_room_to_remove(|| self.checkpoints.sync_old_names());
             try_join(new_name, old_name).await?;
         }
-        // A Lustre server that restarts may undo a rename that it had yet to commit, and a later sync succeeds.
         if self.folder.exists(&self.dir()).await? {
-            let dir = self.folder.files.show(&self.checkpoints.dir_of(number));
-            let why = format!("the file system has undone the rename to {dir}; save again");
-            return Err(Status::Unavailable.because(why));
+            return Err(self.folder.undone(&self.checkpoints.dir_of(number)));
         }
         if format == Format::Flat && !self.publish(number, self.ticket.attempt, commit).await? {
             // The commit cannot be taken back, and the next save is refused in the same words.

@@ -236,8 +236,17 @@ impl Change {
             // Even if nothing was staged any more, since whoever renamed it may not have synced yet.
             folder.sync_unless_removed(parent_dir(self.target())).await?;
         }
+        if commit == Commit::Own && is_published && self.is_staged_again().await? {
+            return Err(folder.undone(self.target()));
+        }
         self.withdraw_claim(&image, has_image && is_published).await?;
         Ok(is_published)
+    }
+
+    /// Whether the image has its staged name, and not the file's.
+    async fn is_staged_again(&self) -> Result<bool, SheafError> {
+        let Some(staged) = self.folder.stamp(&self.staged_image()).await? else { return Ok(false) };
+        Ok(self.folder.stamp(self.target()).await?.is_none_or(|file| !file.is_same_file(staged)))
     }
 
     async fn rename_staged(

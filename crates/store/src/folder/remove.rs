@@ -379,6 +379,12 @@ impl Change {
         for &number in &numbers {
             self.remove_checkpoint(number).await?;
             self.folder.sync_dir(&self.checkpoints.dir).await?;
+            let dir = self.checkpoints.dir_of(number);
+            if self.folder.exists(&dir).await? {
+                // After the end of the turn, a save may have used the number again.
+                self.check_turn().await?;
+                return Err(self.folder.undone(&dir));
+            }
         }
         // The saves that have begun have lost their bases. A file's first save has none to lose, and
         // nothing shows yet whether its job is dead, so that is left to a sweep.
