@@ -11,7 +11,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use nix::unistd::geteuid;
-use sheaf_core::ByteRange;
 use sheaf_core::arrays::Contents;
 use sheaf_core::folder::ARRAYS_SUFFIX;
 use sheaf_net::os::CheckedFile;
@@ -104,7 +103,7 @@ pub fn publish(mut image: Replacement, arrays: &Contents) -> Result<()> {
     let draft = |text: &[u8]| -> Result<Replacement> {
         let draft = image.companion(&path)?;
         let file = CheckedFile::new(draft.file())?;
-        file.write(&[ByteRange::at(0, text.len() as u64)].into_iter().collect(), text)?;
+        file.write_at(0, text)?;
         file.sync()?;
         Ok(draft)
     };

@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use rustix::fs::{OFlags, SeekFrom, fcntl_setfl, ioctl_ficlone, seek};
 use rustix::io::Errno;
 use sheaf_core::comm::Comm;
+use sheaf_net::os::CheckedFile;
 
 use crate::entry::{Entry, Status, Version};
 use crate::error::{Result, if_present, insist, undone};
@@ -134,6 +135,17 @@ fn open_source(place: &Place, inode: u64, held: Option<&File>) -> Result<File> {
     if Status::of(&source)?.version.inode == inode { Ok(source) } else { Err(conflict()) }
 }
 
+/// Opens the `inode` that is to be copied into, unless another file has its name. Its mode may allow only
+/// writing, so it is opened for reading just where the copy is read back.
+pub fn open_target(entry: &Entry, inode: u64) -> io::Result<Option<File>> {
+    match entry.open_inode(inode, OFlags::WRONLY)? {
+        Some(target) if insist(|| CheckedFile::reads_back(&target))? => {
+            entry.open_inode(inode, OFlags::RDWR)
+        }
+        opened => Ok(opened),
+    }
+}
+
 /// Copies this rank's share of the `work`. `held` is as for [`Copy::begin`].
 pub fn copy_share(
     comm: Comm,
@@ -148,7 +160,7 @@ pub fn copy_share(
         return Ok(());
     }
     let target = if stage == Stage::Hollow { place.draft(id) } else { place.note(id, Note::Copy) };
-    let target = open(&target, work.target_inode, OFlags::WRONLY)?;
+    let target = open_target(&target, work.target_inode)?.ok_or_else(conflict)?;
     let source = open_source(place, work.source_inode, held)?;
     bypass_stale_cache(place, &source, &target);
     Ok(copy_range(&source, &target, share)?)
@@ -187,20 +199,21 @@ fn share_of(length: u64, comm: Comm) -> Range<u64> {
 
 /// Copies `range` to the same place in `to`, which must have only zeros there, and syncs it.
 fn copy_range(from: &File, to: &File, mut range: Range<u64>) -> io::Result<()> {
+    let to = insist(|| CheckedFile::new(to))?;
     let mut buffer = vec![0; STEP as usize];
     while let Some(data) = next_data(from, range.clone()) {
         for offset in data.clone().step_by(STEP as usize) {
             let bytes = &mut buffer[..STEP.min(data.end - offset) as usize];
             from.read_exact_at(bytes, offset)?;
             if bytes.iter().any(|byte| *byte != 0) {
-                to.write_all_at(bytes, offset)?;
+                to.write_at(offset, bytes)?;
             }
         }
         range.start = data.end;
     }
     // An error in writing back is reported only to descriptors that were open, so not to MPI's sync
     // on another node.
-    to.sync_all()
+    to.sync()
 }
 
 /// The first part of `range` that is not known to be a hole.

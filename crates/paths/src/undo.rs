@@ -11,7 +11,7 @@ use std::io;
 
 use rustix::fs::OFlags;
 
-use crate::copy::fill_empty;
+use crate::copy::{fill_empty, open_target};
 use crate::entry::Status;
 use crate::error::{Result, insist, may_pass, outlast_faults};
 use crate::place::{Note, Place, random};
@@ -21,7 +21,7 @@ use crate::rivals::conflict;
 /// Gives the `draft` the bytes of the `job`'s copy of the previous version, whose inode is `copy`.
 pub fn restore_previous(place: &Place, job: u64, draft: &Draft, copy: u64) -> Result<()> {
     let source = place.previous(job).open_inode(copy, OFlags::RDONLY)?.ok_or_else(conflict)?;
-    let target = place.file().open_inode(draft.inode, OFlags::WRONLY)?.ok_or_else(conflict)?;
+    let target = open_target(&place.file(), draft.inode)?.ok_or_else(conflict)?;
     outlast_faults(|| {
         target.set_len(0)?;
         Ok(fill_empty(place, &source, &target)?)

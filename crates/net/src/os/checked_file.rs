@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 
+use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 
 use super::client_cache::ClientCache;
@@ -16,10 +17,15 @@ pub struct CheckedFile {
 }
 
 impl CheckedFile {
-    /// Another descriptor of `file`, which must be open for reading and writing.
+    /// Another descriptor of `file`, which must also be open for reading if [`Self::reads_back`].
     pub fn new(file: &File) -> io::Result<Self> {
-        let read_back = ReadBack::new(ClientCache::default().is_lustre(file))?;
+        let read_back = ReadBack::new(Self::reads_back(file))?;
         Ok(Self { file: file.try_clone()?, read_back })
+    }
+
+    /// Whether a sync of `file` would read it.
+    pub fn reads_back(file: &File) -> io::Result<bool> {
+        ClientCache::default().is_lustre(file)
     }
 
     /// Extends the file with a hole.
@@ -36,6 +42,11 @@ impl CheckedFile {
         }
         self.read_back.note(places, bytes);
         Ok(())
+    }
+
+    /// As [`Self::write`], for one place.
+    pub fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write(&Extents::from_iter([ByteRange::at(offset, bytes.len() as u64)]), bytes)
     }
 
     /// Makes all that has been written durable. It must not be retried after a failure.
