@@ -27,7 +27,35 @@ Every sync of a directory on which a promise rests goes through `make_names_dura
 The file needs an inode. A change therefore draws on the reserve, and a reader goes without the sync, as on a read-only mount.
 A denial is excused only if `faccessat` agrees with it, since a server also denies a user whom it has failed to look up.
 
-RESULTS
+## On Lustre 2.17.0
+
+One emulated machine had two metadata targets and two storage targets on ZFS 2.3.4, and the client. ZFS committed by its clock every 120 s, and a reset of the machine was the power cut.
+The scripts are in `testing/file_systems/`. Each cut was made once, on builds from different stages of the work. Directories were on one server, striped over both, or dealt to them in turn.
+
+| a power cut just after | 3f5e5dc8, one server | now |
+| --- | --- | --- |
+| a save in `segments` | lost | held: one server, striped, in turn (twice) |
+| a save in `flat` | lost | held: striped (twice), in turn |
+| a close under `SHEAF_PATHS` | lost | held: striped (twice) |
+| an export | lost | held: striped |
+| going back | held, probably since it syncs a new file later | held: striped, in turn, and in turn in `flat` |
+
+| other faults | 3f5e5dc8 | now |
+| --- | --- | --- |
+| storage targets lose a save's writes, while a preloaded library fails `fstatfs`: `segments` | `SHEAF_OK`, and then `SHEAF_CORRUPT` | saved whole |
+| the same in `flat` | saved whole | saved whole |
+| they lose an export's writes | `EIO` | `EIO` |
+| the metadata target loses the commit's rename, in each format | `SHEAF_OK`, and a restart gets the checkpoint before | `SHEAF_UNAVAILABLE`, and the same restart |
+| the quota of files is used up | joins get `SHEAF_NO_SPACE`; `export` and `rm` work | the same |
+
+The cost, in metadata requests for a save of 1 MiB on two nodes with its tidying, and of those the syncs. An emulated machine says nothing about time.
+
+| | 3f5e5dc8 | now |
+| --- | ---: | ---: |
+| `segments`, a job's first save | 276, 5 | 319, 11 |
+| its fourth | 119, 5 | 141, 9 |
+| `flat`, first | 324, 5 | 374, 12 |
+| its fourth | 179, 5 | 201, 10 |
 
 ## No error is an answer
 
@@ -52,15 +80,16 @@ Only the first and the list have a script of their own. Two were left: a flush t
 
 - **A length can be lost as a write can.** The read-back checked only bytes, so a flat image that ends in a hole could be committed too short.
   The simulator's Lustre found it in 18 of its first 1,398 seeds. The last byte is now read too.
-- **`export` read nothing back**, nor did the list of arrays beside a flat file.
+- **`export` read nothing back**, nor did the list of arrays beside a flat file, or the copy of a file under `SHEAF_PATHS`.
 - **An eviction undoes a rename.** The sync that is in progress fails, the next succeeds, and the save was reported. With `SHEAF_KEEP=1` it then expired the only checkpoint.
   A save now looks after the sync whether its prepared directory is back, and is then settled as an aborted one. Renaming again was rejected, since its turn may have been undone too.
+  The rename to a flat file is made again, and a removal fails. An export does not repeat a failed sync, and does not look.
 
 ## Layouts
 
 An image is made in Sheaf's own directory, which inherits nothing that is chosen after the first save. So the layout of the flat file's directory is read from `lustre.lov`.
 
-- Giving that to the image kept 13 of 14 layouts. A component that names no pool did not come out as in a plain file. Giving it to the image's directory is what is done now.
+- Giving that to the image kept 13 of 14 layouts. A component that names no pool did not come out as in a plain file. Giving it to the image's directory kept all 14.
 - I expected Lustre to mark the default that it makes up. It gives `ENODATA`, and a default that was set on the root looks just like a directory's own.
   So a layout counts as chosen unless it is plain and equals that of the top directory. Otherwise a site's `-c 1` would put terabytes on one target.
 
