@@ -143,7 +143,11 @@ fn each_checkpoint_in_a_copy_of_a_running_job_is_whole_or_says_that_it_is_not() 
         let mut whole_ones = 0;
         for copy in &copies {
             for entry in fs::read_dir(copy.store().join("f.sheaf")).unwrap() {
-                let number = entry.unwrap().file_name().to_str().unwrap().parse().unwrap();
+                let name = entry.unwrap().file_name();
+                if name == ".work" {
+                    continue;
+                }
+                let number = name.to_str().unwrap().parse().unwrap();
                 let image = Image::default().updated(number, SIZE, &whole(SIZE, 1));
                 match load_numbered(copy, &image) {
                     Ok(_) => whole_ones += 1,
@@ -163,7 +167,8 @@ fn a_flat_file_that_was_copied_alone_is_not_replaced_until_it_is_imported() {
     fs::copy(run.store().join("f"), new.store().join("f")).unwrap();
     fs::write(new.dir().join("other"), "other bytes").unwrap();
 
-    refused(new.load("f", None, &whole(SIZE, 2), &image), Status::NotCommitted);
+    let message = refused(new.load("f", None, &whole(SIZE, 2), &image), Status::Conflict);
+    mentions(&message, &["sheaf import", "store/f"]);
     let message = refused(new.save("f", 1, SIZE, &whole(SIZE, 2)), Status::Conflict);
     mentions(&message, &["sheaf import", "store/f"]);
     fails(&mut new.sheaf("import other f"));

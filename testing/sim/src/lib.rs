@@ -87,6 +87,8 @@ pub enum Scenario {
     LostChanges,
     /// Some or all servers go back to a backup, beside the newer catalog or an empty one.
     Backups,
+    /// A server is retired between its confirmation of a save and the commit.
+    LateRetirement,
     /// The catalog has started anew, and servers that could verify it are away or slow.
     Unverified,
     /// More servers than parity covers die, hang or rot. Every call must still end.
@@ -95,6 +97,12 @@ pub enum Scenario {
     SlowFirstTry,
     /// As `TooFew`, where one server is dead and another crawls.
     DeadAndCrawling,
+    /// As `TooFew`, where a server whose disk hangs is also paused.
+    HungAndPaused,
+    /// A call first waits for servers, and then finds no aggregator.
+    TwoLacks,
+    /// As `Crawling`, where disks stall briefly beside an aggregator that reaches no server.
+    ShortStall,
     /// Every disk crawls, and perhaps one aggregator or server is lost. No call may be refused.
     Crawling,
     /// Jobs and drafts under faults, on a cluster with groups of 16+2.
@@ -273,11 +281,21 @@ pub fn simulate(
         Scenario::SlowFirstTry | Scenario::DeadAndCrawling => {
             cluster = world::plain_cluster(3, 2, 1, 64)
         }
+        Scenario::HungAndPaused => cluster = world::plain_cluster(2, 1, 1, 256),
+        Scenario::TwoLacks => cluster = world::plain_cluster(8, 1, 1, 256),
+        Scenario::ShortStall => cluster = world::plain_cluster(4, 2, 1, 4096),
         Scenario::Crawling => cluster = scripted::crawling::cluster(&rng),
         Scenario::SilentNode => cluster = scripted::silent_node::cluster(&rng),
         _ => {}
     }
-    if seed % 3 == 2 && !matches!(scenario, Scenario::DeadAggregators | Scenario::StalledJobs) {
+    let needs_aggregators = matches!(
+        scenario,
+        Scenario::DeadAggregators
+            | Scenario::StalledJobs
+            | Scenario::ShortStall
+            | Scenario::TwoLacks
+    );
+    if seed % 3 == 2 && !needs_aggregators {
         cluster.aggregators.clear();
     }
     let world = World::new(rng, Arc::new(cluster), bug);

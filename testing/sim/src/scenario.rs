@@ -111,10 +111,16 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::NoQuorum => return no_quorum::play(world).await,
         Scenario::LostChanges => return lost_changes::play(world, host).await,
         Scenario::Backups => return crate::scripted::backups::play(world, host, &files[0]).await,
+        Scenario::LateRetirement => {
+            return crate::scripted::late_retirement::play(world, host, &files[0]).await;
+        }
         Scenario::Unverified => return unverified::play(world, host).await,
         Scenario::TooFew => return too_few::play(world, host).await,
         Scenario::SlowFirstTry => return too_few::stall_first_try(world).await,
         Scenario::DeadAndCrawling => return too_few::crawl(world).await,
+        Scenario::HungAndPaused => return too_few::pause_hung_server(world).await,
+        Scenario::TwoLacks => return too_few::lack_servers_then_aggregators(world).await,
+        Scenario::ShortStall => return crawling::stall_briefly(world).await,
         Scenario::Crawling => return crawling::play(world).await,
         Scenario::Closes => return crate::closes::play(world, host, false).await,
         Scenario::RemovedCloses => return crate::closes::play(world, host, true).await,

@@ -151,11 +151,11 @@ impl Folder {
 
     /// On Lustre a sync makes a file, and so it may need the reserve.
     pub(super) async fn sync_dir(&self, dir: &str) -> Result<(), SheafError> {
-        self.with_room_to_remove(|| self.sync_as_reader(dir)).await
+        self.with_room_to_remove(|| self.sync_without_reserve(dir)).await
     }
 
-    /// As [`Self::sync_dir`], for a process that must leave the reserve alone.
-    pub(super) async fn sync_as_reader(&self, dir: &str) -> Result<(), SheafError> {
+    /// As [`Self::sync_dir`], for a reader, or a change that has yet to commit.
+    pub(super) async fn sync_without_reserve(&self, dir: &str) -> Result<(), SheafError> {
         self.files.sync_dir(dir).await.map_err(self.cannot("sync", dir))
     }
 
@@ -170,6 +170,14 @@ impl Folder {
         }
         // Otherwise a power cut could bring it back, with what has been removed from it.
         Box::pin(self.sync_unless_removed(parent_dir(dir))).await
+    }
+
+    /// A Lustre server that restarts may undo a rename that it had yet to commit, and a later sync
+    /// succeeds. So a rename is looked at again after its sync, and this is the error for its `path`.
+    pub(super) fn undone(&self, path: &str) -> SheafError {
+        let path = self.files.show(path);
+        let why = format!("the file system has undone the change to {path}; try again");
+        sheaf_core::Status::Unavailable.because(why)
     }
 
     pub(super) async fn remove_tree(&self, dir: &str) -> Result<(), SheafError> {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use sheaf_catalog::Swap;
+use sheaf_catalog::{CatalogError, Swap};
 use sheaf_coordinator::StoreClient;
 use sheaf_core::{Cluster, Status, timeouts};
 use sheaf_net::{Host, Step, Watched};
@@ -50,7 +50,9 @@ pub async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         injector.phase.enter(Phase::Healing);
     };
     let rollbacks = async {
+        let mut last_began = world.now();
         for _ in 0..world.rng.within(1..=3) {
+            last_began = world.now();
             match scenario {
                 Scenario::Partition => rollback_in_partition(world, host, &jobs_are_over).await,
                 Scenario::OldDisk => {
@@ -68,6 +70,15 @@ pub async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
                 purge(world, host).await.ok();
             }
         }
+        if !world.fault_log.was_any_server_out(last_began) {
+            return;
+        }
+        tokio::select! {
+            biased;
+            () = jobs_are_over.wait_until(|over| *over) => {}
+            // Jobs wait for the operator, if a server comes back with a change that only it had seen.
+            () = until_called_outdated(world, host) => while_outdated(world, recover(world, host)).await,
+        }
     };
     tokio::join!(biased; injector.run(), jobs, rollbacks);
     // A server that was away may have come back with a change that only it had seen.
@@ -76,6 +87,14 @@ pub async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
     world.history.ignore_catalog(false);
     world.history.require_reported(world, &world.snapshot(host));
     check_after_faults(world, host, &files).await;
+}
+
+async fn until_called_outdated(world: &World, host: &Host) {
+    let ledger = world.ledger(host);
+    while !matches!(ledger.peek_policy().await, Err(CatalogError::Outdated(_))) {
+        host.sleep(SECOND).await;
+    }
+    world.count("second recoveries under jobs");
 }
 
 /// One job after another, and now and then the file is removed or goes back in between.
