@@ -63,10 +63,10 @@ impl File {
             check_no_local_namesake(&name, mode)
         })?;
 
-        let Mode { writes, create, exclusive, truncate, job, .. } = mode;
+        let Mode { writes, create, exclusive, truncate, is_hdf5, job, .. } = mode;
         let by_path = crate::routes::is_stored_by_name(&name);
-        let flags = OpenFlags { create, exclusive, truncate, by_path };
-        let options = OpenOptions { writes, flags, job, is_hdf5: mode.is_hdf5 };
+        let flags = OpenFlags { create, exclusive, truncate, by_path, is_hdf5 };
+        let options = OpenOptions { writes, flags, job };
         let opened = OpenFile::open(comm, name.clone(), options, common);
         // After any other error the store may not answer, and a second wait would only delay that error.
         let has_answered = opened.as_ref().err().is_none_or(|it| it.status == Status::NotCommitted);

@@ -105,10 +105,22 @@ pub enum Stage {
     /// It may yet write, sync or be closed.
     #[default]
     InUse,
+    /// It is in use by HDF5, and may have writes that have returned and are not in the draft.
+    Withholding,
+    /// It is in use by HDF5, and each write is in the draft when it returns. A read-only open has this
+    /// if HDF5 was writing the file when it began.
+    Showing,
     /// Its program is ending, and has synced all its changes.
     Finished,
     /// Its program is ending, and has not.
     Unfinished,
+}
+
+impl Stage {
+    /// Whether its program is ending.
+    pub fn is_ending(self) -> bool {
+        matches!(self, Self::Finished | Self::Unfinished)
+    }
 }
 
 /// Which revision of which draft a checkpoint in a folder was made from. There a commit and the
@@ -130,6 +142,8 @@ pub struct Revision {
     pub checkpoint: KeptCheckpoint,
     /// See [`DraftMember::overlay`].
     pub overlay: u64,
+    /// See [`DraftMember::stage`].
+    pub stage: Stage,
     /// Whether the real file has these bytes.
     pub is_committed: bool,
 }
@@ -154,6 +168,9 @@ pub struct OpenFlags {
     pub truncate: bool,
     /// The application has named the file by its path, so no other file may be there.
     pub by_path: bool,
+    /// HDF5 writes it. Its writes must then be visible at once, and it is saved as `NAME.incomplete`
+    /// if the program ends without syncing it.
+    pub is_hdf5: bool,
 }
 
 /// What an attempt knows when it starts a draft.
@@ -201,8 +218,9 @@ impl DraftStart<'_> {
         real: &File,
         mut shared: File,
     ) -> Result<(RunId, File), SheafError> {
-        let member = DraftMember { owner, overlay: 0, stage: Stage::InUse };
         let current = self.job.filter(|_| shared.is_current_draft(real));
+        let stage = self.first_stage(current.and(shared.draft.as_ref()));
+        let member = DraftMember { owner, overlay: 0, stage };
         if let Some((job, record)) = current.filter(|job| job.writes).zip(shared.draft.as_mut()) {
             self.check(true)?;
             if record.members.len() == MAX_MEMBERS {
@@ -241,6 +259,17 @@ impl DraftStart<'_> {
         let id = self.job.filter(|job| job.writes).map_or(owner, |job| job.id);
         let checkpoints = vec![first.as_revision(FIRST_REVISION)];
         Ok((id, File { checkpoints, draft: Some(record), ..File::default() }))
+    }
+
+    /// Only HDF5's first open of the job's `current` draft may withhold its writes.
+    fn first_stage(&self, current: Option<&DraftRecord>) -> Stage {
+        let has = |stage| current.is_some_and(|record| record.has_member_at(stage));
+        let must_see = self.flags.is_hdf5 || self.job.is_some_and(|job| !job.writes);
+        match must_see && (has(Stage::Withholding) || has(Stage::Showing)) {
+            true => Stage::Showing,
+            false if self.flags.is_hdf5 => Stage::Withholding,
+            false => Stage::InUse,
+        }
     }
 
     /// Whether the application may be about to empty the file, which MPI cannot ask for in the open.
@@ -301,10 +330,11 @@ impl File {
     /// This record of the `draft`, as the member `owner` sees it.
     pub fn revision(&self, draft: RunId, owner: RunId) -> Option<Revision> {
         let (record, checkpoint) = (self.draft.as_ref()?, self.checkpoints.last()?.clone());
-        let overlay = record.members.iter().find(|member| member.owner == owner)?.overlay;
+        let member = record.members.iter().find(|member| member.owner == owner)?;
         Some(Revision {
             draft,
-            overlay,
+            overlay: member.overlay,
+            stage: member.stage,
             is_committed: checkpoint.number <= record.committed,
             checkpoint,
         })

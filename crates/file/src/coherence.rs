@@ -14,7 +14,7 @@ use sheaf_core::open_file::{ClaimRequest, Claims, EvenRuns, Release};
 use crate::Result;
 use crate::access::Access;
 use crate::draft::OpenDraft;
-use crate::holdings::{Holdings, Need, Peers, Recall, Recalled, Visibility, parse};
+use crate::holdings::{Holdings, Need, Peers, Recall, Recalled, parse};
 use crate::state::{FileState, SharedState};
 
 /// The longest read for which holders send their buffered bytes. For a longer one they store them.
@@ -23,13 +23,16 @@ const MOST_LENT: u64 = 256 << 10;
 impl FileState {
     /// The rank's holdings in the present round, if the open has claims.
     fn holdings(&mut self) -> Option<(&mut Holdings, &mut OpenDraft)> {
-        let Visibility::AtOnce(holdings) = &mut self.visibility else { return None };
+        let holdings = self.holdings.as_deref_mut()?;
         holdings.enter_round(self.draft.round);
         (!self.draft.has_ended()).then_some((holdings, &mut self.draft))
     }
 
     fn serve(&mut self, recall: &Recall) -> Result<Recalled> {
         self.check()?;
+        if recall.need == Need::Show {
+            return self.widen_audience().map(|()| Recalled::default());
+        }
         // All ranks have published since the recall was sent, so its sender will ask again.
         if self.holdings().is_none() || self.draft.round != recall.round {
             return Ok(Recalled::default());
@@ -97,9 +100,6 @@ fn lock_alone(
     describe: impl FnOnce() -> (ByteRange, Need),
 ) -> Result<MutexGuard<'_, FileState>> {
     let mut locked = state.lock();
-    if let Visibility::ThroughStore = locked.visibility {
-        locked.draft.mark_stale();
-    }
     let Some(peers) = locked.holdings().map(|(holdings, _)| holdings.peers.clone()) else {
         return Ok(locked);
     };

@@ -45,9 +45,6 @@ pub struct OpenOptions {
     pub flags: OpenFlags,
     /// A random name that the processes of this job have agreed on.
     pub job: u64,
-    /// Whether HDF5 writes it. Its writes must then be visible at once, and it is saved as
-    /// `NAME.incomplete` if the program ends without syncing it.
-    pub is_hdf5: bool,
 }
 
 pub struct OpenDraft {
@@ -512,6 +509,16 @@ impl OpenDraft {
         comm.lead(|| self.stored.note_stage(stage))
     }
 
+    /// The open's stage when this rank last took a revision.
+    pub fn stage(&self) -> Stage {
+        self.stored.revision().stage
+    }
+
+    /// Whether the program of some member of the draft is not ending. Fails as [`Self::check_current`] does.
+    pub fn has_member_in_use(&self) -> Result<bool> {
+        Ok(self.stored.current(&self.name)?.members.iter().any(|it| !it.stage.is_ending()))
+    }
+
     /// Whether any member of the draft is at that `stage`. Fails as [`Self::check_current`] does.
     pub fn has_member_at(&self, stage: Stage) -> Result<bool> {
         Ok(self.stored.current(&self.name)?.has_member_at(stage))
@@ -528,7 +535,7 @@ impl OpenDraft {
     /// the draft when it commits, so a second member is made for that.
     pub fn commit_and_stay(&mut self, comm: Comm, declared: u64) -> Result<()> {
         let committed = comm.lead(|| {
-            let (second, _) = self.join_again()?;
+            let (second, _) = self.join_again(false)?;
             self.commit(second, declared)
         });
         committed.inspect_err(|_| self.share_failure(comm))
@@ -536,7 +543,7 @@ impl OpenDraft {
 
     /// Another open of the same draft, by this process alone.
     pub fn reopen_alone(&mut self) -> Result<Self> {
-        let (draft, ticket) = self.join_again()?;
+        let (draft, ticket) = self.join_again(self.options.flags.is_hdf5)?;
         let stored = StoredBytes::new(self.stored.session, Comm::ALONE, &self.name, ticket);
         let mut reopened = Self::new(self.name.clone(), self.options, Some(draft), stored);
         reopened.buffer.capacity = self.buffer.capacity;
@@ -544,11 +551,11 @@ impl OpenDraft {
     }
 
     /// A new member of this open's draft.
-    fn join_again(&mut self) -> Result<(Draft, DraftTicket)> {
+    fn join_again(&mut self, is_hdf5: bool) -> Result<(Draft, DraftTicket)> {
         let session = self.stored.session;
         let mut job = Session::job_draft(self.options.job, &self.name, true);
         job.id = self.stored.revision().draft;
-        let flags = OpenFlags { create: true, ..OpenFlags::default() };
+        let flags = OpenFlags { create: true, is_hdf5, ..OpenFlags::default() };
         let (draft, ticket) =
             session.wait(session.store().draft_in(Some(job), &self.name, flags))?;
         // If this open's draft has ended or is outdated, another has just been begun. Committing

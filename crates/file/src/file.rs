@@ -13,9 +13,11 @@ use std::sync::{Arc, Weak};
 use parking_lot::{Mutex, MutexGuard};
 use sheaf::Status;
 use sheaf::drafts::{FileName, RunId, decode, encode};
+use sheaf_core::draft::Stage;
 use sheaf_core::open_file::{Changes, HandleId};
 
 use crate::Result;
+use crate::audience::ask_to_be_shown;
 use crate::coherence::show_to_job;
 use crate::draft::OpenOptions;
 use crate::session::{delete_stored, session};
@@ -118,8 +120,18 @@ impl OpenFile {
         }
     }
 
-    /// Collective, before each read. A read-only handle is no snapshot once its process has had the file
-    /// open for HDF5 to write. This moves it on to all that those opens have written.
+    /// Collective. Has a read-only handle follow the opens of HDF5's that other processes have.
+    fn meet_distant_writers(&self, options: OpenOptions) -> Result<()> {
+        let is_written = !self.writes && self.lock().draft.stage() == Stage::Showing;
+        if !is_written || !self.comm.any(hdf5_opens(&self.name).is_empty()) {
+            return Ok(());
+        }
+        self.is_beside_hdf5.store(true, Relaxed);
+        self.comm.lead(|| ask_to_be_shown(&self.name, options))
+    }
+
+    /// Collective, before each read. A read-only handle is no snapshot once it has met an open in which
+    /// HDF5 writes the file. This moves it on to all that those opens have written.
     pub fn follow_hdf5_writers(&self, comm: Comm) -> Result<()> {
         if self.writes || !comm.any(self.is_beside_hdf5.load(Relaxed)) {
             return Ok(());
@@ -129,6 +141,7 @@ impl OpenFile {
     }
 
     fn prepare(&self, options: OpenOptions, is_shared: bool) -> Result<()> {
+        self.meet_distant_writers(options)?;
         let mut state = self.lock_for(self.comm);
         if !state.draft.is_whole(self.comm) {
             let vouched = state.draft.vouch_alone();
@@ -223,7 +236,7 @@ impl OpenFile {
 
 fn hdf5_opens(name: &FileName) -> Vec<SharedState> {
     let mut opens = opens_for_writing(name);
-    opens.retain(|open| open.lock().draft.options.is_hdf5);
+    opens.retain(|open| open.lock().draft.options.flags.is_hdf5);
     opens
 }
 

@@ -46,30 +46,6 @@ pub trait Peers: Send {
     fn end_turn(&mut self) -> Result<()>;
 }
 
-/// When the other ranks of an open see an independent write.
-pub enum Visibility {
-    OncePublished,
-    AtOnce(Box<Holdings>),
-    /// At once too, for ranks that cannot reach each other: each write is published by itself.
-    ThroughStore,
-}
-
-impl Visibility {
-    pub fn at_once(comm: Comm, peers: Option<Box<dyn Peers>>) -> Self {
-        let Some(peers) = peers else { return Self::ThroughStore };
-        Self::AtOnce(Box::new(Holdings {
-            peers: Arc::new(Mutex::new(peers)),
-            rank: comm.rank,
-            ranks: comm.size.into(),
-            serial: 0,
-            done: 0,
-            pattern: WritePattern::default(),
-            reads: 0,
-            held: Held::default(),
-        }))
-    }
-}
-
 /// What an access needs of the ranks that hold some of its range.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Need {
@@ -83,6 +59,8 @@ pub enum Need {
     ReadStored,
     /// It asks only how long the file is.
     Size,
+    /// The job has another open, to which they must show all their writes.
+    Show,
 }
 
 impl Need {
@@ -149,6 +127,19 @@ pub fn parse<T: DeserializeOwned>(message: &[u8]) -> Result<T> {
 }
 
 impl Holdings {
+    pub fn new(comm: Comm, peers: Box<dyn Peers>) -> Self {
+        Self {
+            peers: Arc::new(Mutex::new(peers)),
+            rank: comm.rank,
+            ranks: comm.size.into(),
+            serial: 0,
+            done: 0,
+            pattern: WritePattern::default(),
+            reads: 0,
+            held: Held::default(),
+        }
+    }
+
     pub fn enter_round(&mut self, round: u64) {
         if self.held.round != round {
             self.held = Held { round, ..Held::default() };

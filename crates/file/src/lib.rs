@@ -14,9 +14,11 @@
 //! | `exchange` | collective calls whose tiny pieces leave no gap |
 //! | `team` | bulk data, which the aggregators save or load |
 //!
-//! In an open of HDF5's, `coherence` comes before each independent call.
+//! In an open of HDF5's, `coherence` comes before each independent call, and `audience` shows its writes
+//! to the job's other opens.
 
 mod access;
+mod audience;
 mod budget;
 mod buffer;
 mod coherence;

@@ -13,9 +13,10 @@ use sheaf_core::draft::Stage;
 use sheaf_core::open_file::{CloseVote, HandleId, Handles};
 
 use crate::access::Access;
+use crate::audience::Audience;
 use crate::budget::{self, BudgetUser};
 use crate::draft::{OpenDraft, OpenOptions};
-use crate::holdings::{Peers, Visibility};
+use crate::holdings::Holdings;
 use crate::team::leave_idle_jobs;
 use crate::{Result, incomplete};
 use sheaf_core::comm::{Comm, Failure};
@@ -65,10 +66,12 @@ pub(crate) type AwaitsSync = Arc<AtomicBool>;
 /// A method that takes a `comm` is collective over it, and fails on all its ranks or on none. The
 /// `comm` has all the ranks of the open, or is [`Comm::ALONE`].
 pub struct FileState {
-    own: Weak<Mutex<Self>>,
+    pub(crate) own: Weak<Mutex<Self>>,
     pub(crate) draft: OpenDraft,
     pub(crate) handles: Handles,
-    pub(crate) visibility: Visibility,
+    /// Absent unless the open has claims.
+    pub(crate) holdings: Option<Box<Holdings>>,
+    pub(crate) audience: Audience,
     /// How many bytes this process has written since it last committed.
     declared: u64,
     /// Whether this process has changed the draft since it last synced or [stored](Self::store_alone).
@@ -78,7 +81,7 @@ pub struct FileState {
     /// The same, for the opens that it had when it made this one.
     earlier: Vec<AwaitsSync>,
     /// Whether the draft's other members have been told that the program is ending.
-    has_announced_end: bool,
+    pub(crate) has_announced_end: bool,
     loss: Option<SheafError>,
     /// Set while writes are being moved. It stays set if a panic ends that.
     is_half_way: bool,
@@ -105,7 +108,8 @@ impl FileState {
                 own,
                 draft,
                 handles,
-                visibility: Visibility::OncePublished,
+                holdings: None,
+                audience: Audience::Open,
                 declared: 0,
                 is_unsynced,
                 awaits_sync: AwaitsSync::default(),
@@ -194,23 +198,6 @@ impl FileState {
         self.move_writes(|draft| draft.publish(comm))
     }
 
-    /// Has the open's ranks see each other's writes without [publishing](Self::publish),
-    /// if `comm` has them all. `connect` is collective, and gives nothing on
-    /// all ranks or on none. Each independent call must then [lock](crate::lock_for_access) the state for itself.
-    pub fn show_writes_at_once(
-        &mut self,
-        comm: Comm,
-        connect: impl FnOnce() -> Option<Box<dyn Peers>>,
-    ) -> Result<()> {
-        if comm.size == 1 || !matches!(self.visibility, Visibility::OncePublished) {
-            return Ok(());
-        }
-        // An earlier handle's writes have no claims.
-        self.publish(comm)?;
-        self.visibility = Visibility::at_once(comm, connect());
-        Ok(())
-    }
-
     /// Puts this process's writes in the draft. An error is kept for the next call on the file.
     pub(crate) fn store_alone(&mut self) -> AwaitsSync {
         if !self.draft.has_ended() {
@@ -265,7 +252,7 @@ impl FileState {
         if comm.rank != 0 || !self.draft.is_member() {
             return false;
         }
-        self.draft.has_member_at(Stage::InUse).unwrap_or_else(|error| {
+        self.draft.has_member_in_use().unwrap_or_else(|error| {
             // The open that is still in use may never be synced, so the close must not commit.
             self.loss.get_or_insert(error);
             false
@@ -280,6 +267,7 @@ impl FileState {
 
     /// The size of the file, as far as this process can see.
     pub fn size(&mut self) -> Result<u64> {
+        self.follow_job(Comm::ALONE);
         self.draft.size()
     }
 
@@ -303,7 +291,9 @@ impl FileState {
         only_grows: bool,
     ) -> Result<()> {
         self.note_change(handle);
-        self.move_writes(|draft| draft.resize(comm, size, only_grows))
+        let must_show = self.follow_job(comm);
+        self.move_writes(|draft| draft.resize(comm, size, only_grows))?;
+        if must_show { self.move_writes(|draft| draft.sync(comm)) } else { Ok(()) }
     }
 
     /// Reads up to the end of the file, or writes, and says how many bytes that was. Fails on all
@@ -317,6 +307,7 @@ impl FileState {
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64, E> {
         let access = comm.agree(self.check().map_err(E::from).and(access))?;
+        let must_show = self.follow_job(comm);
         if !writes {
             self.move_writes(|draft| draft.publish_for_read(comm, &access))?;
             return Ok(self.draft.read(comm, &access, memory)?);
@@ -326,8 +317,8 @@ impl FileState {
             self.declared += access.length();
         }
         self.move_writes(|draft| draft.write(comm, &access, memory))?;
-        if comm.size == 1 && matches!(self.visibility, Visibility::ThroughStore) {
-            self.move_writes(OpenDraft::store_own)?;
+        if must_show {
+            self.move_writes(|draft| draft.sync(comm))?;
         }
         Ok(access.length())
     }
@@ -380,7 +371,7 @@ impl FileState {
         };
         match finished {
             Ok(()) => self.move_writes(|draft| draft.store_all(comm)),
-            Err(why) if how == Closing::Unfinished || self.draft.options.is_hdf5 => {
+            Err(why) if how == Closing::Unfinished || self.draft.options.flags.is_hdf5 => {
                 Err(self.keep_in_sight(comm, why))
             }
             Err(why) => Err(why),
@@ -442,7 +433,10 @@ impl FileState {
         }
         if let Some(successor) = successor {
             let ended = std::mem::replace(&mut self.draft, successor);
-            self.visibility = Visibility::OncePublished;
+            self.holdings = None;
+            if self.audience == Audience::OpenForNow {
+                self.audience = Audience::Job;
+            }
             self.open_account();
             close_account(ended.id());
         }

@@ -41,6 +41,11 @@ class Run:
             require(job.ends(), f"{steps} did not end: {job.err()[-300:]}")
             return job
 
+    def stored_bytes(self, suffix=""):
+        """The newest checkpoint of the file whose name has this `suffix`, or nothing."""
+        out = self.dir / new_name(8)
+        return b"" if self.store.sheaf("export", self.name + suffix, out).returncode else out.read_bytes()
+
     def left_by(self, steps):
         """What a restart reads after these steps with the value 2, and what is in the unfinished file that it names."""
         said = self.job(2, steps).err()

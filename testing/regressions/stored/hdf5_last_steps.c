@@ -3,6 +3,7 @@
  *   create, open       the first also makes the datasets a and b      a, b   fill that dataset with VALUE
  *   note               adds an attribute, which HDF5 only caches      show   prints the cells of a and b, or ? if they differ
  *   flush, close, remove, finalize, exit0, exit2                      later  leaves what follows the exit to a handler
+ *   apart              has each rank open the file by itself           meet   waits for all ranks
  *   raw                opens FILE.raw through MPI-IO itself, and writes to it    unraw  closes that
  * With EARLY set, HDF5 starts before MPI, and so closes nothing in MPI_Finalize. */
 #include <hdf5.h>
@@ -47,6 +48,8 @@ static void take_steps(void) {
     for (char *step; (step = *steps++);) {
         if (IS("latest")) H5Pset_libver_bounds(settings, H5F_LIBVER_LATEST, H5F_LIBVER_LATEST);
         if (IS("together")) H5Pset_coll_metadata_write(settings, 1);
+        if (IS("apart")) H5Pset_fapl_mpio(settings, MPI_COMM_SELF, MPI_INFO_NULL);
+        if (IS("meet")) MPI_Allreduce(MPI_IN_PLACE, &(int){0}, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
         if (IS("create")) create();
         if (IS("open") || IS("show")) file = H5Fopen(path, IS("open") ? H5F_ACC_RDWR : H5F_ACC_RDONLY, settings);
         if (IS("a") || IS("b")) move(step, 1);

@@ -36,7 +36,7 @@ pub async fn run_drafts(world: &Arc<World>, lane: usize, files: &[File]) {
     let rng = &world.rng;
     for _ in 0..rng.pick(&[1, 2, 2, 3]) {
         let (create, exclusive, truncate) = (!rng.one_in(8), rng.one_in(12), rng.one_in(5));
-        let opening = OpenFlags { create, exclusive, truncate, by_path: false };
+        let opening = OpenFlags { create, exclusive, truncate, ..OpenFlags::default() };
         let Some(owner) = Owner::begin(world, lane, rng.pick(files), opening).await else {
             continue;
         };

@@ -22,6 +22,13 @@ pub const NONBLOCKING_START: Duration = super::DEFAULT_LATENESS;
 /// it has moved its bytes, so it gets as long as a late rank.
 pub const HUB_LOCK_AFTER_RESET: Duration = super::DEFAULT_LATENESS;
 
+/// How often HDF5's only open of a file looks for another, which waits that long. Each look costs the
+/// store a read, and every rank may have a file of its own.
+pub const HDF5_COMPANY_POLL: Duration = Duration::from_secs(2);
+
+/// How often that other open looks whether it has been noticed.
+pub const HDF5_FIRST_OPEN_POLL: Duration = Duration::from_millis(200);
+
 /// The longest pause between tries to leave a draft while the store does not answer. It is short,
 /// because the job's other processes may commit that draft as soon as the store is back.
 pub const DEPARTURE_RETRY: Duration = Duration::from_millis(100);

@@ -59,6 +59,9 @@ struct MemberSchema {
     /// It counts only if the member is ending.
     #[prost(bool, tag = 4)]
     is_unfinished: bool,
+    /// Absent unless the member is in use by HDF5.
+    #[prost(bool, optional, tag = 5)]
+    is_showing: Option<bool>,
 }
 
 impl From<&DraftRecord> for DraftSchema {
@@ -66,8 +69,10 @@ impl From<&DraftRecord> for DraftSchema {
         let member = |it: &DraftMember| MemberSchema {
             owner: it.owner.0,
             overlay: it.overlay,
-            is_ending: it.stage != Stage::InUse,
+            is_ending: it.stage.is_ending(),
             is_unfinished: it.stage == Stage::Unfinished,
+            is_showing: matches!(it.stage, Stage::Withholding | Stage::Showing)
+                .then_some(it.stage == Stage::Showing),
         };
         Self {
             base: draft.base.attempt.map(Into::into),
@@ -85,10 +90,12 @@ impl TryFrom<DraftSchema> for DraftRecord {
 
     fn try_from(draft: DraftSchema) -> Result<Self, Malformed> {
         let member = |it: MemberSchema| {
-            let stage = match (it.is_ending, it.is_unfinished) {
-                (false, _) => Stage::InUse,
-                (true, false) => Stage::Finished,
-                (true, true) => Stage::Unfinished,
+            let stage = match (it.is_ending, it.is_unfinished, it.is_showing) {
+                (false, _, None) => Stage::InUse,
+                (false, _, Some(false)) => Stage::Withholding,
+                (false, _, Some(true)) => Stage::Showing,
+                (true, false, _) => Stage::Finished,
+                (true, true, _) => Stage::Unfinished,
             };
             Ok(DraftMember { owner: RunId(it.owner), overlay: it.overlay, stage })
         };
