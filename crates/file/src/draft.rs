@@ -398,14 +398,6 @@ impl OpenDraft {
         Ok(pending::read_over(above, self.known_size(), runs, stored, &*memory))
     }
 
-    /// Reads a `piece` of the revision, without the writes that lie over that.
-    pub fn read_piece(&mut self, piece: Piece, memory: Arc<dyn RankMemory>) -> Result<u64> {
-        match self.stored.can_read_directly()? {
-            true => self.stored.read_directly(&(piece, 0), &*memory),
-            false => self.stored.load(Comm::ALONE, &(piece, 0), memory),
-        }
-    }
-
     pub fn publish(&mut self, comm: Comm) -> Result<()> {
         if self.options.writes { self.publish_to(comm, PublishGoal::Visible) } else { Ok(()) }
     }
@@ -539,6 +531,27 @@ impl OpenDraft {
             self.commit(second, declared)
         });
         committed.inspect_err(|_| self.share_failure(comm))
+    }
+
+    /// Commits the draft, which must have been synced, as the next checkpoint of the `other` file. That
+    /// inherits the bytes as a reader would, so it needs no more room than a close.
+    pub fn commit_as(&self, other: &FileName) -> Result<()> {
+        let session = self.stored.session;
+        let flags = OpenFlags { create: true, truncate: true, ..OpenFlags::default() };
+        let (draft, ticket) = session.wait(session.store().draft_in(None, other, flags))?;
+        let mut heir = StoredBytes::new(session, Comm::ALONE, other, ticket);
+        let inherited = heir
+            .follow(Comm::ALONE, &self.name, self.options.job)
+            // If the draft had ended, those bytes would be the old checkpoint's.
+            .and_then(|()| self.check_current(Comm::ALONE))
+            .and_then(|()| heir.make_uncommitted());
+        match inherited {
+            Ok(()) => self.commit(draft, heir.known_size()),
+            Err(error) => {
+                self.leave(draft, true);
+                Err(error)
+            }
+        }
     }
 
     /// Another open of the same draft, by this process alone.

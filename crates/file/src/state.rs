@@ -389,12 +389,11 @@ impl FileState {
 
     /// Saves a file that may not be committed under another name, and adds the outcome to `why`.
     fn keep_in_sight(&mut self, comm: Comm, why: SheafError) -> SheafError {
-        let stored = self.move_writes(|draft| draft.store_all(comm));
-        let (mut error, outcome) =
-            match stored.and_then(|()| incomplete::save(comm, &mut self.draft)) {
-                Ok(name) => (why, format!("What was written is in the file {name}")),
-                Err(error) => (error, "So what was written could not be saved apart".to_owned()),
-            };
+        let stored = self.move_writes(|draft| draft.sync(comm));
+        let (mut error, outcome) = match stored.and_then(|()| incomplete::save(comm, &self.draft)) {
+            Ok(name) => (why, format!("What was written is in the file {name}")),
+            Err(error) => (error, "So what was written could not be saved apart".to_owned()),
+        };
         // Another rank explains an error that has no message.
         if !error.message.is_empty() {
             error.message = format!("{}. {outcome}", error.message);

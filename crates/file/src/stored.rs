@@ -211,6 +211,12 @@ impl StoredBytes {
         if self.appender.count() > MAX_SEGMENTS { self.add_alone(false) } else { Ok(()) }
     }
 
+    /// Makes a revision with the same bytes, since one that was only followed counts as committed.
+    pub fn make_uncommitted(&mut self) -> Result<()> {
+        let change = DraftChange { size: Some(self.size()?), ..DraftChange::default() };
+        self.adopt_from(Comm::ALONE, |it| it.apply(change))
+    }
+
     /// Adds the overlay and this rank's segments to the draft.
     pub fn add_alone(&mut self, syncs: bool) -> Result<()> {
         self.appender.end_segment();
