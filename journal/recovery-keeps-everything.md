@@ -44,6 +44,7 @@ A server keeps everything unless it has proof that history went on without a bre
 | 39 saves and reads, beside purges without a pause and a `recover --without` every 5 s | all right |
 | 20 times `sheaf down` and `up` just after a save or an `rm`, and 6 kills of every process | nothing was set aside |
 | 10 times `sheaf down` under a job that does nothing but save | once, all servers set aside. The likely cause is a commit that the catalog had and no server yet, and a backup beside a newer catalog looks just the same |
+| the whole cluster goes back with its catalog, and 1,200 saves later one server gets a backup of the history that was left | the guess was that the others would vouch for it, since no log reaches that far. They do not: a start of the whole cluster begins a generation |
 | a checkpoint is repaired after its backup, which is then put back beside the newer catalog | **the purge said that nothing would be lost,** and removed the only copies of the catalog by which it could be read. It now names each file that lacks more than parity covers. Naming every repaired checkpoint instead would warn after each ordinary outage |
 | a server's backup lacks the last commit, which was a close, or has been repaired since | **its objects were deleted.** The server looked only for objects of the attempt that had committed, and only if that was no longer kept |
 
