@@ -36,9 +36,9 @@ The scripts are in `testing/file_systems/`. Each cut was made once, on builds fr
 | --- | --- | --- |
 | a save in `segments` | lost | held: one server, striped, in turn (twice) |
 | a save in `flat` | lost | held: striped (twice), in turn |
-| a close under `SHEAF_PATHS` | lost | held: striped (twice) |
+| a close under `SHEAF_PATHS` | lost | held: striped (twice), in turn |
 | an export | lost | held: striped |
-| going back | held, probably since it syncs a new file later | held: striped, in turn, and in turn in `flat` |
+| going back | held, probably since it syncs a new file later | held: striped and in turn, in each format |
 
 | other faults | 3f5e5dc8 | now |
 | --- | --- | --- |
