@@ -144,8 +144,8 @@ fn every_promise_holds_while_the_catalog_is_lost_and_recovered() {
 }
 
 #[test]
-fn a_save_moves_its_stripes_off_a_server_that_is_retired_just_before_the_commit() {
-    holds(Scenario::LateRetirement, 100, "rebuilt, status Ok");
+fn a_save_or_a_close_moves_its_stripes_off_a_server_that_is_retired_just_before_the_commit() {
+    holds(Scenario::LateRetirement, 200, "saves, closes, rebuilt, status Ok");
 }
 
 #[test]
@@ -212,6 +212,11 @@ fn a_save_that_needs_a_crawling_server_succeeds_or_is_refused_in_time() {
 #[test]
 fn a_pause_of_a_server_whose_disk_hangs_does_not_put_off_a_refusal() {
     holds(Scenario::HungAndPaused, 100, "status Unavailable");
+}
+
+#[test]
+fn the_waits_for_servers_and_for_aggregators_do_not_add_up() {
+    holds(Scenario::TwoLacks, 100, "status Unavailable");
 }
 
 #[test]
