@@ -339,6 +339,8 @@ impl Change {
         };
         match self.check_unedited(&description.checkpoint).await {
             Err(error) if error.status == Status::Corrupt => Ok(true),
+            // It has been removed meanwhile. So its turn has ended, and nothing of it is staged any more.
+            Err(error) if error.status == Status::Expired => Ok(false),
             checked => checked.map(|()| false),
         }
     }
