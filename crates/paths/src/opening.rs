@@ -397,7 +397,8 @@ fn decide(
             locked.save()?;
         }
         Some(draft) => {
-            if request.writes && draft.writers == 0 {
+            // This open's ranks have forgotten the replaced version, and would leave it at their exit.
+            if request.writes && (draft.writers == 0 || draft.stage == Stage::InPlace) {
                 replaced::remove_all(place);
             }
             let draft = draft.clone();
