@@ -13,7 +13,7 @@ Older entries use words that the code has since dropped:
 | the keeper | maintenance |
 | fold, plot | compact, and the range that is compacted |
 | flaw | a bug that a test injects |
-| the contract | [the promises](../docs/guarantees.md), and the workloads in [benchmarking.md](../docs/benchmarking.md) |
+| the contract | [the promises](../docs/promises.md), and the workloads in [benchmarking.md](../docs/benchmarking.md) |
 
 ## Moving bytes
 
@@ -45,6 +45,8 @@ Older entries use words that the code has since dropped:
 | [stored-formats](stored-formats.md) | What is stored has Protocol Buffers schemas, versions and golden files |
 | [catalog](catalog.md) | One compare-and-swap decides each outcome, in etcd or an embedded store |
 | [recovery](recovery.md) | Servers keep copies of the catalog, and nothing is reported until a quorum has it |
+| [recovery-keeps-everything](recovery-keeps-everything.md) | A server keeps everything unless history has provably gone on, and only a purge frees that |
+| [one-server-for-each-number](one-server-for-each-number.md) | A commit's swap checks the address of each server that has confirmed |
 | [two-of-three](two-of-three.md) | Each start of etcd from its disks is a new incarnation, which no other can talk to |
 | [maintenance](maintenance.md) | Reclaiming and repair follow the catalog's log, so they cost only what has changed |
 | [reclaiming-state-machine](reclaiming-state-machine.md) | What may be deleted is one state machine for both backends, which the model runs too |
@@ -73,6 +75,11 @@ Older entries use words that the code has since dropped:
 | [folder](folder.md) | One seam for three backends, and a catalog that is a log of hard links |
 | [folder-directories](folder-directories.md) | A checkpoint is a directory, committed by a rename in a turn that anybody may end. It replaces the folder's log |
 | [flat-name](flat-name.md) | `DIR/FILE` is replaced only if a link, a mark or its bytes show that it is Sheaf's own |
+| [work-beside-checkpoints](work-beside-checkpoints.md) | A file's turn and saves lie in `FILE.sheaf/.work`, which ends the search for nested stores |
+| [undoubted-checkpoints](undoubted-checkpoints.md) | Only a checkpoint that is not in doubt counts towards `keep` |
+| [flat-rights](flat-rights.md) | A flat file takes its rights as it is replaced |
+| [private-messages](private-messages.md) | The message of a failed call is kept from other users |
+| [lustre](lustre.md) | A new file's sync makes names durable, and no error chooses the less safe way |
 | [joining](joining.md) | Ranks meet through one private file for each run |
 | [folder-drafts](folder-drafts.md) | A draft is a directory with numbered records, and its close is an ordinary save |
 | [stored-drafts](stored-drafts.md) | One draft protocol for every format, without a clock, whose closes count once for `keep` |
@@ -85,12 +92,19 @@ Older entries use words that the code has since dropped:
 | entry | decision |
 | --- | --- |
 | [arrays](arrays.md) | The list of a checkpoint's arrays is in its record in the catalog |
+| [coupled-models](coupled-models.md) | Each rank guesses where the arrays lie, and the root saves only if all have guessed right |
+| [file-names](file-names.md) | One file has one name, and a staged restart is never taken for nothing |
+| [settings](settings.md) | Settings are read in one place, as people type them |
+| [launchers](launchers.md) | Launches never mix, and numbered processes are never each alone |
 | [background](background.md) | A save in the background is the ordinary call, on a thread |
 | [mpiio](mpiio.md) | An open file is a hidden draft, which the close commits |
 | [mpiio-small-calls](mpiio-small-calls.md) | Each rank gathers its writes and stores its own segments, so a write is not a commit |
 | [mpiio-closes](mpiio-closes.md) | Every close commits, by joining its own draft a second time; the engine leaves the binding |
 | [mpiio-rules](mpiio-rules.md) | A thread in rank 0 serves the shared pointer, atomic mode and nonblocking collectives |
 | [ordinary-paths](ordinary-paths.md) | With `SHEAF_PATHS`, MPI itself writes a draft, which the close renames |
+| [renamed-or-in-place](renamed-or-in-place.md) | An ordinary path is renamed, or written in place beside a copy, never both |
+| [hdf5-endings](hdf5-endings.md) | A program's end commits an HDF5 file only on evidence that it is finished |
+| [hdf5-claims](hdf5-claims.md) | Claims at rank 0, and recalls, replace the interception of messages |
 | [mpiio-against-romio](mpiio-against-romio.md) | Ordinary paths and stored files beside ROMIO, with the targets that were met and missed |
 | [job-names](job-names.md) | A job's name is random, and agreed through MPI with no collective call that could hang |
 | [mount](mount.md) | `sheaf mount` reads ahead in blocks, and each open file holds its checkpoint |
@@ -106,6 +120,8 @@ Older entries use words that the code has since dropped:
 | [chaos](chaos.md) | Real processes under faults, judged only by what their clients recorded |
 | reviews [1](review-1.md), [2](review-2.md), [3](review-3.md), [4](review-4.md), [5](review-5.md), [6](review-6.md), [7](review-7.md), [8](review-8.md), [9](review-9.md) | What people who wrote none of the code found |
 | [changed-tests](changed-tests.md) | Which of the tests that were replaced for 0.3 became weaker |
+| [one-checker](one-checker.md) | One checker of recorded histories, and where the scenarios of two others went |
+| [fixes-before-the-rules](fixes-before-the-rules.md) | The patches between 0.2.0 and the rules that replaced many of them |
 | [strict-checks](strict-checks.md) | Which excuses of the checks were removed, and why the others remain |
 | [new-user](new-user.md) | The README, followed on a machine with nothing installed |
 | [plain-tree](plain-tree.md) | The field's words, the checks apart from the product, and where a newcomer stumbled |

@@ -40,7 +40,7 @@ excuses only the attempt whose file was taken.
 and another changed the promise. The second is right, since a flat file is replaced "never by an older one". The first is not. The turn exists so that two
 rivals do not both commit over one base, which promise 4 and "another job committed first" require. Nothing now shows that the simulator would notice that
 in the default format. An equally strict check has `NoTurn` caught in `segments` too, if need be by a scripted race with one save paused between its look
-at the base and its rename. `docs/guarantees.md` still lists `NoTurn` under promise 2.
+at the base and its rename. `docs/promises.md` still lists `NoTurn` under promise 2.
 
 **In `crawling`, disks take calls in order.** The first version was never committed, so this rests on the journal and on the comments. The old throttle could
 starve a call without limit, and that is fairly called a hang. But the replacement has no overtaking at all, and real disks have some. The scenario says that

@@ -37,7 +37,7 @@ still that of 160428d.
 ## The promises
 
 They come from the contract, the README, `sheaf.h` and `docs/`. The seven of
-[guarantees.md](../docs/guarantees.md) are itemised in the first review, and are not repeated.
+[promises.md](../docs/promises.md) are itemised in the first review, and are not repeated.
 
 | | promise | how it was checked | |
 | --- | --- | --- | --- |

@@ -38,7 +38,7 @@ lost too: once with a member's, and once while another server had been down.
 
 ## The promises
 
-They are from the contract, the README, `sheaf.h` and `docs/`. The numbers are those of [guarantees.md](../docs/guarantees.md).
+They are from the contract, the README, `sheaf.h` and `docs/`. The numbers are those of [promises.md](../docs/promises.md).
 
 | promise | result |
 | --- | --- |

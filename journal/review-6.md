@@ -64,7 +64,7 @@ It did not happen with 1 MB to spare, or with a limit that was there from the st
 Each fix has a test that fails without it, and the reviewer's scenarios for 2, 4 and 6 were run again.
 
 - **1 is fixed.** A server now reads a block of data, and not only a trailer, before it confirms. It is still a sample.
-- **3 and 5 stay.** An answer in 3 could break promise 2, so [the guide](../docs/guarantees.md#where-promise-7-is-not-yet-kept) lists it. The guide to deploying lists 5.
+- **3 and 5 stay.** An answer in 3 could break promise 2, so [the guide](../docs/bugs.md) lists it. The guide to deploying lists 5.
 - **2 is fixed.** Reads of a server that is down [give way to other jobs](isolating-jobs.md#tasks-that-wait-for-servers). The save beside 20 readers takes
   4.8 s, and later ones at most 2.1 s. The test is `reads_that_need_a_paused_server_do_not_hold_up_another_job`. Three or more hung disks are not covered.
 - **4 is fixed.** For 16 s after a refusal, reads of that open file get 2 s each (`mount/refusals.rs`). `dd` gets `EIO` after 29 s with two servers dead,
@@ -111,7 +111,7 @@ These verdicts come from reading.
 | the flat check that allows zeros in a hole | weaker than the last version, and rightly: only zeros that cover no whole block pass, and contents are still compared. It judges each write alone, so adjacent short writes could fill a block unnoticed |
 | `no_memory.c`, with one more collective call | as strict. It removes a race of the test's own |
 | the join in `no_memory.rs` | as strict. Status 10 replaces the text of a message, one refusal must still name the thread, and the sweep grew from 96 to 320 MiB |
-| `SEEDS`, from 21,500 to 23,700 | as strict: 23,700 x 2/3 x 7/11 is 10,055. `docs/guarantees.md` still says 21,500 |
+| `SEEDS`, from 21,500 to 23,700 | as strict: 23,700 x 2/3 x 7/11 is 10,055. `docs/promises.md` still says 21,500 |
 
 No other load or limit that was read had shrunk.
 
@@ -125,7 +125,7 @@ In the simulator:
 - Two losses at any two times excuse `SHEAF_CORRUPT` until the log is emptied, even with a repair between them.
 - Too few servers for one moment excuse `SHEAF_UNAVAILABLE` for the rest of that call, even if it does not need them.
 
-In `docs/guarantees.md`, these exceptions to promise 7 are not in the contract: refusals after up to 77 s; counting the 60 s from when rot is first read; the wait of a join,
+In `docs/promises.md`, these exceptions to promise 7 are not in the contract: refusals after up to 77 s; counting the 60 s from when rot is first read; the wait of a join,
 a read or a failure for a quorum after a death; a crawling job that slows others; a firewall's reset; and two outages that add up. The wait for ever of a
 warned rank fits promise 2, but not the 30 s. The exception to promise 2 for nonblocking MPI-IO is not in the contract either.
 

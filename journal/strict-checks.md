@@ -32,7 +32,7 @@ A failing folder [no longer excuses a wait](bugs/call-never-returns-over-quota.m
 | Under faults, `closes` allows any `SHEAF_PEER_LOST`, and times no write or sync | One open's failure ends the draft for all. The limits of a write are not written down |
 | In `removed-closes`, `sheaf rm` may fail with any error, and all later closes may then conflict | Another job may yet finish what a failed command has begun |
 | Joins are not timed, and their errors may differ | Ranks that have not met cannot agree |
-| A job that may have lost a rank may wait for a catalog that cannot be verified | That is [a known wait](../docs/guarantees.md#where-promise-7-is-not-yet-kept) |
+| A job that may have lost a rank may wait for a catalog that cannot be verified | That is [a known wait](../docs/bugs.md) |
 | A slow server adds its slow time, or counts as out; outages under 1 s apart are one | No promise says how slow a live server may be |
 | On CephFS, gaps and short counts on a path are not checked | The stricter rule was not tried there |
 | The folder's smaller excuses, the order of `crawling`'s disks, and etcd's absence from the simulator | Not looked at again, for lack of time. [The list](changed-tests.md) has them |

@@ -1,7 +1,7 @@
 //! Keeping an attempt open while its coordinator cannot reach the catalog.
 //!
 //! An attempt whose lease is not renewed is aborted, as that of a dead job. But a coordinator that is
-//! cut off from the catalog must wait and not fail (promise 2 in `docs/guarantees.md`). So it asks
+//! cut off from the catalog must wait and not fail (promise 2 in `docs/promises.md`). So it asks
 //! the leaders below it, and the servers, to renew for it. Each request is good for one renewal, so
 //! the lease of a coordinator that has died still lapses.
 

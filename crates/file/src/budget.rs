@@ -9,7 +9,7 @@ use std::sync::Weak;
 use parking_lot::Mutex;
 use sheaf::drafts::RunId;
 
-/// The size of the budget. Promise 6 of `docs/guarantees.md` (bounded memory) allows a rank 4 MB,
+/// The size of the budget. Promise 6 of `docs/promises.md` (bounded memory) allows a rank 4 MB,
 /// of which parcels, threads and connections take about 2.5.
 pub const BUDGET: u64 = 1 << 20;
 

@@ -20,7 +20,7 @@ use sheaf_core::comm::Comm;
 
 /// The most bytes that a rank saves or loads without a [`TransferPermit`]. Permits limit how many
 /// large transfers use a node's memory at once. A transfer this small fits in the 4 MB that promise
-/// 6 of `docs/guarantees.md` allows the rank itself.
+/// 6 of `docs/promises.md` allows the rank itself.
 const MOST_WITHOUT_PERMIT: u64 = 1 << 18;
 
 /// The most jobs of several ranks in which a process stays between calls. Each keeps connections and

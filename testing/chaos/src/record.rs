@@ -150,7 +150,7 @@ pub enum Effect {
     FileSystemClient,
 }
 
-/// The promises of `docs/guarantees.md`, by their numbers.
+/// The promises of `docs/promises.md`, by their numbers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
     Durable = 1,

@@ -159,7 +159,7 @@ pub enum Scenario {
     LateGoingBack,
 }
 
-/// What users may rely on. The numbers are those in `docs/guarantees.md`.
+/// What users may rely on. The numbers are those in `docs/promises.md`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Promise {
     /// 1. Success means durable.

@@ -3,7 +3,7 @@
 use sheaf_net::Budget;
 use sheaf_net::os::variables::{self, environment};
 
-/// The part that comes out of the 4 MB that promise 6 of docs/guarantees.md allows a rank.
+/// The part that comes out of the 4 MB that promise 6 of docs/promises.md allows a rank.
 const OWN: usize = 1 << 20;
 /// The part of the node's 128 MB that its ranks divide equally, and the most that one rank takes.
 const OF_NODE: usize = 24 << 20;

@@ -1,6 +1,6 @@
 //! The spans that one rank brings to a save or a load.
 //!
-//! The call's table takes 24 of the 32 bytes that promise 6 of docs/guarantees.md allows a piece,
+//! The call's table takes 24 of the 32 bytes that promise 6 of docs/promises.md allows a piece,
 //! so there is no room for a second list. MPI-IO's file views are mostly made of evenly spaced
 //! spans, and those are kept as one series.
 

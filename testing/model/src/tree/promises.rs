@@ -6,7 +6,7 @@ use stateright::Property;
 use super::TreeScenario;
 use super::world::{Activity, History, Tally, TreeWorld};
 
-/// Promise 2 of docs/guarantees.md.
+/// Promise 2 of docs/promises.md.
 pub const SAME_OUTCOME: &str = "no call succeeds on one rank and fails on another";
 /// Promises 1 and 2: a success is committed, and a call that has failed never will be.
 pub const FROM_THE_CATALOG: &str = "a call succeeds on a rank only if it commits, and else fails";

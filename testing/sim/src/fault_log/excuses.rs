@@ -1,4 +1,4 @@
-//! Which errors the promises in `docs/guarantees.md` allow after the faults in the log.
+//! Which errors the promises in `docs/promises.md` allow after the faults in the log.
 //!
 //! | status | needs |
 //! | --- | --- |
