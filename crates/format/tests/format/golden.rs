@@ -167,6 +167,7 @@ impl Golden {
         self.check("file-segments", samples::folder_file(Format::Segments));
         self.check("file-draft", samples::draft_file());
         self.check("file-draft-ending", samples::ending_draft_file());
+        self.check("file-draft-hdf5", samples::hdf5_draft_file());
         self.check("file-closed-thrice", samples::file_closed_thrice());
         self.check("file-flat", samples::folder_file(Format::Flat));
         let description = samples::description();

@@ -251,6 +251,13 @@ pub fn ending_draft_file() -> File {
     file
 }
 
+pub fn hdf5_draft_file() -> File {
+    let mut file = draft_file();
+    file.note_stage(RunId(u64::MAX - 1), Stage::Withholding);
+    file.note_stage(RunId(77), Stage::Showing);
+    file
+}
+
 pub fn description() -> Description {
     let checkpoint = folder_file(Format::Flat).checkpoints.remove(0);
     let inherited = ObjectId { attempt: attempt(2), ..object(1) };
