@@ -42,3 +42,9 @@ of all ranks' boxes.
 Each rank hashes its replicated arrays with XXH3-128, since this guards against mistakes and not against crafted collisions. The root remembers which arrays
 the job has saved by name, type and shape, and not by file: models that put the date in the file's name would otherwise have only first saves, and lose
 all of them once rounding had made two ranks differ.
+
+## A second person's test
+
+1,020 saves from Python on two to five ranks, in both formats and on servers, changed their blocks, holders, types, halos and fill values at random. Each rank chose for itself whether to save in the background.
+Every outcome and every cell matched an oracle. So did a Fortran model with a rank that lists nothing, and a NaN as a fill value.
+Two things follow from the rule and may surprise. If all ranks list an array, its gaps are inherited and not filled. And if one rank misspells a name, only the lack of a `_FillValue` gets that refused.

@@ -37,8 +37,30 @@ Ranks that cannot connect publish each write, and the job says that this is slow
 I had guessed that a round trip for each interleaved write would do. It was 25 to 45 times slower than before, since rank 0's one thread answers about 45,000 requests a second.
 So a rank now claims the rest of an evenly spaced series with one request (`pattern.rs`).
 
+## Separate opens
+
+Claims reach only the ranks of one open. Ranks that each opened the file by themselves read old bytes. Such opens meet only in the draft's record, so that now says which open *withholds* writes (`file/audience.rs`).
+Only the first may. Its rank 0 reads the record every 2 s, and on finding another open has all its ranks store what they have, and sync each further write. The other open waits until the record says so.
+No clock decides anything. A reader joins the draft for that long, in order to be noticed.
+
+| option | |
+| --- | --- |
+| An open that is not by the whole job syncs each write | The last row below is what that would cost a file for each rank, or an I/O task. Not built |
+| Read the record at each write | A write that came before the second open would stay hidden. Not built |
+| Put addresses in the record, and recall across opens | Opens have their own rounds and overlays, which claims would have to span. It would make shared files fast. Not built |
+| **Withhold until another open comes** | Chosen. A lone open makes no further write to the store |
+
+Seconds for four ranks to write 1 KiB at a time, in a debug build on a machine with a load of 120. Each is the median, and the worst, of three runs that alternated.
+
+| writes of each rank | before | after |
+| --- | --- | --- |
+| 2,000 to a file of its own | 0.21 (0.23) | 0.20 (0.22) |
+| 2,000 to a file of two ranks | 0.31 (0.46) | 0.41 (0.50) |
+| 2,000 to one file, opened in turn | 1.32 (1.36) | 1.54 (1.56) |
+| 100 to one file, in separate opens at once | 0.68 (0.81) | 6.60 (7.10) |
+
 ## What remains
 
 - Writes in no regular order pay that round trip. Spreading the claims over the ranks would lift the limit. Nothing was measured across nodes.
 - Rank 0 keeps at most 262,144 claims, so a rank that has used its share publishes alone. On thousands of ranks that comes after some dozens of scattered writes.
-- A rank outside the writer's open sees a write only after a sync (`stored/hdf5_write_is_not_visible_to_a_rank_outside_its_open`). Separate opens meet only in the store, whose records have no addresses.
+- A read-only open that is older than the writer's stays a snapshot in other processes (`stored/hdf5_write_is_not_visible_to_an_earlier_reader`). To end that, every reader would have to ask the store before each read, or leave a record that writers find.

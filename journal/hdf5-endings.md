@@ -16,13 +16,18 @@ the bytes stay as a draft, or as `FILE.incomplete`. `shim/hdf5_closes.c` has all
 | Note whether the file is synced when the end begins | It misses what HDF5 only caches: a flush, a new attribute and a finalize would commit. It also misses an exit handler that writes. Not built |
 | **Count every write since the sync, except one of the superblock alone** | Chosen. The close of a flushed file wrote nothing else, in the oldest and the newest format of HDF5 1.10.8 and with collective metadata. If another version does, the file goes to `.incomplete` |
 | Wrap `exit` and `__libc_start_main`, to know the status in a `thread_local` destructor | The second has another signature on POWER, and would put the layer on every stack. So libc's `exit` on the stack with no status yet counts as a failure |
-| Commit the draft under the other name | It needs no room, but each backend's commit would have to learn of renaming. **A copy** by all ranks is 70 lines and the same everywhere. It skips zeros, and says so if there is no room |
+| Commit the draft under the other name | It needs no room, but each backend's commit would have to learn of renaming. Not built |
+| Have all ranks copy the draft | Built first. In a folder with room for the save and not for a copy, every unfinished byte was lost (`stored/unfinished_hdf5_file_is_lost_without_room`) |
+| **Have a draft of the other name follow this one**, as a reader's does, and commit that | Chosen. Both backends could do it already, and it needs no more room than a close |
 
 A close by the program that is refused returns an error. One by HDF5 is told that it has succeeded, as before, since 1.10 crashes otherwise and hides the exit status.
 
 **A refused `H5Fcreate` without symbols.** The first rule was that a created file in which nothing but a superblock was written replaces no HDF5 file. A test of a late refusal disproved it. I then guessed that its superblock
 names no root group, but HDF5 writes 40 bytes of the extension and no superblock at all. So the rule is: at most 1 KiB a rank, and no signature. Since that is inferred, the close returns an error.
 Only programs in which HDF5's open cannot be found pay for the look at the old file.
+
+**Separate opens.** The first to end saved its own bytes, and ended the draft, so those that the others had buffered were lost (`stored/unfinished_hdf5_file_of_separate_opens_is_lost`).
+Such opens now [store each write](hdf5-claims.md#separate-opens). What they write after the first has begun to end is not kept, and their closes fail.
 
 **A trap.** Wrapping `MPI_Finalize` puts the layer on the stack, and the layer contains the very string by which it knows a static HDF5. It must pass over itself.
 

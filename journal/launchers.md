@@ -22,3 +22,8 @@ The ancestor only ever lifts a refusal. In a container that hides it, `SHEAF_SIZ
 Open MPI 4 sets `PMIX_RANK` in a program that it has not launched. That would have turned a plain `./model` into a launch of unknown size, so its own count is read.
 
 Flux, `jsrun`, `mpirun_rsh`, `torchrun`, PBS and Slurm were played by their variables. None of them was run for this.
+
+## A second person's test
+
+25 launches with the real launchers of both MPIs and `sheaf run`, alone and within each other, showed nothing that had worked and now fails. Two that had made silent jobs of one are refused:
+`sheaf run -n 1` around Open MPI's `mpiexec -n 2`, and Open MPI's `-n 1` around MPICH's `-n 2`. Numbered processes were still each alone only where the user had asked, by `SHEAF_SIZE=1` or an inner `sheaf run -n 1`.
