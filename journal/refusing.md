@@ -21,9 +21,9 @@ those were waits that the promise allows, and the first version of the limit did
 | With more suspects than parity, every group waited 4 s for a rebuild before asking the stripe's own server | That server is asked at once |
 | A change to a draft waited for a quorum for ever | It is refused, unless the draft may have committed |
 
-## The rule
+## The first rule
 
-`core/retry.rs` has it. The first error starts the attempt's clock, and only a task that is done for the first time, or a failing step
+It has since been [replaced](refusal-clock.md). The first error starts the attempt's clock, and only a task that is done for the first time, or a failing step
 that passes, stops it. After 24 s the attempt is refused as soon as one of these holds:
 
 - every aggregator that has a task has failed once more. So a task may take minutes while a dead aggregator keeps failing. A newer race
@@ -122,7 +122,7 @@ Two more calls there took 16 and 27 s to open, so after such an opening the cloc
 I expected one shared clock to be enough. But rebuilds that could succeed kept arriving between those that could not, and each was
 real progress.
 
-## Limits
+## Limits of the first rule
 
 - One of 10,000 seeds of `too-few` still ends late, as it did before the last changes. With one disk hung and another rotted, a direct read was refused
   after 86 s. Its tries took 13, 12, 36 and 24 s to fail on the same stripe. Why they differ has not been traced.

@@ -1,4 +1,4 @@
-# A short stall refuses a call beside an aggregator that is cut off (open)
+# A short stall refuses a call beside an aggregator that is cut off
 
 **Showed.** In seed 183 of `crawling`, one of two aggregators reached no server, and failed a task every 6 s for the four minutes of a read. Two slow disks then counted as hung at once, for a few seconds.
 The other aggregator's task failed, and the call was refused 5 s later, when both disks were back.
@@ -7,6 +7,6 @@ The other aggregator's task failed, and the call was refused 5 s later, when bot
 
 **Cause.** From the log only: the failures of the aggregator that was cut off seem to have used up the time that the call had for trying again. Nothing is lost.
 
-**Fix.** Not tried, for lack of time. Failures that only one aggregator has should not count against the call while another makes progress.
+**Fix.** An aggregator's repeated failures [add no time](../refusal-clock.md) while another may succeed.
 
-**Test.** That seed, which is listed as expected to fail in `testing/sim/tests/common/mod.rs`.
+**Test.** The scenario `short-stall`, and `LostAggregators` in `testing/model/tests/refusing.rs`.
