@@ -11,9 +11,9 @@
 //! No read depends on any of this. If a doubt is wrong, an older checkpoint is kept for longer.
 //!
 //! `touch`, `cp -r` and `rsync -a` put every image in doubt, and a job script may do that before each
-//! job. So such images are read, when that would let enough checkpoints expire or the folder is full.
+//! job. So such an image is read once another could expire for its sake, and is marked if it is whole.
 
-use sheaf_core::folder::{Condition, DAMAGED_DIR, Description, Format, Found, OWN_DIR};
+use sheaf_core::folder::{Condition, DAMAGED_DIR, Description, Format, Found, OWN_DIR, Stamp};
 use sheaf_core::folder::{damage_note, parse_damage_note};
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{AttemptId, Checkpoint, SheafError, Status};
@@ -25,7 +25,7 @@ use super::ownership::unless_unreadable;
 use super::{Checkpoints, Save};
 
 /// A save reads at most so many images for each checkpoint that may then expire.
-const READS_FOR_AN_EXPIRY: usize = 2;
+const READS_FOR_AN_EXPIRY: usize = 8;
 
 /// The checkpoints of one file in which jobs have met rot.
 pub(super) type Rotten = [(Checkpoint, AttemptId)];
@@ -144,32 +144,53 @@ impl Change {
 
     /// Whether a checkpoint has a flat image, and nothing shows that to be as it was saved.
     async fn may_be_edited(&self, description: &Description) -> Result<bool, SheafError> {
+        Ok(self.lacks_mark(description).await?
+            && self.as_compared(&description.checkpoint).await?.is_none())
+    }
+
+    /// Whether a checkpoint has a flat image, and no mark vouches for that as it is now.
+    async fn lacks_mark(&self, description: &Description) -> Result<bool, SheafError> {
         if description.policy.format != Format::Flat {
             return Ok(false);
         }
         let image = self.image_of(description.checkpoint.number, description.checkpoint.attempt);
         let Some(stamp) = self.folder.stamp(&image).await? else { return Ok(true) };
-        if self.compared.lock().iter().any(|compared| compared.is_same_version(stamp)) {
+        if self.is_as_marked(stamp, &image).await? {
             return Ok(false);
         }
-        Ok(!self.is_as_marked(stamp, &image).await?)
+        Ok(!self.mark_on(&image).await?.was_compared(stamp))
     }
 
-    /// Those of these `numbers` whose images may have been edited.
+    /// The stamp of the image of `kept`, if that is unchanged since this change found it whole.
+    async fn as_compared(&self, kept: &KeptCheckpoint) -> Result<Option<Stamp>, SheafError> {
+        let stamp = self.folder.stamp(&self.image_of(kept.number, kept.attempt)).await?;
+        Ok(stamp.filter(|now| self.compared.lock().iter().any(|then| then.is_same_version(*now))))
+    }
+
+    /// Those of these `numbers` whose images lack a mark that vouches for them.
     async fn doubted(&self, numbers: &[Checkpoint]) -> Result<Vec<KeptCheckpoint>, SheafError> {
         let if_doubted = async |number| match self.checkpoints.get(number).await? {
             Some(Found { description: Ok(description), .. }) => {
-                Ok(self.may_be_edited(&description).await?.then_some(description.checkpoint))
+                Ok(self.lacks_mark(&description).await?.then_some(description.checkpoint))
             }
             _ => Ok(None),
         };
         Ok(for_all(numbers.to_vec(), if_doubted).await?.into_iter().flatten().collect())
     }
 
-    /// Reads the images of the `doubted`. From now on this change counts those that are whole.
+    /// Reads the images of the `doubted`, so that those which are whole count again.
     async fn clear_of_doubt(&self, doubted: Vec<KeptCheckpoint>) -> Result<(), SheafError> {
         for kept in doubted {
-            unless_unreadable(self.check_unedited(&kept).await)?;
+            if self.as_compared(&kept).await?.is_none() {
+                unless_unreadable(self.check_unedited(&kept).await)?;
+            }
+            let image = self.image_of(kept.number, kept.attempt);
+            // Otherwise each of the next saves would read it again.
+            if let Some(stamp) = self.as_compared(&kept).await?
+                && let Some(mark) = self.mark_on(&image).await?.as_compared(stamp)
+            {
+                self.change_mark(&image, mark).await?;
+            }
         }
         Ok(())
     }
@@ -197,14 +218,13 @@ impl Save {
         }
         let numbers = change.checkpoints.numbers().await?;
         let (surplus, staying) = numbers.split_at(numbers.len().saturating_sub(wanted));
-        // A file may keep thousands, and any that is in doubt will be the oldest one day.
-        if surplus.is_empty() || change.doubted(&staying[..1]).await?.is_empty() {
+        // A file may keep thousands, and any that is in doubt will be among the oldest one day.
+        let oldest = &staying[..staying.len().min(READS_FOR_AN_EXPIRY)];
+        if surplus.is_empty() || change.doubted(oldest).await?.is_empty() {
             return Ok(());
         }
         let doubted = change.doubted(staying).await?;
-        if doubted.len() > READS_FOR_AN_EXPIRY * surplus.len() {
-            return Ok(());
-        }
-        change.clear_of_doubt(doubted).await
+        let newest = doubted.into_iter().rev().take(READS_FOR_AN_EXPIRY * surplus.len());
+        change.clear_of_doubt(newest.collect()).await
     }
 }
