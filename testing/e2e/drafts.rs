@@ -12,7 +12,6 @@ use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{ByteRange, FileName, Rank, RunId, SheafError};
 use sheaf_local::CommandClient;
 use sheaf_net::Budget;
-use sheaf_net::os::Site;
 use sheaf_store::Image;
 
 use crate::rig::{Rig, eventually, files_under, refused};
@@ -33,7 +32,7 @@ fn name() -> FileName {
 }
 
 fn client(rig: &Rig) -> CommandClient {
-    CommandClient::new(Site::open(&rig.location()).unwrap(), 1).unwrap()
+    CommandClient::new(sheaf_fs::open_site(&rig.location()).unwrap(), 1).unwrap()
 }
 
 impl Open {

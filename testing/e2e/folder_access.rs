@@ -68,7 +68,7 @@ fn connected_by_another_user(name: &str) -> UnixStream {
 #[test]
 fn only_the_run_gets_through_its_ports_and_only_its_user_through_its_sockets() {
     let setup = Setup::new(Format::Segments);
-    let (site, job) = (Site::open(&setup.rig.location()).unwrap(), setup.rig.share(2));
+    let (site, job) = (sheaf_fs::open_site(&setup.rig.location()).unwrap(), setup.rig.share(2));
     let mut dead = start(&setup, &job, 0);
     eventually("the first run has a secret", || secrets(&site, &job).len() == 1);
     let job_files = || files_under(&setup.rig.store().join(".sheaf/jobs"));

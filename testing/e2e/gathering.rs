@@ -6,7 +6,6 @@ use fastrand::Rng;
 use sheaf_core::folder::Format;
 use sheaf_core::{FileName, Outcome, Status};
 use sheaf_local::{ClusterShape, CommandClient, NodeRanks, Role};
-use sheaf_net::os::Site;
 
 use crate::image::{Image, Layout, dealt, overlapping, piece, same_bytes, scattered};
 use crate::rig::*;
@@ -101,7 +100,7 @@ fn small_saves_do_not_multiply_the_manifest_by_the_nodes() {
     const SAVES: u64 = 12;
     let size = u64::from(NODES) * 9 * MIB;
     for rig in [rig(), Rig::folder_keeping(Format::Segments, 2)] {
-        let client = CommandClient::new(Site::open(&rig.location()).unwrap(), 1).unwrap();
+        let client = CommandClient::new(sheaf_fs::open_site(&rig.location()).unwrap(), 1).unwrap();
         let manifest_bytes = || {
             let file = client.file(&FileName::new("f").unwrap()).unwrap();
             file.checkpoints.last().unwrap().root.blob.length()

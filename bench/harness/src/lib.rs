@@ -27,7 +27,6 @@ mod table;
 
 use anyhow::{Result, ensure};
 use sheaf_local::{LocalCluster, TemporaryCluster};
-use sheaf_net::os::Site;
 
 pub use self::args::Args;
 use self::load::Load;
@@ -50,7 +49,7 @@ pub fn run(args: Args) -> Result<()> {
         return load.emit(dir);
     }
     if let Some(location) = args.location()? {
-        return measure(&args, &load, &LocalCluster::at(Site::open(&location)?));
+        return measure(&args, &load, &LocalCluster::at(sheaf_fs::open_site(&location)?));
     }
     let parent = args.dir.clone().unwrap_or_else(std::env::temp_dir);
     let cluster = TemporaryCluster::start(&parent, &std::env::current_exe()?, args.shape())?;

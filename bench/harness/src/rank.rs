@@ -12,7 +12,7 @@ use memmap2::MmapMut;
 use sheaf::{Job, Location};
 use sheaf_core::{Checkpoint, Report};
 use sheaf_local::footprint::{RankFootprint, Sizes};
-use sheaf_net::os::{Site, processor_time};
+use sheaf_net::os::processor_time;
 
 use crate::baseline::Baseline;
 use crate::load::{Reading, content};
@@ -68,7 +68,7 @@ struct Application {
 
 impl Application {
     fn join(plan: Plan) -> Result<Self> {
-        let site = Site::open(&Location::at_or_from_env(None)?)?;
+        let site = sheaf_fs::open_site(&Location::at_or_from_env(None)?)?;
         let route = match plan.method {
             Method::TwoPhase => Route::Library(Box::new(Job::join()?)),
             _ => Route::Baseline(Box::new(Baseline::new(&plan, &site)?)),

@@ -11,8 +11,9 @@ use std::sync::Arc;
 use sheaf_core::cluster::CatalogMember;
 use sheaf_core::{Cluster, SheafError, Status, timeouts};
 use sheaf_format::HOW_TO_UPGRADE;
+use sheaf_fs::make_private_dir;
 use sheaf_net::Host;
-use sheaf_net::os::{Site, make_private_dir};
+use sheaf_net::os::Site;
 
 /// Raised whenever the contents of a folder change their meaning.
 const FORMAT: u32 = 3;
@@ -116,5 +117,5 @@ pub(crate) fn replace_file(folder: &Path, name: &str, bytes: &[u8]) -> io::Resul
 
 /// Makes the entries of `folder` durable.
 pub(crate) fn sync(folder: &Path) -> io::Result<()> {
-    sheaf_net::os::sync_dir(&File::open(folder)?)
+    sheaf_fs::sync_dir(&File::open(folder)?)
 }

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use nix::unistd::geteuid;
 use sheaf_core::arrays::Contents;
 use sheaf_core::folder::ARRAYS_SUFFIX;
-use sheaf_net::os::CheckedFile;
+use sheaf_fs::CheckedFile;
 use sheaf_store::{is_incomplete_array_list, read_array_list, write_array_list};
 
 use crate::export_turn::Turn;
@@ -63,7 +63,7 @@ fn check_owner(list: &Path, image: &Path) -> Result<()> {
     let list = std::path::absolute(list)?;
     let dir = list.parent().context("it has no folder")?.metadata()?;
     let trusted = [0, geteuid().as_raw(), dir.uid(), image.metadata()?.uid()];
-    let is_known = !sheaf_net::os::is_unmapped(owner) || sheaf_net::os::is_own_path(&list, owner)?;
+    let is_known = !sheaf_net::os::is_unmapped(owner) || sheaf_fs::is_own_path(&list, owner)?;
     let is_trusted = dir.mode() & STICKY == 0 || is_known && trusted.contains(&owner);
     ensure!(is_trusted, "it belongs to user {owner}, and the file does not");
     Ok(())

@@ -15,9 +15,9 @@ use sheaf::{Job, Piece};
 use sheaf_core::folder::Format;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::{ByteRange, Checkpoint, FileName, SheafError, Status};
+use sheaf_fs::CheckedFile;
 use sheaf_local::CommandClient;
 use sheaf_local::options::LocationOption;
-use sheaf_net::os::CheckedFile;
 
 use crate::array_list;
 use crate::files::file_name;

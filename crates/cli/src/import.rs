@@ -15,8 +15,8 @@ use nix::unistd::{Whence, lseek};
 use sheaf::Piece;
 use sheaf_core::folder::Stamp;
 use sheaf_core::{Checkpoint, FileName};
+use sheaf_fs::stamp_of;
 use sheaf_local::options::LocationOption;
-use sheaf_net::os::stamp_of;
 
 use crate::array_list;
 use crate::export::Copied;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::stat::Mode;
-use sheaf_net::os::{pass_on_rights, sync_dir};
+use sheaf_fs::{pass_on_rights, sync_dir};
 use tempfile::NamedTempFile;
 
 use crate::export_turn::{PREFIX, Turn};
@@ -113,7 +113,7 @@ fn check_not_planted(old: &File, path: &Path) -> Result<()> {
     let folder = folder_of(path)?.metadata()?;
     let is_sticky = Mode::from_bits_truncate(folder.mode()).contains(Mode::S_ISVTX);
     let owns_folder = owner == folder.uid() && !sheaf_net::os::is_unmapped(owner);
-    let is_trusted = !is_sticky || owns_folder || sheaf_net::os::is_own_path(path, owner)?;
+    let is_trusted = !is_sticky || owns_folder || sheaf_fs::is_own_path(path, owner)?;
     ensure!(is_trusted, "it belongs to user {owner}, in a sticky directory. Choose another name");
     Ok(())
 }

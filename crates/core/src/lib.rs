@@ -15,6 +15,7 @@ pub mod durable;
 mod error;
 pub mod etcd_start;
 pub mod extents;
+pub mod file_errors;
 pub mod fingerprint;
 pub mod folder;
 pub mod hedge;

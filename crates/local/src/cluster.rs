@@ -175,7 +175,9 @@ pub fn write_site(
     );
     // Only the key is private. Others must be able to reach the cluster file.
     fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
-    Keys::generate(&secret).with_context(|| format!("cannot write {}", secret.display()))?;
+    Keys::generate(&secret)
+        .and_then(|()| sheaf_fs::sync_dir(&fs::File::open(&secret)?))
+        .with_context(|| format!("cannot write {}", secret.display()))?;
     publish(dir, cluster, prepare)
 }
 
@@ -188,7 +190,7 @@ fn publish(dir: &Path, cluster: &Cluster, prepare: impl FnOnce(&Site) -> Result<
     file.sync_all()?;
     prepare(&Site::load(&draft)?)?;
     fs::rename(draft, dir.join(CLUSTER_FILE))?;
-    sheaf_net::os::sync_dir(&File::open(dir)?)?;
+    sheaf_fs::sync_dir(&File::open(dir)?)?;
     sync_ancestors(dir).with_context(|| format!("cannot make {} durable", dir.display()))
 }
 
@@ -197,7 +199,7 @@ fn publish(dir: &Path, cluster: &Cluster, prepare: impl FnOnce(&Site) -> Result<
 fn sync_ancestors(dir: &Path) -> std::io::Result<()> {
     use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
     for ancestor in dir.canonicalize()?.ancestors().skip(1) {
-        match File::open(ancestor).and_then(|ancestor| sheaf_net::os::sync_dir(&ancestor)) {
+        match File::open(ancestor).and_then(|ancestor| sheaf_fs::sync_dir(&ancestor)) {
             // It is another's, or on a file system that has nothing to write.
             Err(why)
                 if matches!(why.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem) => {}

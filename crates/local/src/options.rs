@@ -87,7 +87,7 @@ impl LocationOption {
             Location::Cluster(path, keep) => Location::Cluster(std::path::absolute(path)?, keep),
             Location::Folder(dir, options, from) => {
                 let from = from.map(std::path::absolute).transpose()?;
-                from.as_deref().map(sheaf_net::os::check_from).transpose()?;
+                from.as_deref().map(sheaf_fs::check_from).transpose()?;
                 Location::Folder(std::path::absolute(dir)?, options, from)
             }
         }))
@@ -97,7 +97,7 @@ impl LocationOption {
     pub fn connect(&self) -> Result<CommandClient> {
         let advice = "name a folder with --store or SHEAF_STORE, or a cluster file with --cluster \
                       or SHEAF_CLUSTER";
-        CommandClient::new(Site::open(&self.location()?.context(advice)?)?, CLIENT_THREADS)
+        CommandClient::new(sheaf_fs::open_site(&self.location()?.context(advice)?)?, CLIENT_THREADS)
     }
 }
 

@@ -8,7 +8,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use sheaf_net::os::is_own_path;
+use sheaf_fs::is_own_path;
 
 const WRITABLE_BY_ALL: u32 = 0o002;
 /// The directories whose entries Sheaf writes to.

@@ -12,7 +12,8 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use sheaf_net::os::{listening_place, make_private_dir};
+use sheaf_fs::make_private_dir;
+use sheaf_net::os::listening_place;
 use socket2::{Domain, Socket, Type};
 
 const PORTS: Range<u16> = 10_240..32_768;
@@ -38,7 +39,7 @@ fn is_own(claims: &Path) -> io::Result<bool> {
         _ => {}
     }
     let found = claims.symlink_metadata()?;
-    let is_own = found.is_dir() && sheaf_net::os::is_own_path(claims, found.uid())?;
+    let is_own = found.is_dir() && sheaf_fs::is_own_path(claims, found.uid())?;
     if is_own {
         make_private_dir(claims)?;
     }

@@ -134,7 +134,7 @@ impl Buffer {
     }
 
     /// A buffer that may use the process's [headroom](crate::headroom).
-    pub(crate) fn from_allocator(length: usize) -> Result<Self, NoMemory> {
+    pub fn from_allocator(length: usize) -> Result<Self, NoMemory> {
         let mut bytes = try_vec(length)?;
         bytes.resize(length, FRESH);
         Ok(Self { memory: Storage::Small(bytes), length, permit: None })

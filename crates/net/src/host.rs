@@ -19,7 +19,7 @@ use sheaf_core::message::Identity;
 use sheaf_core::message::job::SharedName;
 
 use crate::{
-    Address, DiskAccess, FileSystem, InjectedBug, Interface, Listener, Pipe, SharedMemory, Step,
+    Address, DiskAccess, InjectedBug, Interface, Listener, Mount, Pipe, SharedMemory, Step,
 };
 
 /// What a machine must provide. Roles use it through [`Host`].
@@ -61,7 +61,7 @@ pub trait Machine: Send + Sync + 'static {
         std::future::ready(None).boxed()
     }
     /// The shared folder, if this process saves to one and not to a cluster.
-    fn file_system(&self) -> Option<Arc<dyn FileSystem>> {
+    fn mount(&self) -> Option<Arc<Mount>> {
         None
     }
     /// New memory that other processes of this machine can map, if it has such a thing.

@@ -7,19 +7,17 @@
 
 mod arena;
 mod buffer;
-mod durable;
 mod fault;
-mod file_system;
 mod headroom;
 mod host;
 mod interface;
 mod link;
+mod mount;
 pub mod os;
 mod pages;
 mod peer;
 mod pipe;
 mod shared;
-mod shared_writes;
 mod slot_guard;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -27,19 +25,14 @@ mod watched;
 
 pub use arena::Arena;
 pub use buffer::{Budget, Buffer, Permit, release_buffers, retain_buffers};
-pub use durable::{DirCalls, ReadBack, make_names_durable};
 pub use fault::{DiskAccess, InjectedBug, Step};
-pub use file_system::{
-    FileKind, FileSystem, LateRights, OpenFile, OpenMode, Readers, file_error, folder_error,
-    if_present, is_full, may_be_bad_medium, parent_dir, within_from,
-};
 pub use headroom::{SpareMemory, ensure_room};
 pub use host::{Backoff, Host, JoinHandle, Machine, Secret};
 pub use interface::Interface;
 pub use link::{Answer, Incoming, KeepAlive, Link, LinkError, Router, Service, serve};
+pub use mount::Mount;
 pub use peer::Peer;
 pub use pipe::{Address, Bulk, Frame, Listener, MAX_BULK, MAX_HEAD, Pipe, Receiver, Sender};
 pub use shared::{SharedMemory, before_sharing};
-pub use shared_writes::SharedWrites;
 pub use slot_guard::SlotGuard;
 pub use watched::Watched;

@@ -4,7 +4,7 @@ use std::{fs, io};
 
 use rustix::fs::{AtFlags, CWD, OFlags, StatxAttributes, StatxFlags, statx};
 use rustix::process::geteuid;
-use sheaf_net::os::is_coherent;
+use sheaf_fs::is_coherent;
 
 use crate::entry::{Entry, Status};
 use crate::error::{insist, look, may_pass};

@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use rustix::fs::{OFlags, SeekFrom, fcntl_setfl, ioctl_ficlone, seek};
 use rustix::io::Errno;
 use sheaf_core::comm::Comm;
-use sheaf_net::os::CheckedFile;
+use sheaf_fs::CheckedFile;
 
 use crate::entry::{Entry, Status, Version};
 use crate::error::{Result, if_present, insist, undone};

@@ -22,7 +22,7 @@ use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::encode;
-use sheaf_net::os::has_writers;
+use sheaf_fs::has_writers;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::descriptors;
@@ -355,7 +355,7 @@ impl Entry {
 
     /// Unlike a file's, a directory's sync drops nothing when it fails, so it may be repeated.
     pub fn sync_dir(&self) -> io::Result<()> {
-        insist(|| sheaf_net::os::sync_dir(&self.open_dir()?))
+        insist(|| sheaf_fs::sync_dir(&self.open_dir()?))
     }
 
     /// Fails unless this user may write the file.
@@ -379,7 +379,7 @@ impl Entry {
     /// Makes ceph-fuse ask for the names in this directory again.
     pub fn find_lost_names(&self) {
         if let Ok(dir) = self.open_with(SEARCH, 0) {
-            sheaf_net::os::find_lost_names(format!("/proc/self/fd/{}", dir.as_raw_fd()).as_ref());
+            sheaf_fs::find_lost_names(format!("/proc/self/fd/{}", dir.as_raw_fd()).as_ref());
         }
     }
 }

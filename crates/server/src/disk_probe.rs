@@ -16,7 +16,8 @@ use sheaf_core::codec::scramble;
 use sheaf_core::disk_health::Moment;
 use sheaf_core::message::server::ServerError;
 use sheaf_core::{ObjectId, timeouts};
-use sheaf_net::{DiskAccess, InjectedBug, is_full};
+use sheaf_fs::is_full;
+use sheaf_net::{DiskAccess, InjectedBug};
 
 use crate::disk::{Disk, damage, if_present, is_exhaustion};
 use crate::folder::STAMP;

@@ -9,7 +9,7 @@ use sheaf_core::extents::Extents;
 use sheaf_core::folder::{FolderOptions, Format, object_path};
 use sheaf_core::image::Entry;
 use sheaf_core::{AttemptId, ByteRange, Call, Epoch, ObjectId, RunId};
-use sheaf_net::os::{Location, Runtime, Site};
+use sheaf_net::os::{Location, Runtime};
 use tempfile::TempDir;
 
 use crate::{Folder, SegmentReader, SegmentWriter};
@@ -30,7 +30,11 @@ impl TempFolder {
     pub fn new() -> Self {
         let dir = TempDir::new().unwrap();
         std::fs::create_dir(dir.path().join(OBJECTS)).unwrap();
-        let site = Site::open(&Location::Folder(dir.path().into(), FolderOptions::default(), None));
+        let site = sheaf_fs::open_site(&Location::Folder(
+            dir.path().into(),
+            FolderOptions::default(),
+            None,
+        ));
         let runtime = Runtime::new(&site.unwrap(), 1).unwrap();
         let folder = Folder::of(&runtime.host(), STRIPE).unwrap();
         Self { folder, runtime, dir }

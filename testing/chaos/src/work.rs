@@ -15,7 +15,7 @@ use sheaf::{Checkpoint, Job, Piece, Rank, Report, Settings, SheafError, Status};
 use sheaf_core::Cluster;
 use sheaf_core::codec::scramble;
 use sheaf_local::footprint::{RankFootprint, Sizes};
-use sheaf_net::os::{Location, Site};
+use sheaf_net::os::Location;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::layout::{Layout, Pattern};
@@ -63,7 +63,7 @@ impl Args {
         let cluster = match settings.location {
             // A folder may be unmounted just now, which is for the join to report.
             Location::Folder(_, options, _) => Cluster::of_folder(options).into(),
-            Location::Cluster(..) => Site::open(&settings.location)?.cluster,
+            Location::Cluster(..) => sheaf_fs::open_site(&settings.location)?.cluster,
         };
         let keep = cluster.keep;
         let in_folder = cluster.folder.is_some();

@@ -86,7 +86,8 @@ impl Baseline {
         retain_buffers((RETAINED * cluster.stripe) as usize);
         let (writer, writers) = (plan.rank.0 as usize, plan.size as usize);
         let servers = Servers::new(&runtime.host(), &cluster, writer, writers);
-        let own_file = runtime.host().file_system().map(|files| OwnFile::new(files, plan));
+        let own_file =
+            sheaf_fs::file_system(&runtime.host()).map(|files| OwnFile::new(files, plan));
         Ok(Self { plan: plan.clone(), cluster, servers, placed: Vec::new(), own_file, runtime })
     }
 

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
-use sheaf_net::{Buffer, FileSystem, OpenMode};
+use sheaf_fs::{FileSystem, OpenMode};
+use sheaf_net::Buffer;
 
 use crate::orders::Plan;
 

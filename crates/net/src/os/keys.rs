@@ -4,7 +4,7 @@
 //! certificate for its own address, which etcd's members demand of each other.
 
 use std::error::Error;
-use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
+use std::fs::{self, DirBuilder, OpenOptions, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
@@ -48,6 +48,7 @@ impl Keys {
     pub const KEY_FILE: &str = "key.pem";
 
     /// Makes a new key in `secret_dir`, for its owner's eyes only. Never replaces one.
+    /// The files are synced, and syncing the directory is left to the caller.
     pub fn generate(secret_dir: &Path) -> io::Result<()> {
         DirBuilder::new().recursive(true).mode(0o700).create(secret_dir)?;
         fs::set_permissions(secret_dir, Permissions::from_mode(0o700))?;
@@ -58,7 +59,7 @@ impl Keys {
             file.write_all(text.as_bytes())?;
             file.sync_all()?;
         }
-        super::sync_dir(&File::open(secret_dir)?)
+        Ok(())
     }
 
     /// Reads `ca.pem`, `cert.pem` and `key.pem`.

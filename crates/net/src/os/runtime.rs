@@ -20,21 +20,17 @@ use sheaf_core::{Cluster, timeouts};
 use tokio::runtime::{Builder, Handle, Runtime as Threads};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::client_cache::ClientCache;
 use super::cluster_file::{ClusterFile, Look};
 use super::credentials::Credentials;
-use super::folder::OsFolder;
-use super::from_folder::FromFolder;
 use super::frugal_threads::{FrugalThreads, Work};
 use super::listener::OsListener;
-use super::mount_check::MountCheck;
 use super::socket::Priority;
 use super::usage::memory_figure;
 use super::{Site, block_signals, handshake, prepare_for, processor_time, stack_size};
 use crate::headroom::{
     has_ample_room, has_limit, has_room_for_thread, leaves_headroom, thread_size,
 };
-use crate::{Address, FileSystem, Host, Interface, Listener, Machine, Pipe, Secret, SharedMemory};
+use crate::{Address, Host, Interface, Listener, Machine, Mount, Pipe, Secret, SharedMemory};
 
 const MAX_BLOCKING_THREADS: usize = 64;
 const BLOCKING_THREAD_LINGERS: Duration = Duration::from_secs(5);
@@ -51,9 +47,7 @@ pub struct Runtime {
 struct RuntimeState {
     site: Site,
     cluster_file: ClusterFile,
-    mount_check: Arc<MountCheck>,
-    from: Option<Arc<FromFolder>>,
-    client_cache: Arc<ClientCache>,
+    mount: Option<Arc<Mount>>,
     started: Instant,
     /// Held for reading while a timer is polled, since tokio panics if its threads are gone.
     stopped: RwLock<bool>,
@@ -69,9 +63,10 @@ impl Runtime {
         let shared = RuntimeState {
             site: site.clone(),
             cluster_file: ClusterFile::new(site),
-            mount_check: Arc::default(),
-            from: site.from.as_deref().map(FromFolder::new).map(Arc::new),
-            client_cache: Arc::default(),
+            mount: site
+                .cluster
+                .folder
+                .map(|_| Mount::new(site.path.clone(), site.from.clone()).into()),
             started: Instant::now(),
             stopped: RwLock::new(false),
             wide: Mutex::new(None),
@@ -276,16 +271,8 @@ impl Machine for Os {
         })
     }
 
-    fn file_system(&self) -> Option<Arc<dyn FileSystem>> {
-        let Site { path, cluster, .. } = &self.shared.site;
-        let folder = || OsFolder {
-            host: Host::new(Arc::new(self.clone())),
-            root: path.clone(),
-            from: self.shared.from.clone(),
-            mount_check: self.shared.mount_check.clone(),
-            cache: self.shared.client_cache.clone(),
-        };
-        cluster.folder.map(|_| Arc::new(folder()) as _)
+    fn mount(&self) -> Option<Arc<Mount>> {
+        self.shared.mount.clone()
     }
 
     fn share_memory(&self, length: u32) -> Option<SharedMemory> {

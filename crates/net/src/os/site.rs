@@ -6,19 +6,14 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use nix::unistd::geteuid;
+use sheaf_core::file_errors::folder_error;
 use sheaf_core::folder::FolderOptions;
 use sheaf_core::{Cluster, SheafError, Status};
 
 use super::{Keys, Location};
-use crate::{Secret, file_error, folder_error};
+use crate::Secret;
 
 const SECRET_DIR: &str = "secret";
-
-/// Fails unless `from`, which `SHEAF_FROM` names, is a directory.
-pub fn check_from(from: &Path) -> Result<(), SheafError> {
-    let unusable = |error| file_error("start from", &from.display().to_string(), &error);
-    super::from_folder::FromFolder::new(from).open().map(drop).map_err(unusable)
-}
 
 /// A cluster or a folder, as this machine's files describe it.
 #[derive(Clone)]
@@ -34,21 +29,7 @@ pub struct Site {
 }
 
 impl Site {
-    /// Loads a cluster file, or checks that a folder exists.
-    pub fn open(location: &Location) -> Result<Self, SheafError> {
-        let site = Self::for_rank(location)?;
-        if site.cluster.folder.is_some() {
-            // With the final slash, anything but a directory is an error.
-            let dir = site.path.join("");
-            fs::metadata(&dir).map_err(|why| folder_error(&dir.display().to_string(), &why))?;
-        }
-        if let Some(from) = &site.from {
-            check_from(from)?;
-        }
-        Ok(site)
-    }
-
-    /// As [`Self::open`], but a folder is not touched. That is left to each node's leader.
+    /// Loads a cluster file. A folder is not touched, since that is left to each node's leader.
     pub fn for_rank(location: &Location) -> Result<Self, SheafError> {
         match location {
             Location::Cluster(path, keep) => {

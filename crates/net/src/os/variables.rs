@@ -155,7 +155,7 @@ pub fn path(variable: Lookup, name: &str) -> Result<Option<PathBuf>, SheafError>
     let is_literal = meant != Path::new(&typed)
         && Path::new(&typed)
             .try_exists()
-            .map_err(|why| crate::file_error("look for", &typed, &why))?;
+            .map_err(|why| sheaf_core::file_errors::file_error("look for", &typed, &why))?;
     Ok(Some(if is_literal { typed.into() } else { meant }))
 }
 

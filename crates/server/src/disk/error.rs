@@ -3,7 +3,7 @@
 use std::io;
 
 use sheaf_core::message::server::ServerError;
-use sheaf_net::is_full;
+use sheaf_fs::is_full;
 
 /// The error for bytes that are not what was written.
 pub fn damage(what: &str) -> io::Error {
@@ -26,7 +26,7 @@ pub fn is_exhaustion(error: &io::Error) -> bool {
         || matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
 }
 
-/// Turns the error for a missing file into `None`. Unlike [`sheaf_net::if_present`], this does not
+/// Turns the error for a missing file into `None`. Unlike [`sheaf_fs::if_present`], this does not
 /// take a stale NFS handle for absence, because a server must not mistake that for an empty disk.
 pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {

@@ -57,7 +57,7 @@ impl OsDisk {
     pub fn open(dir: &Path) -> io::Result<Self> {
         let dir = std::path::absolute(dir)?;
         make_folder(&dir)?;
-        sheaf_net::os::make_private_dir(&dir)?;
+        sheaf_fs::make_private_dir(&dir)?;
         let path = dir.join(LOCK);
         let lock = File::options().create(true).append(true).mode(FILE_MODE).open(&path)?;
         lock.try_lock().map_err(|error| match error {
@@ -218,7 +218,7 @@ impl Disk for OsDisk {
     fn sync_folder(&self) -> io::Result<()> {
         self.hang_on("fault.hang-sync");
         self.fail_on("fault.dead", libc::EIO)?;
-        sheaf_net::os::sync_dir(&File::open(self.folder()?)?)
+        sheaf_fs::sync_dir(&File::open(self.folder()?)?)
     }
 }
 
@@ -230,7 +230,7 @@ fn make_folder(dir: &Path) -> io::Result<()> {
     }
     fs::create_dir_all(dir)?;
     // Even if the folder was there: whoever made it may not have synced its name.
-    sheaf_net::os::sync_dir(&File::open(parent)?)
+    sheaf_fs::sync_dir(&File::open(parent)?)
 }
 
 fn inode(file: &fs::Metadata) -> (u64, u64) {

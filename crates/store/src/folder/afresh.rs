@@ -7,7 +7,8 @@ use std::io::{self, ErrorKind};
 
 use sheaf_core::SheafError;
 use sheaf_core::folder::OWN_DIR;
-use sheaf_net::{InjectedBug, parent_dir};
+use sheaf_fs::parent_dir;
+use sheaf_net::InjectedBug;
 
 use super::Folder;
 
@@ -101,7 +102,7 @@ impl Folder {
     /// checkpoint, and the change may be tried again.
     pub(super) fn write_error(&self, verb: &str, path: &str, error: &io::Error) -> SheafError {
         let SheafError { status, message } =
-            sheaf_net::file_error(verb, &self.files.show(path), error);
+            sheaf_core::file_errors::file_error(verb, &self.files.show(path), error);
         let status = if may_be_stale(error) { sheaf_core::Status::Unavailable } else { status };
         status.because(message)
     }

@@ -6,7 +6,8 @@
 use std::io;
 
 use sheaf_core::{ByteRange, SheafError, Status, timeouts};
-use sheaf_net::{Backoff, Buffer, FileKind, OpenMode, may_be_bad_medium, parent_dir};
+use sheaf_fs::{FileKind, OpenMode, may_be_bad_medium, parent_dir};
+use sheaf_net::{Backoff, Buffer};
 
 use super::Folder;
 use super::afresh::unless_absent;

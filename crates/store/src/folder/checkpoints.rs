@@ -9,7 +9,7 @@ use sheaf_core::folder::{
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{AttemptId, Checkpoint, FileName, ObjectId, SheafError, Status};
 use sheaf_format::folder::from_file;
-use sheaf_net::{parent_dir, within_from};
+use sheaf_fs::{parent_dir, within_from};
 
 use super::Folder;
 use super::afresh::{may_be_stale, unless_absent};

@@ -19,7 +19,7 @@ use std::io::{self, ErrorKind};
 
 use sheaf_core::folder::Stamp;
 use sheaf_core::{FileName, SheafError};
-use sheaf_net::{is_full, parent_dir};
+use sheaf_fs::{is_full, parent_dir};
 
 use super::Folder;
 use super::afresh::unless_absent;

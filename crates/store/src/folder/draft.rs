@@ -30,7 +30,8 @@ use sheaf_core::{
     AttemptId, Checkpoint, FileName, ObjectId, Report, RunId, SheafError, Status, timeouts,
 };
 use sheaf_format::folder::{from_file, to_file};
-use sheaf_net::{Backoff, parent_dir};
+use sheaf_fs::parent_dir;
+use sheaf_net::Backoff;
 
 use super::Folder;
 use super::afresh::unless_absent;

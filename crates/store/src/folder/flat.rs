@@ -17,7 +17,8 @@ use sheaf_core::arrays::Contents;
 use sheaf_core::folder::ARRAYS_SUFFIX;
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{AttemptId, Checkpoint, SheafError, Status};
-use sheaf_net::{FileKind, InjectedBug, Step, parent_dir};
+use sheaf_fs::{FileKind, parent_dir};
+use sheaf_net::{InjectedBug, Step};
 
 use super::afresh::unless_absent;
 use super::change::Change;

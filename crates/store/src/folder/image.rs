@@ -21,7 +21,8 @@ use sheaf_core::extents::Extents;
 use sheaf_core::folder::{Stamp, flat_image, object_path};
 use sheaf_core::image::Manifest;
 use sheaf_core::{AttemptId, ByteRange, SheafError, Status, timeouts};
-use sheaf_net::{Budget, Buffer, OpenFile, OpenMode};
+use sheaf_fs::{OpenFile, OpenMode};
+use sheaf_net::{Budget, Buffer};
 
 use super::Save;
 use super::writer::as_write_error;

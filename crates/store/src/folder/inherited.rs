@@ -12,7 +12,8 @@ use futures::{StreamExt, stream};
 use sheaf_core::folder::object_path;
 use sheaf_core::image::{Entry, Segment};
 use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
-use sheaf_net::{Buffer, FileKind, OpenMode};
+use sheaf_fs::{FileKind, OpenMode};
+use sheaf_net::Buffer;
 
 use super::Save;
 use crate::SegmentReader;

@@ -12,9 +12,11 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::digest::Digest;
+use sheaf_core::file_errors::file_error;
 use sheaf_core::folder::{FromSight, JOBS_DIR, OWN_DIR, run_dir};
 use sheaf_core::{RunId, SheafError, Status};
-use sheaf_net::{Host, Secret, file_error, if_present, is_full};
+use sheaf_fs::{if_present, is_full};
+use sheaf_net::{Host, Secret};
 
 use super::Folder;
 use super::afresh::despite_tidying;

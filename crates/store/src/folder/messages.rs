@@ -7,7 +7,7 @@
 use std::io::{self, ErrorKind};
 
 use sheaf_core::{SheafError, Status};
-use sheaf_net::parent_dir;
+use sheaf_fs::parent_dir;
 
 use super::Folder;
 

@@ -65,9 +65,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
+use sheaf_core::file_errors::folder_error;
 use sheaf_core::folder::OLD_CATALOG_DIR;
 use sheaf_core::{Call, RunId, SheafError, Status};
-use sheaf_net::{FileSystem, Host, Watched, folder_error};
+use sheaf_fs::FileSystem;
+use sheaf_net::{Host, Watched};
 use tokio::sync::Semaphore;
 
 pub use self::arrays::write_array_list;
@@ -103,7 +105,7 @@ pub struct Folder {
 impl Folder {
     /// The folder that `host` saves to, if it saves to one.
     pub fn of(host: &Host, stripe: u64) -> Option<Self> {
-        let files = host.file_system()?;
+        let files = sheaf_fs::file_system(host)?;
         // The rest is left for the files that are opened as they are needed.
         let keepable = Arc::new(Semaphore::new(files.most_open_files() / 2));
         Some(Self {

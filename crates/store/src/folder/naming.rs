@@ -2,7 +2,7 @@
 
 use sheaf_core::folder::{FROM_DIR, file_path};
 use sheaf_core::{FileName, SheafError, Status};
-use sheaf_net::parent_dir;
+use sheaf_fs::parent_dir;
 
 use super::Folder;
 use super::afresh::unless_absent;

@@ -6,7 +6,8 @@ use std::io::ErrorKind;
 use futures::{StreamExt, TryStreamExt};
 use sheaf_core::folder::{group_of, object_path, parse_object};
 use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
-use sheaf_net::{Buffer, FileKind, OpenMode, parent_dir};
+use sheaf_fs::{FileKind, OpenMode, parent_dir};
+use sheaf_net::Buffer;
 
 use super::Folder;
 use super::afresh::{may_be_stale, unless_absent};
@@ -113,7 +114,7 @@ impl Folder {
                 Status::Corrupt.because(format!("{shown} is shorter than its {least} bytes"))
             }
             ErrorKind::NotFound => Status::Corrupt.because(format!("{shown} is missing")),
-            _ => sheaf_net::file_error("read", &shown, &error),
+            _ => sheaf_core::file_errors::file_error("read", &shown, &error),
         })
     }
 

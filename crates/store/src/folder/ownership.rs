@@ -27,7 +27,8 @@ use sheaf_core::folder::{
 };
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{AttemptId, ByteRange, Checkpoint, FileName, SheafError, Status};
-use sheaf_net::{Budget, Buffer, FileKind, OpenFile, OpenMode, parent_dir};
+use sheaf_fs::{FileKind, OpenFile, OpenMode, parent_dir};
+use sheaf_net::{Budget, Buffer};
 
 use super::afresh::unless_absent;
 use super::change::Change;

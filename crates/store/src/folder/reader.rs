@@ -14,7 +14,8 @@ use sheaf_core::folder::object_path;
 use sheaf_core::image::{Blob, Entry, FileSpan, Manifest, Root};
 use sheaf_core::memory::try_vec;
 use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
-use sheaf_net::{Buffer, OpenFile, OpenMode, ensure_room, parent_dir};
+use sheaf_fs::{OpenFile, OpenMode, parent_dir};
+use sheaf_net::{Buffer, ensure_room};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::Folder;

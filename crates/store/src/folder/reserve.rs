@@ -125,7 +125,7 @@ impl Folder {
             }
             let path = format!("{RESERVE_DIR}/{name}");
             let written = self.files.write_unsynced(&path, noise.clone()).await;
-            if written.as_ref().is_err_and(sheaf_net::is_full) {
+            if written.as_ref().is_err_and(sheaf_fs::is_full) {
                 is_full.store(true, Relaxed);
                 self.files.remove(&path).await.ok();
             }

@@ -552,7 +552,7 @@ impl Folder {
             let goal = checkpoints.as_ref().map(|checkpoints| &*checkpoints.dir);
             let written = self.write_record(&private, slot, record.clone(), goal).await;
             let Err(error) = written else { return Ok(Some(private)) };
-            if may_be_stale(&error) && !self.exists(sheaf_net::parent_dir(slot)).await? {
+            if may_be_stale(&error) && !self.exists(sheaf_fs::parent_dir(slot)).await? {
                 return Ok(None);
             }
             Err(self.write_error("write", slot, &error))
@@ -608,7 +608,7 @@ impl Folder {
         };
         // Whatever the error says, this link may have won, or another.
         match self.read_slot(path).await? {
-            None if self.exists(sheaf_net::parent_dir(path)).await? => Err(error),
+            None if self.exists(sheaf_fs::parent_dir(path)).await? => Err(error),
             found => Ok(found),
         }
     }

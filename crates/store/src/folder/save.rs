@@ -19,7 +19,8 @@ use sheaf_core::folder::{
 };
 use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, ObjectId, Outcome, SheafError, Status};
 use sheaf_format::folder::to_file;
-use sheaf_net::{InjectedBug, Readers, Step};
+use sheaf_fs::Readers;
+use sheaf_net::{InjectedBug, Step};
 
 use super::Folder;
 use super::change::{Change, prepared_tickets};

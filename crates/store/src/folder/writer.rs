@@ -11,7 +11,8 @@ use sheaf_core::extents::Extents;
 use sheaf_core::folder::{Format, flat_image, object_path};
 use sheaf_core::image::{Blob, FileSpan, Part};
 use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
-use sheaf_net::{InjectedBug, OpenFile, OpenMode};
+use sheaf_fs::{OpenFile, OpenMode};
+use sheaf_net::InjectedBug;
 use tokio::sync::OnceCell;
 
 use super::Folder;

@@ -10,7 +10,8 @@ use sheaf_core::folder::{
     JOBS_DIR, OWN_DIR, RESERVE_DIR, RUNS_DIR, damage_note, flat_image, object_path, parse_object,
 };
 use sheaf_core::{Checkpoint, ObjectId};
-use sheaf_net::{Host, parent_dir};
+use sheaf_fs::parent_dir;
+use sheaf_net::Host;
 use sheaf_store::Folder;
 
 use super::onlookers::verify;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use sheaf_core::folder::{
     CHECKPOINTS_SUFFIX, DESCRIPTION, OWN_DIR, RESERVE_DIR, parse_object, work_dir_around,
 };
-use sheaf_net::{Host, parent_dir};
+use sheaf_fs::parent_dir;
+use sheaf_net::Host;
 
 use crate::check::check_copy;
 use crate::pattern::File;

@@ -51,7 +51,7 @@ pub struct Process {
     pub site: Site,
     /// When it last finished syncing an attempt, and went on to have it confirmed.
     pub sealed_at: Mutex<Duration>,
-    pub shared_writes: sheaf_net::SharedWrites,
+    pub shared_writes: sheaf_fs::SharedWrites,
     state: Mutex<ProcessState>,
 }
 
@@ -158,7 +158,7 @@ pub struct Executor {
 impl Executor {
     pub fn process(&self, name: String, site: Site) -> Arc<Process> {
         let (sealed_at, state) = Default::default();
-        let shared_writes = sheaf_net::SharedWrites::new();
+        let shared_writes = sheaf_fs::SharedWrites::new();
         let process = Arc::new(Process { name, site, sealed_at, shared_writes, state });
         self.processes.lock().push(process.clone());
         process

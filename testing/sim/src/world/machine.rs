@@ -9,8 +9,9 @@ use futures::future::BoxFuture;
 use sheaf_core::Cluster;
 use sheaf_core::message::Identity;
 use sheaf_core::message::job::SharedName;
+use sheaf_fs::simulated_mount;
 use sheaf_net::{
-    Address, DiskAccess, FileSystem, InjectedBug, Listener, Machine, Pipe, SharedMemory, Step,
+    Address, DiskAccess, InjectedBug, Listener, Machine, Mount, Pipe, SharedMemory, Step,
 };
 
 use super::folder::Client;
@@ -84,8 +85,11 @@ impl Machine for Simulated {
         std::future::ready(Some(self.world.copy_at(self.process.site))).boxed()
     }
 
-    fn file_system(&self) -> Option<Arc<dyn FileSystem>> {
-        self.world.cluster.folder.map(|_| Arc::new(Client::new(&self.world, &self.process)) as _)
+    fn mount(&self) -> Option<Arc<Mount>> {
+        self.world
+            .cluster
+            .folder
+            .map(|_| simulated_mount(Arc::new(Client::new(&self.world, &self.process))))
     }
 
     /// Sharing fails now and then, at a leader's first slot or at a later one.

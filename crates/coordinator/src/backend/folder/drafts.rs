@@ -13,7 +13,8 @@ use sheaf_core::image::{Part, Root};
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::retry::may_pass;
 use sheaf_core::{AttemptId, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
-use sheaf_net::{Backoff, within_from};
+use sheaf_fs::within_from;
+use sheaf_net::Backoff;
 use sheaf_store::{Folder, SegmentWriter, StoredDraft, Voucher};
 
 use super::opening::warn_of_unnoted_rot;

@@ -4,7 +4,7 @@ use futures::future::try_join;
 use sheaf_core::folder::{Format, Found};
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status, timeouts};
-use sheaf_net::within_from;
+use sheaf_fs::within_from;
 
 use super::{InFolder, OpenSave, retrying};
 use crate::Context;

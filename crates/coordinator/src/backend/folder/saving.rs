@@ -9,7 +9,8 @@ use sheaf_core::folder::{Description, Format, Found, flat_image};
 use sheaf_core::image::{Manifest, Root, Segment};
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{AttemptId, ObjectId, Outcome, SheafError, Status};
-use sheaf_net::{Step, within_from};
+use sheaf_fs::within_from;
+use sheaf_net::Step;
 use sheaf_store::Save;
 
 use super::revising::revised_by_another;

@@ -9,7 +9,7 @@ use std::{fs, io};
 use async_trait::async_trait;
 use sheaf_core::folder::Stamp;
 use sheaf_core::{Checkpoint, RunId, SheafError, Status};
-use sheaf_net::{FileKind, FileSystem, OpenFile, OpenMode};
+use sheaf_fs::{FileKind, FileSystem, OpenFile, OpenMode};
 
 use super::file;
 use crate::Folder;

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use sheaf_coordinator::VerifyReport;
 use sheaf_core::folder::{FolderOptions, Format};
 use sheaf_local::NodeRanks;
-use sheaf_net::os::{Location, Site};
+use sheaf_net::os::Location;
 
 use self::clients::Clients;
 use self::faults::FaultKind;
@@ -48,7 +48,7 @@ impl FolderCampaign {
         let (options, clients) =
             (FolderOptions { format, ..Default::default() }, Clients::new(&plan, dir)?);
         [TRAPS, "log"].iter().try_for_each(|name| fs::create_dir(dir.join(name)))?;
-        let site = Site::open(&Location::Folder(clients.audit_store(), options, None))?;
+        let site = sheaf_fs::open_site(&Location::Folder(clients.audit_store(), options, None))?;
         let auditor = Auditor::new(site, Recorder::create(&dir.join(RECORDS), "campaign")?)?;
         let faults = Mutex::new((faults::draw(&plan, format), plan.faults));
         let (dir, slots, is_over) = (dir.to_owned(), jobs::slots(), AtomicBool::new(false));

@@ -9,7 +9,7 @@ use std::{fs, thread};
 use anyhow::Result;
 use fastrand::Rng;
 use sheaf_core::{Rank, Status};
-use sheaf_net::if_present;
+use sheaf_fs::if_present;
 
 use super::FolderCampaign;
 use crate::campaign::plan::RECORDS;

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 
-use sheaf_net::OpenMode;
+use sheaf_fs::OpenMode;
 
 use super::tree::{Name, Node, ROOT, Tree};
 

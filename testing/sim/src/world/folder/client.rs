@@ -13,10 +13,10 @@ use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::Stamp;
 use sheaf_core::folder::{CHECKPOINTS_SUFFIX, DAMAGED_DIR, OWN_DIR, RESERVE_DIR, work_dir_around};
-use sheaf_net::{
-    Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode, ReadBack, make_names_durable,
-    within_from,
+use sheaf_fs::{
+    FileKind, FileSystem, OpenFile, OpenMode, ReadBack, make_names_durable, within_from,
 };
+use sheaf_net::{Buffer, Host};
 
 use super::cache::{Cache, Listing};
 use super::lustre::OpenDir;
@@ -151,7 +151,7 @@ impl Client {
     /// As [`Self::call`], for `work` that makes `path`. Verifying may leave a note of damage.
     async fn make<T: Send + 'static>(&self, path: &str, work: impl Work<T>) -> io::Result<T> {
         let is_for_note =
-            [OWN_DIR, DAMAGED_DIR].contains(&path) || sheaf_net::parent_dir(path) == DAMAGED_DIR;
+            [OWN_DIR, DAMAGED_DIR].contains(&path) || sheaf_fs::parent_dir(path) == DAMAGED_DIR;
         // The driver verifies the copies of the folder.
         let verifies = self.process.name == "verify" || self.process.site == Site::Driver;
         match is_for_note && verifies {
@@ -209,7 +209,7 @@ impl Client {
     }
 
     fn target(&self, path: &str) -> Target {
-        let dir = sheaf_net::parent_dir(path);
+        let dir = sheaf_fs::parent_dir(path);
         let is_checkpoint = dir.ends_with(CHECKPOINTS_SUFFIX)
             && !dir.starts_with(".sheaf")
             && work_dir_around(path).is_none();

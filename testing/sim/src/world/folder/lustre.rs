@@ -12,7 +12,8 @@ use std::ops::Range;
 
 use parking_lot::Mutex;
 use sheaf_core::codec::checksum;
-use sheaf_net::{DirCalls, InjectedBug};
+use sheaf_fs::DirCalls;
+use sheaf_net::InjectedBug;
 
 use super::tree::{Inode, Name};
 use crate::rng::SharedRng;

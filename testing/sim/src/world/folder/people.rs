@@ -52,7 +52,7 @@ impl Tree {
     pub fn put(&mut self, path: &str, original: &Node) -> io::Result<Inode> {
         self.clear(path)?;
         let mut copy = Node { synced: Contents::default(), ..original.clone() };
-        if sheaf_net::within_from(path).is_some() {
+        if sheaf_fs::within_from(path).is_some() {
             // Its bytes take none of the folder's room.
             copy.origin = join(sheaf_core::folder::FROM_DIR, &copy.origin);
         }
@@ -61,14 +61,14 @@ impl Tree {
 
     /// Makes the directories that lead to `path`, and removes any file there.
     fn clear(&mut self, path: &str) -> io::Result<()> {
-        self.make_dirs(sheaf_net::parent_dir(path))?;
+        self.make_dirs(sheaf_fs::parent_dir(path))?;
         let name = self.name(path)?;
         self.at(&name).map_or(Ok(()), |_| self.remove(&name, false))
     }
 
     pub fn make_dirs(&mut self, dir: &str) -> io::Result<()> {
         if self.find(dir).is_none() {
-            self.make_dirs(sheaf_net::parent_dir(dir))?;
+            self.make_dirs(sheaf_fs::parent_dir(dir))?;
             let node = Node { is_dir: true, origin: dir.to_owned(), ..Node::default() };
             self.create(&self.name(dir)?, node)?;
         }

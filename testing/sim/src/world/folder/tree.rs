@@ -12,7 +12,7 @@ use bytes::Bytes;
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::FROM_DIR;
-use sheaf_net::within_from;
+use sheaf_fs::within_from;
 
 use super::access::{User, Writers};
 use crate::rng::SharedRng;

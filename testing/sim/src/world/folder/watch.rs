@@ -213,7 +213,7 @@ impl World {
         let changes = &mut self.folder.watch.lock().changes;
         if let Some(attempt) = attempt_at(path) {
             changes.entry(attempt).or_insert_with(|| Change {
-                work: sheaf_net::parent_dir(path).to_owned(),
+                work: sheaf_fs::parent_dir(path).to_owned(),
                 process: process.name.clone(),
                 site: process.site,
                 turn: None,
@@ -260,7 +260,7 @@ impl World {
 
     /// Notes that a purge has taken the file at `path` from a save that is under way.
     pub fn purged_under(&self, path: &str) {
-        let attempt = attempt_at(sheaf_net::parent_dir(path)).expect("it is in a save's directory");
+        let attempt = attempt_at(sheaf_fs::parent_dir(path)).expect("it is in a save's directory");
         let site = self.folder.watch.lock().changes[&attempt].site;
         self.history.purged_under(attempt);
         self.fault_log.add(site, Effect::Purged, self.now(), Duration::ZERO);

@@ -19,11 +19,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
+use sheaf_core::SheafError;
 use sheaf_core::extents::Extents;
+use sheaf_core::file_errors::file_error;
 use sheaf_core::folder::{FROM_DIR, FromSight, Stamp};
-use sheaf_core::{SheafError, Status};
-
-use crate::Buffer;
+use sheaf_net::Buffer;
 
 /// The programs on this machine that read the files of one directory.
 pub trait Readers: Send {
@@ -257,38 +257,6 @@ pub fn is_full(error: &io::Error) -> bool {
 /// Whether `error` is one by which file systems report that they have lost some of a file.
 pub fn may_be_bad_medium(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EIO | libc::EUCLEAN | libc::EBADMSG))
-}
-
-/// What a caller is told when Sheaf could not `verb` the file that is shown as `path`.
-pub fn file_error(verb: &str, path: &str, error: &io::Error) -> SheafError {
-    use io::ErrorKind::*;
-    if let Some(known) = error.get_ref().and_then(|inner| inner.downcast_ref::<SheafError>()) {
-        return known.status.because(format!("cannot {verb} {path}: {}", known.message));
-    }
-    let (status, advice) = match error.kind() {
-        StorageFull | QuotaExceeded => (Status::NoSpace, ""),
-        FileTooLarge => (Status::NoSpace, "; this file system cannot hold so large a file"),
-        // Only Sheaf's own buffers. The kernel's shortage may pass, as any other error may.
-        OutOfMemory if error.raw_os_error().is_none() => (Status::NoMemory, ""),
-        PermissionDenied | ReadOnlyFilesystem => (Status::Denied, ""),
-        Unsupported | CrossesDevices => {
-            (Status::Invalid, "; SHEAF_STORE must be on one file system with hard links")
-        }
-        NotADirectory | IsADirectory | InvalidFilename => (Status::Invalid, ""),
-        NotFound | UnexpectedEof | InvalidData => (Status::Corrupt, ""),
-        _ => (Status::Unavailable, ""),
-    };
-    status.because(format!("cannot {verb} {path}: {error}{advice}"))
-}
-
-/// What a caller is told when the folder itself, which is shown as `path`, cannot be looked at.
-pub fn folder_error(path: &str, error: &io::Error) -> SheafError {
-    match error.kind() {
-        io::ErrorKind::NotFound => Status::Invalid.because(format!(
-            "SHEAF_STORE names {path}, which does not exist; make it first, where all nodes see it"
-        )),
-        _ => file_error("use the folder", path, error),
-    }
 }
 
 impl dyn FileSystem {

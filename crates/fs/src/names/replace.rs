@@ -8,10 +8,11 @@ use nix::unistd::geteuid;
 use rustix::fs::{self, Access, AtFlags, FileType, Mode, Statx, StatxAttributes, StatxFlags};
 use rustix::io::Errno;
 use sheaf_core::folder::OWN_DIR;
+use sheaf_net::os::is_unmapped;
 
 use super::beneath::{Dir, device, file_type};
-use super::unmapped::{is_own, is_unmapped};
 use crate::if_present;
+use crate::rights::unmapped::is_own;
 
 const FIELDS: StatxFlags =
     StatxFlags::MODE.union(StatxFlags::UID).union(StatxFlags::GID).union(StatxFlags::MNT_ID);

@@ -6,8 +6,8 @@ use std::io;
 use nix::errno::Errno;
 use nix::sys::statfs::fstatfs;
 
-use super::client_cache::is_local;
-use super::sys::take_read_lease;
+use crate::names::client_cache::is_local;
+use crate::sys::take_read_lease;
 
 /// Whether it is certain that some process has a descriptor that can write `file`, which is open for
 /// reading. Only the owner can tell, on a local disk.

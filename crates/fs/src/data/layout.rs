@@ -12,9 +12,9 @@ use std::path::PathBuf;
 
 use rustix::fs::{self, AtFlags, Mode, OFlags, XattrFlags, fgetxattr, fsetxattr};
 
-use super::beneath::Dir;
-use super::client_cache::ClientCache;
-use super::{attribute, sys};
+use crate::names::beneath::Dir;
+use crate::names::client_cache::ClientCache;
+use crate::{attribute, sys};
 use crate::{if_present, parent_dir};
 
 /// For a directory, this is the layout that its new files get: its own, or else the file system's.

@@ -7,8 +7,8 @@ use std::os::unix::fs::FileExt;
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 
-use super::client_cache::ClientCache;
 use crate::ReadBack;
+use crate::names::client_cache::ClientCache;
 
 /// A file whose sync reads its writes back, if its file system can lose one in silence.
 pub struct CheckedFile {

@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use nix::unistd::geteuid;
 use rustix::fs::{AtFlags, Mode, OFlags};
 
-use super::beneath::Dir;
+use crate::names::beneath::Dir;
 
 /// The owner of root's files, on a file system that does not trust root.
 const NOBODY: u32 = 65534;

@@ -13,25 +13,28 @@ use rustix::fs::{self, Advice, AtFlags, FileType, OFlags, RenameFlags, StatxFlag
 use rustix::io::Errno;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::{FromSight, Stamp};
+use sheaf_net::os::descriptor_limit;
+use sheaf_net::{Buffer, Host};
 
-use super::beneath::{Dir, FILE_MODE, check_regular, file_type, identity};
-use super::client_cache::ClientCache;
-use super::dir_sync::sync_dir_with;
-use super::file_io::FileIo;
-use super::flush::flushing;
-use super::from_folder::FromFolder;
-use super::heir::Heir;
-use super::layout::create_image;
-use super::mount_check::MountCheck;
-use super::no_journal::sync_removal;
-use super::readers::OsReaders;
-use super::users_paths::{is_data_file, path_within};
-use super::write_turn::{Turn, wait_for_turn};
-use super::{descriptor_limit, guest, marks, private_file, replace, rights, way};
+use crate::data::file_io::FileIo;
+use crate::data::layout::create_image;
+use crate::data::readers::OsReaders;
+use crate::data::write_turn::{Turn, wait_for_turn};
 use crate::durable::lost_write;
+use crate::names::beneath::{Dir, FILE_MODE, check_regular, file_type, identity};
+use crate::names::client_cache::ClientCache;
+use crate::names::dir_sync::sync_dir_with;
+use crate::names::flush::flushing;
+use crate::names::from_folder::FromFolder;
+use crate::names::mount_check::MountCheck;
+use crate::names::no_journal::sync_removal;
+use crate::names::users_paths::{is_data_file, path_within};
+use crate::names::{marks, replace, way};
+use crate::rights::heir::Heir;
+use crate::rights::{guest, privacy, private_file};
 use crate::{
-    Buffer, FileKind, FileSystem, Host, LateRights, OpenFile, OpenMode, Readers, SharedWrites,
-    parent_dir, within_from,
+    FileKind, FileSystem, LateRights, OpenFile, OpenMode, Readers, SharedWrites, parent_dir,
+    within_from,
 };
 
 /// A call that takes longer is logged.
@@ -203,7 +206,7 @@ impl FileSystem for OsFolder {
         let cache = self.cache.clone();
         let create = move |root: &Dir, path: &str| {
             let create = |mode| create_image(&cache, root, path, parent_dir(&model), mode);
-            rights::create_shared_like(root, path, &model, create)
+            privacy::create_shared_like(root, path, &model, create)
         };
         self.change(path, create).await?;
         // No other writer knows of the file yet, so there is no turn to take.
@@ -211,17 +214,17 @@ impl FileSystem for OsFolder {
     }
 
     async fn private_rights(&self, path: &str) -> io::Result<Option<Vec<u8>>> {
-        self.look(path, rights::private_rights).await
+        self.look(path, privacy::private_rights).await
     }
 
     async fn close_like(&self, dir: &str, goal: &str) -> io::Result<()> {
         let goal = goal.to_owned();
-        self.change(dir, move |root: &Dir, dir: &str| rights::close_like(root, dir, &goal)).await
+        self.change(dir, move |root: &Dir, dir: &str| privacy::close_like(root, dir, &goal)).await
     }
 
     async fn restrict_like(&self, path: &str, model: &str) -> io::Result<()> {
         let model = model.to_owned();
-        let restrict = move |root: &Dir, path: &str| rights::restrict_like(root, path, &model);
+        let restrict = move |root: &Dir, path: &str| privacy::restrict_like(root, path, &model);
         self.change(path, restrict).await
     }
 
@@ -239,7 +242,7 @@ impl FileSystem for OsFolder {
         };
         let heir = match self.change(path, inherit).await {
             // A colleague has made the file, or all files have one mode. No other try would go better.
-            Err(error) if rights::is_refusal(&error) => {
+            Err(error) if privacy::is_refusal(&error) => {
                 tracing::warn!("{} may not keep all its rights: {error}", shown.display());
                 None
             }
@@ -254,7 +257,7 @@ impl FileSystem for OsFolder {
         let goal = goal.to_owned();
         let cache = self.cache.clone();
         let write = move |root: &Dir, path: &str| {
-            fill_new(&cache, root, path, rights::create_closed_like(root, path, &goal)?, &contents)
+            fill_new(&cache, root, path, privacy::create_closed_like(root, path, &goal)?, &contents)
         };
         self.change(path, write).await
     }
@@ -263,7 +266,7 @@ impl FileSystem for OsFolder {
         let model = model.to_owned();
         let cache = self.cache.clone();
         let write = move |root: &Dir, path: &str| {
-            fill_new(&cache, root, path, rights::create_like(root, path, &model)?, &contents)
+            fill_new(&cache, root, path, privacy::create_like(root, path, &model)?, &contents)
         };
         self.change(path, write).await
     }

@@ -16,8 +16,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sheaf_core::timeouts;
-
-use crate::{Backoff, Host};
+use sheaf_net::{Backoff, Host};
 
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 

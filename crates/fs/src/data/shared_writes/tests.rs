@@ -1,10 +1,10 @@
 use std::pin::pin;
 
 use futures::future::poll_immediate;
+use sheaf_net::os::{Location, Runtime, Site};
 use tokio::sync::Semaphore;
 
 use super::*;
-use crate::os::{Location, Runtime, Site};
 
 /// A descriptor whose syncs and closes either succeed at once, or fail when they are let through.
 struct Fake {

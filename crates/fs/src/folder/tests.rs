@@ -2,11 +2,11 @@ use std::fs;
 use std::os::unix::fs::symlink;
 
 use sheaf_core::Status;
+use sheaf_core::file_errors::file_error;
 use sheaf_core::folder::FROM_DIR;
+use sheaf_net::os::{Location, Runtime};
 
 use super::*;
-use crate::file_error;
-use crate::os::{Location, Runtime, Site};
 
 /// Runs `test` in `store/`, which is reached through a link. Beside it is `other/file`, which the
 /// test must leave alone, and which `store/dir-link` and `store/link` lead to.
@@ -23,8 +23,8 @@ fn in_folder(has_from: bool, test: impl AsyncFnOnce(&(dyn FileSystem + 'static),
     fs::write(store.join("mine"), "mine").unwrap();
 
     let location = Location::Folder(way_in, Default::default(), has_from.then(|| other.clone()));
-    let runtime = Runtime::new(&Site::open(&location).unwrap(), 1).unwrap();
-    runtime.block_on(test(&*runtime.host().file_system().unwrap(), &store));
+    let runtime = Runtime::new(&crate::open_site(&location).unwrap(), 1).unwrap();
+    runtime.block_on(test(&*crate::file_system(&runtime.host()).unwrap(), &store));
     assert_eq!(fs::read_dir(&other).unwrap().count(), 1);
     assert_eq!(fs::read(other.join("file")).unwrap(), b"theirs");
 }
@@ -155,7 +155,7 @@ fn starting_from_elsewhere_needs_two_folders() {
             "SHEAF_FROM" => Some("/dev/null".to_owned()),
             _ => (name == store).then(|| "/".to_owned()),
         };
-        let opened = Location::from_variables(&variable).and_then(|it| Site::open(&it));
+        let opened = Location::from_variables(&variable).and_then(|it| crate::open_site(&it));
         let error = opened.err().unwrap();
         assert!(error.status == Status::Invalid && error.message.contains("SHEAF_FROM"), "{error}");
     }

@@ -20,8 +20,9 @@ use futures::channel::oneshot;
 use futures::future::{Shared, join_all};
 use parking_lot::Mutex;
 use sheaf_core::extents::Extents;
+use sheaf_net::{Buffer, Host, InjectedBug};
 
-use crate::{Buffer, Host, InjectedBug, OpenFile};
+use crate::OpenFile;
 
 /// The shared files that one process has open for writing, by path.
 #[derive(Default)]

@@ -8,10 +8,10 @@ use std::io::{self, ErrorKind};
 
 use rustix::fs::{AtFlags, OFlags, StatxFlags, statx};
 
-use super::beneath::Dir;
-use super::folder::hard_link;
-use super::rights::{is_no_model, pass_on_rights, restrict_like, rights_of};
+use super::privacy::{is_no_model, pass_on_rights, restrict_like, rights_of};
+use crate::folder::hard_link;
 use crate::is_full;
+use crate::names::beneath::Dir;
 
 /// A file that has taken the rights of another, which it is about to replace.
 pub struct Heir {

@@ -6,9 +6,10 @@ use std::os::fd::{AsRawFd, OwnedFd};
 
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::io::Errno;
+use sheaf_net::Host;
 
-use super::beneath::Dir;
-use crate::{Host, Readers};
+use crate::Readers;
+use crate::names::beneath::Dir;
 
 /// Has the kernel note each file in one directory that is closed after it was opened only for reading.
 pub struct OsReaders {

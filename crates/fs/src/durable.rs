@@ -16,8 +16,7 @@ use parking_lot::Mutex;
 use sheaf_core::ByteRange;
 use sheaf_core::codec::checksum;
 use sheaf_core::extents::Extents;
-
-use crate::Buffer;
+use sheaf_net::Buffer;
 
 /// The calls on one directory that [`make_names_durable`] needs.
 pub trait DirCalls {

@@ -19,11 +19,13 @@ use nix::sys::uio::pwritev;
 use rustix::fs::{OFlags, StatxFlags};
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
+use sheaf_net::Buffer;
 
-use super::beneath::{Dir, FILE_MODE};
-use super::client_cache::ClientCache;
-use super::{marks, sys};
-use crate::{Buffer, OpenMode, ReadBack};
+use crate::names::beneath::{Dir, FILE_MODE};
+use crate::names::client_cache::ClientCache;
+use crate::names::marks;
+use crate::sys;
+use crate::{OpenMode, ReadBack};
 
 /// Direct I/O needs addresses, offsets and lengths that are multiples of this.
 const PAGE: usize = 4096;

@@ -11,9 +11,10 @@ use rustix::fs::{
 };
 use rustix::io::Errno;
 use sheaf_core::folder::Stamp;
+use sheaf_net::os::is_unmapped;
 
 use super::beneath::{Dir, file_type};
-use super::unmapped::{is_own, is_unmapped};
+use crate::rights::unmapped::is_own;
 
 const ATTRIBUTE: &str = "user.sheaf";
 /// A longer value is not one of Sheaf's.

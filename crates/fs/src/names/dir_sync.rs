@@ -8,7 +8,7 @@ use rustix::fs::{self, Access, AtFlags, Mode, OFlags};
 use rustix::io::{Errno, retry_on_intr};
 
 use super::client_cache::ClientCache;
-use super::sys;
+use crate::sys;
 use crate::{DirCalls, if_present, make_names_durable};
 
 /// Lustre gives a file whose name begins so no entry in its directory: `LUSTRE_VOLATILE_HDR`.

@@ -15,9 +15,10 @@ use std::io::{self, ErrorKind};
 use nix::unistd::geteuid;
 use rustix::fs::{self, Gid, Mode, Statx, StatxFlags, Uid};
 use sheaf_core::folder::{OWN_DIR, work_dir_around};
+use sheaf_net::os::is_unmapped;
 
-use super::beneath::Dir;
-use super::unmapped::{self, is_unmapped};
+use super::unmapped;
+use crate::names::beneath::Dir;
 use crate::parent_dir;
 
 /// The mode of a new directory, before the umask.

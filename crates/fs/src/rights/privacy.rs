@@ -11,12 +11,13 @@ use rustix::fs::{
     Mode, OFlags, StatxFlags, XattrFlags, fgetxattr, fremovexattr, fsetxattr, getxattr, lgetxattr,
 };
 use rustix::io::Errno;
+use sheaf_net::os::is_unmapped;
 
 use super::access_list::{Access, ENTER, differ_only_in_mode, names_unmapped, naming, withholds};
-use super::attribute;
-use super::beneath::{Dir, FILE_MODE};
-use super::unmapped::{has_usual_group, is_unmapped};
+use super::unmapped::has_usual_group;
+use crate::attribute;
 use crate::if_present;
+use crate::names::beneath::{Dir, FILE_MODE};
 
 const ACCESS_LIST: &CStr = c"system.posix_acl_access";
 const OWNER: u32 = 0o700;

@@ -1,0 +1,32 @@
+//! The file system: the bytes in files, their names, and the rights to them.
+//!
+//! The folder backend is written against [`FileSystem`]. A real folder is one and the simulator's is
+//! another, so the simulator runs the code that ships.
+
+mod attribute;
+mod data;
+mod driver;
+mod durable;
+mod file_system;
+mod folder;
+mod names;
+mod rights;
+mod site;
+mod sys;
+
+pub use data::checked_file::CheckedFile;
+pub use data::leases::has_writers;
+pub use data::shared_writes::SharedWrites;
+pub use driver::{file_system, simulated_mount};
+pub use durable::{DirCalls, ReadBack, make_names_durable};
+pub use file_system::{
+    FileKind, FileSystem, LateRights, OpenFile, OpenMode, Readers, if_present, is_full,
+    may_be_bad_medium, parent_dir, within_from,
+};
+pub use names::client_cache::{find_lost_names, is_coherent};
+pub use names::dir_sync::sync_dir;
+pub use names::marks::stamp_of;
+pub use rights::privacy::pass_on_rights;
+pub use rights::private_dir::make_private_dir;
+pub use rights::unmapped::is_own_path;
+pub use site::{check_from, open_site};
