@@ -11,10 +11,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use nix::unistd::geteuid;
-use sheaf_core::ByteRange;
 use sheaf_core::arrays::Contents;
 use sheaf_core::folder::ARRAYS_SUFFIX;
-use sheaf_net::os::CheckedFile;
+use sheaf_fs::CheckedFile;
 use sheaf_store::{is_incomplete_array_list, read_array_list, write_array_list};
 
 use crate::export_turn::Turn;
@@ -64,7 +63,7 @@ fn check_owner(list: &Path, image: &Path) -> Result<()> {
     let list = std::path::absolute(list)?;
     let dir = list.parent().context("it has no folder")?.metadata()?;
     let trusted = [0, geteuid().as_raw(), dir.uid(), image.metadata()?.uid()];
-    let is_known = !sheaf_net::os::is_unmapped(owner) || sheaf_net::os::is_own_path(&list, owner)?;
+    let is_known = !sheaf_net::os::is_unmapped(owner) || sheaf_fs::is_own_path(&list, owner)?;
     let is_trusted = dir.mode() & STICKY == 0 || is_known && trusted.contains(&owner);
     ensure!(is_trusted, "it belongs to user {owner}, and the file does not");
     Ok(())
@@ -104,7 +103,7 @@ pub fn publish(mut image: Replacement, arrays: &Contents) -> Result<()> {
     let draft = |text: &[u8]| -> Result<Replacement> {
         let draft = image.companion(&path)?;
         let file = CheckedFile::new(draft.file())?;
-        file.write(&[ByteRange::at(0, text.len() as u64)].into_iter().collect(), text)?;
+        file.write_at(0, text)?;
         file.sync()?;
         Ok(draft)
     };

@@ -15,9 +15,9 @@ use sheaf::{Job, Piece};
 use sheaf_core::folder::Format;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::{ByteRange, Checkpoint, FileName, SheafError, Status};
+use sheaf_fs::CheckedFile;
 use sheaf_local::CommandClient;
 use sheaf_local::options::LocationOption;
-use sheaf_net::os::CheckedFile;
 
 use crate::array_list;
 use crate::files::file_name;
@@ -183,6 +183,9 @@ struct Batch {
 impl Batch {
     /// Takes as much of `range` as there is room for. Returns the batch if that has filled it.
     fn fill_from(&mut self, range: &mut ByteRange) -> Option<Self> {
+        if range.is_empty() {
+            return None;
+        }
         let taken = ByteRange::at(range.start, range.len().min(BATCH_BYTES - self.bytes));
         let is_near = |last: &mut Piece| taken.start < last.offset + last.length + BLOCK;
         let last = self.pieces.pop_if(is_near).unwrap_or(Piece { offset: taken.start, length: 0 });

@@ -7,7 +7,8 @@ use std::io::{self, ErrorKind};
 
 use sheaf_core::SheafError;
 use sheaf_core::folder::OWN_DIR;
-use sheaf_net::{InjectedBug, parent_dir};
+use sheaf_fs::parent_dir;
+use sheaf_net::InjectedBug;
 
 use super::Folder;
 
@@ -101,7 +102,7 @@ impl Folder {
     /// checkpoint, and the change may be tried again.
     pub(super) fn write_error(&self, verb: &str, path: &str, error: &io::Error) -> SheafError {
         let SheafError { status, message } =
-            sheaf_net::file_error(verb, &self.files.show(path), error);
+            sheaf_core::file_errors::file_error(verb, &self.files.show(path), error);
         let status = if may_be_stale(error) { sheaf_core::Status::Unavailable } else { status };
         status.because(message)
     }
@@ -170,6 +171,14 @@ impl Folder {
         }
         // Otherwise a power cut could bring it back, with what has been removed from it.
         Box::pin(self.sync_unless_removed(parent_dir(dir))).await
+    }
+
+    /// A Lustre server that restarts may undo a rename that it had yet to commit, and a later sync
+    /// succeeds. So a rename is looked at again after its sync, and this is the error for its `path`.
+    pub(super) fn undone(&self, path: &str) -> SheafError {
+        let path = self.files.show(path);
+        let why = format!("the file system has undone the change to {path}; try again");
+        sheaf_core::Status::Unavailable.because(why)
     }
 
     pub(super) async fn remove_tree(&self, dir: &str) -> Result<(), SheafError> {

@@ -27,7 +27,8 @@ use sheaf_core::folder::{
 };
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{AttemptId, ByteRange, Checkpoint, FileName, SheafError, Status};
-use sheaf_net::{Budget, Buffer, FileKind, OpenFile, OpenMode, parent_dir};
+use sheaf_fs::{FileKind, OpenFile, OpenMode, parent_dir};
+use sheaf_net::{Budget, Buffer};
 
 use super::afresh::unless_absent;
 use super::change::Change;
@@ -316,7 +317,7 @@ impl Change {
         self.folder.stamp(self.target()).await
     }
 
-    async fn mark_on(&self, path: &str) -> Result<Mark, SheafError> {
+    pub(super) async fn mark_on(&self, path: &str) -> Result<Mark, SheafError> {
         let files = &self.folder.files;
         let mark = unless_absent(files.mark(path).await).map(|it| Mark(it.unwrap_or_default()));
         unless_unreadable(mark.map_err(files.error("look at", path)))
@@ -500,7 +501,7 @@ impl Change {
         Ok(GoneBack(mark.unwrap_or_default()))
     }
 
-    async fn change_mark(&self, image: &str, mark: Mark) -> Result<(), SheafError> {
+    pub(super) async fn change_mark(&self, image: &str, mark: Mark) -> Result<(), SheafError> {
         let marked = unless_absent(self.folder.files.set_mark(image, mark.0).await);
         unless_unreadable(marked.map(drop).map_err(self.folder.cannot("mark", image)))
     }
