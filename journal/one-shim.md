@@ -20,6 +20,9 @@ Of 191 scripts that were run, 10 had a fault that never fired.
 - One had stopped testing anything. `rm_says_no_file_and_removes_a_saved_checkpoint` delayed a write that `sheaf rm` no longer makes. It now holds each call in turn.
 - Nine have a fault that is not meant to fire in a sound build, or in one of their cases. Each now says why.
 
+The recorded check's errors now reach opens too, and in its first run four expiries in a row failed, as Sheaf allows. The judge remembered only three checkpoints past `keep`,
+and so called a right read of the fourth wrong. It now remembers one more for each save that was made amid such errors. The same record then passes, with that read's bytes compared.
+
 ## Wrong guesses
 
 - That the return address tells Sheaf's calls from MPI's. The MPI-IO layer wraps MPI's `pwrite` and `ftruncate`, so all seemed to be Sheaf's. The shim now looks past every wrapper on the stack.
