@@ -23,6 +23,8 @@ Of 191 scripts that were run, 10 had a fault that never fired.
 The recorded check's errors now reach opens too, and in its first run four expiries in a row failed, as Sheaf allows. The judge remembered only three checkpoints past `keep`,
 and so called a right read of the fourth wrong. It now remembers one more for each save that was made amid such errors. The same record then passes, with that read's bytes compared.
 
+A run of only `flaky_folder` and `flaky_folder_and_power_cut`, with seed 2, found a bug in Sheaf. An export called a whole checkpoint damaged after 0.9 s of passing errors, where the guide says 20 s.
+
 ## Wrong guesses
 
 - That the return address tells Sheaf's calls from MPI's. The MPI-IO layer wraps MPI's `pwrite` and `ftruncate`, so all seemed to be Sheaf's. The shim now looks past every wrapper on the stack.
