@@ -198,7 +198,9 @@ impl RefusalClock {
     /// How much of the time since the last failure went into failing, if `work` fails now.
     fn time_added_by(&self, work: Work) -> Duration {
         let Limits { failing, shortage, one_try, .. } = self.limits;
-        let is_second_slow_try = self.since_failure > one_try && self.since_progress >= 2 * one_try;
+        // A still longer try may have waited for a folder that hung, which must only cost time.
+        let is_slow_try = self.since_failure > one_try && self.since_failure < 2 * one_try;
+        let is_second_slow_try = is_slow_try && self.since_progress >= 2 * one_try;
         // Tasks were at work for most of so long a gap, unless the attempt was making room.
         let is_other_trouble = self.since_failure >= 2 * one_try && self.lack == Lack::Service;
         let lasting = if self.short_for >= shortage { self.supply } else { Supply::Enough };

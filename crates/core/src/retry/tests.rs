@@ -223,6 +223,11 @@ fn a_step_that_is_slow_to_fail_is_given_up_within_a_minute() {
 }
 
 #[test]
+fn a_hang_between_two_failures_leaves_a_step_more_tries() {
+    assert_eq!(attempt().fails(STEP, [0].into_iter().chain(177..)), Some(185));
+}
+
+#[test]
 fn steps_share_the_time() {
     let mut attempt = attempt();
     attempt.tasks_fail(&[], 100..120);
