@@ -145,6 +145,8 @@ pub enum Scenario {
     Unrecorded,
     /// A purge takes the links that a close has made to its draft's files.
     PurgedClose,
+    /// A purge takes the links that a save has made to the files of its base.
+    PurgedSave,
     /// A purge takes all the files of a draft's base, which was committed as the draft began.
     PurgedBase,
     /// The close of a flat file writes twice, and the first write lands after the commit.
@@ -254,6 +256,7 @@ pub fn simulate(
         | Scenario::SegmentsCloses
         | Scenario::FailingTwice
         | Scenario::PurgedClose
+        | Scenario::PurgedSave
         | Scenario::PurgedBase => cluster = folder::draw_cluster(&rng, Format::Segments),
         Scenario::Flat
         | Scenario::FlatCloses

@@ -50,6 +50,9 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
     if scenario == Scenario::PurgedClose {
         return crate::folder::troubled_closes::purge_links(&world).await;
     }
+    if scenario == Scenario::PurgedSave {
+        return crate::folder::troubled_closes::purge_inherited_links(&world).await;
+    }
     if scenario == Scenario::PurgedBase {
         return crate::folder::troubled_closes::purge_base(&world).await;
     }

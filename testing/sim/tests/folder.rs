@@ -128,6 +128,11 @@ fn a_close_links_again_from_its_draft_what_a_purge_has_taken() {
 }
 
 #[test]
+fn a_purge_of_a_saves_links_is_no_damage_to_its_base() {
+    common::holds(Scenario::PurgedSave, 100, "purged links, status Ok");
+}
+
+#[test]
 fn a_close_commits_over_a_base_that_has_lost_all_its_files() {
     common::holds(Scenario::PurgedBase, 20, "close Ok(())");
 }

@@ -167,7 +167,12 @@ impl Save {
         try_join(link, remove).await?;
         // Otherwise the new checkpoint would be damaged from the start, and a whole one would expire.
         let inherited = Vec::from_iter(lengths.iter().filter(|(object, _)| !own(object)));
-        folder.check_lengths(&dir, inherited).await
+        let checked = folder.check_lengths(&dir, inherited).await;
+        if checked.is_err() {
+            // If only this save's link has gone since the listing, the next try makes it again.
+            folder.check_objects(&dir, objects).await.map_err(vanished)?;
+        }
+        checked
     }
 
     /// Removes what was written under the `revoked` epochs, to make room.

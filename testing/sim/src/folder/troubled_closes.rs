@@ -1,4 +1,4 @@
-//! The close of a draft meets a fault at a moment that random faults seldom hit.
+//! The close of a draft, or a save, meets a fault at a moment that random faults seldom hit.
 
 use std::sync::Arc;
 
@@ -38,6 +38,29 @@ pub async fn purge_links(world: &Arc<World>) {
     if world.history.kept(&file.name).is_empty() {
         world.violate(Promise::Progress, "the close has not committed");
     }
+}
+
+/// A purge takes the links that a partial save has made to its base, at any of the calls by which it checks
+/// them. The base is whole, so the save succeeds.
+pub async fn purge_inherited_links(world: &Arc<World>) {
+    let file = start(world);
+    save_all(world, &file).await;
+    let base = world.history.kept(&file.name)[0].clone();
+    let is_link = |path: &str| {
+        let object = path.rsplit('/').next().and_then(parse_object);
+        path.contains("/save-") && object.is_some_and(|it| it.attempt == base.attempt)
+    };
+    let purge = async {
+        world.triggers.wait_for(Trigger::Step(Step::Sealed), 0).await;
+        world.triggers.wait_for(Trigger::FileCall, world.rng.within(0..=4)).await;
+        if !world.folder.tree.lock().purge("", is_link).is_empty() {
+            world.count("purged links");
+        }
+    };
+    let verb = Verb::Save { number: Checkpoint(base.number.0 + 1), inherit: true };
+    let plan = Plan { size: file.limit, ..Plan::whole(&world.rng, &file, verb, 16) };
+    let job = Job::start(world, 0, Script::Fixed(vec![plan]));
+    tokio::join!(biased; purge, job.ended());
 }
 
 /// A checkpoint is committed while a draft begins, and becomes its base. A purge then takes all the files
