@@ -304,3 +304,80 @@ Someone who wrote none of these changes checked them.
 | `servers/doubt_outlasts_recover_without` leaves out objects that are set aside | was weaker in one point, now as strict | The old script was wrong: it took `aside.*.sealed` for objects that were not freed, though the guide says that such a server sets them aside. Every other object must still go within the same 45 s, now with those of one more save, and nothing may be set aside later. But it excused what any server had set aside by then. The reviewer limited that to the two that doubted. Without the command (`never`) it shows the bug. That and `near` replace its control, which no run used |
 | The kit's `slow_relay` closes a connection whose far end is down | as strict | Its thread died before, and the relay with it. No assertion or delay has changed |
 | `listening_anywhere_keeps_to_the_clusters_network_and_ports` takes its range below the kernel's | as strict | It still wants a refusal for one taken port, and 20 listeners among 51 ports of which one is taken. It now checks their host too. No other test names those ports. This one was only read |
+
+## The tests that the rules against losses changed
+
+Each was read, and most were run, by someone who had not changed it.
+
+### Recovery, and the simulator
+
+| test | removed or rewritten, and why | what checks it now | verdict of the second reader |
+| --- | --- | --- | --- |
+| `servers/added_servers_turn_a_doubt_into_a_backup` | rewritten: it demanded that nothing be set aside, and promise 8 now demands that of two servers | exactly those two set aside, and a purge frees it | called for, and as strict |
+| `servers/doubt_spans_two_outages` | rewritten: three unbroken servers of seven are no quorum | exactly the other four set aside, and the first save is gone after a purge | called for, and as strict |
+| `servers/doubt_outlasts_recover_without` | rewritten: all servers now set aside at `--without`. The argument `never` staged a stored doubt | nothing more is set aside after that command, and later saves are freed | called for |
+| `servers/retired_servers_that_start_late_pass_for_lost` | rewritten: it waited for `doubt.*` to go | the same verdict | as strict |
+| `servers/restored_servers_are_wiped_by_the_newer_catalog`, `some_restored_servers_delete_their_backup` | rewritten: their controls demanded that one server's backup be deleted | each of its objects must be aside | called for, and stricter. `loss_beyond_parity_makes_healthy_servers_set_aside` checks that an old disk is still reclaimed |
+| `servers/recover_deletes_a_backup_from_before_a_server_was_added`, `recover_drops_a_save_that_one_server_confirmed`, `recover_ends_a_restored_servers_doubt`, and the two `..._beside_a_server_that_was_left_out` | rewritten: `recover` may now refuse | they take the `--without` that it names, with the same verdicts | called for, and as strict |
+| e2e `quorum::servers_that_were_given_up_set_aside_what_only_they_had` | rewritten: its last recovery sets aside too | it purges, reads again, and then expects nothing aside | called for, and as strict |
+| unit tests of the server's `gaps.rs`, `restored.rs` and `replaced.rs` | removed with their mechanisms | `crates/server/tests/server/aside.rs`, `crates/core/src/numbers.rs` | called for. Two cases were missing, and both deleted objects: they are fixed and added |
+| the operators of the simulator and of the recorded check | rewritten: they answer a refusal, and purge | the history's checks, and nothing may stay aside | called for. The simulator purged before it looked for leftovers, and a purge reclaims. Tightened: it looks before and after |
+| the simulator's `EXPECTED_FAILURES` | removed: both bugs are fixed | no seed may fail; the scenarios `short-stall` and `dead-and-crawling` | stricter |
+| `simulator/crawling_server_draws_out_a_save` | removed | the same scenario in `testing/sim/tests/seeds.rs`, on 300 seeds where it had 100 | stricter |
+| `simulator/seeds` | removed: its seeds have been other runs since f2a3dec | the sweeps of the same scenarios | acceptable |
+| the simulator's time limit for a commit that a restored catalog has forgotten | rewritten: it may wait for a quorum, as a conflict may | the limit runs from when a quorum is back, and only if the fault log shows that the catalog may have lost the commit | called for by promise 2 |
+| the simulator's `recovery` scenarios | rewritten: the operator recovers again while jobs wait | the same checks | it would have hidden a needless report of an outdated catalog. Tightened: only if a server was out |
+| unit tests of `crates/core/src/retry.rs` | rewritten for the new clock | `crates/core/src/retry/tests.rs` | the times are still exact, and within 60 s. Two cases had been dropped, and are restored in `crates/coordinator/src/retry.rs` |
+| `servers/going_back_deletes_the_only_whole_checkpoint` | rewritten: under load, maintenance repaired one server's part before the script had spoiled the next | the servers are paused meanwhile. The verdict is the same | as strict |
+| the simulator's `late-retirement` | widened: half of its seeds are closes, and it has twice as many | 98 of 200 seeds fail without the close's second commit | stricter |
+
+### Folders and Lustre
+
+| test | removed or rewritten, and why | what checks it now | verdict of the second reader |
+| --- | --- | --- | --- |
+| folder/flat_file_is_torn_in_a_backup_from_another_machine | rewritten: copies are promised only of `FILE.sheaf/N/` | the same backup; each N in it is whole or `CORRUPT`, and the original is unharmed | called for by the limit, and asserts all of it |
+| folder/flat_file_put_there_is_destroyed_without_an_exchange | rewritten: a limit | a file that comes a step earlier survives; within the rename the save is whole | called for; the earlier step is a new check |
+| interfaces/shared_file_changes_its_group_in_a_user_namespace | rewritten: a limit | owner and mode are kept, and the group is the file's or its directory's | called for; the script for a private file keeps its old assertion |
+| folder/rot_that_a_job_has_met_pushes_out_a_good_checkpoint | rewritten: `verify` may leave a note | the note must be there, nothing else may change, and it is deleted before the job's own is tested | as strict, except that it cannot tell a note of `export`'s from `verify`'s. The recorded check can |
+| testing/check `damaged_copy` | rewritten: the same | `ls` and `export` may change nothing, and `verify` only `.sheaf/damaged`. Victims are drawn from numbered directories | as strict |
+| the simulator's rule for onlookers | rewritten: the same | only `verify`, and the driver that verifies copies, may make `.sheaf/damaged` and its notes | as strict for every other command and call |
+| the simulator's `check_kept` | rewritten: a changed image does not count towards `keep` | it leaves out images that a person has edited or touched | weaker than the contract, since a touch changes no image. It cannot be exact, as a touch may come within a commit. folder/touched_flat_images_never_expire now has the exact check, and found that such images never expired |
+| the simulator's directories of a guest | model changed | they take the folder's mode, as in `guest.rs` | true to the real code, which e2e `other_users` checks; no assertion changed |
+| the simulator's purges and deletions, and its watch on names | ported: the work has moved | `.work` is purged and deleted too, with or without `.sheaf` | stricter |
+| folder/dead_jobs_sign_stops_saves; `kept` in trap.py; e2e each_checkpoint_in_a_copy_of_a_running_job... | rewritten: `.work` lies in `FILE.sheaf`, and goes in the background | only checkpoints are left once the job has left; the others skip that one name | called for by promise 9 |
+| folder/flat_file_is_torn_in_a_backup, ..._that_leaves_no_trace, flat_image_that_a_backup_has_read_is_not_published, flat_image_beside_older_list_of_arrays, flat_file_stays_old_after_killed_rm, slow_objects.c; interfaces/colleagues_checkpoint_is_readable_in_the_trash, container_opens_a_closed_directorys_save_to_another_team, expired_checkpoint_of_a_closed_directory_is_readable, planted_turn_replaces_owners_file, stranger_who_made_the_work_directory_swaps_an_image; e2e a_file_in_the_place_of_the_turn... | paths ported | the same assertions | as strict |
+| interfaces/planted_turn_replaces_owners_checkpoint, stranger_replaces_a_flat_file_..., strangers_image_replaces_..., both strangers_turn_stops_..., turn_above.py | set-up ported to `digest_of` | the same plantings and assertions | as strict. They now guard only the place where earlier versions kept a turn. The last two scripts of the row above guard the new one |
+
+### Ordinary paths
+
+| test | removed or rewritten, and why | what checks it now | verdict of the second reader |
+| --- | --- | --- | --- |
+| copy_back_meets_a_save_by_the_other_name, copy_back_without_locks_undoes_a_save_by_some_ranks, repeated_copy_back_undoes_a_later_save, save_just_after_a_copy_backs_mark_is_undone, three slow_copy_back_*, two_copies_back_meet | removed: they staged the copy back | slow_close_undoes_a_save_by_the_other_name | right. It is held at every write and sync of the close, and allows no refusal |
+| crash_in_the_copy_back_parts_links, exit_cuts_a_late_copy_back, three *_in_the_copy_back_tears_the_other_name, fault_in_a_restart_empties_the_other_name | removed: the same | `UpdatesThatKeepTheInode`, with a kill and a fault at each step | right. Each trial demands one inode under both names |
+| rivals_commit_hides_that_a_deleted_files_link_lacks_writes | removed: that close no longer looks at the name | the same name | its replacement had no rival job. Restored without the hold, and the bytes are now due even if the close fails |
+| reader_of_a_linked_file_sees_a_draft and _a_mix, reader_mixes_in_a_save_by_the_other_name, reader_that_outlasts_a_save_sees_a_rivals, slow_read_mixes_in_a_rivals_save | removed: such readers "fare as without Sheaf" | reader_of_a_linked_file_differs_from_plain_mpi | right. All five had two links |
+| close_undoes_a_chgrp | removed: a listed limit | close_fails_after_a_chgrp | right. Its case with a descriptor is kept |
+| crash_beside_a_reader_changes_the_owner, crash_changes_owner_and_parts_links, restart_by_some_ranks_leaves_links_parted, restart_undoes_a_change_of_rights, descriptor_tears_the_previous_file, descriptor_of_a_second_link_tears_the_file, failed_close_shows_under_a_second_link, fault_around_the_record_misleads_the_next_save | rewritten: in place | the same checks, after the printed command | as strict, and they demand the refusal of readers and writers |
+| restart_undoes_a_save_by_the_other_name, idle_job_fails_a_save | rewritten: another job's open fails beside a copy | the refusal, and the same bytes | right |
+| reader_is_left_on_a_failed_save, reader_keeps_a_failed_save_after_the_retry, both retry_beside_a_reader_* | rewritten: nothing is brought back from a failed draft | errors on that draft, and plain MPI's bytes in place | right. A retry in place keeps the failed save's bytes that it does not overwrite, as without Sheaf |
+| close_during_a_copy_is_lost, rival_undoes_a_close_in_place, passing_fault_tears_the_file, failed_copy_parts_links, restart_changes_the_draft_that_it_reads, close_fails_after_an_attribute_and_an_fchmod, pnetcdf_close_in_place_hides_a_lost_write | set-up moved: the held call was the stand-in's, or the fault is now mended | the same verdicts | as strict |
+| outage_after_the_rename_leaves_the_new_file, failed_close_that_can_leave_no_note_is_committed_by_another, dead_name_server_aborts_mpi_init, every_rank_setting_ends_a_job_without_a_name_service, full_heap_aborts_the_job, interfaces/close_in_a_container_changes_the_group | rewritten: limits | what the contract says of each | right. Each has a row under "What no design can give" |
+| test_path_crashes.py, test_paths.py, first_access.c, path_handles.c, unit tests of crates/paths | rewritten in part: the previous bytes are in the copy | the same bytes, of the copy, and the order of syncs | as strict |
+| descriptor_of_a_late_rank_misses_the_file_in_silence | rewritten by the second reader: it accepted a notice beside lost writes | 15 orders under two MPIs, against plain MPI | stricter |
+
+### HDF5, names and arrays
+
+| test | removed or rewritten, and why | what checks it now | verdict of the second reader |
+| --- | --- | --- | --- |
+| `e2e/arrays.rs`, `one_rank_that_is_wrong…`; `bindings/tests/mistakes.py` | one case is for loads only, since a rank may save an array that the others omit | the same tests, and `components.rs` | called for. The load is checked as before |
+| `e2e/metadata.rs`, mistakes | an extra attribute became conflicting units, and empty metadata is gone, since a rank lists only what it has | the same test, and `components.rs` | called for, and as strict |
+| `blocks.rs`, `ranks_agree_on_the_replicated_arrays…` | removed with the digest that it tested | `an_array_that_is_replicated_on_some_ranks_only_is_refused_and_not_left_out` | right |
+| `folder/two_runs_of_one_name_mix` | rewritten, since ranks numbered by hand are a limit | `folder/ranks_numbered_by_hand_with_one_name_are_one_run`, `interfaces/two_launches_of_one_name_mix` | called for. They check both halves of the limit, and the bytes |
+| `interfaces/fortran_component_passed_on_saves_garbage` | rewritten, since a compiler's temporary is a limit | `interfaces/fortran_layout_saves_what_outlives_it` | called for. It checks both of the guide's ways |
+| `folder/mount_takes_a_file_for_absent_that_a_job_finds`; `os/folder/tests.rs`, two tests of links | a link on the way is `SHEAF_INVALID` | the same tests | called for. The two match a longer message |
+| `directories.rs`, `a_flat_file_that_was_copied_alone…` | the read gets `SHEAF_CONFLICT` | the same test | called for, and stricter |
+| `launcher.rs`, `a_requeued_job…` | the launch's name is added to `SHEAF_JOB` | the same test | called for. The two names still differ |
+| `c_program.rs`, `survivors_learn…` | its set-up unsets `SHEAF_LAUNCH` | the same test | needed, or no name would be used again |
+| `folder_access.rs`, `only_the_run_gets_through…` | its set-up waits for publishing to end | the same test | no check is weaker |
+| `stored/hdf5_write_that_no_message_follows_comes_late` | the ranks meet through files, since it raced without Sheaf too | the same script | right: the promise is for a write that has returned. It still makes no MPI call, and has a further control |
+| `test_local_files.LocalFiles.test_hdf5` | `MPI_Finalize` commits no unflushed file | the same test, on `out.incomplete` | called for, and as strict |
