@@ -13,7 +13,6 @@
 //! and a link, a FIFO or a device in the place of a file is an error of the kind `InvalidData`.
 
 use std::io;
-use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -22,39 +21,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_core::SheafError;
 use sheaf_core::extents::Extents;
 use sheaf_core::file_errors::file_error;
-use sheaf_core::folder::{FROM_DIR, FromSight, Stamp};
+use sheaf_core::folder::FROM_DIR;
 use sheaf_net::Buffer;
 
-/// The programs on this machine that read the files of one directory.
-pub trait Readers: Send {
-    /// Whether any has finished reading a file whose name has this `ending`, since the watch began.
-    fn have_read(self: Box<Self>, ending: &str) -> bool;
-}
-
-/// The second half of [`FileSystem::take_rights`].
-pub type LateRights = BoxFuture<'static, io::Result<()>>;
-
-/// How a file is opened.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum OpenMode {
-    /// For reading.
-    Read,
-    /// For writing. The file must exist, and have no other name.
-    Write,
-    /// For writing by this process alone. The file must not exist.
-    Create,
-    /// As `Create`, for a file that many nodes will write at once.
-    CreateShared,
-}
-
-/// What a name stands for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum FileKind {
-    /// A directory.
-    Directory,
-    /// A regular file, with its length in bytes.
-    File(u64),
-}
+use crate::{Data, Names, Rights};
 
 /// The folder. Paths are relative to it, and the empty path is the folder itself.
 ///
@@ -62,148 +32,11 @@ pub enum FileKind {
 /// with `ReadOnlyFilesystem`, a link out of it included. If there is no such folder, nothing is found.
 ///
 /// A call takes as long as the file system does, and may still take effect after it is dropped.
-#[async_trait]
-pub trait FileSystem: Send + Sync {
-    /// A path as a user would write it.
-    fn show(&self, path: &str) -> String;
-    /// How many files this process could have open at once.
-    fn most_open_files(&self) -> usize {
-        512
-    }
-    /// Opens or creates a file.
-    async fn open(&self, path: &str, mode: OpenMode) -> io::Result<Arc<dyn OpenFile>>;
-    /// As [`OpenMode::CreateShared`], for a file that is to replace `model`, and so must be as private.
-    async fn create_like(&self, path: &str, _model: &str) -> io::Result<Arc<dyn OpenFile>> {
-        self.open(path, OpenMode::CreateShared).await
-    }
-    /// The rights of the file at `path`, as bytes to compare. `None` if everybody may read it, or there is none.
-    async fn private_rights(&self, _path: &str) -> io::Result<Option<Vec<u8>>> {
-        Ok(None)
-    }
-    /// Closes the new directory `dir` to whoever cannot enter the directory `goal`.
-    async fn close_like(&self, _dir: &str, _goal: &str) -> io::Result<()> {
-        Ok(())
-    }
-    /// Creates a file that holds `contents`, syncs it and closes it.
-    async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()>;
-    /// As [`Self::write_new`], for a file that is closed to whoever cannot enter the directory `goal`.
-    async fn write_closed_like(
-        &self,
-        path: &str,
-        _goal: &str,
-        contents: Vec<u8>,
-    ) -> io::Result<()> {
-        self.write_new(path, contents).await
-    }
-    /// Makes the file or the directory at `path` as private as the file `model`, whose bytes it is to hold.
-    async fn restrict_like(&self, _path: &str, _model: &str) -> io::Result<()> {
-        Ok(())
-    }
-    /// Gives the file at `path` the rights of `model`, which it is about to replace, as far as this user
-    /// can. What this returns is for after the replacement, and passes on a change that came before that.
-    /// It may leave another name of `model` beside `path`.
-    async fn take_rights(&self, _path: &str, _model: &str) -> io::Result<Option<LateRights>> {
-        Ok(None)
-    }
-    /// As [`Self::write_new`], for a file that is to replace `model`, and so must be as private.
-    async fn write_like(&self, path: &str, _model: &str, contents: Vec<u8>) -> io::Result<()> {
-        self.write_new(path, contents).await
-    }
-    /// As [`Self::write_new`] without the sync, so a loss of power may leave the file empty or torn.
-    async fn write_unsynced(&self, path: &str, contents: Vec<u8>) -> io::Result<()>;
-    /// All the bytes of a small file. One of more than 64 MiB is `InvalidData`.
-    async fn read_whole(&self, path: &str) -> io::Result<Vec<u8>>;
-    /// Makes this machine forget what it has cached of a file, so that the next reads show what is
-    /// stored. Pages that have yet to be written stay, and so do those that a program has mapped.
-    async fn drop_cached(&self, _path: &str) -> io::Result<()> {
-        Ok(())
-    }
-    /// As [`Self::write_new`], for a file that no other user can read.
-    async fn write_private(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
-        self.write_new(path, contents).await
-    }
-    /// As [`Self::read_whole`], unless another user could have made or read the file.
-    async fn read_private(&self, path: &str) -> io::Result<Vec<u8>> {
-        self.read_whole(path).await
-    }
-    /// What is at `path`.
-    async fn kind(&self, path: &str) -> io::Result<FileKind>;
-    /// Whether `path` is a file that is not executable, or a symbolic link to one.
-    async fn is_data_file(&self, path: &str) -> io::Result<bool> {
-        Ok(self.kind(path).await? != FileKind::Directory)
-    }
-    /// The path from the folder to the absolute path `whole`, if that is under it.
-    async fn path_within(&self, _whole: &str) -> io::Result<Option<String>> {
-        Ok(None)
-    }
-    /// The unit in which a file is spread over servers and locked. Writers should not share one.
-    async fn stripe(&self, _path: &str) -> io::Result<u64> {
-        Ok(1)
-    }
-    /// The names in a directory.
-    async fn list(&self, dir: &str) -> io::Result<Vec<String>>;
-    /// The names of the directories in a directory. A link to one is not among them.
-    async fn list_dirs(&self, dir: &str) -> io::Result<Vec<String>>;
-    /// Gives another name to all in `dir` that no path can lead to, since its name is not UTF-8.
-    async fn rename_unreachable(&self, _dir: &str) -> io::Result<()> {
-        Ok(())
-    }
-    /// Makes this client ask its server again about `dir`, the path to it and the names in it. A
-    /// listing or lookup there that begins afterwards is at least as new as this call.
-    ///
-    /// It changes nothing in the folder, and a missing `dir` is no error.
-    async fn refresh(&self, dir: &str) -> io::Result<()>;
-    /// Whether two names, which must both exist, stand for one file.
-    async fn is_same_file(&self, a: &str, b: &str) -> io::Result<bool>;
-    /// The stamp of whatever is at `path`.
-    async fn stamp(&self, path: &str) -> io::Result<Stamp>;
-    /// Begins to watch who reads the files in `dir`, if this machine can.
-    async fn watch_readers(&self, _dir: &str) -> Option<Box<dyn Readers>> {
-        None
-    }
-    /// Attaches a few bytes to a file, apart from its contents. Not every file system can, and then
-    /// this does nothing.
-    async fn set_mark(&self, path: &str, mark: Vec<u8>) -> io::Result<()>;
-    /// What [`Self::set_mark`] has attached to a file, or else no bytes.
-    async fn mark(&self, path: &str) -> io::Result<Vec<u8>>;
-    /// As [`Self::set_mark`], for a directory. It fails if there is no room.
-    async fn set_dir_mark(&self, _dir: &str, _mark: Vec<u8>) -> io::Result<()> {
-        Ok(())
-    }
-    /// As [`Self::mark`], for a directory.
-    async fn dir_mark(&self, _dir: &str) -> io::Result<Vec<u8>> {
-        Ok(Vec::new())
-    }
-    /// Fails as a rename of one of Sheaf's own files onto `path` would, or the sync of its
-    /// directory. It changes nothing.
-    async fn check_replace(&self, path: &str) -> io::Result<()>;
-    /// What this process finds at `SHEAF_FROM`. From now on, nothing else passes for that folder.
-    async fn look_at_from(&self) -> FromSight {
-        FromSight::Unknown
-    }
-    /// Makes the names that lead to `path` durable, as far as they exist, and those that lead to the
-    /// folder itself. They may be new, and whoever has made them need not have synced them.
-    async fn sync_way_to(&self, _path: &str) -> io::Result<()> {
-        Ok(())
-    }
-    /// Gives a file a second name, which must be new.
-    async fn link(&self, from: &str, to: &str) -> io::Result<()>;
-    /// Moves a name atomically. A file replaces any file at `to`. A directory replaces only an
-    /// empty one, and otherwise fails with `DirectoryNotEmpty`. Two names of one file both stay.
-    async fn rename(&self, from: &str, to: &str) -> io::Result<()>;
-    /// Whether [`Self::exchange`] may work here. If so, no call is ever carried out twice.
-    async fn may_exchange(&self) -> io::Result<bool>;
-    /// Exchanges two names atomically. Both must exist. It may still fail with `Unsupported`.
-    async fn exchange(&self, a: &str, b: &str) -> io::Result<()>;
-    /// Removes a file's name.
-    async fn remove(&self, path: &str) -> io::Result<()>;
-    /// Makes a directory, whose parent must exist.
-    async fn make_dir(&self, dir: &str) -> io::Result<()>;
-    /// Removes a directory, which must be empty.
-    async fn remove_dir(&self, dir: &str) -> io::Result<()>;
-    /// Makes the names in a directory durable.
-    async fn sync_dir(&self, dir: &str) -> io::Result<()>;
-}
+///
+/// No method has a default, so that the simulator must model each, or say why it need not.
+pub trait FileSystem: Data + Names + Rights {}
+
+impl<T: Data + Names + Rights> FileSystem for T {}
 
 /// An open file. It stays the same file, whatever becomes of its names.
 #[async_trait]

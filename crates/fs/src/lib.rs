@@ -17,16 +17,18 @@ mod sys;
 pub use data::checked_file::CheckedFile;
 pub use data::leases::has_writers;
 pub use data::shared_writes::SharedWrites;
+pub use data::{Data, OpenMode, Readers};
 pub use driver::{file_system, simulated_mount};
 pub use durable::{DirCalls, ReadBack, make_names_durable};
 pub use file_system::{
-    FileKind, FileSystem, LateRights, OpenFile, OpenMode, Readers, if_present, is_full,
-    may_be_bad_medium, parent_dir, within_from,
+    FileSystem, OpenFile, if_present, is_full, may_be_bad_medium, parent_dir, within_from,
 };
 pub use names::client_cache::{find_lost_names, is_coherent};
 pub use names::dir_sync::sync_dir;
 pub use names::marks::stamp_of;
+pub use names::{FileKind, Names};
 pub use rights::privacy::pass_on_rights;
 pub use rights::private_dir::make_private_dir;
 pub use rights::unmapped::is_own_path;
+pub use rights::{LateRights, Rights};
 pub use site::{check_from, open_site};

@@ -147,6 +147,30 @@ pub enum InjectedBug {
     OneMetadataServer,
     /// A file system that fails to tell its type is taken not to be Lustre.
     GuessedType,
+    /// The directories above a file's checkpoints are not synced.
+    UnsyncedWay,
+    /// Nobody watches who reads a flat image.
+    UnnoticedReader,
+    /// Verifying reads what is cached.
+    VerifiesCache,
+    /// Directories get no marks.
+    UnmarkedDirs,
+    /// Nodes do not compare what they find at `SHEAF_FROM`.
+    UncomparedFrom,
+    /// The image of a private flat file is made with the usual rights.
+    OpenImage,
+    /// So is its list of arrays.
+    OpenList,
+    /// So is its draft.
+    OpenFlatDraft,
+    /// So is the draft of a file in a private directory.
+    OpenDraft,
+    /// So are the records that name such a file.
+    OpenRecords,
+    /// An image is published although the flat file was closed to others after its making.
+    UnnoticedChmod,
+    /// An image keeps its own rights when it replaces the flat file.
+    RightsNotTaken,
 }
 
 impl InjectedBug {
@@ -166,6 +190,22 @@ impl InjectedBug {
     /// The bugs that only a folder on Lustre shows.
     pub const ON_LUSTRE: [Self; 3] =
         [Self::TrustsDirSync, Self::OneMetadataServer, Self::GuessedType];
+
+    /// The bugs by which one call on the simulated file system does nothing.
+    pub const IDLE_CALLS: [Self; 12] = [
+        Self::UnsyncedWay,
+        Self::UnnoticedReader,
+        Self::VerifiesCache,
+        Self::UnmarkedDirs,
+        Self::UncomparedFrom,
+        Self::OpenImage,
+        Self::OpenList,
+        Self::OpenFlatDraft,
+        Self::OpenDraft,
+        Self::OpenRecords,
+        Self::UnnoticedChmod,
+        Self::RightsNotTaken,
+    ];
 
     /// The bugs that only opens which share a draft show.
     pub const IN_DRAFTS: [Self; 2] = [Self::ReusedJobName, Self::EveryCloseCounts];
@@ -190,6 +230,7 @@ impl InjectedBug {
             .into_iter()
             .chain(Self::IN_FOLDER)
             .chain(Self::ON_LUSTRE)
+            .chain(Self::IDLE_CALLS)
             .chain(Self::IN_DRAFTS)
             .chain([Self::IgnoredInvariant, Self::NoRollCall])
     }

@@ -240,7 +240,9 @@ impl Job {
             self.world.violate(Promise::SameOutcome, "some ranks have joined, and some have not");
         }
         let span = Span { is_join: true, ..self.span(self.began) };
+        let lacks_from = self.world.folder.without_from.get().is_some();
         if let Some(error) = error
+            && !(lacks_from && error.status == Status::Invalid)
             && !self.world.fault_log.excuse(error.status, span)
         {
             self.world.violate(Promise::Progress, format!("joining failed: {error:?}"));

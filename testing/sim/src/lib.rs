@@ -157,6 +157,18 @@ pub enum Scenario {
     FailingTwice,
     /// `sheaf rm --after` is paused in its turn, and a job saves a flat file meanwhile.
     LateGoingBack,
+    /// A save follows the making of its folder, or a move of its directory, which nobody has synced.
+    NewWay,
+    /// A person closes a flat file or a directory to other users, before a save or during it.
+    Privacy,
+    /// An archiver reads a flat image that is being written.
+    EarlyReader,
+    /// A flat image rots beneath the page cache, and is verified.
+    CachedRot,
+    /// A person puts back a flat image that `sheaf rm --after` has gone back past.
+    ImagePutBack,
+    /// One node of a restart lacks the folder that `SHEAF_FROM` names.
+    UnmountedFrom,
 }
 
 /// What users may rely on. The numbers are those in `docs/promises.md`.
@@ -186,6 +198,8 @@ pub enum Promise {
     CloseCommits,
     /// 12. The closes of opens that overlap count once for `keep`.
     ClosesCountOnce,
+    /// What a person has closed to other users stays closed to them.
+    StaysPrivate,
     /// No buffer is touched after its call has returned.
     BuffersLeftAlone,
     /// Redundancy comes back, and leftovers are reclaimed.
@@ -264,11 +278,15 @@ pub fn simulate(
         | Scenario::ClosedAfterCommit
         | Scenario::RottenRestart
         | Scenario::LateGoingBack
+        | Scenario::Privacy
+        | Scenario::EarlyReader
+        | Scenario::CachedRot
         | Scenario::RetriedClose => cluster = folder::draw_cluster(&rng, Format::Flat),
         Scenario::RemovedCloses if !rng.one_in(3) => {
             cluster = folder::draw_cluster(&rng, rng.pick(&[Format::Segments, Format::Flat]))
         }
-        Scenario::Lustre => {
+        Scenario::ImagePutBack => cluster = folder::cluster_that_keeps(&rng, Format::Flat, 3),
+        Scenario::Lustre | Scenario::NewWay | Scenario::UnmountedFrom => {
             cluster = folder::draw_cluster(&rng, rng.pick(&[Format::Segments, Format::Flat]))
         }
         Scenario::Wide => world::widen(&mut cluster, &rng),

@@ -11,6 +11,7 @@ use sheaf_net::Host;
 
 use crate::after_faults::check_after_faults;
 use crate::faults::FaultInjector;
+use crate::folder::{privacy, surroundings};
 use crate::lanes::{LANES, run_drafts, run_lane};
 use crate::pattern::File;
 use crate::phase::Phase;
@@ -67,6 +68,15 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
     }
     if scenario == Scenario::RetriedClose {
         return crate::folder::troubled_closes::write_late(&world).await;
+    }
+    match scenario {
+        Scenario::NewWay => return surroundings::new_way(&world).await,
+        Scenario::Privacy => return privacy::play(&world).await,
+        Scenario::EarlyReader => return surroundings::early_reader(&world).await,
+        Scenario::CachedRot => return surroundings::rot_beneath_cache(&world).await,
+        Scenario::ImagePutBack => return surroundings::image_put_back(&world).await,
+        Scenario::UnmountedFrom => return surroundings::unmounted_from(&world).await,
+        _ => {}
     }
     if scenario == Scenario::Lustre {
         world.folder.lustre.get_or_init(|| Lustre::draw(&world.rng));

@@ -144,6 +144,54 @@ fn a_save_that_has_lost_the_right_to_replace_its_flat_file_does_not_succeed_with
 }
 
 #[test]
+fn a_save_is_durable_although_nobody_has_synced_the_way_to_it() {
+    common::holds(Scenario::NewWay, 50, "new folders, directories moved in");
+    common::catches(Scenario::NewWay, 50, InjectedBug::UnsyncedWay, Promise::Durable);
+}
+
+#[test]
+fn an_image_that_was_read_unfinished_is_not_published() {
+    common::holds(Scenario::EarlyReader, 50, "status Ok");
+    common::catches(Scenario::EarlyReader, 50, InjectedBug::UnnoticedReader, Promise::StandsAlone);
+}
+
+#[test]
+fn verifying_finds_rot_beneath_the_page_cache() {
+    common::holds(Scenario::CachedRot, 50, "rotted images");
+    common::catches(Scenario::CachedRot, 50, InjectedBug::VerifiesCache, Promise::DamageStays);
+}
+
+#[test]
+fn an_image_that_is_put_back_after_going_back_is_not_replaced() {
+    common::holds(Scenario::ImagePutBack, 50, "files gone back, status Conflict");
+    common::catches(Scenario::ImagePutBack, 50, InjectedBug::UnmarkedDirs, Promise::LookingOnly);
+}
+
+#[test]
+fn a_job_does_not_start_if_a_node_lacks_the_folder_that_it_starts_from() {
+    common::holds(Scenario::UnmountedFrom, 50, "joins refused");
+    common::catches(Scenario::UnmountedFrom, 50, InjectedBug::UncomparedFrom, Promise::Progress);
+}
+
+#[test]
+fn what_is_closed_to_other_users_stays_closed() {
+    let listed = "closed files, closed directories, files closed under writers, \
+                  files closed as they are replaced";
+    common::holds(Scenario::Privacy, 400, listed);
+    for bug in [
+        InjectedBug::OpenImage,
+        InjectedBug::OpenList,
+        InjectedBug::OpenFlatDraft,
+        InjectedBug::OpenDraft,
+        InjectedBug::OpenRecords,
+        InjectedBug::UnnoticedChmod,
+        InjectedBug::RightsNotTaken,
+    ] {
+        common::catches(Scenario::Privacy, 1000, bug, Promise::StaysPrivate);
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly_on_another_thread() {
     let run = || Vec::from_iter((0..20).map(|seed| simulate(Flat, seed, None, None)));
     assert_eq!(std::thread::spawn(run).join().unwrap(), run());

@@ -1,5 +1,9 @@
 //! A real folder. Every system call runs on a blocking thread, closing a file included.
 
+mod data;
+mod names;
+mod rights;
+
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -9,33 +13,20 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustix::fs::{self, Advice, AtFlags, FileType, OFlags, RenameFlags, StatxFlags};
+use rustix::fs::{self, AtFlags, OFlags, RenameFlags, StatxFlags};
 use rustix::io::Errno;
 use sheaf_core::extents::Extents;
-use sheaf_core::folder::{FromSight, Stamp};
-use sheaf_net::os::descriptor_limit;
 use sheaf_net::{Buffer, Host};
 
 use crate::data::file_io::FileIo;
-use crate::data::layout::create_image;
-use crate::data::readers::OsReaders;
 use crate::data::write_turn::{Turn, wait_for_turn};
 use crate::durable::lost_write;
-use crate::names::beneath::{Dir, FILE_MODE, check_regular, file_type, identity};
+use crate::names::beneath::{Dir, check_regular, file_type, identity};
 use crate::names::client_cache::ClientCache;
-use crate::names::dir_sync::sync_dir_with;
 use crate::names::flush::flushing;
 use crate::names::from_folder::FromFolder;
 use crate::names::mount_check::MountCheck;
-use crate::names::no_journal::sync_removal;
-use crate::names::users_paths::{is_data_file, path_within};
-use crate::names::{marks, replace, way};
-use crate::rights::heir::Heir;
-use crate::rights::{guest, privacy, private_file};
-use crate::{
-    FileKind, FileSystem, LateRights, OpenFile, OpenMode, Readers, SharedWrites, parent_dir,
-    within_from,
-};
+use crate::{Names, OpenFile, OpenMode, SharedWrites, within_from};
 
 /// A call that takes longer is logged.
 const LOG_AFTER: Duration = Duration::from_secs(10);
@@ -176,301 +167,6 @@ async fn wait_for<T: Send + 'static>(
             "waiting for the file system, which has not answered for {seconds} s: {path}"
         );
         interval = (interval * 2).min(LOG_AT_LEAST_EVERY);
-    }
-}
-
-#[async_trait]
-impl FileSystem for OsFolder {
-    fn show(&self, path: &str) -> String {
-        self.full_path(path).display().to_string()
-    }
-
-    fn most_open_files(&self) -> usize {
-        // A file has a second descriptor for direct access.
-        descriptor_limit().min(u32::MAX.into()) as usize / 2
-    }
-
-    async fn open(&self, path: &str, mode: OpenMode) -> io::Result<Arc<dyn OpenFile>> {
-        if mode != OpenMode::Read {
-            check_changeable(path)?;
-        }
-        if matches!(mode, OpenMode::Read | OpenMode::Create) {
-            return self.open_file(path, mode, None).await;
-        }
-        let turn = if mode == OpenMode::Write { self.turn_to_write(path).await? } else { None };
-        self.open_shared(path, mode, turn).await
-    }
-
-    async fn create_like(&self, path: &str, model: &str) -> io::Result<Arc<dyn OpenFile>> {
-        let model = model.to_owned();
-        let cache = self.cache.clone();
-        let create = move |root: &Dir, path: &str| {
-            let create = |mode| create_image(&cache, root, path, parent_dir(&model), mode);
-            privacy::create_shared_like(root, path, &model, create)
-        };
-        self.change(path, create).await?;
-        // No other writer knows of the file yet, so there is no turn to take.
-        self.open_shared(path, OpenMode::Write, None).await
-    }
-
-    async fn private_rights(&self, path: &str) -> io::Result<Option<Vec<u8>>> {
-        self.look(path, privacy::private_rights).await
-    }
-
-    async fn close_like(&self, dir: &str, goal: &str) -> io::Result<()> {
-        let goal = goal.to_owned();
-        self.change(dir, move |root: &Dir, dir: &str| privacy::close_like(root, dir, &goal)).await
-    }
-
-    async fn restrict_like(&self, path: &str, model: &str) -> io::Result<()> {
-        let model = model.to_owned();
-        let restrict = move |root: &Dir, path: &str| privacy::restrict_like(root, path, &model);
-        self.change(path, restrict).await
-    }
-
-    async fn take_rights(&self, path: &str, model: &str) -> io::Result<Option<LateRights>> {
-        let shown = self.full_path(model);
-        let model = model.to_owned();
-        let cache = self.cache.clone();
-        let spare = format!("{path}-replaces-{:016x}", self.host.random());
-        let inherit = move |root: &Dir, path: &str| {
-            let may_hold = cache.replaces_open_files(root)?;
-            match Heir::inherit(root, path, &model)? {
-                Some(heir) if !may_hold => heir.hold_as(root, &model, &spare),
-                heir => Ok(heir),
-            }
-        };
-        let heir = match self.change(path, inherit).await {
-            // A colleague has made the file, or all files have one mode. No other try would go better.
-            Err(error) if privacy::is_refusal(&error) => {
-                tracing::warn!("{} may not keep all its rights: {error}", shown.display());
-                None
-            }
-            heir => heir?,
-        };
-        let Some(heir) = heir else { return Ok(None) };
-        let host = self.host.clone();
-        Ok(Some(Box::pin(async move { wait_for(&host, &shown, move || heir.catch_up()).await })))
-    }
-
-    async fn write_closed_like(&self, path: &str, goal: &str, contents: Vec<u8>) -> io::Result<()> {
-        let goal = goal.to_owned();
-        let cache = self.cache.clone();
-        let write = move |root: &Dir, path: &str| {
-            fill_new(&cache, root, path, privacy::create_closed_like(root, path, &goal)?, &contents)
-        };
-        self.change(path, write).await
-    }
-
-    async fn write_like(&self, path: &str, model: &str, contents: Vec<u8>) -> io::Result<()> {
-        let model = model.to_owned();
-        let cache = self.cache.clone();
-        let write = move |root: &Dir, path: &str| {
-            fill_new(&cache, root, path, privacy::create_like(root, path, &model)?, &contents)
-        };
-        self.change(path, write).await
-    }
-
-    async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
-        let cache = self.cache.clone();
-        let write = move |root: &Dir, path: &str| {
-            fill_new(&cache, root, path, root.create(path, OFlags::empty(), FILE_MODE)?, &contents)
-        };
-        self.change(path, write).await
-    }
-
-    async fn write_unsynced(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
-        let write = move |root: &Dir, path: &str| {
-            let mut file = root.create(path, OFlags::empty(), FILE_MODE)?;
-            file.write_all(&contents)?;
-            // NFS sends the bytes only now, and this is where it says that the quota is used up.
-            Ok(nix::unistd::close(file)?)
-        };
-        self.change(path, write).await
-    }
-
-    async fn read_whole(&self, path: &str) -> io::Result<Vec<u8>> {
-        self.look(path, read_whole).await
-    }
-
-    async fn drop_cached(&self, path: &str) -> io::Result<()> {
-        let drop_cached = |root: &Dir, path: &str| {
-            let (file, _) = root.open_file(path, OFlags::RDONLY)?;
-            // No sync comes first: it would take the error of a lost write from the sync that needs it.
-            // A system that takes no advice can still be read.
-            fs::fadvise(&file, 0, None, Advice::DontNeed).ok();
-            Ok(())
-        };
-        self.look(path, drop_cached).await
-    }
-
-    async fn write_private(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
-        let write = move |root: &Dir, path: &str| private_file::write(root, path, &contents);
-        self.change(path, write).await
-    }
-
-    async fn read_private(&self, path: &str) -> io::Result<Vec<u8>> {
-        self.look(path, private_file::read).await
-    }
-
-    async fn kind(&self, path: &str) -> io::Result<FileKind> {
-        let kind = |root: &Dir, path: &str| {
-            let found = root.stat(path, StatxFlags::SIZE)?;
-            match file_type(&found) {
-                FileType::Directory => Ok(FileKind::Directory),
-                other => check_regular(other).map(|()| FileKind::File(found.stx_size)),
-            }
-        };
-        self.look(path, kind).await
-    }
-
-    async fn stripe(&self, path: &str) -> io::Result<u64> {
-        let stat = |root: &Dir, path: &str| root.stat(path, StatxFlags::BASIC_STATS);
-        Ok(self.look(path, stat).await?.stx_blksize.into())
-    }
-
-    async fn is_data_file(&self, path: &str) -> io::Result<bool> {
-        self.look(path, is_data_file).await
-    }
-
-    async fn path_within(&self, whole: &str) -> io::Result<Option<String>> {
-        let root = self.root.clone();
-        let path = PathBuf::from(whole);
-        wait_for(&self.host, whole.as_ref(), move || path_within(&root, &path)).await
-    }
-
-    async fn list(&self, dir: &str) -> io::Result<Vec<String>> {
-        let entries = self.look(dir, Dir::list).await?;
-        Ok(entries.into_iter().map(|entry| entry.name).collect())
-    }
-
-    async fn list_dirs(&self, dir: &str) -> io::Result<Vec<String>> {
-        self.look(dir, Dir::list_dirs).await
-    }
-
-    async fn rename_unreachable(&self, dir: &str) -> io::Result<()> {
-        self.change(dir, Dir::rename_unreachable).await
-    }
-
-    async fn refresh(&self, dir: &str) -> io::Result<()> {
-        let cache = self.cache.clone();
-        let refresh = move |root: &Dir, dir: &str| cache.refresh(root, dir);
-        match self.look(dir, refresh).await {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            result => result,
-        }
-    }
-
-    async fn is_same_file(&self, a: &str, b: &str) -> io::Result<bool> {
-        let identify = |root: &Dir, path: &str| Ok(identity(&root.stat(path, StatxFlags::INO)?));
-        Ok(self.look(a, identify).await? == self.look(b, identify).await?)
-    }
-
-    async fn stamp(&self, path: &str) -> io::Result<Stamp> {
-        self.look(path, marks::stamp).await
-    }
-
-    async fn watch_readers(&self, dir: &str) -> Option<Box<dyn Readers>> {
-        let host = self.host.clone();
-        let watch = move |root: &Dir, dir: &str| OsReaders::watch(host, root, dir);
-        Some(Box::new(self.look(dir, watch).await.ok()?))
-    }
-
-    async fn set_mark(&self, path: &str, mark: Vec<u8>) -> io::Result<()> {
-        self.change(path, move |root: &Dir, path: &str| marks::set(root, path, &mark)).await
-    }
-
-    async fn mark(&self, path: &str) -> io::Result<Vec<u8>> {
-        self.look(path, marks::get).await
-    }
-
-    async fn set_dir_mark(&self, dir: &str, mark: Vec<u8>) -> io::Result<()> {
-        self.change(dir, move |root: &Dir, dir: &str| marks::set_on_dir(root, dir, &mark)).await
-    }
-
-    async fn dir_mark(&self, dir: &str) -> io::Result<Vec<u8>> {
-        self.look(dir, |root: &Dir, dir: &str| marks::get_from(&root.open_dir(dir)?)).await
-    }
-
-    async fn check_replace(&self, path: &str) -> io::Result<()> {
-        self.change(path, replace::check).await
-    }
-
-    async fn look_at_from(&self) -> FromSight {
-        let Some(from) = self.from.clone() else { return FromSight::NotSet };
-        let path = from.path.clone();
-        wait_for(&self.host, &path, move || from.sight()).await
-    }
-
-    async fn sync_way_to(&self, path: &str) -> io::Result<()> {
-        let root = self.root.clone();
-        let cache = self.cache.clone();
-        self.change(path, move |dir: &Dir, path: &str| way::sync(&cache, dir, &root, path)).await
-    }
-
-    async fn link(&self, from: &str, to: &str) -> io::Result<()> {
-        check_changeable(to)?;
-        let to = to.to_owned();
-        let link = move |root: &Dir, from: &str| flushing(root, &to, || hard_link(root, from, &to));
-        self.change(from, link).await
-    }
-
-    async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        check_changeable(to)?;
-        let to = to.to_owned();
-        let cache = self.cache.clone();
-        let rename = move |root: &Dir, from: &str| {
-            cache.replacing(root, &to, || rename(root, from, &to))?;
-            // Within one directory, the inode keeps a name there until that is removed.
-            if parent_dir(from) != parent_dir(&to) {
-                sync_removal(&cache, root, from);
-            }
-            Ok(())
-        };
-        self.change(from, rename).await
-    }
-
-    async fn may_exchange(&self) -> io::Result<bool> {
-        let cache = self.cache.clone();
-        self.look("", move |root: &Dir, _: &str| cache.is_local(root)).await
-    }
-
-    async fn exchange(&self, a: &str, b: &str) -> io::Result<()> {
-        check_changeable(b)?;
-        let b = b.to_owned();
-        self.change(a, move |root: &Dir, a: &str| exchange(root, a, &b)).await
-    }
-
-    async fn remove(&self, path: &str) -> io::Result<()> {
-        let cache = self.cache.clone();
-        let remove = move |root: &Dir, path: &str| {
-            unlink(root, path, AtFlags::empty()).inspect(|()| sync_removal(&cache, root, path))
-        };
-        self.change(path, remove).await
-    }
-
-    async fn make_dir(&self, dir: &str) -> io::Result<()> {
-        let make = |root: &Dir, dir: &str| flushing(root, dir, || guest::make_dir(root, dir));
-        self.change(dir, make).await
-    }
-
-    async fn remove_dir(&self, dir: &str) -> io::Result<()> {
-        let cache = self.cache.clone();
-        let remove = move |root: &Dir, dir: &str| {
-            let removed = unlink(root, dir, AtFlags::REMOVEDIR);
-            if removed.as_ref().is_err_and(|error| error.kind() == ErrorKind::DirectoryNotEmpty) {
-                // What is left may be a name that this client has lost.
-                cache.find_lost_names(root, dir);
-            }
-            removed.inspect(|()| sync_removal(&cache, root, dir))
-        };
-        self.change(dir, remove).await
-    }
-
-    async fn sync_dir(&self, dir: &str) -> io::Result<()> {
-        let cache = self.cache.clone();
-        let sync = move |root: &Dir, dir: &str| sync_dir_with(&cache, &root.open_dir(dir)?);
-        self.change(dir, sync).await
     }
 }
 

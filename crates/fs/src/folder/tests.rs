@@ -7,6 +7,8 @@ use sheaf_core::folder::FROM_DIR;
 use sheaf_net::os::{Location, Runtime};
 
 use super::*;
+use crate::FileSystem;
+use crate::names::beneath::FILE_MODE;
 
 /// Runs `test` in `store/`, which is reached through a link. Beside it is `other/file`, which the
 /// test must leave alone, and which `store/dir-link` and `store/link` lead to.

@@ -7,3 +7,40 @@ pub mod privacy;
 pub mod private_dir;
 pub mod private_file;
 pub mod unmapped;
+
+use std::io;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::future::BoxFuture;
+
+use crate::OpenFile;
+
+/// The second half of [`Rights::take_rights`].
+pub type LateRights = BoxFuture<'static, io::Result<()>>;
+
+/// The part of a [`FileSystem`](crate::FileSystem) that keeps other users out.
+#[async_trait]
+pub trait Rights: Send + Sync {
+    /// Creates a file for many writers. It is to replace `model`, and so must be as private.
+    async fn create_like(&self, path: &str, _model: &str) -> io::Result<Arc<dyn OpenFile>>;
+    /// The rights of the file at `path`, as bytes to compare. `None` if everybody may read it, or there is none.
+    async fn private_rights(&self, _path: &str) -> io::Result<Option<Vec<u8>>>;
+    /// Closes the new directory `dir` to whoever cannot enter the directory `goal`.
+    async fn close_like(&self, _dir: &str, _goal: &str) -> io::Result<()>;
+    /// As [`write_new`](crate::Data::write_new), for a file that is closed to whoever cannot enter the directory `goal`.
+    async fn write_closed_like(&self, path: &str, _goal: &str, contents: Vec<u8>)
+    -> io::Result<()>;
+    /// Makes the file or the directory at `path` as private as the file `model`, whose bytes it is to hold.
+    async fn restrict_like(&self, _path: &str, _model: &str) -> io::Result<()>;
+    /// Gives the file at `path` the rights of `model`, which it is about to replace, as far as this user
+    /// can. What this returns is for after the replacement, and passes on a change that came before that.
+    /// It may leave another name of `model` beside `path`.
+    async fn take_rights(&self, _path: &str, _model: &str) -> io::Result<Option<LateRights>>;
+    /// As [`write_new`](crate::Data::write_new), for a file that is to replace `model`, and so must be as private.
+    async fn write_like(&self, path: &str, _model: &str, contents: Vec<u8>) -> io::Result<()>;
+    /// As [`write_new`](crate::Data::write_new), for a file that no other user can read.
+    async fn write_private(&self, path: &str, contents: Vec<u8>) -> io::Result<()>;
+    /// As [`read_whole`](crate::Data::read_whole), unless another user could have made or read the file.
+    async fn read_private(&self, path: &str) -> io::Result<Vec<u8>>;
+}

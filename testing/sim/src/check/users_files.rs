@@ -157,7 +157,7 @@ impl UsersFiles {
         let state = self.0.lock();
         let file = tree.at(name).filter(|file| state.precious.contains(file))?;
         let is_this = |found: Stamp| {
-            found.inode == file as u64 && found.modified == tree.nodes[file].edits.into()
+            found.inode == file as u64 && found.modified == tree.nodes[file].modified.into()
         };
         let is_excused = |look: &Look| {
             let found_another = look.path == path && look.found.is_some_and(|it| !is_this(it));

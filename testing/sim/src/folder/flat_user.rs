@@ -108,13 +108,13 @@ fn act(world: &World, name: &str) {
             "files replaced by a person"
         }
         (1, Some(file), _) if tree.rot(file, rng) => {
-            tree.nodes[file].edits += 1;
+            tree.touch(file);
             tree.nodes[file].is_touched = true;
             users_files.treasure(file);
             "files edited by a person"
         }
         (2, Some(file), _) => {
-            tree.nodes[file].edits += 1;
+            tree.touch(file);
             tree.nodes[file].is_touched = true;
             "files touched by a person"
         }

@@ -13,9 +13,11 @@ pub mod late_going_back;
 pub mod late_restart;
 mod onlookers;
 mod people;
+pub mod privacy;
 mod removals;
 pub mod rivals;
 pub mod rotten_restart;
+pub mod surroundings;
 pub mod troubled_closes;
 pub mod unrecorded;
 
@@ -46,7 +48,10 @@ const ONLOOKER: usize = 8;
 
 /// The settings of jobs that save to a folder in `format`.
 pub fn draw_cluster(rng: &SharedRng, format: Format) -> Cluster {
-    let keep = rng.within(1..=3) as u32;
+    cluster_that_keeps(rng, format, rng.within(1..=3) as u32)
+}
+
+pub fn cluster_that_keeps(rng: &SharedRng, format: Format, keep: u32) -> Cluster {
     let options = FolderOptions { format, keep: NonZero::new(keep), ..FolderOptions::default() };
     Cluster { keep, stripe: 64 << rng.below(5), ..Cluster::of_folder(options) }
 }

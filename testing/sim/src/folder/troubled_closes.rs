@@ -106,7 +106,7 @@ fn start(world: &Arc<World>) -> File {
     file
 }
 
-async fn written_draft(world: &Arc<World>, file: &File) -> Owner {
+pub(super) async fn written_draft(world: &Arc<World>, file: &File) -> Owner {
     let opening = OpenFlags { create: true, ..OpenFlags::default() };
     let owner = Owner::begin(world, 0, file.clone(), opening).await.expect("nothing has failed");
     save_all(world, &owner.draft).await;

@@ -7,9 +7,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::{fs, io};
 
 use async_trait::async_trait;
-use sheaf_core::folder::Stamp;
+use sheaf_core::folder::{FromSight, Stamp};
 use sheaf_core::{Checkpoint, RunId, SheafError, Status};
-use sheaf_fs::{FileKind, FileSystem, OpenFile, OpenMode};
+use sheaf_fs::{
+    Data, FileKind, FileSystem, LateRights, Names, OpenFile, OpenMode, Readers, Rights,
+};
 
 use super::file;
 use crate::Folder;
@@ -31,16 +33,10 @@ fn remove_empty_dirs(dir: &Path) {
 }
 
 macro_rules! forward {
-    ($($name:ident($($argument:ident: $(&$borrowed:ident)? $([$owned:ty])?),*) -> $output:ty;)*) => {
+    ($part:ident { $($written_out:tt)* } $($name:ident($($argument:ident: $(&$borrowed:ident)? $([$owned:ty])?),*) -> $output:ty;)*) => {
         #[async_trait]
-        impl FileSystem for Tidied {
-            fn show(&self, path: &str) -> String {
-                self.files.show(path)
-            }
-
-            async fn may_exchange(&self) -> io::Result<bool> {
-                Ok(false)
-            }
+        impl $part for Tidied {
+            $($written_out)*
 
             $(async fn $name(&self, $($argument: $(&$borrowed)? $($owned)?),*) -> io::Result<$output> {
                 if (self.is_due)(self.calls.fetch_add(1, SeqCst)) {
@@ -53,10 +49,37 @@ macro_rules! forward {
 }
 
 forward! {
+    Data {
+        fn most_open_files(&self) -> usize {
+            self.files.most_open_files()
+        }
+
+        async fn watch_readers(&self, dir: &str) -> Option<Box<dyn Readers>> {
+            self.files.watch_readers(dir).await
+        }
+    }
     open(path: &str, mode: [OpenMode]) -> Arc<dyn OpenFile>;
     write_new(path: &str, contents: [Vec<u8>]) -> ();
     write_unsynced(path: &str, contents: [Vec<u8>]) -> ();
     read_whole(path: &str) -> Vec<u8>;
+    drop_cached(path: &str) -> ();
+    stripe(path: &str) -> u64;
+}
+
+forward! {
+    Names {
+        fn show(&self, path: &str) -> String {
+            self.files.show(path)
+        }
+
+        async fn look_at_from(&self) -> FromSight {
+            self.files.look_at_from().await
+        }
+
+        async fn may_exchange(&self) -> io::Result<bool> {
+            Ok(false)
+        }
+    }
     kind(path: &str) -> FileKind;
     list(dir: &str) -> Vec<String>;
     list_dirs(dir: &str) -> Vec<String>;
@@ -73,6 +96,25 @@ forward! {
     make_dir(dir: &str) -> ();
     remove_dir(dir: &str) -> ();
     sync_dir(dir: &str) -> ();
+    is_data_file(path: &str) -> bool;
+    path_within(whole: &str) -> Option<String>;
+    rename_unreachable(dir: &str) -> ();
+    set_dir_mark(dir: &str, mark: [Vec<u8>]) -> ();
+    dir_mark(dir: &str) -> Vec<u8>;
+    sync_way_to(path: &str) -> ();
+}
+
+forward! {
+    Rights {}
+    create_like(path: &str, model: &str) -> Arc<dyn OpenFile>;
+    private_rights(path: &str) -> Option<Vec<u8>>;
+    close_like(dir: &str, goal: &str) -> ();
+    write_closed_like(path: &str, goal: &str, contents: [Vec<u8>]) -> ();
+    restrict_like(path: &str, model: &str) -> ();
+    take_rights(path: &str, model: &str) -> Option<LateRights>;
+    write_like(path: &str, model: &str, contents: [Vec<u8>]) -> ();
+    write_private(path: &str, contents: [Vec<u8>]) -> ();
+    read_private(path: &str) -> Vec<u8>;
 }
 
 /// Runs `step` in a new folder, and gives its result and how many calls it has made.

@@ -11,12 +11,13 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
-use sheaf_core::folder::Stamp;
 use sheaf_core::folder::{CHECKPOINTS_SUFFIX, DAMAGED_DIR, OWN_DIR, RESERVE_DIR, work_dir_around};
+use sheaf_core::folder::{FROM_DIR, FromSight, Stamp};
 use sheaf_fs::{
-    FileKind, FileSystem, OpenFile, OpenMode, ReadBack, make_names_durable, within_from,
+    Data, FileKind, Names, OpenFile, OpenMode, ReadBack, Readers, if_present, make_names_durable,
+    within_from,
 };
-use sheaf_net::{Buffer, Host};
+use sheaf_net::{Buffer, Host, InjectedBug};
 
 use super::cache::{Cache, Listing};
 use super::lustre::OpenDir;
@@ -31,7 +32,7 @@ pub const LONGEST_DELAY: Duration = Duration::from_secs(40);
 
 #[derive(Clone)]
 pub struct Client {
-    world: Arc<World>,
+    pub(super) world: Arc<World>,
     process: Arc<Process>,
     /// How often the client's machine and the server had booted when the process got this handle.
     boots: (u32, u32),
@@ -58,7 +59,7 @@ struct Target {
 }
 
 /// What the server does for a call. It may be done twice.
-trait Work<T>: Fn(&Client) -> io::Result<T> + Send + Sync + 'static {}
+pub(super) trait Work<T>: Fn(&Client) -> io::Result<T> + Send + Sync + 'static {}
 impl<T, F: Fn(&Client) -> io::Result<T> + Send + Sync + 'static> Work<T> for F {}
 
 fn broken<T>() -> io::Result<T> {
@@ -92,6 +93,14 @@ impl Client {
 
     fn has(&self, fault: ClientFault) -> bool {
         self.conditions(fault).into_iter().any(|it| self.world.conditions.has(it))
+    }
+
+    pub(super) fn has_bug(&self, bug: InjectedBug) -> bool {
+        self.world.bug == Some(bug)
+    }
+
+    fn lacks_from(&self) -> bool {
+        self.world.folder.without_from.get() == Some(&self.process.site)
     }
 
     fn draw_delivery(&self, is_change: bool) -> Delivery {
@@ -141,7 +150,11 @@ impl Client {
         work(self)
     }
 
-    async fn call<T: Send + 'static>(&self, is_change: bool, work: impl Work<T>) -> io::Result<T> {
+    pub(super) async fn call<T: Send + 'static>(
+        &self,
+        is_change: bool,
+        work: impl Work<T>,
+    ) -> io::Result<T> {
         if is_change && self.world.folder.onlookers.lock().contains(&self.process.site) {
             self.world.violate(Promise::LookingOnly, "a process that only looks tries to write");
         }
@@ -194,11 +207,14 @@ impl Client {
         act(caches.entry(self.process.site).or_default(), &mut tree)
     }
 
-    fn look_up(&self, path: &str) -> io::Result<Inode> {
+    pub(super) fn look_up(&self, path: &str) -> io::Result<Inode> {
+        if within_from(path).is_some() && self.lacks_from() {
+            return Err(ErrorKind::NotFound.into());
+        }
         self.with_cache(|cache, tree| cache.look_up(&self.world, tree, path))
     }
 
-    fn user(&self) -> User {
+    pub(super) fn user(&self) -> User {
         self.world.folder.users.lock().get(&self.process.site).copied().unwrap_or_default()
     }
 
@@ -279,11 +295,11 @@ impl Client {
             if tree.at(&name).is_none() {
                 tree.check_name_change(owner, &name)?;
             }
-            tree.create(&name, node)
+            tree.create(&name, node).inspect(|inode| tree.touch(*inode))
         })
     }
 
-    async fn create_with(
+    pub(super) async fn create_with(
         &self,
         path: &str,
         like: Node,
@@ -316,7 +332,7 @@ impl Client {
     }
 
     /// Finds a file that exists, if this user may open it so.
-    fn find_file(&self, path: &str, mode: OpenMode) -> io::Result<Inode> {
+    pub(super) fn find_file(&self, path: &str, mode: OpenMode) -> io::Result<Inode> {
         if mode != OpenMode::Read {
             check_changeable(path)?;
         }
@@ -325,13 +341,33 @@ impl Client {
         Ok(inode)
     }
 
-    async fn open_file(self, path: String, mode: OpenMode) -> io::Result<Arc<dyn OpenFile>> {
+    /// Opens a file, which is `like` that node if it is created.
+    pub(super) async fn open_like(
+        &self,
+        path: &str,
+        mode: OpenMode,
+        like: Node,
+    ) -> io::Result<Arc<dyn OpenFile>> {
+        let open = self.clone().open_file(path.to_owned(), mode, like);
+        if matches!(mode, OpenMode::Read | OpenMode::Create) {
+            return open.await;
+        }
+        let machine = Simulated { world: self.world.clone(), process: self.process.clone() };
+        self.process.shared_writes.open(&Host::new(Arc::new(machine)), path.to_owned(), open).await
+    }
+
+    async fn open_file(
+        self,
+        path: String,
+        mode: OpenMode,
+        like: Node,
+    ) -> io::Result<Arc<dyn OpenFile>> {
         let read_back = ReadBack::new(self.world.is_lustre())?;
         let inode = if matches!(mode, OpenMode::Read | OpenMode::Write) {
             self.call(false, move |client: &Self| client.find_file(&path, mode)).await?
         } else {
             let target = self.target(&path);
-            self.call(true, move |client: &Self| client.create(&target, &Node::default())).await?
+            self.call(true, move |client: &Self| client.create(&target, &like)).await?
         };
         let dirty = Arc::default();
         if mode != OpenMode::Read {
@@ -349,7 +385,7 @@ impl Client {
             Ok(Stamp {
                 inode: inode as u64,
                 length: node.contents.length,
-                modified: node.edits.into(),
+                modified: node.modified.into(),
                 owner: node.owner.0 + 1,
                 is_sticky: node.writers == Writers::Sticky,
                 ..Stamp::default()
@@ -415,9 +451,10 @@ impl Client {
 
     fn edit(&self, inode: Inode, edit: &Edit, is_synced: bool) {
         {
-            let node = &mut self.world.folder.tree.lock().nodes[inode];
+            let mut tree = self.world.folder.tree.lock();
+            tree.touch(inode);
+            let node = &mut tree.nodes[inode];
             node.contents.apply(edit);
-            node.edits += 1;
             if is_synced {
                 node.synced.apply(edit);
             }
@@ -427,18 +464,9 @@ impl Client {
 }
 
 #[async_trait]
-impl FileSystem for Client {
-    fn show(&self, path: &str) -> String {
-        within_from(path).map_or_else(|| format!("DIR/{path}"), |rest| format!("OTHER/{rest}"))
-    }
-
+impl Data for Client {
     async fn open(&self, path: &str, mode: OpenMode) -> io::Result<Arc<dyn OpenFile>> {
-        let open = self.clone().open_file(path.to_owned(), mode);
-        if matches!(mode, OpenMode::Read | OpenMode::Create) {
-            return open.await;
-        }
-        let machine = Simulated { world: self.world.clone(), process: self.process.clone() };
-        self.process.shared_writes.open(&Host::new(Arc::new(machine)), path.to_owned(), open).await
+        self.open_like(path, mode, Node::default()).await
     }
 
     async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
@@ -449,18 +477,55 @@ impl FileSystem for Client {
         self.create_with(path, Node::default(), contents, false).await
     }
 
-    async fn write_private(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
-        self.create_with(path, Node { is_private: true, ..Node::default() }, contents, true).await
-    }
-
     async fn read_whole(&self, path: &str) -> io::Result<Vec<u8>> {
         let path = path.to_owned();
         let read = move |client: &Self| {
             let inode = client.find_file(&path, OpenMode::Read)?;
-            let contents = &client.world.folder.tree.lock().nodes[inode].contents;
+            let tree = client.world.folder.tree.lock();
+            let contents = tree.nodes[inode].as_read();
             contents.read(ByteRange::new(0, contents.length))
         };
         self.call(false, read).await
+    }
+
+    /// The simulated kernel has no limit. This only sets how many files are kept open between reads.
+    fn most_open_files(&self) -> usize {
+        512
+    }
+
+    async fn drop_cached(&self, path: &str) -> io::Result<()> {
+        if self.has_bug(InjectedBug::VerifiesCache) {
+            return Ok(());
+        }
+        let path = path.to_owned();
+        let forget = move |client: &Self| {
+            let inode = client.find_file(&path, OpenMode::Read)?;
+            client.world.folder.tree.lock().nodes[inode].cached = None;
+            Ok(())
+        };
+        self.call(false, forget).await
+    }
+
+    /// The server locks no ranges, and where writers meet only affects speed.
+    async fn stripe(&self, _path: &str) -> io::Result<u64> {
+        Ok(1)
+    }
+
+    async fn watch_readers(&self, dir: &str) -> Option<Box<dyn Readers>> {
+        if self.has_bug(InjectedBug::UnnoticedReader) {
+            return None;
+        }
+        let dir = dir.to_owned();
+        let dir = self.call(false, move |client: &Self| client.look_up(&dir)).await.ok()?;
+        let earlier = self.world.folder.read_by_others.lock().len();
+        Some(Box::new(WatchedDir { world: self.world.clone(), dir, earlier }))
+    }
+}
+
+#[async_trait]
+impl Names for Client {
+    fn show(&self, path: &str) -> String {
+        within_from(path).map_or_else(|| format!("DIR/{path}"), |rest| format!("OTHER/{rest}"))
     }
 
     async fn kind(&self, path: &str) -> io::Result<FileKind> {
@@ -637,6 +702,96 @@ impl FileSystem for Client {
         };
         self.call(false, sync).await
     }
+
+    /// There are no programs and no symbolic links, so every file is data.
+    async fn is_data_file(&self, path: &str) -> io::Result<bool> {
+        Ok(self.kind(path).await? != FileKind::Directory)
+    }
+
+    /// The folder is all that a simulated machine has, so no absolute path leads into it.
+    async fn path_within(&self, _whole: &str) -> io::Result<Option<String>> {
+        Ok(None)
+    }
+
+    /// Every simulated name is UTF-8.
+    async fn rename_unreachable(&self, _dir: &str) -> io::Result<()> {
+        Ok(())
+    }
+
+    async fn set_dir_mark(&self, dir: &str, mark: Vec<u8>) -> io::Result<()> {
+        check_changeable(dir)?;
+        if self.has_bug(InjectedBug::UnmarkedDirs) {
+            return Ok(());
+        }
+        let dir = dir.to_owned();
+        let set = move |client: &Self| {
+            let inode = client.look_up(&dir)?;
+            client.world.folder.tree.lock().nodes[inode].mark.clone_from(&mark);
+            Ok(())
+        };
+        self.call(true, set).await
+    }
+
+    async fn dir_mark(&self, dir: &str) -> io::Result<Vec<u8>> {
+        let dir = dir.to_owned();
+        let get = move |client: &Self| {
+            let inode = client.look_up(&dir)?;
+            Ok(client.world.folder.tree.lock().nodes[inode].mark.clone())
+        };
+        self.call(false, get).await
+    }
+
+    async fn look_at_from(&self) -> FromSight {
+        if self.has_bug(InjectedBug::UncomparedFrom) {
+            return FromSight::Unknown;
+        }
+        let Some(root) = self.world.folder.tree.lock().find(FROM_DIR) else {
+            return FromSight::NotSet;
+        };
+        if self.lacks_from() {
+            // The bare mount point is a directory of the node's own.
+            return FromSight::Empty((u64::MAX, 0));
+        }
+        let look = move |client: &Self| {
+            let is_empty =
+                client.world.folder.tree.lock().list(root).all(|(name, _)| name == OWN_DIR);
+            let id = (root as u64, 0);
+            Ok(if is_empty { FromSight::Empty(id) } else { FromSight::Filled(id) })
+        };
+        self.call(false, look).await.unwrap_or(FromSight::Unknown)
+    }
+
+    async fn sync_way_to(&self, path: &str) -> io::Result<()> {
+        check_changeable(path)?;
+        if self.has_bug(InjectedBug::UnsyncedWay) {
+            return Ok(());
+        }
+        let mut dir = path;
+        while !dir.is_empty() {
+            dir = sheaf_fs::parent_dir(dir);
+            if_present(self.sync_dir(dir).await)?;
+        }
+        let sync_above = |client: &Self| {
+            client.world.folder.tree.lock().has_unsynced_root = false;
+            Ok(())
+        };
+        self.call(false, sync_above).await
+    }
+}
+
+/// A directory whose readers are noticed.
+struct WatchedDir {
+    world: Arc<World>,
+    dir: Inode,
+    /// How many reads there had been when the watch began.
+    earlier: usize,
+}
+
+impl Readers for WatchedDir {
+    fn have_read(self: Box<Self>, ending: &str) -> bool {
+        let reads = self.world.folder.read_by_others.lock();
+        reads[self.earlier..].iter().any(|(dir, name)| *dir == self.dir && name.ends_with(ending))
+    }
 }
 
 struct Handle(Arc<Descriptor>);
@@ -727,7 +882,8 @@ impl OpenFile for Handle {
             if client.has(ClientFault::FailingData) {
                 return broken();
             }
-            let contents = &client.world.folder.tree.lock().nodes[inode].contents;
+            let tree = client.world.folder.tree.lock();
+            let contents = tree.nodes[inode].as_read();
             let mut buffer = buffer.lock().take().expect("a read is done once");
             contents.read_places(&places, &mut buffer)?;
             Ok(buffer)

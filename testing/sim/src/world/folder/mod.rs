@@ -3,6 +3,7 @@
 //! - `tree` is the server, and `cache` what a client remembers of it.
 //! - `access` says who may do what, and `people` is what they do to a folder behind Sheaf's back.
 //! - `client` makes calls. Each runs in the server's process, and so outlives its caller.
+//!   `rights` has those that keep other users out.
 //! - `lustre` is what that file system does otherwise.
 //! - `watch` shows each change to the checks.
 
@@ -11,6 +12,7 @@ mod cache;
 mod client;
 mod lustre;
 mod people;
+mod rights;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -100,6 +102,10 @@ pub struct Folder {
     pub lustre: OnceLock<Lustre>,
     /// The sites whose processes must not even try to write.
     pub onlookers: Mutex<BTreeSet<Site>>,
+    /// The node on which the folder that `SHEAF_FROM` names is not mounted.
+    pub without_from: OnceLock<Site>,
+    /// The files that other programs have read, in order.
+    pub read_by_others: Mutex<Vec<tree::Name>>,
     caching: OnceLock<Caching>,
     server: OnceLock<Arc<Process>>,
     dirty: Mutex<BTreeMap<(Site, Inode), Descriptors>>,

@@ -125,12 +125,14 @@ pub struct Node {
     pub origin: String,
     pub owner: User,
     pub writers: Writers,
-    /// Whether only its owner can read it.
+    /// Whether only its owner can read it, or enter it.
     pub is_private: bool,
     pub contents: Contents,
     pub synced: Contents,
-    /// How often it has been written to, which stands for the time of that.
-    pub edits: u32,
+    /// What clients have cached of it, if it has rotted beneath that.
+    pub cached: Option<Contents>,
+    /// When it was made or last written, by the tree's clock.
+    pub modified: u32,
     /// Whether a person has edited it, or changed its time.
     pub is_touched: bool,
     pub mark: Vec<u8>,
@@ -140,9 +142,20 @@ pub struct Node {
     pub purged: Vec<(String, Duration)>,
 }
 
+impl Node {
+    /// What a read gives.
+    pub fn as_read(&self) -> &Contents {
+        self.cached.as_ref().unwrap_or(&self.contents)
+    }
+}
+
 #[derive(Clone)]
 pub struct Tree {
     pub nodes: Vec<Node>,
+    /// Whether the folder's own name is new, so that a loss of power may take all of it.
+    pub has_unsynced_root: bool,
+    /// It ticks at each write, so that times can be compared between files.
+    clock: u32,
     names: Names,
     durable: Names,
     unsynced: Vec<Change>,
@@ -156,6 +169,8 @@ impl Default for Tree {
     fn default() -> Self {
         Self {
             nodes: vec![Node { is_dir: true, ..Node::default() }; 2],
+            has_unsynced_root: false,
+            clock: 0,
             names: Names::new(),
             durable: Names::new(),
             unsynced: Vec::new(),
@@ -267,6 +282,11 @@ impl Tree {
         Ok(inode)
     }
 
+    pub fn touch(&mut self, inode: Inode) {
+        self.clock += 1;
+        self.nodes[inode].modified = self.clock;
+    }
+
     pub fn link(&mut self, from: &Name, to: &Name) -> io::Result<()> {
         let inode = self.at(from).ok_or(ErrorKind::NotFound)?;
         if self.nodes[inode].is_dir {
@@ -352,6 +372,7 @@ impl Tree {
 
     /// Makes everything durable, as time does.
     pub fn sync_all(&mut self) {
+        self.has_unsynced_root = false;
         self.make_durable(|_| true);
         self.nodes.iter_mut().for_each(|node| node.synced = node.contents.clone());
     }
@@ -380,6 +401,9 @@ impl Tree {
         let quarters = rng.pick(&[0, 0, 1, 2, 3, 4]);
         self.make_durable(|_| rng.below(4) < quarters);
         self.unsynced.clear();
+        if std::mem::take(&mut self.has_unsynced_root) && rng.below(4) >= quarters {
+            self.durable.retain(|(dir, _), _| *dir != ROOT);
+        }
         self.names = self.durable.clone();
 
         let below = [ROOT, FROM_ROOT].into_iter().flat_map(|root| self.walk(root));
