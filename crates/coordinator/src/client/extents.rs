@@ -70,7 +70,7 @@ impl ExtentListing<'_> {
                 attempt.manifest(&checkpoint.root).await?,
             ),
         };
-        let (until, ranges) = image.list_all(*rest, BATCH).await?;
+        let (until, ranges) = attempt.retrying(|| image.list_all(*rest, BATCH)).await?;
         (*last, rest.start) = (Some(image), until);
         Ok(ranges)
     }

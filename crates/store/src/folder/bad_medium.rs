@@ -16,15 +16,33 @@ impl Folder {
     /// As [`Self::read`], for a file of a checkpoint. An error that lasts is [`Status::Corrupt`].
     pub(super) async fn read_stored(&self, path: &str) -> Result<Option<Vec<u8>>, SheafError> {
         self.refresh(parent_dir(path)).await?;
+        self.outlast_errors(path, || async { unless_absent(self.files.read_whole(path).await) })
+            .await
+    }
+
+    /// The damage to the file at `path`, if reading it keeps failing as on a bad medium.
+    pub(super) async fn find_bad_medium(&self, path: &str) -> Option<SheafError> {
+        let read = || async {
+            self.read_all_of(path).await.err().filter(may_be_bad_medium).map_or(Ok(()), Err)
+        };
+        self.outlast_errors(path, read).await.err().filter(|error| error.status == Status::Corrupt)
+    }
+
+    /// Tries to `read` the file at `path` for as long as an outage may last.
+    async fn outlast_errors<T, F: Future<Output = io::Result<T>>>(
+        &self,
+        path: &str,
+        read: impl Fn() -> F,
+    ) -> Result<T, SheafError> {
         let deadline = self.host.now() + timeouts::FOLDER_LASTING_ERROR;
         let mut backoff = Backoff::up_to(timeouts::FOLDER_RETRY_PAUSE);
         loop {
-            let error = match unless_absent(self.files.read_whole(path).await) {
+            let error = match read().await {
                 Err(error) if may_be_bad_medium(&error) => error,
                 Err(error) => return Err(self.files.error("read", path)(error)),
-                Ok(bytes) => {
+                Ok(read) => {
                     self.bad_files.lock().remove(path);
-                    return Ok(bytes);
+                    return Ok(read);
                 }
             };
             self.list(parent_dir(path)).await?;
@@ -35,13 +53,6 @@ impl Folder {
             }
             backoff.wait(&self.host).await;
         }
-    }
-
-    /// The damage to the file at `path`, if reading it still fails as on a bad medium. The caller has
-    /// been trying to read it for as long as an outage may last.
-    pub(super) async fn find_bad_medium(&self, path: &str) -> Option<SheafError> {
-        let error = self.read_all_of(path).await.err().filter(may_be_bad_medium)?;
-        Some(self.bad_medium(path, &error))
     }
 
     async fn read_all_of(&self, path: &str) -> io::Result<()> {

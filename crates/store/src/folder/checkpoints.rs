@@ -454,7 +454,7 @@ impl Checkpoints {
         Ok(Status::Corrupt.because(error.message + &advice))
     }
 
-    /// The cause of an `error` that has lasted for as long as an outage may, in reading `checkpoint`.
+    /// The cause of an `error` in reading `checkpoint`.
     /// That is damage if it names an object which its medium has lost.
     pub async fn cause_of_lasting(
         &self,
