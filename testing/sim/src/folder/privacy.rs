@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sheaf_core::folder::{ARRAYS_SUFFIX, DRAFTS_DIR};
+use sheaf_core::folder::{ARRAYS_SUFFIX, DRAFTS_DIR, RESERVE_DIR};
 use sheaf_core::{ByteRange, Checkpoint};
 use sheaf_net::Step;
 
@@ -54,6 +54,10 @@ async fn close_directory(world: &Arc<World>) {
     world.folder.tree.lock().make_dirs("sea").expect("the folder is empty");
     close(world, "sea");
     let tells_of_it = |node: &Node| {
+        // The reserve is filler, and too large to search at every call.
+        if node.origin.starts_with(RESERVE_DIR) {
+            return false;
+        }
         let bytes = node.contents.read(ByteRange::new(0, node.contents.length));
         let names_it =
             String::from_utf8_lossy(&bytes.expect("it is that long")).contains(&file.name);
