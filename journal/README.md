@@ -57,6 +57,7 @@ Older entries use words that the code has since dropped:
 | --- | --- |
 | [going-back](going-back.md) | On servers, going back is one swap that takes effect once, however often it is tried |
 | [refusing](refusing.md) | A call has one clock for lack of servers, and only progress stops it |
+| [refusal-clock](refusal-clock.md) | A call is refused once it has lacked what it needs for a set time. It replaces that clock |
 | [hung-disks](hung-disks.md) | A server times its own disk, and counts as paused while that hangs |
 | [failed-disks](failed-disks.md) | Each confirmation reads from the disk itself, and a probe tells a failed disk from a bad object |
 | [lost-and-slow-servers](lost-and-slow-servers.md) | A late sync races a rebuild, and a slow disk is given few writes |
@@ -115,6 +116,7 @@ Older entries use words that the code has since dropped:
 | entry | decision |
 | --- | --- |
 | [one-machine-interface](one-machine-interface.md) | Async code reaches the machine through one trait, so the simulator runs what ships |
+| [fs-crate](fs-crate.md) | The file system has a crate of its own, and the simulator skips none of its calls |
 | [simulator](simulator.md) | Seeded faults in virtual time, which strike at steps of the protocol |
 | [model-and-fuzzing](model-and-fuzzing.md) | An exhaustive model of commit, fencing and reclaiming, and fuzzers for the decoders |
 | [chaos](chaos.md) | Real processes under faults, judged only by what their clients recorded |
