@@ -18,18 +18,7 @@ use sheaf_net::os::{block_signals, stack_size, thread_builder};
 use crate::Result;
 use crate::draft::{OpenDraft, OpenOptions};
 use crate::holdings::{Holdings, Need, Peers, Recalled, parse};
-use crate::state::{FileState, SharedState};
-
-/// Who must see a write when it returns.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Audience {
-    /// At most the ranks of its open. Either all of those have this, or none.
-    Open,
-    /// The ranks of its open, until the job makes another.
-    OpenForNow,
-    /// All, so each write is stored and synced, and each access begins from the newest revision.
-    Job,
-}
+use crate::state::{Audience, FileState, SharedState};
 
 /// An open that withholds its writes, as its rank zero knows it.
 struct Watched {

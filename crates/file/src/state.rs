@@ -13,13 +13,23 @@ use sheaf_core::draft::Stage;
 use sheaf_core::open_file::{CloseVote, HandleId, Handles};
 
 use crate::access::Access;
-use crate::audience::Audience;
 use crate::budget::{self, BudgetUser};
 use crate::draft::{OpenDraft, OpenOptions};
 use crate::holdings::Holdings;
 use crate::team::leave_idle_jobs;
 use crate::{Result, incomplete};
 use sheaf_core::comm::{Comm, Failure};
+
+/// Who must see a write when it returns.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Audience {
+    /// At most the ranks of its open. Either all of those have this, or none.
+    Open,
+    /// The ranks of its open, until the job makes another.
+    OpenForNow,
+    /// All, so each write is stored and synced, and each access begins from the newest revision.
+    Job,
+}
 
 /// The state as handles and threads share it. The lock is held for the whole of a call.
 pub type SharedState = Arc<Mutex<FileState>>;
