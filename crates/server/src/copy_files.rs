@@ -228,7 +228,35 @@ fn is_lost(disk: &dyn Disk, name: &str) -> io::Result<bool> {
     Ok(read(disk, NAMES[0])?.serial > 1)
 }
 
-pub fn write(disk: &dyn Disk, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+/// Writes `catalog` to the empty file `name`, a few of its records at a time. The caller holds a newer
+/// catalog too, and a third, encoded at one go, could take the server past its limit on memory.
+pub fn write_copy(disk: &dyn Disk, name: &str, mut catalog: Changes) -> io::Result<()> {
+    let position = catalog.history.position();
+    let mut unwritten = std::mem::take(&mut catalog.records);
+    let mut record = CopyRecord { serial: 1, changes: catalog };
+    let mut offset = 0;
+    loop {
+        let mut bytes = 0;
+        while bytes < STEP
+            && let Some((key, value)) = unwritten.pop_first()
+        {
+            bytes += key.len() + value.as_ref().map_or(0, Vec::len);
+            record.changes.records.insert(key, value);
+        }
+        let framed = record.frame(disk.alignment());
+        write(disk, name, offset, &framed)?;
+        offset += framed.len() as u64;
+        if unwritten.is_empty() {
+            return Ok(());
+        }
+        // The rest are changes that lead from the copy's position to the same one.
+        record.changes.since = Some(position);
+        record.changes.records.clear();
+        record.changes.history.nonces.clear();
+    }
+}
+
+fn write(disk: &dyn Disk, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
     let mut steps = (offset..).step_by(STEP).zip(bytes.chunks(STEP));
     steps.try_for_each(|(offset, step)| disk.write(name, offset, step))
 }
@@ -362,6 +390,16 @@ mod tests {
             assert!(files.read(&*disk).unwrap() == expected, "after change {index}");
         }
         assert!(CopyFiles::open(&*disk).unwrap().1 == expected);
+    }
+
+    #[test]
+    fn a_copy_that_is_written_in_several_records_is_read_whole() {
+        let disk = MemoryDisk::default().mount();
+        let mut catalog = change(1, None, STEP);
+        (2..=4).for_each(|index| catalog.extend(change(index, None, STEP / 2)));
+        disk.create("copy").unwrap();
+        write_copy(&*disk, "copy", catalog.clone()).unwrap();
+        assert!(read_copy(&*disk, "copy").unwrap() == catalog);
     }
 
     /// Stores changes 1 to 5. The third is the first after a restart, and so begins `catalog.0`.
