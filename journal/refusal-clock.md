@@ -58,6 +58,8 @@ The changes within a row were not measured apart.
   A hopeless task that first failed on an aggregator which had done nothing yet was refused after over 60 s. And a failure that added no time did not count as harm from a shortage.
 - A renewal of the lease also waits for servers, if the catalog has just started. Taking that for being out of touch would put a refusal off for ever, so a read of the catalog now decides.
 - One call in 3,000 of `jobs` waited 29 s for servers, and only then began to wait for its dead aggregator. The two waits now run side by side.
+- Two failures with a long try between them were first taken for two slow tries. Seed 755 of `segments` had a folder hang for three minutes there, and was refused wrongly.
+  So was one of 6,000 others, whose 18 s of making room were added to an outage of 20 s.
 
 ## Options that were only reasoned about
 
@@ -73,3 +75,5 @@ The changes within a row were not measured apart.
 - The model has ticks of 4 s, up to three aggregators and one fault at a time. It leaves out steps, rounds and lack of space, which have unit tests.
 - A save that needs a crawling server is refused after 45 s, where it used to succeed after minutes in some runs.
 - A call that has passed the 40 s with a server that only lags is refused late if 16 tries fail in a row.
+- A pause of the coordinator just as it refuses comes on top. One of 22,500 seeds of `jobs` was refused after 42 s, and told after 62 s. The scenario `paused-refusal` shows it.
+- Two seeds of `jobs` that failed under the first rule lost a rank while an error was being recorded without a quorum. One ended after 62 s, and one only when a quorum was back. The clock has no part in that, and it was not changed.

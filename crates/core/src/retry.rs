@@ -76,6 +76,8 @@ pub struct RefusalClock {
     failing: BTreeMap<Work, Duration>,
     /// The greatest lack among those failures.
     lack: Lack,
+    /// Whether the last of them was for lack of room.
+    is_making_room: bool,
     since_failure: Duration,
     since_progress: Duration,
     supply: Supply,
@@ -153,6 +155,11 @@ impl RefusalClock {
 
     /// Takes note that a try at `work` has failed, and says whether to try again.
     pub fn failed(&mut self, work: Work, lack: Lack) -> bool {
+        let was_making_room = std::mem::replace(&mut self.is_making_room, lack != Lack::Service);
+        if was_making_room && lack == Lack::Service && self.since_failure > self.limits.pause {
+            // The time that this took is no part of an outage that follows it.
+            self.since_failure = Duration::ZERO;
+        }
         let added = self.time_added_by(work);
         self.failing.values_mut().for_each(|time| *time += added);
         self.begin_failing(work);

@@ -97,6 +97,13 @@ fn a_long_search_for_room_counts_as_lack_of_space() {
 }
 
 #[test]
+fn making_room_takes_no_time_from_a_later_outage() {
+    let mut attempt = attempt();
+    attempt.clock.failed(Work::Task(0), Lack::Room);
+    assert_eq!(attempt.tasks_fail(&[], 18..), Some(42));
+}
+
+#[test]
 fn an_error_that_cannot_pass_is_not_retried() {
     assert!(!may_pass(&Status::Corrupt.because("")));
     assert!(!may_pass(&SheafError::broken_invariant("a rule", "a file", 1)));
