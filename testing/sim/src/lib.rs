@@ -99,6 +99,8 @@ pub enum Scenario {
     DeadAndCrawling,
     /// As `TooFew`, where a server whose disk hangs is also paused.
     HungAndPaused,
+    /// As `TooFew`, where the coordinator is paused as it refuses a save.
+    PausedRefusal,
     /// A call first waits for servers, and then finds no aggregator.
     TwoLacks,
     /// As `Crawling`, where disks stall briefly beside an aggregator that reaches no server.
@@ -284,7 +286,9 @@ pub fn simulate(
         Scenario::SlowFirstTry | Scenario::DeadAndCrawling => {
             cluster = world::plain_cluster(3, 2, 1, 64)
         }
-        Scenario::HungAndPaused => cluster = world::plain_cluster(2, 1, 1, 256),
+        Scenario::HungAndPaused | Scenario::PausedRefusal => {
+            cluster = world::plain_cluster(2, 1, 1, 256)
+        }
         Scenario::TwoLacks => cluster = world::plain_cluster(8, 1, 1, 256),
         Scenario::ShortStall => cluster = world::plain_cluster(4, 2, 1, 4096),
         Scenario::Crawling => cluster = scripted::crawling::cluster(&rng),

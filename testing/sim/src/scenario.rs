@@ -123,6 +123,7 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::DeadAndCrawling => return too_few::crawl(world).await,
         Scenario::HungAndPaused => return too_few::pause_hung_server(world).await,
         Scenario::TwoLacks => return too_few::lack_servers_then_aggregators(world).await,
+        Scenario::PausedRefusal => return too_few::pause_at_refusal(world).await,
         Scenario::ShortStall => return crawling::stall_briefly(world).await,
         Scenario::Crawling => return crawling::play(world).await,
         Scenario::Closes => return crate::closes::play(world, host, false).await,

@@ -85,7 +85,17 @@ fn a_node_that_has_lost_power_is_given_up_in_time_although_it_boots_again() {
 #[test]
 #[should_panic = "known issue"]
 fn a_second_death_does_not_put_off_the_outcome() {
-    let late = sweep(Scenario::TwoDeaths, common::seeds(20), None, usize::MAX).violations;
+    require_prompt(Scenario::TwoDeaths);
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_pause_of_the_coordinator_does_not_make_a_refusal_late() {
+    require_prompt(Scenario::PausedRefusal);
+}
+
+fn require_prompt(scenario: Scenario) {
+    let late = sweep(scenario, common::seeds(20), None, usize::MAX).violations;
     assert!(late.values().all(|violation| violation.promise == Promise::Progress), "{late:?}");
     assert!(late.is_empty(), "known issue: {late:?}");
 }

@@ -146,7 +146,6 @@ pub async fn crawl(world: &Arc<World>) {
 
 /// Of two servers, one has a sync hang and is then paused. Its own count of the stall leaves the pause out.
 pub async fn pause_hung_server(world: &Arc<World>) {
-    let file = File::dense("climate", 8 * world.cluster.stripe);
     let pause = async {
         world.sleep(SECOND).await;
         let processes = world.executor.living(|site| site == Site::Server(ServerId(1)));
@@ -154,10 +153,29 @@ pub async fn pause_hung_server(world: &Arc<World>) {
         world.sleep(Duration::from_secs(world.rng.within(15..=30))).await;
         processes.iter().for_each(|process| process.resume());
     };
+    save_with_hung_sync(world, pause).await;
+}
+
+/// Of two servers, one has a sync hang. The coordinator is paused once it has decided to refuse the save.
+pub async fn pause_at_refusal(world: &Arc<World>) {
+    let pause = async {
+        let decided = world.triggers.wait_for(Trigger::Step(Step::Decided), 0);
+        let coordinator = decided.await.expect("the save is decided");
+        let length = 19 * SECOND;
+        world.fault_log.add(coordinator.site, Effect::Paused, world.now(), length);
+        coordinator.pause();
+        world.sleep(length).await;
+        coordinator.resume();
+    };
+    save_with_hung_sync(world, pause).await;
+}
+
+async fn save_with_hung_sync(world: &Arc<World>, meanwhile: impl Future<Output = ()>) {
+    let file = File::dense("climate", 8 * world.cluster.stripe);
     let fail = async {
         world.triggers.wait_for(Trigger::Step(Step::Written), 0).await;
         let hang = inject(world, ServerId(1), Fault::Hung(Some(DiskAccess::Sync)), &[]);
-        tokio::join!(biased; hang, pause);
+        tokio::join!(biased; hang, meanwhile);
     };
     tokio::select! {
         biased;
