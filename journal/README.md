@@ -57,6 +57,7 @@ Older entries use words that the code has since dropped:
 | --- | --- |
 | [going-back](going-back.md) | On servers, going back is one swap that takes effect once, however often it is tried |
 | [refusing](refusing.md) | A call has one clock for lack of servers, and only progress stops it |
+| [refusal-clock](refusal-clock.md) | A call is refused once it has lacked what it needs for a set time. It replaces that clock |
 | [hung-disks](hung-disks.md) | A server times its own disk, and counts as paused while that hangs |
 | [failed-disks](failed-disks.md) | Each confirmation reads from the disk itself, and a probe tells a failed disk from a bad object |
 | [lost-and-slow-servers](lost-and-slow-servers.md) | A late sync races a rebuild, and a slow disk is given few writes |
@@ -115,11 +116,13 @@ Older entries use words that the code has since dropped:
 | entry | decision |
 | --- | --- |
 | [one-machine-interface](one-machine-interface.md) | Async code reaches the machine through one trait, so the simulator runs what ships |
+| [fs-crate](fs-crate.md) | The file system has a crate of its own, and the simulator skips none of its calls |
 | [simulator](simulator.md) | Seeded faults in virtual time, which strike at steps of the protocol |
 | [model-and-fuzzing](model-and-fuzzing.md) | An exhaustive model of commit, fencing and reclaiming, and fuzzers for the decoders |
 | [chaos](chaos.md) | Real processes under faults, judged only by what their clients recorded |
 | reviews [1](review-1.md), [2](review-2.md), [3](review-3.md), [4](review-4.md), [5](review-5.md), [6](review-6.md), [7](review-7.md), [8](review-8.md), [9](review-9.md) | What people who wrote none of the code found |
 | [changed-tests](changed-tests.md) | Which of the tests that were replaced for 0.3 became weaker |
+| [one-shim](one-shim.md) | One shim that knows operations, and a script whose fault never fired has missed |
 | [one-checker](one-checker.md) | One checker of recorded histories, and where the scenarios of two others went |
 | [fixes-before-the-rules](fixes-before-the-rules.md) | The patches between 0.2.0 and the rules that replaced many of them |
 | [strict-checks](strict-checks.md) | Which excuses of the checks were removed, and why the others remain |

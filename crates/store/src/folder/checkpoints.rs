@@ -9,7 +9,7 @@ use sheaf_core::folder::{
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{AttemptId, Checkpoint, FileName, ObjectId, SheafError, Status};
 use sheaf_format::folder::from_file;
-use sheaf_net::{parent_dir, within_from};
+use sheaf_fs::{parent_dir, within_from};
 
 use super::Folder;
 use super::afresh::{may_be_stale, unless_absent};
@@ -454,7 +454,7 @@ impl Checkpoints {
         Ok(Status::Corrupt.because(error.message + &advice))
     }
 
-    /// The cause of an `error` that has lasted for as long as an outage may, in reading `checkpoint`.
+    /// The cause of an `error` in reading `checkpoint`.
     /// That is damage if it names an object which its medium has lost.
     pub async fn cause_of_lasting(
         &self,

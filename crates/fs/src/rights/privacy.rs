@@ -1,0 +1,368 @@
+//! Keeping what replaces a private file, or is on its way into a private directory, as private.
+
+use std::ffi::CStr;
+use std::fs::{File, Metadata, Permissions};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+
+use nix::unistd::geteuid;
+use rustix::fs::{
+    Mode, OFlags, StatxFlags, XattrFlags, fgetxattr, fremovexattr, fsetxattr, getxattr, lgetxattr,
+};
+use rustix::io::Errno;
+use sheaf_net::os::is_unmapped;
+
+use super::access_list::{Access, ENTER, differ_only_in_mode, names_unmapped, naming, withholds};
+use super::unmapped::has_usual_group;
+use crate::attribute;
+use crate::if_present;
+use crate::names::beneath::{Dir, FILE_MODE};
+
+const ACCESS_LIST: &CStr = c"system.posix_acl_access";
+const OWNER: u32 = 0o700;
+const GROUP: u32 = 0o070;
+const OTHERS: u32 = 0o007;
+const SET_GROUP: u32 = 0o2000;
+const READ_AND_WRITE: u32 = 0o600;
+const READ: u16 = 4;
+const ALL_MAY_READ: u32 = 0o044;
+const ALL_MAY_ENTER: u32 = 0o011;
+
+/// Gives `to` the group, access control list and mode of `from`, and the owner if this is root.
+/// Where that cannot be done in full, `to` lets in fewer people, and never others.
+pub fn pass_on_rights(from: &File, to: &File) -> io::Result<()> {
+    let mode = pass_on_to_neighbour(from, to)?;
+    set_mode(to, mode)?;
+    pass_on_owner(from, to)
+}
+
+fn has_group_of(file: &Metadata, model: &Metadata) -> bool {
+    file.gid() == model.gid() && (!is_unmapped(model.gid()) || has_usual_group(model.mode()))
+}
+
+/// As [`pass_on_group`], for a file that was made beside `from`, and so under the same default list.
+fn pass_on_to_neighbour(from: &File, to: &File) -> io::Result<u32> {
+    // A list that names users whom a container hides cannot be set, but `to` may have inherited it.
+    if let Some(list) = list_of(from)?.filter(|list| names_unmapped(list))
+        && list_of(to)?.is_some_and(|inherited| differ_only_in_mode(&list, &inherited))
+        && has_group_of(&to.metadata()?, &from.metadata()?)
+    {
+        return Ok(from.metadata()?.mode() & (OWNER | GROUP | OTHERS));
+    }
+    pass_on_group(from, to)
+}
+
+/// Passes on the group and the list, and gives the mode that `to` may then have.
+fn pass_on_group(from: &File, to: &File) -> io::Result<u32> {
+    let wanted = from.metadata()?;
+    let mode = wanted.mode() & (OWNER | GROUP | OTHERS);
+    let may_name_group = !is_unmapped(wanted.gid());
+    let has_group = has_group_of(&to.metadata()?, &wanted)
+        || may_name_group && fchown(to, None, Some(wanted.gid())).is_ok();
+    // A colleague must not lock out the owner, whose user and group he cannot give to a file.
+    let has_owner = geteuid().is_root() || to.metadata()?.uid() == wanted.uid();
+    if let Some(list) = list_of(from)?.filter(|_| !(has_owner && has_group))
+        && (has_group || may_name_group)
+        && (has_owner || !is_unmapped(wanted.uid()))
+    {
+        let owner = (!has_owner).then(|| wanted.uid());
+        let group = (!has_group).then(|| wanted.gid());
+        let (list, mask) = naming(&list, owner, group);
+        if fsetxattr(to, ACCESS_LIST, &list, XattrFlags::empty()).is_ok() {
+            return Ok(mode & !GROUP | u32::from(mask) << 3);
+        }
+    }
+    if has_group && pass_on_list(from, to).is_ok() {
+        return Ok(mode);
+    }
+    // Without the list, whoever it kept out would count among the others.
+    if list_keeps_out_a_reader(from)? {
+        return Ok(mode & OWNER);
+    }
+    // The group's bits would be meant for other people. So they allow only what everybody may do.
+    let everybody = mode >> 3 & mode & OTHERS;
+    Ok(mode & OWNER | everybody << 3 | everybody)
+}
+
+fn pass_on_list(from: &File, to: &File) -> Result<(), Errno> {
+    if let Some(list) = attribute::read(|list| fgetxattr(from, ACCESS_LIST, list))? {
+        return fsetxattr(to, ACCESS_LIST, &list, XattrFlags::empty());
+    }
+    // `to` may have inherited a list from its directory.
+    match fremovexattr(to, ACCESS_LIST) {
+        Err(Errno::NODATA | Errno::NOTSUP) => Ok(()),
+        passed => passed,
+    }
+}
+
+fn pass_on_owner(from: &File, to: &File) -> io::Result<()> {
+    let owner = from.metadata()?.uid();
+    if geteuid().is_root() && !is_unmapped(owner) {
+        // A file system that does not trust root refuses, and `to` then stays root's.
+        fchown(to, Some(owner), None).ok();
+    }
+    Ok(())
+}
+
+fn set_mode(file: &File, mode: u32) -> io::Result<()> {
+    match file.set_permissions(Permissions::from_mode(mode)) {
+        Err(error) if !is_refusal(&error) => Err(error),
+        // Some file systems have one mode for all files, and refuse to change it.
+        Err(_) if file.metadata()?.mode() & (GROUP | OTHERS) & !mode == 0 => Ok(()),
+        set => set,
+    }
+}
+
+/// Whether another try at a change of mode would fail in the same way.
+pub fn is_refusal(error: &io::Error) -> bool {
+    use libc::{EACCES, EINVAL, ENOSYS, ENOTSUP, EPERM, EROFS};
+    matches!(error.raw_os_error(), Some(EPERM | EACCES | ENOTSUP | ENOSYS | EINVAL | EROFS))
+}
+
+/// Who may read a file.
+enum Readers {
+    /// Everybody, or there is no such file.
+    All,
+    /// Those whom the rights of this file let in.
+    Like(File),
+    /// Not even this user, so what replaces it stays this user's alone.
+    Unknown,
+}
+
+fn readers_of(root: &Dir, path: &str) -> io::Result<Readers> {
+    match root.open_file(path, OFlags::RDONLY) {
+        Ok((file, found)) if found.mode() & ALL_MAY_READ != ALL_MAY_READ => Ok(Readers::Like(file)),
+        Ok((file, _)) if list_keeps_out_a_reader(&file)? => Ok(Readers::Like(file)),
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(Readers::Unknown),
+        Err(error) if !is_no_model(&error) => Err(error),
+        _ => Ok(Readers::All),
+    }
+}
+
+/// All that a file which replaces `path` would take from it, unless that is nothing.
+pub fn private_rights(root: &Dir, path: &str) -> io::Result<Option<Vec<u8>>> {
+    let file = match readers_of(root, path)? {
+        Readers::All => return Ok(None),
+        Readers::Unknown => return Ok(Some(Vec::new())),
+        Readers::Like(file) => file,
+    };
+    rights_of(&file).map(Some)
+}
+
+/// The owner, group, mode and list of `file`, as bytes to compare.
+pub fn rights_of(file: &File) -> io::Result<Vec<u8>> {
+    let found = file.metadata()?;
+    let numbers = [found.uid(), found.gid(), found.mode()].map(u32::to_le_bytes);
+    Ok([numbers.concat(), list_of(file)?.unwrap_or_default()].concat())
+}
+
+/// A list that cannot be read is not taken for none, which would let in those whom it keeps out.
+fn list_of(file: &File) -> io::Result<Option<Vec<u8>>> {
+    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+    match attribute::read(|list| fgetxattr(file, ACCESS_LIST, list)) {
+        // A file that this user may not open is held by `O_PATH`, which serves no such call.
+        Err(Errno::BADF) => Ok(attribute::read(|list| getxattr(path, ACCESS_LIST, list))?),
+        read => Ok(read?),
+    }
+}
+
+fn list_keeps_out_a_reader(file: &File) -> io::Result<bool> {
+    Ok(list_of(file)?.is_some_and(|list| withholds(&list, READ)))
+}
+
+/// The access control list of the directory at `path`, if it keeps anybody from entering.
+fn closing_list(root: &Dir, path: &str) -> io::Result<Option<Vec<u8>>> {
+    // By name, since a directory that may only be passed through cannot be opened.
+    let name = format!("/proc/self/fd/{}/{path}", root.as_fd().as_raw_fd());
+    let list = match attribute::read(|list| lgetxattr(name, ACCESS_LIST, list)) {
+        // A container may have no `/proc`.
+        Err(Errno::NOENT) => {
+            if_present(root.open_dir(path).and_then(|dir| list_of(&dir)))?.flatten()
+        }
+        read => read?,
+    };
+    Ok(list.filter(|list| withholds(list, ENTER)))
+}
+
+/// Lets the readers of `model` into the new, private `file`, which its owner may go on writing.
+fn open_like(model: &File, file: &File) -> io::Result<()> {
+    set_mode(file, pass_on_to_neighbour(model, file)? | READ_AND_WRITE)?;
+    pass_on_owner(model, file)
+}
+
+/// Has `create` make `path` for many writers. It gets the rights of the file `model`, if that keeps
+/// anybody from reading it.
+pub fn create_shared_like(
+    root: &Dir,
+    path: &str,
+    model: &str,
+    create: impl FnOnce(Mode) -> io::Result<()>,
+) -> io::Result<()> {
+    let readers = readers_of(root, model)?;
+    if matches!(readers, Readers::All) {
+        return create(FILE_MODE);
+    }
+    // Whoever opened it before a change of mode could read all that is written later.
+    create(Mode::from_raw_mode(READ_AND_WRITE))?;
+    if let Readers::Like(model) = readers {
+        let (file, found) = root.open_file(path, OFlags::WRONLY)?;
+        // Whoever may write the folder could have put another file in its place.
+        if found.len() > 0 || found.nlink() > 1 {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "it has been replaced"));
+        }
+        open_like(&model, &file)?;
+    }
+    Ok(())
+}
+
+/// Creates `path` for this process to write, as private as the file `model`.
+pub fn create_like(root: &Dir, path: &str, model: &str) -> io::Result<File> {
+    let readers = readers_of(root, model)?;
+    if matches!(readers, Readers::All) {
+        return root.create(path, OFlags::empty(), FILE_MODE);
+    }
+    let file = root.create(path, OFlags::empty(), Mode::from_raw_mode(READ_AND_WRITE))?;
+    if let Readers::Like(model) = readers {
+        open_like(&model, &file)?;
+    }
+    Ok(file)
+}
+
+/// Closes `dir` to all but its owner, and its group if those are plainly among the `readers`.
+fn restrict_dir(dir: &File, readers: &Readers) -> io::Result<()> {
+    let found = dir.metadata()?;
+    let mut allowed = OWNER | SET_GROUP;
+    if let Readers::Like(model) = readers {
+        let wanted = model.metadata()?;
+        let has_list = list_of(model)?.is_some() || list_of(dir)?.is_some();
+        if !has_list && has_group_of(&found, &wanted) && wanted.mode() & GROUP & ALL_MAY_READ != 0 {
+            allowed |= GROUP;
+        }
+    }
+    set_mode(dir, found.mode() & allowed)
+}
+
+/// Makes the file or the directory at `path` as private as the file `model`.
+pub fn restrict_like(root: &Dir, path: &str, model: &str) -> io::Result<()> {
+    let readers = readers_of(root, model)?;
+    if matches!(readers, Readers::All) {
+        return Ok(());
+    }
+    if let Ok(dir) = root.open_dir(path) {
+        return restrict_dir(&dir, &readers);
+    }
+    let (file, _) = root.open_file(path, OFlags::RDONLY)?;
+    let restricted = match readers {
+        Readers::Like(model) => pass_on_rights(&model, &file),
+        _ => set_mode(&file, READ_AND_WRITE),
+    };
+    // Only its owner can change it. A colleague's file that is not open to everybody will do.
+    restricted.or_else(|error| match readers_of(root, path)? {
+        Readers::All => Err(error),
+        _ => Ok(()),
+    })
+}
+
+/// Whether there is nothing at a path, or something of another kind.
+pub fn is_no_model(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, InvalidFilename, NotADirectory, NotFound};
+    matches!(error.kind(), NotFound | NotADirectory | InvalidData | InvalidFilename)
+}
+
+/// A directory that not everybody can enter.
+struct Closed<'a> {
+    path: &'a str,
+    mode: u32,
+    group: u32,
+    /// Its access control list, if that keeps anybody out.
+    list: Option<Vec<u8>>,
+    access: Access,
+}
+
+fn is_closed_by_mode(mode: u32) -> bool {
+    mode & ALL_MAY_ENTER != ALL_MAY_ENTER
+}
+
+/// The closed ones of the directory `goal` and those of its ancestors that exist, the outermost first.
+fn closed_on_the_way<'a>(root: &Dir, goal: &'a str) -> io::Result<Vec<Closed<'a>>> {
+    let ends = goal.match_indices('/').map(|(end, _)| end).chain([goal.len()]);
+    let mut closed = Vec::new();
+    for path in ends.map(|end| &goal[..end]) {
+        let found = match root.stat(path, StatxFlags::MODE | StatxFlags::UID | StatxFlags::GID) {
+            // Whatever stands in the way is reported by the step that needs to pass it.
+            Err(error) if is_no_model(&error) => break,
+            found => found?,
+        };
+        let mode = u32::from(found.stx_mode);
+        if mode & libc::S_IFMT != libc::S_IFDIR {
+            break;
+        }
+        let list = closing_list(root, path)?;
+        if is_closed_by_mode(mode) || list.is_some() {
+            let access = Access::of(found.stx_uid, found.stx_gid, mode, list.as_deref());
+            closed.push(Closed { path, mode, group: found.stx_gid, list, access });
+        }
+    }
+    Ok(closed)
+}
+
+/// Closes the new directory `dir` to whoever cannot enter the directory `goal`, or those of its
+/// ancestors that exist. That also stops one who has opened `dir` already.
+pub fn close_like(root: &Dir, dir: &str, goal: &str) -> io::Result<()> {
+    let closed = closed_on_the_way(root, goal)?;
+    if closed.is_empty() {
+        return Ok(());
+    }
+    let dir = root.open_dir(dir)?;
+    close(root, &dir, dir.metadata()?.mode(), &closed)
+}
+
+/// Creates `path` for this process to write. Just those may read it who could list a directory that
+/// is [closed like](close_like) `goal`.
+pub fn create_closed_like(root: &Dir, path: &str, goal: &str) -> io::Result<File> {
+    let closed = closed_on_the_way(root, goal)?;
+    if closed.is_empty() {
+        return root.create(path, OFlags::empty(), FILE_MODE);
+    }
+    // Whoever opened it before a change of mode could read all that is written later.
+    let file = root.create(path, OFlags::empty(), Mode::from_raw_mode(READ_AND_WRITE))?;
+    // Some file systems have one mode for all files, and refuse to change it.
+    let has_own_mode = file.metadata()?.mode() & (GROUP | OTHERS) == 0;
+    match close(root, &file, READ_AND_WRITE | ALL_MAY_READ, &closed) {
+        Err(error) if has_own_mode => Err(error),
+        _ => Ok(file),
+    }
+}
+
+/// Closes `new` to whoever cannot pass all the `closed` directories. Its mode is at most the `allowed` one.
+fn close(root: &Dir, new: &File, mut allowed: u32, closed: &[Closed]) -> io::Result<()> {
+    let Some(innermost) = closed.last() else { return Ok(()) };
+    let kept = allowed & (OWNER | SET_GROUP);
+    let model = root.open_dir(innermost.path)?;
+    // Where lists and directories differ, one list names those who can pass them all.
+    let ways = closed.iter().rev().map(|it| it.access.clone());
+    if closed.iter().any(|it| it.list != innermost.list)
+        && !closed.iter().any(|it| is_unmapped(it.group))
+        && let Some(access) = ways.reduce(|inner, outer| inner.behind(&outer))
+    {
+        fchown(new, None, Some(innermost.group)).ok();
+        let joint = access.to_list(new.metadata()?.gid(), allowed);
+        if fsetxattr(new, ACCESS_LIST, &joint, XattrFlags::empty()).is_ok() {
+            return pass_on_owner(&model, new);
+        }
+    }
+    for outer in closed {
+        // A directory has one group, so it cannot ask for membership of two. Colleagues who share
+        // by one list may each have a group of their own.
+        let has_same_list = outer.list == innermost.list;
+        let has_same_group = outer.group == innermost.group
+            && (!is_unmapped(outer.group) || has_usual_group(outer.mode));
+        let is_alike = has_same_group || (has_same_list && outer.list.is_some());
+        // Nor can it have two lists.
+        let needs_own_list = !has_same_list && !is_closed_by_mode(outer.mode);
+        allowed &= if is_alike && !needs_own_list { outer.mode } else { OWNER };
+    }
+    set_mode(new, pass_on_group(&model, new)? & allowed | kept)?;
+    pass_on_owner(&model, new)
+}
