@@ -122,7 +122,7 @@ impl RefusalClock {
         // Longer times make no difference, and the model needs a finite number of states.
         let longest = failing.max(2 * one_try);
         self.since_failure = longest.min(self.since_failure + elapsed);
-        self.since_progress = longest.min(self.since_progress + elapsed);
+        self.since_progress = (longest + one_try).min(self.since_progress + elapsed);
     }
 
     /// Takes note of how the servers are now.
@@ -207,7 +207,7 @@ impl RefusalClock {
         let Limits { failing, shortage, one_try, .. } = self.limits;
         // A still longer try may have waited for a folder that hung, which must only cost time.
         let is_slow_try = self.since_failure > one_try && self.since_failure < 2 * one_try;
-        let is_second_slow_try = is_slow_try && self.since_progress >= 2 * one_try;
+        let is_second_slow_try = is_slow_try && self.since_progress > self.since_failure + one_try;
         // Tasks were at work for most of so long a gap, unless the attempt was making room.
         let is_other_trouble = self.since_failure >= 2 * one_try && self.lack == Lack::Service;
         let lasting = if self.short_for >= shortage { self.supply } else { Supply::Enough };

@@ -235,6 +235,11 @@ fn a_hang_between_two_failures_leaves_a_step_more_tries() {
 }
 
 #[test]
+fn one_slow_try_after_a_quick_one_counts_for_less_than_the_limit() {
+    assert_eq!(attempt().fails(STEP, [10, 36]), None);
+}
+
+#[test]
 fn steps_share_the_time() {
     let mut attempt = attempt();
     attempt.tasks_fail(&[], 100..120);
