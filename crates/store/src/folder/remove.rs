@@ -110,6 +110,8 @@ impl Folder {
         work: impl FnOnce(Change) -> F,
     ) -> Result<(), SheafError> {
         let result = self.try_change_alone(file, work).await;
+        // A catch-up that fails in every job would put the hint back after each job's sweep.
+        self.checkpoints(file)?.drop_needless_hint().await.ok();
         self.refill_reserve().await;
         result
     }
