@@ -37,6 +37,7 @@ with mounted("-t", "tmpfs", "-o", "size=200m", "tmpfs") as disk:
                 held.touch()
                 job.start("write", "f", 4)
                 require(eventually(lambda: stored("open") >= 60 * MiB, 30), "the save was not caught before its sync")
+                require(eventually(lambda: any(SCRATCH.glob("held_seal.c.marks/fired *")), 30), "no sync was held")
         held.unlink(missing_ok=True)
 
         with Job(cluster, 2, SHEAF_JOB="model") as job:
