@@ -90,7 +90,11 @@ async fn pull_parcels(
     buffer: &mut Buffer,
 ) -> Result<(), AggregatorError> {
     let pulls = walker.parcels(window, sources).map(|parcel| pull(walker, parcel));
-    few_at_a_time(pulls, |(parcel, bytes, _permit)| parcel.scatter(&bytes, buffer)).await
+    // This node's ranks are filling their own places meanwhile, so only the parcel's are borrowed.
+    let scatter = |(parcel, bytes, _permit): (Parcel, Bytes, Permit)| {
+        parcel.for_each_piece(|from, to| buffer.range_mut(to).copy_from_slice(&bytes[from]));
+    };
+    few_at_a_time(pulls, scatter).await
 }
 
 async fn pull(

@@ -20,6 +20,7 @@ mod peer;
 mod pipe;
 mod shared;
 mod shared_writes;
+mod slot_bytes;
 mod slot_guard;
 #[cfg(feature = "testing")]
 pub mod testing;

@@ -156,6 +156,6 @@ fn move_parcels(window: &Window, limits: Limits) {
     for parcel in window.parcels(100, 0) {
         let mut bytes = vec![0; parcel.bytes];
         parcel.gather(&buffer, &mut bytes);
-        parcel.scatter(&bytes, &mut buffer);
+        parcel.for_each_piece(|from, to| buffer[to].copy_from_slice(&bytes[from]));
     }
 }

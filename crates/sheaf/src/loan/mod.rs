@@ -149,9 +149,15 @@ impl Lender {
                     place = places.next().expect("the places have as many bytes as the ranges");
                 }
                 let now = ByteRange::at(place.start, place.len().min(rest.len()));
-                match access {
-                    LoanAccess::Read => memory.read(rest.start, window.bytes_mut(now.indices())),
-                    LoanAccess::Write => memory.write(rest.start, window.bytes(now.indices())),
+                #[allow(unsafe_code)]
+                // SAFETY: the leader has lent these places to this rank until it answers.
+                unsafe {
+                    match access {
+                        LoanAccess::Read => {
+                            memory.read(rest.start, window.bytes_mut(now.indices()))
+                        }
+                        LoanAccess::Write => memory.write(rest.start, window.bytes(now.indices())),
+                    }
                 }
                 (place.start, rest.start) = (now.end, rest.start + now.len());
             }

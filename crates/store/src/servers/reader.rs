@@ -3,7 +3,7 @@
 //! Every read names the checksum that the index has for its stripe, and the server refuses if it
 //! holds anything else. So a server with an old or wrong disk can fail a read, but not falsify it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
@@ -76,8 +76,8 @@ impl Reader {
         for (group, range) in cut(groups.iter().map(|group| group.length.into()), range) {
             let (group, memory) = (&groups[group], RebuildMemory::OnDemand);
             let wanted = data_ranges(group, range);
-            chunks.extend(self.read_group(group, &wanted, place.as_ref(), memory).await?);
-            place = place.and_then(|place| place.part(range.len() as usize..place.len()));
+            let place = place.as_mut().and_then(|rest| rest.split_to(range.len() as usize));
+            chunks.extend(self.read_group(group, &wanted, place, memory).await?);
         }
         Ok(chunks)
     }
@@ -88,17 +88,18 @@ impl Reader {
         &self,
         group: &Group,
         wanted: &[StripeRange],
-        place: Option<&Buffer>,
+        place: Option<Buffer>,
         memory: RebuildMemory,
     ) -> Result<Vec<Bytes>, SheafError> {
         let Servers { host, cluster, .. } = &*self.servers;
         let (permit, mut pending) = (OnceLock::new(), FuturesUnordered::new());
         let mut read =
             GroupRead::new(group, wanted, timeouts::lone_stripe_hedge(cluster), host.now());
+        let mut places = split_among(place, wanted);
         loop {
             match read.next_action(host.now(), |stripe| self.is_suspect(group, stripe))? {
                 ReadAction::Fetch(id, stripe, range) => {
-                    let into = place.and_then(|place| part_for(place, wanted, (stripe, range)));
+                    let into = places.remove(&(stripe, range));
                     let fetch = self.fetch(group, stripe, range, into);
                     pending
                         .push(Either::Left(fetch.map_ok(move |got| ReadEvent::Fetched(id, got))));
@@ -211,11 +212,11 @@ impl Reader {
     }
 }
 
-/// Where in `place` a `fetch` belongs, if it is one of the `wanted` and not only for a rebuild.
-fn part_for(place: &Buffer, wanted: &[StripeRange], fetch: StripeRange) -> Option<Buffer> {
-    let before = &wanted[..wanted.iter().position(|it| *it == fetch)?];
-    let start = before.iter().map(|(_, range)| range.len()).sum();
-    place.part(ByteRange::at(start, fetch.1.len()).indices())
+/// The part of `place` for each of the `wanted` ranges. Only the first fetch of a range gets it.
+fn split_among(place: Option<Buffer>, wanted: &[StripeRange]) -> BTreeMap<StripeRange, Buffer> {
+    let Some(mut rest) = place else { return BTreeMap::new() };
+    let part = |fetch: &StripeRange| Some((*fetch, rest.split_to(fetch.1.len() as usize)?));
+    wanted.iter().map_while(part).collect()
 }
 
 fn data_lengths(group: &Group) -> impl Iterator<Item = u64> {
