@@ -55,6 +55,7 @@ mod shared_windows;
 mod spellings;
 mod stalled_jobs;
 mod starting_from;
+mod strands;
 mod strangers;
 mod too_few_servers;
 mod watching;

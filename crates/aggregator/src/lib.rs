@@ -24,6 +24,7 @@ mod save;
 mod shared;
 mod stall;
 mod standalone;
+mod strands;
 mod turns;
 mod waiting;
 mod walker;

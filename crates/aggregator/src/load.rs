@@ -63,6 +63,11 @@ async fn read<'a>(
 ) -> Result<(Buffer, Option<LocalPart<'a>>), AggregatorError> {
     let (image, transit) = (&walker.image, &walker.resources.memory.transit);
     let (mut buffer, mut local) = walker.buffer_for(window)?;
+    if let Some(part) = &local
+        && walker.fill_local(window, part).await?
+    {
+        return Ok((buffer, local));
+    }
     let start = buffer.as_ptr().addr();
     if local.is_some()
         && let Some((chunks, _permit)) =

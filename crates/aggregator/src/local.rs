@@ -5,10 +5,14 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use sheaf_core::message::Request;
+use sheaf_core::message::aggregator::TaskResult;
 use sheaf_core::message::job::{
     CopyResult, Deliver, DeliverWindow, Direction, List, Listed, Node, NotMoved, PingRanks, Pull,
     PullWindow, Stale, WindowMap,
 };
+use sheaf_core::message::rank::{FillWindow, RunStrand};
+use sheaf_core::strands::Crew;
+use sheaf_core::{AttemptId, ObjectId, Rank};
 use sheaf_net::{Buffer, SlotGuard};
 
 /// The leader in whose process an aggregator runs. A method that is named after a request answers
@@ -34,6 +38,29 @@ pub trait LocalNode: Send + Sync {
         direction: Direction,
         slot_guard: SlotGuard,
     ) -> Result<CopyResult, Stale>;
+
+    /// The node's ranks, in the call of `attempt`.
+    fn crew(&self, attempt: AttemptId) -> Result<Crew, Stale>;
+
+    /// Gives back the memory that this process is not using, because its ranks are about to.
+    fn release_idle_memory(&self);
+
+    /// Has `rank` move a strand.
+    async fn run_strand(&self, rank: Rank, request: &RunStrand) -> TaskResult;
+
+    /// How many bytes `rank` has moved of the strand `id`.
+    async fn strand_progress(&self, rank: Rank, id: ObjectId) -> u64;
+
+    /// Whether some rank could fill a window now.
+    fn has_idle_filler(&self) -> bool;
+
+    /// Has a rank fill the buffer of `slot_guard`, and gives the bytes that it has fetched. Gives `None`
+    /// if the caller must fill it. After an error nobody may use the buffer.
+    async fn fill_shared(
+        &self,
+        request: FillWindow,
+        slot_guard: SlotGuard,
+    ) -> Result<Option<u64>, Stale>;
 
     /// Ends once every rank of the node has answered.
     async fn ping_ranks(&self) -> Result<(), Stale>;

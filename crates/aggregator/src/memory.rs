@@ -4,7 +4,7 @@
 
 use sheaf_core::Cluster;
 use sheaf_core::cluster::AggregatorConfig;
-use sheaf_net::Budget;
+use sheaf_net::{Budget, Permit};
 
 use crate::overhead::Overhead;
 use crate::turns::Turns;
@@ -68,6 +68,18 @@ impl MemoryBudgets {
             transit,
             listings: Budget::new(listings),
         }
+    }
+
+    /// All that there is for the bytes of a checkpoint.
+    pub fn for_bytes(&self) -> usize {
+        self.windows.total() + self.transit.total()
+    }
+
+    /// Waits for `bytes` of [`Self::for_bytes`], which a rank of this node is to use.
+    pub async fn lend(&self, bytes: usize) -> [Permit; 2] {
+        let share = |budget: &Budget| bytes * budget.total() / self.for_bytes();
+        let windows = self.windows.reserve(share(&self.windows)).await;
+        [windows, self.transit.reserve(share(&self.transit)).await]
     }
 
     /// Whether one of the budgets that tasks wait for has nothing left.

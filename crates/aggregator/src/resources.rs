@@ -19,7 +19,7 @@ pub struct Resources {
     pub cluster: Arc<Cluster>,
     pub memory: MemoryBudgets,
     /// Which writer this aggregator is, of how many. Writers start at different servers.
-    writer: (usize, usize),
+    pub writer: (usize, usize),
     servers: Arc<Servers>,
     storage: Arc<dyn Storage>,
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf_core::extents::Extents;
+use sheaf_core::listing::NodeLists;
 use sheaf_core::message::aggregator::{AggregatorError, Cell, Done, RunTask};
 use sheaf_core::message::job::Listing;
 use sheaf_core::table::Overlaps;
@@ -29,6 +30,10 @@ pub struct Walker {
     pub nodes: Arc<Nodes>,
     /// The nodes that have pieces in the cell. These are the walk's first sources.
     pub holders: Vec<NodeId>,
+    /// The lists of some ranks of this node, if the walk is for those alone.
+    only: Option<NodeLists>,
+    /// The directory of the image, in a folder.
+    pub source: String,
     range: ByteRange,
     parity: u8,
     done: Mutex<Done>,
@@ -57,18 +62,25 @@ impl Walker {
         nodes: &Arc<Nodes>,
         holders: Vec<NodeId>,
         counter: ByteCounter,
-    ) -> Arc<Self> {
-        Arc::new(Self {
+    ) -> Self {
+        Self {
             resources: resources.clone(),
             attempt: request.attempt,
             image: Image::with_index_memory(reader, cell.image.clone(), INDEX_STRIPES),
             holders,
             nodes: nodes.clone(),
+            only: None,
+            source: request.source.clone(),
             range: cell.range,
             parity: request.parity,
             done: Mutex::default(),
             counter,
-        })
+        }
+    }
+
+    /// The same walker for only the ranks that have these `lists`. Its one holder must be their node.
+    pub fn for_ranks(self, lists: NodeLists) -> Self {
+        Self { only: Some(lists), ..self }
     }
 
     /// A walk over the nodes' pieces and, in a save, over the layers that it compacts.
@@ -128,6 +140,9 @@ impl Walker {
                 self.image.list(source - self.holders.len(), range, limit).await?;
             return Ok((source, Page::Layer(until, extents)));
         };
+        if let Some(lists) = &self.only {
+            return Ok((source, Page::Node(Arc::new(lists.list(range, limit)))));
+        }
         let room = &self.resources.memory.listings;
         let (listing, sent) = self.nodes.list(node, self.attempt, (range, limit), room).await?;
         self.count(node, 0, sent);
@@ -161,6 +176,11 @@ impl Walker {
         if self.nodes.is_remote(node) {
             done.traffic.exchange += (bytes + overhead) as u64;
         }
+    }
+
+    /// Counts `bytes` that a rank has fetched from storage for this task.
+    pub fn count_fetched(&self, bytes: u64) {
+        self.done.lock().traffic.storage += bytes;
     }
 
     /// What has been exchanged and read.

@@ -27,7 +27,8 @@ impl PlannedTask {
         mut stats: CellStats,
         image: Manifest,
     ) -> Self {
-        let cell = Cell { range, nodes: std::mem::take(&mut stats.nodes), image };
+        let cell =
+            Cell { range, nodes: std::mem::take(&mut stats.nodes), image, in_strands: false };
         Self { task: Arc::new(kind(cell)), stats, owner: None }
     }
 
@@ -49,7 +50,7 @@ impl PlannedTask {
         }
         let part = |range| {
             let image = cell.image.cut_to(range);
-            let task = Arc::new(kind(Cell { range, nodes: cell.nodes.clone(), image }));
+            let task = Arc::new(kind(Cell { range, nodes: cell.nodes.clone(), image, ..*cell }));
             Self { task, stats: self.stats.share(cell.range, range), owner: self.owner }
         };
         ranges.into_iter().map(part).collect()

@@ -38,6 +38,7 @@ pub mod retry;
 pub mod roster;
 pub mod snapshot;
 mod spelling;
+pub mod strands;
 pub mod summary;
 pub mod table;
 pub mod tally;

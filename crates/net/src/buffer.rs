@@ -23,13 +23,33 @@ const FRESH: u8 = if cfg!(debug_assertions) { 0xa5 } else { 0 };
 const LEAST_STRIPE: usize = 128 << 10;
 
 static POOL: Mutex<Pool> =
-    Mutex::new(Pool { idle: BTreeMap::new(), mapped: 0, retained: 0, withheld: 0 });
+    Mutex::new(Pool { idle: BTreeMap::new(), mapped: 0, retained: 0, extra: 0, withheld: 0 });
 
 /// Lets this process keep idle buffers while all its buffers together take at most `bytes`.
 /// The limit only ever rises.
 pub fn retain_buffers(bytes: usize) {
     let mut pool = POOL.lock();
     pool.retained = pool.retained.max(bytes);
+}
+
+/// Lets this process keep more idle buffers, until this is dropped.
+pub struct ExtraBuffers(usize);
+
+impl ExtraBuffers {
+    /// Raises the limit of [`retain_buffers`] by `bytes`.
+    pub fn of(bytes: usize) -> Self {
+        POOL.lock().extra += bytes;
+        Self(bytes)
+    }
+}
+
+impl Drop for ExtraBuffers {
+    fn drop(&mut self) {
+        let mut pool = POOL.lock();
+        pool.extra -= self.0;
+        let evicted = pool.evict();
+        drop((pool, evicted));
+    }
 }
 
 /// Gives the buffers that are idle now back to the kernel.
@@ -47,13 +67,15 @@ struct Pool {
     mapped: usize,
     /// See [`retain_buffers`].
     retained: usize,
+    /// See [`ExtraBuffers`].
+    extra: usize,
     /// What all budgets together [withhold](Budget::withhold).
     withheld: usize,
 }
 
 impl Pool {
     fn limit(&self) -> usize {
-        self.retained.saturating_sub(self.withheld)
+        (self.retained + self.extra).saturating_sub(self.withheld)
     }
 
     /// Takes out idle buffers until the rest are within the limit. Drop them without the lock.

@@ -214,6 +214,10 @@ pub trait OpenFile: Send + Sync {
     async fn write(&self, places: Extents, bytes: Bytes) -> io::Result<()>;
     /// Fills `buffer` from `places`, or fails with `UnexpectedEof`.
     async fn read(&self, places: Extents, buffer: Buffer) -> io::Result<Buffer>;
+    /// Whether a large transfer waits for a device. Otherwise it is a copy, made by the caller's core.
+    fn bypasses_cache(&self) -> bool {
+        false
+    }
     /// An offset from `from` on, up to which there are only holes. It may be past the file's end.
     async fn skip_holes(&self, from: u64) -> io::Result<u64> {
         Ok(from)

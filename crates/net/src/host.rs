@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use sheaf_core::Cluster;
 use sheaf_core::message::Identity;
 use sheaf_core::message::job::SharedName;
+use sheaf_core::strands::Cores;
 
 use crate::{
     Address, DiskAccess, FileSystem, InjectedBug, Interface, Listener, Pipe, SharedMemory, Step,
@@ -71,6 +72,10 @@ pub trait Machine: Send + Sync + 'static {
     /// Maps memory that a process of this machine shares, if that is allowed.
     fn map_shared(&self, _name: SharedName) -> Option<SharedMemory> {
         None
+    }
+    /// The cores on which the calling thread may run. A simulated machine has all that anybody wants.
+    fn cores(&self) -> Cores {
+        Cores { first: 0, count: u32::MAX }
     }
     /// This process.
     fn identity(&self) -> Identity;

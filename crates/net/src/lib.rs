@@ -27,7 +27,7 @@ pub mod testing;
 mod watched;
 
 pub use arena::Arena;
-pub use buffer::{Budget, Buffer, Permit, release_buffers, retain_buffers};
+pub use buffer::{Budget, Buffer, ExtraBuffers, Permit, release_buffers, retain_buffers};
 pub use durable::{DirCalls, ReadBack, make_names_durable};
 pub use fault::{DiskAccess, InjectedBug, Step};
 pub use file_system::{

@@ -26,6 +26,11 @@ pub trait SegmentReader: Send + Sync {
         place: Option<Buffer>,
     ) -> Result<Vec<Bytes>, SheafError>;
 
+    /// Whether `blob` is read through the page cache, and so by the reader's own core.
+    async fn is_copied(&self, _blob: &Blob) -> bool {
+        false
+    }
+
     /// All of an index or a manifest.
     async fn read_whole(&self, blob: &Blob) -> Result<Vec<u8>, SheafError>;
 
@@ -71,6 +76,12 @@ pub trait SegmentWriter: Send + Sync {
     /// Stores a window, which has the `extents` of the file back to back.
     async fn put_window(&self, _extents: &Extents, bytes: Bytes) -> Result<Blob, SheafError> {
         self.put(bytes).await
+    }
+
+    /// Whether it writes through the page cache, and so with the writer's own core. Only a writer that
+    /// has bytes to store may ask, since this may create its file.
+    async fn is_copying(&self) -> Result<bool, SheafError> {
+        Ok(false)
     }
 
     /// Ends the writing, and gives every part that was written to. In a folder their bytes are now

@@ -92,6 +92,9 @@ impl Job {
                 let ranks = plans.first().map_or(1, |plan| plan.layout.len());
                 (0..ranks).map(|rank| rank / 2).collect()
             }
+            Script::Drawn(..) if world.has_large_shares() => {
+                rng.pick(&[&[0, 0][..], &[0, 0, 0], &[0, 0, 1], &[0, 1, 0, 1]]).to_vec()
+            }
             Script::Drawn(..) if rng.one_in(150) => {
                 world.count("trees of two levels");
                 (0..36).collect()
@@ -112,6 +115,7 @@ impl Job {
                 Domains::Gather,
             ]),
         );
+        let domains = if world.has_large_shares() { Domains::Local } else { domains };
         tracing::info!("lane {lane} starts a job, with ranks on nodes {nodes:?}");
         let world = world.clone();
         let job = Arc::new(Self {
@@ -372,6 +376,7 @@ impl Job {
         match rng.below(16) {
             0 if is_save => plan.spoil(rng),
             1..5 => self.repeat_layout(&mut plan),
+            5..12 if self.world.has_large_shares() => self.repeat_layout(&mut plan),
             _ => {}
         }
         plan

@@ -36,6 +36,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::fmt;
 use std::panic::{self, AssertUnwindSafe};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
@@ -105,6 +106,10 @@ pub enum Scenario {
     Crawling,
     /// Jobs and drafts under faults, on a cluster with groups of 16+2.
     Wide,
+    /// As `Jobs`, where ranks have so many bytes that they write and read them in strands.
+    Strands,
+    /// The same in a folder, where ranks also fill windows.
+    FolderStrands,
     /// A server is lost or crawls in the middle of a large save, which must not take much longer.
     LostServer,
     /// A node is cut off from the aggregators, which must go on with the other nodes.
@@ -247,7 +252,9 @@ pub fn simulate(
         }
         Scenario::StalledJobs => scripted::stalled_jobs::shrink(&mut cluster),
         Scenario::PausedRank if rng.one_in(3) => cluster.aggregators.clear(),
+        Scenario::Strands => cluster.aggregators.clear(),
         Scenario::Segments
+        | Scenario::FolderStrands
         | Scenario::Rivals
         | Scenario::SegmentsCloses
         | Scenario::FailingTwice
@@ -293,6 +300,8 @@ pub fn simulate(
         cluster.aggregators.clear();
     }
     let world = World::new(rng, Arc::new(cluster), bug);
+    let has_large_shares = matches!(scenario, Scenario::Strands | Scenario::FolderStrands);
+    world.has_large_shares.store(has_large_shares, Relaxed);
     let logger = |level| {
         let logger = tracing_subscriber::fmt().with_max_level(level).with_target(false);
         tracing::subscriber::set_default(logger.with_timer(LogPrefix(world.clone())).finish())

@@ -91,7 +91,7 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
     let rng = &world.rng;
     let names = rng.pick(&[&["climate"][..], &["climate"], &["climate", "ocean"]]);
     // Groups that are twice as wide need files that are twice as long.
-    let unit = world.cluster.stripe * if scenario == Scenario::Wide { 2 } else { 1 };
+    let unit = world.file_unit() * if scenario == Scenario::Wide { 2 } else { 1 };
     let files: Vec<_> = names.iter().map(|name| File::draw(rng, name, unit)).collect();
     match scenario {
         Scenario::DiskLosses => return disk_losses::play(world, host, &files[0]).await,

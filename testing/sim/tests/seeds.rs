@@ -60,6 +60,15 @@ fn every_promise_holds_with_the_widest_groups() {
 }
 
 #[test]
+fn every_promise_holds_when_ranks_move_their_own_bytes() {
+    let listed = "\
+        strands saved, strands loaded, checks for overlaps, revoked, status Ok, status Invalid, \
+        injected at Step(RankCopying), injected at Step(WindowFilled)";
+    holds(Scenario::Strands, SEEDS / 16, &format!("{listed}, rebuilt, replaced in the job"));
+    holds(Scenario::FolderStrands, SEEDS / 16, &format!("{listed}, windows filled by ranks"));
+}
+
+#[test]
 fn a_lost_or_crawling_server_adds_little_to_a_save() {
     let listed =
         "timed Restart, timed PowerLoss, timed Isolation, timed Crawl, aggregated in the job";

@@ -17,6 +17,7 @@ use crate::meter::{ByteCounter, Meter};
 use crate::nodes::Nodes;
 use crate::resources::Resources;
 use crate::stall::TaskGuard;
+use crate::strands::StrandedTask;
 use crate::turns::{Applicant, Pace, Turn};
 use crate::walker::Walker;
 use crate::{load, save};
@@ -121,12 +122,23 @@ impl Aggregator {
         let task = async {
             let walker = |cell| {
                 let reader = self.resources.reader(request, self.others_have_tasks(nodes));
-                Walker::new(&self.resources, request, cell, reader, nodes, holders, counter.clone())
+                Walker::new(
+                    &self.resources,
+                    request,
+                    cell,
+                    reader,
+                    nodes,
+                    holders.clone(),
+                    counter.clone(),
+                )
             };
+            if let Some(task) = StrandedTask::of(&self.resources, request, nodes, &counter) {
+                return task.run(&walker).await;
+            }
             match &*request.task {
-                Task::Save(cell) => save::save(walker(cell), request).await,
-                Task::Load(cell) => load::load(walker(cell)).await,
-                Task::Check(cell) => save::check(walker(cell)).await,
+                Task::Save(cell) => save::save(walker(cell).into(), request, 0).await,
+                Task::Load(cell) => load::load(walker(cell).into()).await,
+                Task::Check(cell) => save::check(walker(cell).into()).await,
                 Task::Rebuild(segment, lost) => {
                     self.rebuild(request, nodes, segment, lost, counter).await
                 }

@@ -3,7 +3,7 @@
 use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
 use sheaf_core::image::Manifest;
 use sheaf_core::layers::{Compaction, plan_compactions};
-use sheaf_core::message::aggregator::Task;
+use sheaf_core::message::aggregator::{Cell, Task};
 use sheaf_core::message::job::TakeCensus;
 use sheaf_core::plan::gather::{self, Holdings};
 use sheaf_core::plan::{self, CellStats, Census, Domains, Sketch};
@@ -47,16 +47,23 @@ impl Planner<'_> {
         let whole_file = self.key_for(&old).fingerprint([ByteRange::new(0, size)]);
         let fingerprint = gather::fingerprint(&holdings);
         let was_saved = fingerprint.is_some_and(|pieces| old.drop_layer_of(pieces));
+        let stranded = gather::in_strands(self.cluster, self.domains, &cells, &holdings);
+        let in_strands = stranded.is_some();
+        let by_node = || gather::gather(self.cluster, self.domains, &cells, &holdings);
         // Compaction merges old layers with the pieces of all nodes, which only the exchange does.
         if old.layers.is_empty()
-            && let Some(gathered) = gather::gather(self.cluster, self.domains, &cells, &holdings)
+            && let Some(gathered) = stranded.or_else(by_node)
         {
             let tiles_the_file = fingerprint == Some(whole_file);
             let checks = match tiles_the_file || was_saved || fingerprint == checked {
                 true => Vec::new(),
-                false => gather::checks(self.cluster, &cells),
+                false => gather::checks(self.cluster, &cells, in_strands),
             };
-            let save = |cell| PlannedTask::for_node(Task::Save, cell, Manifest::default());
+            let kind: fn(Cell) -> Task = match in_strands {
+                true => |cell| Task::Save(Cell { in_strands: true, ..cell }),
+                false => Task::Save,
+            };
+            let save = |cell| PlannedTask::for_node(kind, cell, Manifest::default());
             let check = |(range, stats)| {
                 PlannedTask::for_range(Task::Check, range, stats, Manifest::default())
             };
@@ -124,7 +131,8 @@ impl Planner<'_> {
         let bands = gather::bands_of(image, size)?;
         let request = TakeCensus { cells: bands.clone(), key: self.key_for(image) };
         let cells = gather::mirror(image, &bands, self.tree.census(request).await)?;
-        let load = |(cell, image)| PlannedTask::for_node(Task::Load, cell, image);
+        let kind = |cell| Task::Load(Cell { in_strands: true, ..cell });
+        let load = |(cell, image)| PlannedTask::for_node(kind, cell, image);
         Some(self.divided(cells.into_iter().map(load)))
     }
 

@@ -102,6 +102,8 @@ pub struct Cell {
     pub nodes: NodeSet,
     /// The layers to read from.
     pub image: Manifest,
+    /// Whether its one node may move it in [strands](crate::strands), which look for no overlaps.
+    pub in_strands: bool,
 }
 
 /// What a task has done. Nothing that it wrote is durable yet.

@@ -21,7 +21,7 @@ pub enum Domains {
     /// No gain was measured, and it is off because 32 GB took 6.9 s against 6.5 to 6.7. Turn it on
     /// only to compare with the classic method. See journal/domains.md.
     Contiguous,
-    /// Whichever of the next two suits the call.
+    /// Whichever of the next two suits the call. Ranks that have many bytes write those themselves.
     #[default]
     Local,
     /// Each cell is a range of the file, and goes to the node that holds most of it.

@@ -80,12 +80,29 @@ pub fn gather(
     by_node(&bands, holdings)
 }
 
-/// The ranges in which to look for overlaps between nodes, about one for each aggregator.
-pub fn checks(cluster: &Cluster, cells: &[(ByteRange, CellStats)]) -> Vec<(ByteRange, CellStats)> {
+/// As [`gather`], if ranks should write [strands](crate::strands). There is one band, since a rank has files
+/// of its own in each.
+pub fn in_strands(
+    cluster: &Cluster,
+    domains: Domains,
+    cells: &[(ByteRange, CellStats)],
+    holdings: &Holdings,
+) -> Option<Vec<NodeCell>> {
+    let is_suited = domains == Domains::Local && crate::strands::suit(cluster, holdings);
+    is_suited.then(|| by_node(&join(cells, |_| false), holdings))?
+}
+
+/// The ranges in which to look for overlaps between nodes, about one for each aggregator. If the save is
+/// `in_strands`, nobody else looks for those within a node either.
+pub fn checks(
+    cluster: &Cluster,
+    cells: &[(ByteRange, CellStats)],
+    in_strands: bool,
+) -> Vec<(ByteRange, CellStats)> {
     let pieces: u64 = cells.iter().map(|(_, stats)| stats.pieces).sum();
     let share = pieces / cluster.aggregators.len().max(1) as u64;
     let mut checks = join(cells, |check| check.pieces >= share);
-    checks.retain(|(_, stats)| stats.nodes.iter().nth(1).is_some());
+    checks.retain(|(_, stats)| in_strands || stats.nodes.iter().nth(1).is_some());
     // No bytes are moved, and every node is asked, so any aggregator is as good as another.
     checks.iter_mut().for_each(|(_, stats)| (stats.bytes, stats.top) = (0, Vec::new()));
     checks
@@ -245,7 +262,11 @@ mod tests {
     #[test]
     fn only_small_saves_are_left_to_the_exchange() {
         let worthwhile = |sizes: &[u64]| {
-            let holding = |bytes: &u64| Holding { bytes: bytes * MIB, fingerprint: None };
+            let holding = |bytes: &u64| Holding {
+                bytes: bytes * MIB,
+                fingerprint: None,
+                strands: Default::default(),
+            };
             let holdings = (0..).map(NodeId).zip(sizes.iter().map(holding)).collect();
             is_worthwhile(&cluster(10, 4), &holdings)
         };

@@ -24,6 +24,9 @@ pub fn leader_redial(silence: Duration) -> Duration {
     (job_link_silence(silence) / 4).min(Duration::from_secs(3))
 }
 
+/// How often a rank is asked how far its strand has come. Only `sheaf top` and the metrics show that.
+pub const STRAND_PROGRESS: Duration = Duration::from_millis(500);
+
 /// A leader counts its neighbours' silence in ticks of this length, so that its own pause counts
 /// as one tick at most.
 pub const NEIGHBOUR_TICK: Duration = Duration::from_millis(250);

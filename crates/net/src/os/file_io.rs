@@ -124,6 +124,10 @@ impl FileIo {
         Ok(Self { cached, direct, block, read_back })
     }
 
+    pub fn bypasses_cache(&self) -> bool {
+        self.direct.is_some()
+    }
+
     /// The descriptor for the start of a transfer of `bytes` at `offset`, and how many it takes.
     fn choose(&self, bytes: &[u8], offset: u64) -> (&File, usize) {
         let is_aligned = (bytes.as_ptr().addr() | offset as usize).is_multiple_of(PAGE);

@@ -13,9 +13,12 @@ use std::{io, process, thread};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use nix::sched::{CpuSet, sched_getaffinity};
+use nix::unistd::Pid;
 use parking_lot::{Mutex, RwLock};
 use sheaf_core::message::Identity;
 use sheaf_core::message::job::SharedName;
+use sheaf_core::strands::Cores;
 use sheaf_core::{Cluster, timeouts};
 use tokio::runtime::{Builder, Handle, Runtime as Threads};
 use tokio_util::task::AbortOnDropHandle;
@@ -296,6 +299,13 @@ impl Machine for Os {
     fn map_shared(&self, name: SharedName) -> Option<SharedMemory> {
         let note = |error: &_| tracing::debug!("cannot map shared memory: {error}");
         SharedMemory::open(name).inspect_err(note).ok()
+    }
+
+    fn cores(&self) -> Cores {
+        // The call fails on a machine with more cores than a set has room for.
+        let allowed = sched_getaffinity(Pid::from_raw(0)).unwrap_or_default();
+        let cores = (0..CpuSet::count()).filter(|core| allowed.is_set(*core) == Ok(true));
+        Cores { first: cores.clone().next().unwrap_or(0) as u32, count: cores.count() as u32 }
     }
 
     fn identity(&self) -> Identity {

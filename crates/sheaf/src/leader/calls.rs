@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Fuse, join_all};
 use futures::lock::Mutex;
+use sheaf_aggregator::LocalNode;
 use sheaf_catalog::{Ledger, Recollection};
 use sheaf_coordinator::{Context, Coordinator};
 use sheaf_core::message::Request;
@@ -76,8 +77,7 @@ impl Leader {
         let Context { host, cluster, .. } = &self.context;
         if cluster.aggregators.is_empty() {
             host.sleep(KEEP_BUFFERS).await;
-            sheaf_net::release_buffers();
-            self.arenas.release();
+            self.release_idle_memory();
         }
     }
 

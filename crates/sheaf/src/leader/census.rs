@@ -13,7 +13,8 @@ use sheaf_coordinator::{JobTree, Proxy};
 use sheaf_core::message::Renew;
 use sheaf_core::message::job::{PingRanks, Stale, TakeCensus};
 use sheaf_core::plan::Census;
-use sheaf_core::{AttemptId, NodeId};
+use sheaf_core::strands::StrandTotals;
+use sheaf_core::{AttemptId, ByteRange, NodeId};
 use sheaf_net::{Incoming, JoinHandle, Link};
 
 use super::neighbour::{Neighbour, or_wait_forever};
@@ -78,6 +79,12 @@ impl Leader {
         try_join_all(below.iter().map(ask)).await?;
         let (own, mut total) = (own.await, total.into_inner());
         total.merge(own.census.clone());
+        // Which ranks are waiting may change although their lists do not, so this is never kept.
+        if let Some(holding) = total.holdings.get_mut(&node) {
+            let crew = self.state.read(LeaderState::crew);
+            holding.strands =
+                StrandTotals::of(&crew.to_save(&self.context.cluster, ByteRange::ALL));
+        }
         self.state.update(|state| state.last_census = Some(own));
         Ok(total)
     }

@@ -12,11 +12,14 @@ use futures::future::try_join_all;
 use sheaf_aggregator::{LocalNode, Size};
 use sheaf_coordinator::Context;
 use sheaf_core::memory::NoMemory;
+use sheaf_core::message::aggregator::TaskResult;
 use sheaf_core::message::job::{
     CopyResult, Deliver, DeliverWindow, Describe, Direction, List, Listed, NotMoved, PingRanks,
     Pull, RankRanges, Stale, WindowMap,
 };
-use sheaf_core::timeouts;
+use sheaf_core::message::rank::{FillWindow, RunStrand, StrandProgress};
+use sheaf_core::strands::Crew;
+use sheaf_core::{AttemptId, ObjectId, Rank, timeouts};
 use sheaf_net::{
     Answer, Buffer, Incoming, Link, LinkError, Permit, Router, Service, SlotGuard, ensure_room,
 };
@@ -175,6 +178,35 @@ impl LocalNode for Leader {
         slot_guard: SlotGuard,
     ) -> Result<CopyResult, Stale> {
         self.have_ranks_copy(map, direction, Some(slot_guard)).await
+    }
+
+    fn crew(&self, attempt: AttemptId) -> Result<Crew, Stale> {
+        self.state.read(|state| state.is_in(attempt).then(|| state.crew())).ok_or(Stale)
+    }
+
+    fn release_idle_memory(&self) {
+        sheaf_net::release_buffers();
+        self.arenas.release();
+    }
+
+    async fn run_strand(&self, rank: Rank, request: &RunStrand) -> TaskResult {
+        self.ask_rank(rank, request).await?
+    }
+
+    async fn strand_progress(&self, rank: Rank, id: ObjectId) -> u64 {
+        self.ask_rank(rank, &StrandProgress(id)).await.unwrap_or(0)
+    }
+
+    fn has_idle_filler(&self) -> bool {
+        self.fillers.lock().idle().is_some()
+    }
+
+    async fn fill_shared(
+        &self,
+        request: FillWindow,
+        slot_guard: SlotGuard,
+    ) -> Result<Option<u64>, Stale> {
+        self.have_rank_fill(request, slot_guard).await
     }
 
     async fn wait_for_memory(&self) -> Box<dyn Send + Sync> {

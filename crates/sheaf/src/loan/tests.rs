@@ -35,7 +35,12 @@ impl Rig {
         let (host, address) = (Host::new(machine.clone()), Address::Local("rank".into()));
         let (lender, mut listener) = (Lender::new(&host, 1 << 20), host.listen(&address).unwrap());
         let link = Link::dial(&host, &address, Service::default(), silence).await.unwrap();
-        let served = Link::open(&host, listener.accept().await, lender.service(), silence);
+        let served = Link::open(
+            &host,
+            listener.accept().await,
+            lender.service(&Service::default()),
+            silence,
+        );
         host.task(served.hold()).detach();
         Self { machine, lender, memory: Arc::new(Mutex::new(b"klmnab".into())), link }
     }

@@ -156,6 +156,11 @@ impl SegmentWriter for FolderWriter {
         }
     }
 
+    async fn is_copying(&self) -> Result<bool, SheafError> {
+        let file = self.own.file.get_or_try_init(|| self.open(&self.own, &self.own.path)).await?;
+        Ok(!file.bypasses_cache())
+    }
+
     async fn close(&self) -> Result<Vec<Part>, SheafError> {
         let (own, image) =
             try_join(self.sync(Some(&self.own)), self.sync(self.image.as_ref())).await?;

@@ -3,6 +3,7 @@
 //! To fill a window, each layer in turn, the oldest first, copies its bytes over what is there.
 //! So nothing is built that grows with the number of pieces.
 
+mod filling;
 mod indexes;
 mod runs;
 #[cfg(test)]
@@ -21,6 +22,7 @@ use sheaf_core::image::{Manifest, Segment};
 use sheaf_core::{ByteRange, SheafError, Status};
 use sheaf_net::{Budget, Permit};
 
+pub use self::filling::{fill_window, filling_footprint};
 use self::indexes::{EntryRange, Indexes, Stretch};
 use crate::SegmentReader;
 

@@ -15,6 +15,7 @@ use sheaf_catalog::Snapshot;
 use sheaf_core::codec::decode;
 use sheaf_core::message::Request;
 use sheaf_core::message::aggregator::{RunTask, Task};
+use sheaf_core::message::rank::{FillWindow, RunStrand, StrandWork};
 use sheaf_core::plan::NodeSet;
 use sheaf_core::{AttemptId, ByteRange, Epoch, timeouts};
 use sheaf_net::Frame;
@@ -53,6 +54,14 @@ impl Fences {
     /// `first_grant` is when the frame's connection first carried one. Only from then on are
     /// grants sent at the moment at which they are made.
     pub fn overhear(&self, world: &World, frame: &Frame, first_grant: &mut Option<Duration>) {
+        match request(frame) {
+            Some(RunStrand { work: StrandWork::Save { .. }, .. }) => world.count("strands saved"),
+            Some(RunStrand { work: StrandWork::Load(_), .. }) => world.count("strands loaded"),
+            None if request::<FillWindow>(frame).is_some() => {
+                world.count("windows filled by ranks")
+            }
+            None => {}
+        }
         let Some(RunTask { attempt, epoch, task, .. }) = request(frame) else { return };
         let prompt_since = *first_grant.get_or_insert(world.now());
         if world.cluster.aggregators.is_empty() {

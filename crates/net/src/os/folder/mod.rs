@@ -550,6 +550,10 @@ impl OpenFile for OsFile {
         self.with(move |file| file.read(&places, &mut buffer).map(|()| buffer)).await
     }
 
+    fn bypasses_cache(&self) -> bool {
+        self.file.lock().as_deref().is_some_and(FileIo::bypasses_cache)
+    }
+
     async fn skip_holes(&self, from: u64) -> io::Result<u64> {
         Ok(self.with(move |file| file.skip_holes(from)).await)
     }
