@@ -47,13 +47,14 @@ fn load(rig: &Rig, layout: &Layout, image: &Image) -> Outcome {
     on_one_node(rig, layout.len(), |job, rank| image.check(job, "f", None, &layout[rank]))
 }
 
-/// The ranks whose first two pieces begin some file of checkpoint `number`.
+/// The ranks whose first two pieces are side by side in some file of checkpoint `number`.
 fn ranks_with_files(rig: &Rig, number: u64, layout: &Layout) -> Vec<usize> {
     let files = files_under(&rig.store().join(format!("f.sheaf/{number}")));
     let files = Vec::from_iter(files.iter().map(|file| fs::read(file).unwrap()));
     let has_file = |rank: &usize| {
         let start = layout[*rank].get(..2).map(|pieces| content(number, pieces));
-        start.is_some_and(|start| files.iter().any(|file| file.starts_with(&start)))
+        let mut windows = files.iter().flat_map(|file| file.chunks(MIB as usize));
+        start.is_some_and(|start| windows.any(|window| window.starts_with(&start)))
     };
     (0..layout.len()).filter(has_file).collect()
 }
