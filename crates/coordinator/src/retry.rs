@@ -131,6 +131,14 @@ impl<'a> RetryPolicy<'a> {
         self.state().clock.tasks_ended();
     }
 
+    /// For an attempt that has no tasks yet. Its first one counts as failing while all aggregators `are_down`.
+    pub fn note_aggregators_down(&self, are_down: bool) {
+        match are_down {
+            true => self.state().clock.count_as_failing(Work::Task(0)),
+            false => self.tasks_ended(),
+        }
+    }
+
     /// Gives the attempt up, for want of `task`, so that no outer step tries again.
     pub fn refuse(&self, task: Option<Arc<Task>>) {
         let mut state = self.state();
@@ -268,7 +276,7 @@ impl Retries<'_> {
 
     /// For a step that needs every server, and so counts as failing whenever they are short.
     pub fn need_all_servers(&self) {
-        self.policy.state().clock.failed(self.work, Lack::Service);
+        self.policy.state().clock.count_as_failing(self.work);
     }
 }
 
@@ -298,6 +306,26 @@ mod tests {
             context.host.now()
         };
         tokio::join!(fail, policy.watch(context.host.sleep(delay))).0
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_step_ends_at_once_with_an_error_that_cannot_pass() {
+        let context = context(cluster(0, 0));
+        let mut retries = RetryPolicy::new(&context, Duration::from_secs(20)).start_rounds();
+        assert!(retries.wait_or_fail(Status::Corrupt.because("")).await.is_err());
+        assert_eq!(context.host.now(), Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_repaired_record_gives_a_refused_attempt_one_more_try_and_only_once() {
+        let context = context(cluster(0, 0));
+        let policy = RetryPolicy::new(&context, Duration::from_secs(20));
+        let mut retries = policy.start("fail");
+        while retries.wait_or_fail(Status::Unavailable.because("")).await.is_ok() {}
+        drop(retries);
+        assert!(policy.start_again());
+        assert!(policy.start("fail").note_or_fail(Status::Unavailable.because("")).is_err());
+        assert!(!policy.start_again());
     }
 
     #[tokio::test(start_paused = true)]
