@@ -35,6 +35,11 @@ pub trait Machine: Send + Sync + 'static {
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     /// Runs a task until it ends or the process does.
     fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// As [`Self::spawn`], on a thread of its own if there is room for one. That thread also does the
+    /// task's blocking work, so none of the task's own timers can end meanwhile.
+    fn spawn_thread(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
     /// Runs work that blocks, without holding up tasks.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
     /// As [`Self::spawn_blocking`]. Only a test's machine cares what kind of work it is.
@@ -115,11 +120,19 @@ impl Host {
         &self,
         future: impl Future<Output = T> + Send + 'static,
     ) -> JoinHandle<T> {
-        let (sender, output) = oneshot::channel();
-        let work = AssertUnwindSafe(future).catch_unwind().map(|output| drop(sender.send(output)));
-        let (work, abort) = abortable(work);
-        self.spawn(work.map(drop).boxed());
-        JoinHandle { output, abort: Some(abort) }
+        let (task, handle) = with_handle(future);
+        self.spawn(task);
+        handle
+    }
+
+    /// As [`Self::task`], by [`Machine::spawn_thread`].
+    pub fn thread<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> JoinHandle<T> {
+        let (task, handle) = with_handle(future);
+        self.spawn_thread(task);
+        handle
     }
 
     /// Runs work that blocks. Once this has been polled, the work runs even if it is dropped.
@@ -190,6 +203,15 @@ impl std::ops::Deref for Host {
 pub struct JoinHandle<T> {
     output: oneshot::Receiver<std::thread::Result<T>>,
     abort: Option<AbortHandle>,
+}
+
+fn with_handle<T: Send + 'static>(
+    future: impl Future<Output = T> + Send + 'static,
+) -> (BoxFuture<'static, ()>, JoinHandle<T>) {
+    let (sender, output) = oneshot::channel();
+    let work = AssertUnwindSafe(future).catch_unwind().map(|output| drop(sender.send(output)));
+    let (work, abort) = abortable(work);
+    (work.map(drop).boxed(), JoinHandle { output, abort: Some(abort) })
 }
 
 impl<T: 'static> JoinHandle<T> {

@@ -134,8 +134,10 @@ impl Crew {
                 list.bytes_within(ByteRange::at(segment.hull.start, 1)) == 1
                     && list.bytes_within(segment.hull) == segment.bytes
             };
-            let bytes_of =
-                |all: &[Arc<Segment>]| all.iter().map(|segment| segment.bytes).sum::<u64>();
+            let bytes_in = |segment: &Arc<Segment>| {
+                list.bytes_within(segment.hull.intersect(cell.range).unwrap_or_default())
+            };
+            let bytes_of = |all: &[Arc<Segment>]| all.iter().map(bytes_in).sum::<u64>();
             let own: Vec<_> = stored.iter().filter(is_own).cloned().collect();
             if bytes_of(&own) != bytes {
                 return None;
@@ -196,14 +198,14 @@ pub fn fillers(offers: &BTreeMap<Rank, Cores>, leader: Cores) -> Vec<Rank> {
     offers.iter().filter(takes_a_core).map(|(rank, _)| *rank).take(MAX_FILLERS).collect()
 }
 
-/// The gathered segments of `cell` of which every byte counts, in the order of their starts.
+/// The gathered segments of `cell` of which every byte in the cell counts, in the order of their starts.
 fn whole_segments(cell: &Cell) -> Vec<Arc<Segment>> {
     let [layer] = &cell.image.layers[..] else { return Vec::new() };
     let mut segments = Vec::new();
     for band in layer.iter().filter(|band| band.is_gathered()) {
         let is_whole = |segment: &&Arc<Segment>| {
-            cell.range.contains(segment.hull)
-                && band.length_within(segment) == segment.hull.len()
+            let in_cell = segment.hull.intersect(cell.range);
+            in_cell.is_some_and(|part| band.ranges_within(part).next() == Some(part))
                 && segment.index.length() <= MAX_INDEX
         };
         segments.extend(band.members().map(|member| &member.segment).filter(is_whole).cloned());

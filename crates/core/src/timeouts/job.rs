@@ -27,6 +27,9 @@ pub fn leader_redial(silence: Duration) -> Duration {
 /// How often a rank is asked how far its strand has come. Only `sheaf top` and the metrics show that.
 pub const STRAND_PROGRESS: Duration = Duration::from_millis(500);
 
+/// A strand whose file has not answered for this long is left to the leader, which writes new files.
+pub const STRAND_STALL: Duration = Duration::from_secs(10);
+
 /// A leader counts its neighbours' silence in ticks of this length, so that its own pause counts
 /// as one tick at most.
 pub const NEIGHBOUR_TICK: Duration = Duration::from_millis(250);

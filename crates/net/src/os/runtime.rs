@@ -2,6 +2,7 @@
 //!
 //! A rank starts with one thread. Only if it comes to lead its node does it start a wider set.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -42,6 +43,11 @@ use crate::{Address, FileSystem, Host, Interface, Listener, Machine, Pipe, Secre
 const MAX_BLOCKING_THREADS: usize = 64;
 const BLOCKING_THREAD_LINGERS: Duration = Duration::from_secs(5);
 const WIDE_THREADS: usize = 4;
+
+thread_local! {
+    /// Whether this thread is running one task alone, for [`Machine::spawn_thread`].
+    static BLOCKS_IN_PLACE: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Owns the threads. Dropping it stops every task, and waits for blocking work that has begun.
 ///
@@ -199,7 +205,29 @@ impl Machine for Os {
         self.handle.spawn(task);
     }
 
+    fn spawn_thread(&self, task: BoxFuture<'static, ()>) {
+        // There may be only one thread for all blocking work then, which must not be kept for long.
+        if has_limit() || self.shared.has_lacked_threads.load(Relaxed) {
+            return self.spawn(task);
+        }
+        let offered = Arc::new(Mutex::new(Some(task)));
+        let taken = offered.clone();
+        let handle = self.handle.clone();
+        let run = move || {
+            let task = taken.lock().take();
+            BLOCKS_IN_PLACE.set(true);
+            task.into_iter().for_each(|task| handle.block_on(task));
+            BLOCKS_IN_PLACE.set(false);
+        };
+        if self.offer_to_tokio(Box::new(run)).is_some() {
+            offered.lock().take().into_iter().for_each(|task| self.spawn(task));
+        }
+    }
+
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        if BLOCKS_IN_PLACE.get() {
+            return work();
+        }
         let left = match has_limit() || self.shared.has_lacked_threads.load(Relaxed) {
             true => self.shared.frugal.run(work, MAX_BLOCKING_THREADS).err(),
             false => self.offer_to_tokio(work),

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Segment};
 use sheaf_core::message::aggregator::{Done, TaskResult};
 use sheaf_core::{ByteRange, SheafError, Status};
@@ -28,24 +29,27 @@ impl RunningStrand {
         for segment in segments {
             let entries = reader.entries(segment).await?;
             let first = entries.first().ok_or_else(other_bytes)?;
-            let room = self.room_in_use(reader.is_copied(&first.data).await);
+            let is_copied = reader.is_copied(&first.data).await;
+            let window = self.window_bytes(is_copied);
             let mut windows = Vec::new();
             for entry in entries.into_iter().map(Arc::new) {
-                let hull = entry.extents.hull();
-                let is_inside = rest.contains(hull) && segment.hull.contains(hull);
-                if !is_inside || !self.table.continues_with(rest.start, &entry.extents) {
+                let extents: Extents = entry.extents.within(self.range).collect();
+                let hull = extents.hull();
+                let Some((_, first)) = entry.extents.packed_within(hull).next() else { continue };
+                if !segment.hull.contains(hull) || !self.table.continues_with(rest.start, &extents)
+                {
                     return Err(other_bytes());
                 }
                 rest.start = hull.end;
-                let length = entry.extents.bytes();
-                for start in (0..length).step_by(room.window as usize) {
-                    let span = ByteRange::new(start, length.min(start + u64::from(room.window)));
+                let end = first + extents.bytes();
+                for start in (first..end).step_by(window as usize) {
+                    let span = ByteRange::new(start, end.min(start + window));
                     windows.push(self.clone().load_window(reader.clone(), entry.clone(), span));
                 }
             }
-            self.pipeline(room, windows.into_iter()).await?;
+            self.move_windows(windows, is_copied).await?;
         }
-        if self.table.within(rest).next().is_some() {
+        if self.has_bytes_in(rest) {
             return Err(other_bytes());
         }
         let mut done = Done { bytes: self.moved.load(Relaxed), ..Done::default() };

@@ -6,29 +6,24 @@
 
 mod load;
 mod save;
+mod strand;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use futures::TryStreamExt;
-use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use sheaf_core::message::aggregator::TaskResult;
 use sheaf_core::message::job::Stale;
 use sheaf_core::message::rank::{FillWindow, RunStrand, StrandProgress, StrandWork};
-use sheaf_core::strands::{Room, servers_checksum};
-use sheaf_core::table::Table;
-use sheaf_core::{AttemptId, ByteRange, Cluster, ObjectId, SheafError};
+use sheaf_core::strands::servers_checksum;
+use sheaf_core::{AttemptId, Cluster, ObjectId, SheafError};
 use sheaf_net::{ExtraBuffers, Host, Incoming, Router, Service};
 use sheaf_store::{Folder, SegmentReader, Servers, WriteOptions, open_storage};
 
+use self::strand::RunningStrand;
 use crate::Format;
 use crate::loan::Lender;
-
-/// Where storage is reached by a copy, a window has this part of a stripe. It is then still in the core's
-/// cache at each step.
-const COPIED_WINDOWS_A_STRIPE: u64 = 1;
 
 pub struct Worker {
     host: Host,
@@ -43,19 +38,6 @@ struct Filling {
     attempt: AttemptId,
     dir: String,
     reader: Arc<dyn SegmentReader>,
-    _buffers: ExtraBuffers,
-}
-
-/// What the windows of one strand share.
-struct RunningStrand {
-    host: Host,
-    cluster: Arc<Cluster>,
-    lender: Arc<Lender>,
-    table: Arc<Table>,
-    id: ObjectId,
-    range: ByteRange,
-    room: Room,
-    moved: AtomicU64,
     _buffers: ExtraBuffers,
 }
 
@@ -168,38 +150,5 @@ impl Worker {
             _buffers: ExtraBuffers::of(sheaf_store::filling_footprint(stripe)),
         };
         Ok(kept.insert(Arc::new(filling)).clone())
-    }
-}
-
-impl RunningStrand {
-    /// How much of its room it uses. A device needs many bytes on their way. But if storage `is_copied` to
-    /// or from, more bytes only push each other out of the core's cache.
-    fn room_in_use(&self, is_copied: bool) -> Room {
-        let copied = (self.cluster.stripe / COPIED_WINDOWS_A_STRIPE) as u32;
-        match is_copied {
-            true => Room {
-                window: self.room.window.min(copied),
-                windows: self.room.windows.div_ceil(2),
-            },
-            false => self.room,
-        }
-    }
-
-    /// Moves `windows`, as many at once as there is `room` for, and gives their results in order.
-    async fn pipeline<T: Send + 'static>(
-        &self,
-        room: Room,
-        windows: impl Iterator<Item = impl Future<Output = Result<T, SheafError>> + Send + 'static>,
-    ) -> Result<Vec<T>, SheafError> {
-        let mut running = FuturesOrdered::new();
-        let mut results = Vec::new();
-        for window in windows {
-            if running.len() == room.windows as usize {
-                results.extend(running.try_next().await?);
-            }
-            running.push_back(self.host.task(window));
-        }
-        results.extend(running.try_collect::<Vec<T>>().await?);
-        Ok(results)
     }
 }

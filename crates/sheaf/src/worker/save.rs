@@ -23,20 +23,19 @@ impl RunningStrand {
         let mut done = Done::default();
         let mut rest = self.range;
         let mut object = self.id;
-        while self.table.within(rest).next().is_some() {
+        while self.has_bytes_in(rest) {
             let writer = storage.writer(object, options.clone());
-            let room = self.room_in_use(writer.is_copying().await?);
+            let is_copied = writer.is_copying().await?;
             let mut index_room = IndexRoom::of(&self.cluster);
-            let windows = std::iter::from_fn(|| {
-                let extents = self.table.first_extents(rest, room.window.into(), most_extents);
-                if extents.count() == 0 || index_room.is_used_up() {
-                    return None;
-                }
+            let mut windows = Vec::new();
+            while !index_room.is_used_up() && self.has_bytes_in(rest) {
+                let extents =
+                    self.table.first_extents(rest, self.window_bytes(is_copied), most_extents);
                 index_room.take(&extents);
                 rest.start = extents.hull().end;
-                Some(self.clone().save_window(writer.clone(), extents))
-            });
-            let entries = self.pipeline(room, windows).await?;
+                windows.push(self.clone().save_window(writer.clone(), extents));
+            }
+            let entries = self.move_windows(windows, is_copied).await?;
             done.segments.push(writer.finish(&entries, &[]).await?);
             done.traffic.storage += writer.traffic();
             object.serial += 1;
