@@ -85,20 +85,23 @@ impl Leader {
             holding.strands =
                 StrandTotals::of(&crew.to_save(&self.context.cluster, ByteRange::ALL));
         }
-        self.state.update(|state| state.last_census = Some(own));
+        self.state.update(|state| {
+            state.censuses.retain(|old| old.version == own.version && old.request != own.request);
+            state.censuses.truncate(1);
+            state.censuses.insert(0, own);
+        });
         Ok(total)
     }
 
-    /// Starts to count this node's pieces, unless they and the cells are the same as last time.
+    /// Starts to count this node's pieces, unless they and the cells have lately been counted.
     fn count_own(&self, node: NodeId, request: Arc<TakeCensus>) -> JoinHandle<Arc<NodeCensus>> {
-        let (lists, last) =
-            self.state.read(|state| (state.lists.clone(), state.last_census.clone()));
+        let (lists, known) = self.state.read(|state| (state.lists.clone(), state.censuses.clone()));
         let stripe = self.context.cluster.stripe;
         self.context.host.task(async move {
             let version = lists.version();
-            match last {
-                Some(last) if last.version == version && last.request == request => last,
-                _ => Arc::new(NodeCensus {
+            match known.into_iter().find(|old| old.version == version && old.request == request) {
+                Some(known) => known,
+                None => Arc::new(NodeCensus {
                     version,
                     census: lists.census(node, &request.cells, stripe, request.key),
                     request,

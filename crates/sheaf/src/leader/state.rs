@@ -52,7 +52,8 @@ pub(super) struct LeaderState {
     pub lists: NodeLists,
     /// The cores of those that can work in their calls.
     pub offers: BTreeMap<Rank, Cores>,
-    pub last_census: Option<Arc<NodeCensus>>,
+    /// The latest first. There are two, since a save and a load count different cells.
+    pub censuses: Vec<Arc<NodeCensus>>,
     /// Who has arrived, if this is the root.
     pub arrivals: Option<Arrivals>,
     /// Why joining must fail, if this leader has had to turn ranks or nodes away for good.
