@@ -82,6 +82,8 @@ pub trait Machine: Send + Sync + 'static {
     fn cores(&self) -> Cores {
         Cores { first: 0, count: u32::MAX }
     }
+    /// Lets this process free the space of large files on these `cores`, each in turn, and not on its own.
+    fn borrow_cores(&self, _cores: Vec<u32>) {}
     /// This process.
     fn identity(&self) -> Identity;
     /// Lets a test inject a fault at a named moment.

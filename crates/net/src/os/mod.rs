@@ -10,6 +10,7 @@ mod beneath;
 mod checked_file;
 mod client_cache;
 mod cluster_file;
+mod cores;
 mod credentials;
 mod descriptors;
 mod dir_sync;

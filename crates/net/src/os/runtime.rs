@@ -14,8 +14,6 @@ use std::{io, process, thread};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use nix::sched::{CpuSet, sched_getaffinity};
-use nix::unistd::Pid;
 use parking_lot::{Mutex, RwLock};
 use sheaf_core::message::Identity;
 use sheaf_core::message::job::SharedName;
@@ -26,6 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::client_cache::ClientCache;
 use super::cluster_file::{ClusterFile, Look};
+use super::cores::{BorrowedCores, own_cores};
 use super::credentials::Credentials;
 use super::folder::OsFolder;
 use super::from_folder::FromFolder;
@@ -63,6 +62,7 @@ struct RuntimeState {
     mount_check: Arc<MountCheck>,
     from: Option<Arc<FromFolder>>,
     client_cache: Arc<ClientCache>,
+    borrowed_cores: Arc<BorrowedCores>,
     started: Instant,
     /// Held for reading while a timer is polled, since tokio panics if its threads are gone.
     stopped: RwLock<bool>,
@@ -81,6 +81,7 @@ impl Runtime {
             mount_check: Arc::default(),
             from: site.from.as_deref().map(FromFolder::new).map(Arc::new),
             client_cache: Arc::default(),
+            borrowed_cores: Arc::default(),
             started: Instant::now(),
             stopped: RwLock::new(false),
             wide: Mutex::new(None),
@@ -315,6 +316,7 @@ impl Machine for Os {
             from: self.shared.from.clone(),
             mount_check: self.shared.mount_check.clone(),
             cache: self.shared.client_cache.clone(),
+            borrowed_cores: self.shared.borrowed_cores.clone(),
         };
         cluster.folder.map(|_| Arc::new(folder()) as _)
     }
@@ -330,10 +332,11 @@ impl Machine for Os {
     }
 
     fn cores(&self) -> Cores {
-        // The call fails on a machine with more cores than a set has room for.
-        let allowed = sched_getaffinity(Pid::from_raw(0)).unwrap_or_default();
-        let cores = (0..CpuSet::count()).filter(|core| allowed.is_set(*core) == Ok(true));
-        Cores { first: cores.clone().next().unwrap_or(0) as u32, count: cores.count() as u32 }
+        own_cores()
+    }
+
+    fn borrow_cores(&self, cores: Vec<u32>) {
+        self.shared.borrowed_cores.set(cores);
     }
 
     fn identity(&self) -> Identity {

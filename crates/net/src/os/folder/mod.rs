@@ -12,10 +12,11 @@ use parking_lot::Mutex;
 use rustix::fs::{self, Advice, AtFlags, FileType, OFlags, RenameFlags, StatxFlags};
 use rustix::io::Errno;
 use sheaf_core::extents::Extents;
-use sheaf_core::folder::{FromSight, Stamp};
+use sheaf_core::folder::{FromSight, Stamp, parse_object};
 
 use super::beneath::{Dir, FILE_MODE, check_regular, file_type, identity};
 use super::client_cache::ClientCache;
+use super::cores::BorrowedCores;
 use super::dir_sync::sync_dir_with;
 use super::file_io::FileIo;
 use super::flush::flushing;
@@ -52,6 +53,7 @@ pub struct OsFolder {
     pub from: Option<Arc<FromFolder>>,
     pub mount_check: Arc<MountCheck>,
     pub cache: Arc<ClientCache>,
+    pub borrowed_cores: Arc<BorrowedCores>,
 }
 
 /// What a call does, given a folder and a path in it.
@@ -440,8 +442,13 @@ impl FileSystem for OsFolder {
 
     async fn remove(&self, path: &str) -> io::Result<()> {
         let cache = self.cache.clone();
+        let cores = self.borrowed_cores.clone();
         let remove = move |root: &Dir, path: &str| {
-            unlink(root, path, AtFlags::empty()).inspect(|()| sync_removal(&cache, root, path))
+            let remove = || unlink(root, path, AtFlags::empty());
+            // Dropping a checkpoint's pages takes one core longer than all of a node's took to write them.
+            let is_object = path.rsplit('/').next().and_then(parse_object).is_some();
+            let removed = if is_object { cores.run(remove) } else { remove() };
+            removed.inspect(|()| sync_removal(&cache, root, path))
         };
         self.change(path, remove).await
     }
