@@ -107,7 +107,7 @@ pub fn plans(choices: &mut Choices) {
         (0..cells.len() as u32).map(|at| census.cells.remove(&at).unwrap_or_default()).collect();
     let declared: Vec<_> = cells.iter().copied().zip(cell_stats.clone()).collect();
     gather::gather(&small_cluster(1), Domains::Gather, &declared, &census.holdings);
-    gather::checks(&small_cluster(1), &declared);
+    gather::checks(&small_cluster(1), &declared, false);
     gather::coarsen(&small_cluster(1), &declared);
     let compactions = plan_compactions(&small_cluster(1), &old, &declared);
     let new = stack(&old, &compactions, cells.iter().map(|cell| Band::whole(segment(0, *cell))));

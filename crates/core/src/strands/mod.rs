@@ -153,7 +153,7 @@ impl Crew {
         })
     }
 
-    /// Gives `cut` the list of each rank that has enough in `range`, its bytes there, and how many strands
+    /// Gives `cut` the list of each rank that has enough, its bytes in `range`, and how many strands
     /// those should be.
     fn share_out(
         &self,
@@ -169,7 +169,8 @@ impl Crew {
         let of_rank = |rank: &Rank| {
             let list = self.lists.of(*rank)?;
             let bytes = list.bytes_within(range);
-            if bytes < cluster.traits.least_strand_groups * group {
+            let least = cluster.traits.least_strand_groups * group;
+            if bytes == 0 || list.bytes_within(ByteRange::ALL) < least {
                 return None;
             }
             let most = (bytes / (LEAST_GROUPS_WHEN_CUT * group)).max(1);

@@ -17,7 +17,7 @@ use sheaf_net::{ExtraBuffers, Host};
 use crate::loan::Lender;
 
 /// A window that is copied has this part of a stripe. See journal/strands.md.
-const COPIED_WINDOWS_A_STRIPE: u64 = 1;
+const COPIED_WINDOWS_A_STRIPE: u64 = 2;
 
 /// All the steps of one window.
 pub trait Window<T>: Future<Output = Result<T, SheafError>> + Send + 'static {}
