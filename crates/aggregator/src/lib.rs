@@ -31,5 +31,5 @@ mod walker;
 
 pub use crate::hosted::{in_leader, in_server};
 pub use crate::local::LocalNode;
-pub use crate::memory::Size;
+pub use crate::memory::{FILLED_STRIPES, Size};
 pub use crate::standalone::run;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use sheaf_core::extents::Extents;
 use sheaf_core::listing::NodeLists;
-use sheaf_core::message::aggregator::{AggregatorError, Cell, Done, RunTask};
+use sheaf_core::message::aggregator::{AggregatorError, Cell, Done, RunTask, Task};
 use sheaf_core::message::job::Listing;
 use sheaf_core::table::Overlaps;
 use sheaf_core::window::{Limits, Next, Parcel, Walk, Window};
@@ -35,6 +35,7 @@ pub struct Walker {
     /// The directory of the image, in a folder.
     pub source: String,
     range: ByteRange,
+    is_load: bool,
     parity: u8,
     done: Mutex<Done>,
     pub counter: ByteCounter,
@@ -72,6 +73,7 @@ impl Walker {
             only: None,
             source: request.source.clone(),
             range: cell.range,
+            is_load: matches!(*request.task, Task::Load(_)),
             parity: request.parity,
             done: Mutex::default(),
             counter,
@@ -126,7 +128,20 @@ impl Walker {
         let stripe = Buffer::footprint(length.div_ceil(cluster.width_with(self.parity)));
         let parity = stripe * usize::from(self.parity);
         let room = Buffer::footprint(length) + parity + window.footprint();
-        (window, self.resources.memory.windows.reserve(room).await)
+        let memory = &self.resources.memory;
+        let permit = tokio::select! {
+            biased;
+            permit = memory.windows.reserve(room) => permit,
+            permit = memory.filled_windows.reserve(room), if self.has_more_fillers_than_windows() => permit,
+        };
+        (window, permit)
+    }
+
+    fn has_more_fillers_than_windows(&self) -> bool {
+        let [node] = self.holders[..] else { return false };
+        let windows =
+            self.resources.memory.windows.total() / self.resources.cluster.group_bytes() as usize;
+        self.is_load && self.nodes.local(node).is_some_and(|leader| leader.fillers() > windows)
     }
 
     async fn list(

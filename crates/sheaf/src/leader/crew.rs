@@ -23,8 +23,8 @@ impl LeaderState {
 /// The ranks that read windows into shared memory.
 #[derive(Default)]
 pub struct Fillers {
-    ranks: Vec<Rank>,
-    busy: BTreeSet<Rank>,
+    pub ranks: Vec<Rank>,
+    pub busy: BTreeSet<Rank>,
 }
 
 impl Fillers {
@@ -41,7 +41,7 @@ impl Leader {
     pub(super) async fn on_offer_cores(self: Arc<Self>, offer: Incoming<OfferCores>) {
         let own_cores = self.context.host.cores();
         // On servers, each filler would need links to them all, and memory in which to rebuild stripes.
-        let may_fill = !self.context.cluster.traits.has_machines;
+        let may_fill = !self.context.cluster.traits.has_machines && self.settings.shared_windows;
         self.state.update(|state| {
             let Some((&rank, _)) = state.ranks.iter().find(|(_, link)| **link == offer.link) else {
                 return;

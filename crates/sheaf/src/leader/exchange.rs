@@ -21,7 +21,8 @@ use sheaf_core::message::rank::{FillWindow, RunStrand, StrandProgress};
 use sheaf_core::strands::Crew;
 use sheaf_core::{AttemptId, ObjectId, Rank, timeouts};
 use sheaf_net::{
-    Answer, Buffer, Incoming, Link, LinkError, Permit, Router, Service, SlotGuard, ensure_room,
+    Answer, Arena, Buffer, Incoming, Link, LinkError, Permit, Router, Service, SlotGuard,
+    ensure_room,
 };
 
 use super::arenas::ReleaseSlots;
@@ -167,8 +168,13 @@ impl LocalNode for Leader {
         if is_small && self.settings.memory_group.is_some() {
             return None;
         }
-        let buffer = self.arenas.own.try_buffer(length)?;
-        self.arenas.own.slot_guard(&buffer).map(|slot_guard| (buffer, slot_guard))
+        let take_from = |arena: &Arena| {
+            let buffer = arena.try_buffer(length)?;
+            arena.slot_guard(&buffer).map(|slot_guard| (buffer, slot_guard))
+        };
+        let are_ranks_filling = !self.fillers.lock().busy.is_empty();
+        take_from(&self.arenas.own)
+            .or_else(|| are_ranks_filling.then(|| take_from(&self.arenas.filled))?)
     }
 
     async fn copy_shared(
@@ -195,6 +201,10 @@ impl LocalNode for Leader {
 
     async fn strand_progress(&self, rank: Rank, id: ObjectId) -> u64 {
         self.ask_rank(rank, &StrandProgress(id)).await.unwrap_or(0)
+    }
+
+    fn fillers(&self) -> usize {
+        self.fillers.lock().ranks.len()
     }
 
     fn has_idle_filler(&self) -> bool {
