@@ -198,7 +198,7 @@ impl Lender {
     /// The reverse of [`Self::take`], in a load.
     pub fn give(&self, attempt: AttemptId, range: ByteRange, packed: &[u8]) -> Result<(), Stale> {
         self.copy(attempt, [(range, packed.len())], LoanAccess::Write, |memory, position, range| {
-            memory.write(position, &packed[range]);
+            memory.write_past_cache(position, &packed[range]);
         })
     }
 
