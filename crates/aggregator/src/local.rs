@@ -51,8 +51,8 @@ pub trait LocalNode: Send + Sync {
     /// How many bytes `rank` has moved of the strand `id`.
     async fn strand_progress(&self, rank: Rank, id: ObjectId) -> u64;
 
-    /// How many ranks can fill windows.
-    fn fillers(&self) -> usize;
+    /// Whether the node has the ranks, and the slots, to fill more windows than usual at once.
+    fn has_spare_fillers(&self) -> bool;
 
     /// Whether some rank could fill a window now.
     fn has_idle_filler(&self) -> bool;

@@ -132,16 +132,14 @@ impl Walker {
         let permit = tokio::select! {
             biased;
             permit = memory.windows.reserve(room) => permit,
-            permit = memory.filled_windows.reserve(room), if self.has_more_fillers_than_windows() => permit,
+            permit = memory.filled_windows.reserve(room), if self.has_spare_fillers() => permit,
         };
         (window, permit)
     }
 
-    fn has_more_fillers_than_windows(&self) -> bool {
+    fn has_spare_fillers(&self) -> bool {
         let [node] = self.holders[..] else { return false };
-        let windows =
-            self.resources.memory.windows.total() / self.resources.cluster.group_bytes() as usize;
-        self.is_load && self.nodes.local(node).is_some_and(|leader| leader.fillers() > windows)
+        self.is_load && self.nodes.local(node).is_some_and(|leader| leader.has_spare_fillers())
     }
 
     async fn list(

@@ -90,8 +90,9 @@ impl StoreTraits {
         has_machines: true,
         // A segment costs each of its servers a file and a sync.
         least_strand_groups: 4,
-        // A shorter window has shorter stripes, which disks write more slowly.
-        most_windows_a_group: 2,
+        // A shorter window has shorter stripes, which disks write more slowly. A quarter is within a
+        // rank's own limit, however many ranks a node has.
+        most_windows_a_group: 4,
     };
 
     const FOLDER: Self = Self {

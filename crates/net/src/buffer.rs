@@ -32,11 +32,11 @@ pub fn retain_buffers(bytes: usize) {
     pool.retained = pool.retained.max(bytes);
 }
 
-/// Lets this process keep more idle buffers, until this is dropped.
+/// Lets this process keep buffers beyond the limit of [`retain_buffers`], until this is dropped.
 pub struct ExtraBuffers(usize);
 
 impl ExtraBuffers {
-    /// Raises the limit of [`retain_buffers`] by `bytes`.
+    /// The limit is at least the sum of the `bytes` of all these. A leader's is that much anyway.
     pub fn of(bytes: usize) -> Self {
         POOL.lock().extra += bytes;
         Self(bytes)
@@ -75,7 +75,7 @@ struct Pool {
 
 impl Pool {
     fn limit(&self) -> usize {
-        (self.retained + self.extra).saturating_sub(self.withheld)
+        self.retained.saturating_sub(self.withheld).max(self.extra)
     }
 
     /// Takes out idle buffers until the rest are within the limit. Drop them without the lock.

@@ -35,8 +35,8 @@ const STRIPE_TO_LEAST_PIECE: u64 = 1024;
 const MAX_STRANDS: u64 = 1024;
 /// And the most for each server. A strand has links to about 18, and a server must have memory for them all.
 const MAX_STRANDS_A_SERVER: u64 = 32;
-/// More windows of a node than this, on their way at once, gain nothing.
-const USEFUL_WINDOWS: u64 = 16;
+/// A node with fewer strands still has this many windows on their way, as its aggregator would.
+const LEAST_WINDOWS: u64 = 8;
 /// The most windows that one strand has on their way.
 const MAX_WINDOWS: u32 = 4;
 /// The longest index that a rank reads.
@@ -241,7 +241,7 @@ impl Room {
         while window.next_power_of_two() > share && window > least {
             window /= 2;
         }
-        let windows = (share / window.next_power_of_two()).min(USEFUL_WINDOWS.div_ceil(count));
+        let windows = (share / window.next_power_of_two()).min(LEAST_WINDOWS.div_ceil(count));
         Self { window: window as u32, windows: (windows as u32).clamp(1, MAX_WINDOWS) }
     }
 

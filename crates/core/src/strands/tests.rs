@@ -75,8 +75,8 @@ fn windows_shrink_until_all_strands_fit_or_stripes_would_be_short() {
     let room = |count| Room::among(&cluster(10, 0), count, 128 * MIB);
     assert_eq!(room(2), Room { window: 8 << 20, windows: 4 });
     assert_eq!(room(16), Room { window: 8 << 20, windows: 1 });
-    assert_eq!(room(1000), Room { window: 4 << 20, windows: 1 });
-    assert!((1..=32).all(|count| room(count).bytes() * count as usize <= 128 << 20));
+    assert_eq!(room(1000), Room { window: 2 << 20, windows: 1 });
+    assert!((1..=64).all(|count| room(count).bytes() * count as usize <= 128 << 20));
 }
 
 #[test]

@@ -173,8 +173,10 @@ impl LocalNode for Leader {
             arena.slot_guard(&buffer).map(|slot_guard| (buffer, slot_guard))
         };
         let are_ranks_filling = !self.fillers.lock().busy.is_empty();
-        take_from(&self.arenas.own)
-            .or_else(|| are_ranks_filling.then(|| take_from(&self.arenas.filled))?)
+        take_from(&self.arenas.own).or_else(|| {
+            (are_ranks_filling && self.has_spare_fillers())
+                .then(|| take_from(&self.arenas.filled))?
+        })
     }
 
     async fn copy_shared(
@@ -203,8 +205,11 @@ impl LocalNode for Leader {
         self.ask_rank(rank, &StrandProgress(id)).await.unwrap_or(0)
     }
 
-    fn fillers(&self) -> usize {
-        self.fillers.lock().ranks.len()
+    fn has_spare_fillers(&self) -> bool {
+        const USUAL_WINDOWS: usize = 9;
+        // With other nodes, the leader needs that memory for their parcels and slots.
+        let is_alone = self.state.read(|state| state.ranks.len() == self.settings.size as usize);
+        is_alone && self.fillers.lock().ranks.len() > USUAL_WINDOWS
     }
 
     fn has_idle_filler(&self) -> bool {
