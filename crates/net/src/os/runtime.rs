@@ -2,6 +2,7 @@
 //!
 //! A rank starts with one thread. Only if it comes to lead its node does it start a wider set.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -13,8 +14,6 @@ use std::{io, process, thread};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use nix::sched::{CpuSet, sched_getaffinity};
-use nix::unistd::Pid;
 use parking_lot::{Mutex, RwLock};
 use sheaf_core::message::Identity;
 use sheaf_core::message::job::SharedName;
@@ -25,6 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::client_cache::ClientCache;
 use super::cluster_file::{ClusterFile, Look};
+use super::cores::{BorrowedCores, own_cores};
 use super::credentials::Credentials;
 use super::folder::OsFolder;
 use super::from_folder::FromFolder;
@@ -43,6 +43,11 @@ const MAX_BLOCKING_THREADS: usize = 64;
 const BLOCKING_THREAD_LINGERS: Duration = Duration::from_secs(5);
 const WIDE_THREADS: usize = 4;
 
+thread_local! {
+    /// Whether this thread is running one task alone, for [`Machine::spawn_thread`].
+    static BLOCKS_IN_PLACE: Cell<bool> = const { Cell::new(false) };
+}
+
 /// Owns the threads. Dropping it stops every task, and waits for blocking work that has begun.
 ///
 /// The threads block signals, and a program that is started from one inherits that.
@@ -57,6 +62,7 @@ struct RuntimeState {
     mount_check: Arc<MountCheck>,
     from: Option<Arc<FromFolder>>,
     client_cache: Arc<ClientCache>,
+    borrowed_cores: Arc<BorrowedCores>,
     started: Instant,
     /// Held for reading while a timer is polled, since tokio panics if its threads are gone.
     stopped: RwLock<bool>,
@@ -75,6 +81,7 @@ impl Runtime {
             mount_check: Arc::default(),
             from: site.from.as_deref().map(FromFolder::new).map(Arc::new),
             client_cache: Arc::default(),
+            borrowed_cores: Arc::default(),
             started: Instant::now(),
             stopped: RwLock::new(false),
             wide: Mutex::new(None),
@@ -199,7 +206,29 @@ impl Machine for Os {
         self.handle.spawn(task);
     }
 
+    fn spawn_thread(&self, task: BoxFuture<'static, ()>) {
+        // There may be only one thread for all blocking work then, which must not be kept for long.
+        if has_limit() || self.shared.has_lacked_threads.load(Relaxed) {
+            return self.spawn(task);
+        }
+        let offered = Arc::new(Mutex::new(Some(task)));
+        let taken = offered.clone();
+        let handle = self.handle.clone();
+        let run = move || {
+            let task = taken.lock().take();
+            BLOCKS_IN_PLACE.set(true);
+            task.into_iter().for_each(|task| handle.block_on(task));
+            BLOCKS_IN_PLACE.set(false);
+        };
+        if self.offer_to_tokio(Box::new(run)).is_some() {
+            offered.lock().take().into_iter().for_each(|task| self.spawn(task));
+        }
+    }
+
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        if BLOCKS_IN_PLACE.get() {
+            return work();
+        }
         let left = match has_limit() || self.shared.has_lacked_threads.load(Relaxed) {
             true => self.shared.frugal.run(work, MAX_BLOCKING_THREADS).err(),
             false => self.offer_to_tokio(work),
@@ -287,6 +316,7 @@ impl Machine for Os {
             from: self.shared.from.clone(),
             mount_check: self.shared.mount_check.clone(),
             cache: self.shared.client_cache.clone(),
+            borrowed_cores: self.shared.borrowed_cores.clone(),
         };
         cluster.folder.map(|_| Arc::new(folder()) as _)
     }
@@ -302,10 +332,11 @@ impl Machine for Os {
     }
 
     fn cores(&self) -> Cores {
-        // The call fails on a machine with more cores than a set has room for.
-        let allowed = sched_getaffinity(Pid::from_raw(0)).unwrap_or_default();
-        let cores = (0..CpuSet::count()).filter(|core| allowed.is_set(*core) == Ok(true));
-        Cores { first: cores.clone().next().unwrap_or(0) as u32, count: cores.count() as u32 }
+        own_cores()
+    }
+
+    fn borrow_cores(&self, cores: Vec<u32>) {
+        self.shared.borrowed_cores.set(cores);
     }
 
     fn identity(&self) -> Identity {
