@@ -49,6 +49,7 @@ mod other_users;
 mod patterns;
 mod quorum;
 mod reconnecting;
+mod regrid;
 mod rig;
 mod rollback;
 mod shared_windows;

@@ -17,6 +17,7 @@ use crate::aggregator::{Aggregator, not_introduced};
 use crate::local::{HomeNode, LocalNode};
 use crate::memory::{MemoryBudgets, Size};
 use crate::meter::Meter;
+use crate::post::Post;
 use crate::resources::Resources;
 
 /// The aggregator of `node`, which its leader serves on its own listener.
@@ -27,8 +28,10 @@ pub fn in_leader(
     local: Arc<dyn LocalNode>,
     size: Size,
 ) -> Service {
-    let home = HomeNode { name: node.name.clone(), local: Some((node, local)) };
-    Hosted::service(host, cluster, home, size, None)
+    let post = Post::new(host, &cluster, &node.name, local.clone());
+    let name = node.name.clone();
+    let home = HomeNode { name, local: Some((node, local)), post: Some(post.clone()) };
+    post.service(&Hosted::service(host, cluster, home, size, None))
 }
 
 /// The aggregator that rebuilds segments in server `id`.
@@ -68,7 +71,7 @@ impl Drop for Reservation {
 fn is_large(request: &RunTask, stripe: u64) -> bool {
     let inherited = match &*request.task {
         Task::Save(cell) => cell.image.estimated_bytes(),
-        Task::Load(_) | Task::Check(_) => 0,
+        Task::Load(_) | Task::Check(_) | Task::Scatter(..) | Task::Clear(..) => 0,
         Task::Rebuild(..) => return true,
     };
     request.goal.saturating_add(inherited) > stripe / 2

@@ -10,10 +10,13 @@ use sheaf_core::message::job::{
     CopyResult, Deliver, DeliverWindow, Direction, List, Listed, Node, NotMoved, PingRanks, Pull,
     PullWindow, Stale, WindowMap,
 };
+use sheaf_core::message::post::{PaintRank, Pass};
 use sheaf_core::message::rank::{FillWindow, RunStrand};
 use sheaf_core::strands::Crew;
 use sheaf_core::{AttemptId, ObjectId, Rank};
 use sheaf_net::{Buffer, SlotGuard};
+
+use crate::post::Post;
 
 /// The leader in whose process an aggregator runs. A method that is named after a request answers
 /// as that does over a link. Each may be dropped at any `await`. The caller has made room for the bytes.
@@ -27,6 +30,17 @@ pub trait LocalNode: Send + Sync {
 
     /// Gives the ranks `bytes`, share after share.
     async fn deliver(&self, request: Deliver, bytes: Bytes) -> Result<(), NotMoved>;
+
+    /// Gives `rank` the `bytes` of some strokes.
+    async fn paint(
+        &self,
+        rank: Rank,
+        request: PaintRank,
+        bytes: Vec<Bytes>,
+    ) -> Result<(), NotMoved>;
+
+    /// Has the ranks fill all their pieces with zeros, and gives how many bytes that is.
+    async fn clear(&self, attempt: AttemptId, pass: Pass) -> Result<u64, Stale>;
 
     /// A buffer that the ranks can map, and a lease on it, if one is free now.
     fn shared_buffer(&self, length: usize) -> Option<(Buffer, SlotGuard)>;
@@ -76,6 +90,8 @@ pub struct HomeNode {
     pub name: String,
     /// The leader in this process, if there is one, as its run lists it.
     pub local: Option<(Node, Arc<dyn LocalNode>)>,
+    /// That leader's post.
+    pub post: Option<Arc<Post>>,
 }
 
 impl HomeNode {

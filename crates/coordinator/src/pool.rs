@@ -62,6 +62,12 @@ impl AggregatorPool {
         self.aggregators.iter().for_each(|aggregator| drop(aggregator.peer.link()));
     }
 
+    /// Tells the run's nodes to every aggregator that can be reached.
+    pub async fn introduce_all(&self) {
+        let up = self.aggregators.iter().filter(|aggregator| !aggregator.peer.is_down());
+        futures::future::join_all(up.map(|aggregator| self.introduced_link(aggregator))).await;
+    }
+
     /// Whether there are aggregators, and each failed to answer last time.
     pub fn are_all_down(&self) -> bool {
         !self.aggregators.is_empty() && self.aggregators.iter().all(|it| it.peer.is_down())

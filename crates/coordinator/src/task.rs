@@ -42,7 +42,7 @@ impl PlannedTask {
         let (kind, cell): (fn(Cell) -> Task, _) = match &*self.task {
             Task::Save(cell) => (Task::Save, cell),
             Task::Load(cell) => (Task::Load, cell),
-            Task::Check(_) | Task::Rebuild(..) => return vec![self],
+            _ => return vec![self],
         };
         let ranges = plan::divide(cluster, cell.range, &cell.image);
         if ranges.len() == 1 {
@@ -67,7 +67,7 @@ impl PlannedTask {
     pub fn cell(&self) -> Option<SavedCell> {
         match &*self.task {
             Task::Save(cell) => Some(SavedCell { range: cell.range, owner: self.owner }),
-            Task::Load(_) | Task::Check(_) | Task::Rebuild(..) => None,
+            _ => None,
         }
     }
 

@@ -36,6 +36,7 @@ pub mod records;
 mod report;
 pub mod retry;
 pub mod roster;
+pub mod scatter;
 pub mod snapshot;
 mod spelling;
 pub mod strands;

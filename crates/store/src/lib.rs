@@ -21,7 +21,7 @@ mod testing;
 pub use backend::{SegmentReader, SegmentWriter, used_by};
 pub use folder::{Checkpoints, Folder, JobFile, JobFiles, Refusal, Save, StoredDraft, Voucher};
 pub use folder::{is_incomplete_array_list, read_array_list, write_array_list};
-pub use image::{Image, fill_window, filling_footprint};
+pub use image::{Image, StoredWindow, fill_window, filling_footprint};
 pub use refused_reads::RefusedReads;
 pub use servers::{OthersWait, Reader, Remote, Servers, Writer, rebuild_segment};
 pub use sheaf_core::durable::UnconfirmedParts;

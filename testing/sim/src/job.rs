@@ -95,6 +95,10 @@ impl Job {
             Script::Drawn(..) if world.has_large_shares() => {
                 rng.pick(&[&[0, 0][..], &[0, 0, 0], &[0, 0, 1], &[0, 1, 0, 1]]).to_vec()
             }
+            Script::Drawn(..) if world.has_many_nodes() => {
+                let nodes = rng.pick(&[3, 4, 5, 7, 10]);
+                (0..nodes + rng.below(3)).map(|rank| rank % nodes).collect()
+            }
             Script::Drawn(..) if rng.one_in(150) => {
                 world.count("trees of two levels");
                 (0..36).collect()
@@ -116,6 +120,7 @@ impl Job {
             ]),
         );
         let domains = if world.has_large_shares() { Domains::Local } else { domains };
+        let domains = if world.has_many_nodes() { Domains::Gather } else { domains };
         tracing::info!("lane {lane} starts a job, with ranks on nodes {nodes:?}");
         let world = world.clone();
         let job = Arc::new(Self {
@@ -359,6 +364,7 @@ impl Job {
         let newest = history.readable(&file.name).pop();
         let (last, old_size) =
             newest.map_or((0, None), |image| (image.number.0, Some(image.size())));
+        let saves = if self.world.has_many_nodes() { saves / 2 } else { saves };
         let is_save = rng.below(8) < saves || (last == 0 && !rng.one_in(8));
         let resized = || rng.within(0..=file.limit);
         let size = old_size.filter(|_| !is_save || !rng.one_in(3)).unwrap_or_else(resized);

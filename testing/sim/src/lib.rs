@@ -112,6 +112,10 @@ pub enum Scenario {
     Strands,
     /// The same in a folder, where ranks also fill windows.
     FolderStrands,
+    /// As `Jobs`, where many nodes gather their saves, and restart on other grids.
+    Regrid,
+    /// The same in a folder.
+    FolderRegrid,
     /// A server is lost or crawls in the middle of a large save, which must not take much longer.
     LostServer,
     /// A node is cut off from the aggregators, which must go on with the other nodes.
@@ -254,9 +258,10 @@ pub fn simulate(
         }
         Scenario::StalledJobs => scripted::stalled_jobs::shrink(&mut cluster),
         Scenario::PausedRank if rng.one_in(3) => cluster.aggregators.clear(),
-        Scenario::Strands => cluster.aggregators.clear(),
+        Scenario::Strands | Scenario::Regrid => cluster.aggregators.clear(),
         Scenario::Segments
         | Scenario::FolderStrands
+        | Scenario::FolderRegrid
         | Scenario::Rivals
         | Scenario::SegmentsCloses
         | Scenario::FailingTwice
@@ -308,6 +313,8 @@ pub fn simulate(
     let world = World::new(rng, Arc::new(cluster), bug);
     let has_large_shares = matches!(scenario, Scenario::Strands | Scenario::FolderStrands);
     world.has_large_shares.store(has_large_shares, Relaxed);
+    let has_many_nodes = matches!(scenario, Scenario::Regrid | Scenario::FolderRegrid);
+    world.has_many_nodes.store(has_many_nodes, Relaxed);
     let logger = |level| {
         let logger = tracing_subscriber::fmt().with_max_level(level).with_target(false);
         tracing::subscriber::set_default(logger.with_timer(LogPrefix(world.clone())).finish())

@@ -69,6 +69,16 @@ fn every_promise_holds_when_ranks_move_their_own_bytes() {
 }
 
 #[test]
+fn every_promise_holds_in_restarts_on_other_grids() {
+    let listed = "\
+        scattered, updates scattered, cleared before scattering, letters relayed, revoked, \
+        fault Cut, fault Kill, fault Pause, status Ok, status PeerLost, \
+        injected at Step(RankCopying), injected at Step(WindowFilled)";
+    holds(Scenario::Regrid, SEEDS / 24, listed);
+    holds(Scenario::FolderRegrid, SEEDS / 24, listed);
+}
+
+#[test]
 fn a_lost_or_crawling_server_adds_little_to_a_save() {
     let listed =
         "timed Restart, timed PowerLoss, timed Isolation, timed Crawl, aggregated in the job";

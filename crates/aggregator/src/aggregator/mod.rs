@@ -7,7 +7,9 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_core::image::{LostParts, Segment};
 use sheaf_core::message::aggregator::{AggregatorError, Done, Introduce, RunTask, Task};
+use sheaf_core::message::post::Pass;
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
+use sheaf_core::scatter::Groups;
 use sheaf_core::{NodeId, SheafError, Status, Traffic, timeouts};
 use sheaf_net::{Incoming, Link, Step};
 use sheaf_store::{OthersWait, SegmentReader, SegmentWriter};
@@ -16,6 +18,7 @@ use crate::local::HomeNode;
 use crate::meter::{ByteCounter, Meter};
 use crate::nodes::Nodes;
 use crate::resources::Resources;
+use crate::scatter::Scattering;
 use crate::stall::TaskGuard;
 use crate::strands::StrandedTask;
 use crate::turns::{Applicant, Pace, Turn};
@@ -64,7 +67,12 @@ impl Aggregator {
         if runs.iter().any(|(known, _)| *known == link) {
             return;
         }
-        runs.push((link.clone(), Arc::new(nodes)));
+        let nodes = Arc::new(nodes);
+        let own = request.0.iter().position(|node| self.home.local_node(node).is_some());
+        if let (Some(post), Some(own)) = (&self.home.post, own) {
+            post.introduce(nodes.clone(), NodeId(own as u32));
+        }
+        runs.push((link.clone(), nodes));
         let all = self.runs.clone();
         let forget = async move {
             link.closed().await;
@@ -139,6 +147,12 @@ impl Aggregator {
                 Task::Save(cell) => save::save(walker(cell).into(), request, 0).await,
                 Task::Load(cell) => load::load(walker(cell).into()).await,
                 Task::Check(cell) => save::check(walker(cell).into()).await,
+                Task::Scatter(cell, pass, pages) => {
+                    self.scattering(request, nodes, *pass, &counter)?.scatter(cell, pages).await
+                }
+                Task::Clear(_, pass) => {
+                    self.scattering(request, nodes, *pass, &counter)?.clear(&holders).await
+                }
                 Task::Rebuild(segment, lost) => {
                     self.rebuild(request, nodes, segment, lost, counter).await
                 }
@@ -217,6 +231,26 @@ impl Aggregator {
         let runs = self.runs.lock();
         let nodes = runs.iter().find(|(known, _)| known == link).map(|(_, nodes)| nodes.clone());
         nodes.ok_or_else(not_introduced)
+    }
+
+    fn scattering(
+        &self,
+        request: &RunTask,
+        nodes: &Arc<Nodes>,
+        pass: Pass,
+        counter: &ByteCounter,
+    ) -> Result<Arc<Scattering>, AggregatorError> {
+        let outside = || AggregatorError::Node("only an aggregator in the job can scatter".into());
+        Ok(Arc::new(Scattering {
+            resources: self.resources.clone(),
+            post: self.home.post.clone().ok_or_else(outside)?,
+            reader: self.resources.reader(request, self.others_have_tasks(nodes)),
+            attempt: request.attempt,
+            pass,
+            groups: Groups::of(nodes.count()),
+            counter: counter.clone(),
+            done: Mutex::default(),
+        }))
     }
 
     async fn rebuild(

@@ -1,13 +1,16 @@
 //! Turning a call into tasks for the aggregators: by gathering on each node, or by the exchange.
 
+mod scattering;
+
 use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
 use sheaf_core::image::Manifest;
 use sheaf_core::layers::{Compaction, plan_compactions};
 use sheaf_core::message::aggregator::{Cell, Task};
 use sheaf_core::message::job::TakeCensus;
+use sheaf_core::message::post::Pass;
 use sheaf_core::plan::gather::{self, Holdings};
 use sheaf_core::plan::{self, CellStats, Census, Domains, Sketch};
-use sheaf_core::{ByteRange, Cluster};
+use sheaf_core::{ByteRange, Cluster, scatter};
 
 use crate::task::PlannedTask;
 use crate::tree::JobTree;
@@ -31,6 +34,22 @@ pub struct SavePlan {
     pub compactions: Vec<Compaction>,
     /// The pieces that are known not to overlap once all tasks have succeeded.
     pub fingerprint: Option<Fingerprint>,
+}
+
+/// Tasks of a read, which must all be done before those of the next pass begin.
+pub struct LoadPass {
+    pub tasks: Vec<PlannedTask>,
+    pub moves: Moves,
+}
+
+/// How many bytes some tasks must take from the ranks, or give to them.
+#[derive(Clone, Copy)]
+pub enum Moves {
+    /// All that the ranks have declared.
+    All,
+    Exactly(u64),
+    /// Those that one layer happens to hold.
+    Some,
 }
 
 impl Planner<'_> {
@@ -107,20 +126,34 @@ impl Planner<'_> {
         SavePlan { tasks, old, compactions, fingerprint: None }
     }
 
-    /// Plans a read of `image`, which has `size` bytes.
-    pub async fn load(&self, sketch: Sketch, size: u64, image: Manifest) -> Vec<PlannedTask> {
+    /// Plans a read of `image`, which has `size` bytes. No pass of the call may have had a number from
+    /// `first_pass` on.
+    pub async fn load(
+        &self,
+        sketch: Sketch,
+        size: u64,
+        image: Manifest,
+        first_pass: Pass,
+    ) -> Vec<LoadPass> {
         let image = image.without_parts();
+        let in_one_pass = |tasks| vec![LoadPass { tasks, moves: Moves::All }];
         if let Some(tasks) = self.load_node_by_node(size, &image).await {
-            return tasks;
+            return in_one_pass(tasks);
         }
         let (mut cells, _) = self.cut_and_count(sketch, &image, size).await;
+        if matches!(self.domains, Domains::Local | Domains::Gather)
+            && self.tree.has_memory_to_scatter()
+            && let Some(plan) = scatter::plan(self.cluster, &image, &cells)
+        {
+            return self.scattered(plan, first_pass);
+        }
         if image.is_interleaved() {
             cells = gather::coarsen(self.cluster, &cells);
         }
         let load =
             |(range, stats)| PlannedTask::for_range(Task::Load, range, stats, image.cut_to(range));
         cells.retain(|(_, stats)| stats.bytes > 0);
-        self.divided(cells.into_iter().map(load))
+        in_one_pass(self.divided(cells.into_iter().map(load)))
     }
 
     /// Plans a read in which each node asks for what one node saved, if this is such a read.

@@ -49,6 +49,10 @@ impl<T: Counted> JobTree for T {
         unreachable!("the planner only counts")
     }
 
+    fn has_memory_to_scatter(&self) -> bool {
+        true
+    }
+
     fn renewers(&self, _: AttemptId) -> Vec<Proxy<'_>> {
         unreachable!("the planner only counts")
     }
@@ -77,7 +81,7 @@ impl Job {
 
     fn load(&self, image: Manifest) -> Vec<PlannedTask> {
         self.plan(Domains::Local, async |planner, sketch| {
-            planner.load(sketch, self.bytes, image).await
+            planner.load(sketch, self.bytes, image, Pass(1)).await.remove(0).tasks
         })
     }
 }

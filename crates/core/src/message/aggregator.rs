@@ -9,12 +9,14 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::job::Node;
+use super::post::Pass;
 use crate::codec::{at_most, checked};
 use crate::folder::Format;
 use crate::image::{LostParts, Manifest, Segment};
 use crate::memory::NoMemory;
 use crate::plan::NodeSet;
 use crate::roster::Roster;
+use crate::scatter::Pages;
 use crate::table::MAX_BUFFER;
 use crate::{
     AggregatorId, AttemptId, ByteRange, Epoch, NodeId, ObjectId, ServerId, SheafError, Status,
@@ -81,14 +83,24 @@ pub enum Task {
     Check(Cell),
     /// Make a segment with the same bytes and full redundancy, that uses no lost part.
     Rebuild(Arc<Segment>, LostParts),
+    /// Send what the segments of a cell's image hold within some pages to the ranks that ask for it.
+    Scatter(Cell, Pass, Pages),
+    /// Have the ranks of a cell's nodes fill all their pieces with zeros.
+    Clear(Cell, Pass),
 }
 
 impl Task {
     /// Whether the task needs lists or bytes from `node`.
     pub fn needs(&self, node: NodeId) -> bool {
+        self.cell().is_some_and(|cell| cell.nodes.contains(node))
+    }
+
+    /// Its cell. A rebuild has none.
+    pub fn cell(&self) -> Option<&Cell> {
         match self {
-            Self::Save(cell) | Self::Load(cell) | Self::Check(cell) => cell.nodes.contains(node),
-            Self::Rebuild(..) => false,
+            Self::Save(cell) | Self::Load(cell) | Self::Check(cell) => Some(cell),
+            Self::Scatter(cell, ..) | Self::Clear(cell, _) => Some(cell),
+            Self::Rebuild(..) => None,
         }
     }
 }

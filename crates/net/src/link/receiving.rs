@@ -91,6 +91,8 @@ impl Link {
         let (Label::Request { kind, .. }, Some(budget)) = (label, &service.admission) else {
             return Buffer::new(length);
         };
+        let apart = service.admission_apart.as_ref().filter(|(wanted, _)| *wanted == kind);
+        let budget = apart.map_or(budget, |(_, budget)| budget);
         self.0.admitting.store(true, Relaxed);
         let arena = service.arena.as_ref().filter(|(wanted, _)| *wanted == kind);
         let shared = OptionFuture::from(arena.map(|(_, arena)| arena.buffer(length))).await;

@@ -63,6 +63,8 @@ pub struct Service {
     pub(crate) admission: Option<Budget>,
     /// The bulk data of this kind of request goes into this arena instead, unless it is closed.
     pub(crate) arena: Option<(u8, Arena)>,
+    /// The bulk data of this kind of request waits for this budget instead.
+    pub(crate) admission_apart: Option<(u8, Budget)>,
 }
 
 impl Service {
@@ -83,12 +85,19 @@ pub struct Router<S> {
     handlers: BTreeMap<u8, Handler>,
     admission: Option<Budget>,
     arena: Option<(u8, Arena)>,
+    admission_apart: Option<(u8, Budget)>,
 }
 
 impl<S: Send + Sync + 'static> Router<S> {
     /// Answers nothing yet.
     pub fn new(state: Arc<S>) -> Self {
-        Self { state, handlers: BTreeMap::new(), admission: None, arena: None }
+        Self {
+            state,
+            handlers: BTreeMap::new(),
+            admission: None,
+            arena: None,
+            admission_apart: None,
+        }
     }
 
     /// Answers requests of one kind with `handler`.
@@ -139,9 +148,16 @@ impl<S: Send + Sync + 'static> Router<S> {
         Self { arena: Some((R::KIND, arena)), ..self }
     }
 
+    /// As [`Self::admitting`], with a `budget` of its own for one kind of request. A request that is passed on
+    /// needs that: two processes could otherwise fill their budgets with requests that wait for each other.
+    pub fn admitting_apart<R: Request>(self, budget: Budget) -> Self {
+        Self { admission_apart: Some((R::KIND, budget)), ..self }
+    }
+
     /// The service.
     pub fn build(self) -> Service {
-        Service { handlers: Arc::new(self.handlers), admission: self.admission, arena: self.arena }
+        let Self { handlers, admission, arena, admission_apart, .. } = self;
+        Service { handlers: Arc::new(handlers), admission, arena, admission_apart }
     }
 }
 

@@ -29,6 +29,10 @@ impl JobTree for Leader {
         self.ping_children().then(or_wait_forever).boxed()
     }
 
+    fn has_memory_to_scatter(&self) -> bool {
+        self.settings.memory_group.is_none()
+    }
+
     fn renewers(&self, id: AttemptId) -> Vec<Proxy<'_>> {
         let ask = |leader: Neighbour| async move { leader.call(&Renew(id)).await.unwrap_or(false) };
         self.state

@@ -17,11 +17,13 @@ use sheaf_core::message::job::{
     CopyResult, Deliver, DeliverWindow, Describe, Direction, List, Listed, NotMoved, PingRanks,
     Pull, RankRanges, Stale, WindowMap,
 };
+use sheaf_core::message::post::{ClearRank, PaintRank, Pass, Relay};
 use sheaf_core::message::rank::{FillWindow, RunStrand, StrandProgress};
 use sheaf_core::strands::Crew;
 use sheaf_core::{AttemptId, ObjectId, Rank, timeouts};
 use sheaf_net::{
-    Answer, Buffer, Incoming, Link, LinkError, Permit, Router, Service, SlotGuard, ensure_room,
+    Answer, Budget, Buffer, Incoming, Link, LinkError, Permit, Router, Service, SlotGuard,
+    ensure_room,
 };
 
 use super::arenas::ReleaseSlots;
@@ -31,6 +33,8 @@ use crate::permits::{PermitHolder, TransferPermits};
 
 /// The most pieces that one listing has, however many are asked for.
 const MAX_LISTED: u32 = 1 << 16;
+/// How many stripes' worth of other nodes' bytes a leader may be relaying at a time.
+const STRIPES_RELAYED: usize = 16;
 
 impl Leader {
     pub(super) fn exchange_service(self: &Arc<Self>) -> Service {
@@ -55,6 +59,7 @@ impl Leader {
             .sharing::<DeliverWindow>(self.arenas.remote.clone())
             .including(&aggregator)
             .admitting(self.budget.clone())
+            .admitting_apart::<Relay>(Budget::new(STRIPES_RELAYED * cluster.stripe as usize))
             .build()
     }
 
@@ -158,6 +163,32 @@ impl LocalNode for Leader {
             async move { link.exchange(&Deliver(pull), vec![bytes]).await.map_err(not_moved)?.0 }
         });
         try_join_all(deliveries).await.map(drop)
+    }
+
+    async fn paint(
+        &self,
+        rank: Rank,
+        request: PaintRank,
+        bytes: Vec<Bytes>,
+    ) -> Result<(), NotMoved> {
+        let link = self
+            .state
+            .read(|state| state.ranks.get(&rank).filter(|_| state.is_in(request.attempt)).cloned());
+        link.ok_or(Stale)?.exchange(&request, bytes).await.map_err(not_moved)?.0
+    }
+
+    async fn clear(&self, attempt: AttemptId, pass: Pass) -> Result<u64, Stale> {
+        let links = self.state.read(|state| state.is_in(attempt).then(|| state.rank_links()));
+        let clear = |link: Link| async move {
+            let mut request = ClearRank { attempt, pass, from: 0 };
+            let mut cleared = 0;
+            while let (bytes @ 1.., next) = link.call(&request).await.unwrap_or(Err(Stale))? {
+                cleared += bytes;
+                request.from = next;
+            }
+            Ok::<u64, Stale>(cleared)
+        };
+        Ok(try_join_all(links.ok_or(Stale)?.into_iter().map(clear)).await?.into_iter().sum())
     }
 
     fn shared_buffer(&self, length: usize) -> Option<(Buffer, SlotGuard)> {

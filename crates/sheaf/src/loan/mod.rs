@@ -3,6 +3,8 @@
 //! Only the rank's own process ever touches the buffer, and only under a lock that the call takes
 //! before it returns. So no pause, here or anywhere else, can make a copy land late.
 
+mod painting;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,6 +14,7 @@ use sheaf_core::message::job::{
     CopyResult, CopyShared, Deliver, Direction, NotMoved, PingRanks, Pull, RankPlaces, RankRanges,
     RollCall, SharedName, Stale,
 };
+use sheaf_core::message::post::Pass;
 use sheaf_core::table::Table;
 use sheaf_core::tree::Attendance;
 use sheaf_core::{AttemptId, ByteRange};
@@ -45,6 +48,8 @@ pub struct Lender {
     budget: Budget,
     /// The leader's slots that this rank has mapped so far.
     slots: Mutex<Vec<SharedMemory>>,
+    /// The latest pass of which the rank has taken bytes, and its call.
+    newest_pass: Mutex<Option<(AttemptId, Pass)>>,
     pub attendance: Mutex<Attendance>,
 }
 
@@ -66,6 +71,7 @@ impl Lender {
             loan: RwLock::default(),
             budget: Budget::new(room),
             slots: Mutex::default(),
+            newest_pass: Mutex::default(),
             attendance: Mutex::default(),
         })
     }
@@ -75,6 +81,8 @@ impl Lender {
         Router::new(self.clone())
             .on(Self::pull)
             .on(Self::deliver)
+            .on(Self::paint)
+            .on(Self::clear)
             .on(Self::copy_shared)
             .on(Self::ping)
             .on(Self::answer_roll_call)

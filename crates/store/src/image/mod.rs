@@ -6,6 +6,7 @@
 mod filling;
 mod indexes;
 mod runs;
+mod stored_window;
 #[cfg(test)]
 mod tests;
 
@@ -24,6 +25,7 @@ use sheaf_net::{Budget, Permit};
 
 pub use self::filling::{fill_window, filling_footprint};
 use self::indexes::{EntryRange, Indexes, Stretch};
+pub use self::stored_window::StoredWindow;
 use crate::SegmentReader;
 
 /// The stripes' worth of memory for the indexes of an image, unless its user has less to spare.

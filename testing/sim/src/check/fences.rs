@@ -15,6 +15,7 @@ use sheaf_catalog::Snapshot;
 use sheaf_core::codec::decode;
 use sheaf_core::message::Request;
 use sheaf_core::message::aggregator::{RunTask, Task};
+use sheaf_core::message::post::Relay;
 use sheaf_core::message::rank::{FillWindow, RunStrand, StrandWork};
 use sheaf_core::plan::NodeSet;
 use sheaf_core::{AttemptId, ByteRange, Epoch, timeouts};
@@ -62,6 +63,9 @@ impl Fences {
             }
             None => {}
         }
+        if request::<Relay>(frame).is_some() {
+            world.count("letters relayed");
+        }
         let Some(RunTask { attempt, epoch, task, .. }) = request(frame) else { return };
         let prompt_since = *first_grant.get_or_insert(world.now());
         if world.cluster.aggregators.is_empty() {
@@ -72,15 +76,21 @@ impl Fences {
                 "aggregated in the job"
             });
         }
-        if matches!(*task, Task::Check(_)) {
-            world.count("checks for overlaps");
+        match &*task {
+            Task::Check(_) => world.count("checks for overlaps"),
+            Task::Clear(..) => world.count("cleared before scattering"),
+            Task::Scatter(cell, ..) if cell.image.fingerprint_key().is_some() => {
+                world.count("scattered")
+            }
+            Task::Scatter(..) => world.count("updates scattered"),
+            _ => {}
         }
         let (range, nodes) = match &*task {
             Task::Save(cell) => {
                 (!cell.image.layers.is_empty()).then(|| world.count("compacted"));
                 (cell.range, cell.nodes.clone())
             }
-            Task::Rebuild(..) | Task::Load(_) | Task::Check(_) => Default::default(),
+            _ => Default::default(),
         };
         let mut attempts = self.0.lock();
         let Epochs { granted, fenced_at, replaced } = attempts.entry(attempt).or_default();
