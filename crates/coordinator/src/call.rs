@@ -271,12 +271,13 @@ impl<'a> RunningCall<'a> {
         // The read may be running again after a repair. Each earlier pass has used up an epoch.
         let first_pass = Pass(self.attempt.last_epoch.0 + 1);
         let passes = self.planner().load(summary.sketch, kept.size, image, first_pass).await;
+        let is_scattered = |planned: &PlannedTask| matches!(*planned.task, Task::Scatter(..));
+        if passes.iter().any(|pass| pass.tasks.iter().any(is_scattered)) {
+            // Nodes that get no task may still have to relay, or to keep a page.
+            self.attempt.pool.introduce_all().await;
+        }
         let mut phases = Phases::default();
         for LoadPass { tasks, moves } in passes {
-            if tasks.iter().any(|planned| matches!(*planned.task, Task::Scatter(..))) {
-                // Nodes that get no task may still have to relay, or to keep a page.
-                self.attempt.pool.introduce_all().await;
-            }
             self.transfer(&tasks, moves).await?;
             phases.plan += self.attempt.report.phases.plan;
             phases.transfer += self.attempt.report.phases.transfer;

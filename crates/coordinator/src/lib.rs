@@ -15,6 +15,7 @@ mod commit;
 mod context;
 mod coordinator;
 mod crowding;
+mod deputy;
 mod dispatch;
 mod durable;
 mod events;
@@ -47,6 +48,7 @@ pub use client::{
 };
 pub use context::Context;
 pub use coordinator::Coordinator;
+pub use deputy::deputy_service;
 pub use maintenance::Maintenance;
 pub use sheaf_core::draft::OpenFlags;
 pub use tree::{JobTree, Proxy};

@@ -72,6 +72,27 @@ impl RunTask {
     }
 }
 
+/// Makes a leader a deputy of the root, which gives this introduction to the nodes that it passes tasks on to.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Appoint(pub Introduce);
+
+/// Has a deputy tell the run's nodes to the aggregator of one of them. The reply is whether it could.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct IntroduceMember(pub NodeId);
+
+/// Has a deputy give a task to the aggregator of a node. Withdrawing the request stops the task.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PassOn(pub NodeId, pub RunTask);
+
+/// Why a deputy has no answer from an aggregator.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum NotPassedOn {
+    /// The deputy has not sent the task, and never will.
+    NotSent,
+    /// Its link failed for this reason after it had sent the task, which may still be running.
+    NotAnswered(String),
+}
+
 /// Something that any aggregator can do, any number of times.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Task {
@@ -199,4 +220,7 @@ impl AggregatorError {
 requests! {
     64: Introduce => ();
     65: RunTask => Result<Done, AggregatorError>;
+    94: Appoint => ();
+    95: IntroduceMember => bool;
+    96: PassOn => Result<Result<Done, AggregatorError>, NotPassedOn>;
 }

@@ -43,6 +43,13 @@ impl Groups {
         in_row(self.group_of(from) % (self.nodes / self.count))
     }
 
+    /// The node through which the root gives tasks to `node`, unless it gives them itself. Deputies are the
+    /// second row, since the first has the root, and nodes that have children in the tree.
+    pub fn deputy(self, node: NodeId) -> Option<NodeId> {
+        let deputy = NodeId(self.count + self.group_of(node));
+        (node != NodeId(0) && node != deputy && deputy.0 < self.nodes).then_some(deputy)
+    }
+
     /// The nodes that may keep the page with this `number`, in order of preference.
     pub fn keepers(self, number: u32) -> impl Iterator<Item = NodeId> {
         // They are counted from the end, since the root has other work.

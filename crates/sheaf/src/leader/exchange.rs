@@ -58,6 +58,7 @@ impl Leader {
             .on(Self::on_deliver_window)
             .sharing::<DeliverWindow>(self.arenas.remote.clone())
             .including(&aggregator)
+            .including(&sheaf_coordinator::deputy_service(&self.context))
             .admitting(self.budget.clone())
             .admitting_apart::<Relay>(Budget::new(STRIPES_RELAYED * cluster.stripe as usize))
             .build()

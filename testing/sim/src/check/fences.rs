@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use sheaf_catalog::Snapshot;
 use sheaf_core::codec::decode;
 use sheaf_core::message::Request;
-use sheaf_core::message::aggregator::{RunTask, Task};
+use sheaf_core::message::aggregator::{PassOn, RunTask, Task};
 use sheaf_core::message::post::Relay;
 use sheaf_core::message::rank::{FillWindow, RunStrand, StrandWork};
 use sheaf_core::plan::NodeSet;
@@ -66,7 +66,16 @@ impl Fences {
         if request::<Relay>(frame).is_some() {
             world.count("letters relayed");
         }
-        let Some(RunTask { attempt, epoch, task, .. }) = request(frame) else { return };
+        let to_deputy = request(frame).map(|PassOn(_, grant)| grant);
+        let to_deputy = to_deputy.inspect(|_| world.count("granted through deputies"));
+        let Some(RunTask { attempt, epoch, task, .. }) = to_deputy.or_else(|| request(frame))
+        else {
+            return;
+        };
+        // A deputy passes a grant on later than it was made.
+        if self.0.lock().get(&attempt).is_some_and(|epochs| epochs.granted.contains_key(&epoch)) {
+            return;
+        }
         let prompt_since = *first_grant.get_or_insert(world.now());
         if world.cluster.aggregators.is_empty() {
             let is_rebuild = matches!(*task, Task::Rebuild(..));
