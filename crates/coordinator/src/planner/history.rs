@@ -165,3 +165,15 @@ fn tasks_that_were_joined_are_divided_again_and_still_cover_their_range() {
     };
     assert_eq!(tasks.iter().try_fold(0, next), Some(range.end));
 }
+
+#[test]
+fn a_task_for_a_range_of_the_widest_band_fits_in_a_frame() {
+    let file = File::gathered(4096 + 1024, 4096 + 1024, 2);
+    let range = ByteRange::at(0, file.size);
+    let image = file.image.without_parts();
+    let task = PlannedTask::for_range(Task::Load, range, CellStats::default(), image);
+    for part in task.divided(&cluster(10, 16)) {
+        // The rest is for 1,024 segments that start within the range.
+        assert!(encode(&part.task).len() < MAX_HEAD * 5 / 6);
+    }
+}

@@ -124,6 +124,18 @@ fn a_small_save_is_exchanged_unless_the_user_asks_for_gathering() {
 }
 
 #[test]
+fn four_thousand_nodes_that_all_interleave_are_gathered_if_they_can_scatter() {
+    let job = Job { nodes: 4096, bytes: 64 * MIB, piece: 2048, key: KEY };
+    for aggregators_in_job in [true, false] {
+        let cluster = Cluster { aggregators_in_job, ..cluster(10, 4096) };
+        let planner = Planner { cluster: &cluster, tree: &job, domains: Domains::Gather, key: KEY };
+        let sketch = Sketch::of([ByteRange::new(0, job.bytes)].into_iter(), job.bytes, MIB, 0);
+        let plan = planner.save(sketch, job.bytes, Manifest::default(), None);
+        assert_eq!(gathers(&plan.now_or_never().unwrap().tasks), aggregators_in_job);
+    }
+}
+
+#[test]
 fn tiny_pieces_are_never_gathered() {
     assert!(!gathers(&Job { bytes: MIB, piece: 128, ..LARGE }.first_save(Domains::Gather).tasks));
 }
