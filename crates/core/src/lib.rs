@@ -37,6 +37,7 @@ pub mod records;
 mod report;
 pub mod retry;
 pub mod roster;
+pub mod scatter;
 pub mod snapshot;
 mod spelling;
 pub mod strands;

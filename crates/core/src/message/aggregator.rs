@@ -9,12 +9,14 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::job::Node;
+use super::post::Pass;
 use crate::codec::{at_most, checked};
 use crate::folder::Format;
 use crate::image::{LostParts, Manifest, Segment};
 use crate::memory::NoMemory;
 use crate::plan::NodeSet;
 use crate::roster::Roster;
+use crate::scatter::Pages;
 use crate::table::MAX_BUFFER;
 use crate::{
     AggregatorId, AttemptId, ByteRange, Epoch, NodeId, ObjectId, ServerId, SheafError, Status,
@@ -70,6 +72,27 @@ impl RunTask {
     }
 }
 
+/// Makes a leader a deputy of the root, which gives this introduction to the nodes that it passes tasks on to.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Appoint(pub Introduce);
+
+/// Has a deputy tell the run's nodes to the aggregator of one of them. The reply is whether it could.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct IntroduceMember(pub NodeId);
+
+/// Has a deputy give a task to the aggregator of a node. Withdrawing the request stops the task.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PassOn(pub NodeId, pub RunTask);
+
+/// Why a deputy has no answer from an aggregator.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum NotPassedOn {
+    /// The deputy has not sent the task, and never will.
+    NotSent,
+    /// Its link failed for this reason after it had sent the task, which may still be running.
+    NotAnswered(String),
+}
+
 /// Something that any aggregator can do, any number of times.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Task {
@@ -81,14 +104,24 @@ pub enum Task {
     Check(Cell),
     /// Make a segment with the same bytes and full redundancy, that uses no lost part.
     Rebuild(Arc<Segment>, LostParts),
+    /// Send what the segments of a cell's image hold within some pages to the ranks that ask for it.
+    Scatter(Cell, Pass, Pages),
+    /// Have the ranks of a cell's nodes fill all their pieces with zeros.
+    Clear(Cell, Pass),
 }
 
 impl Task {
     /// Whether the task needs lists or bytes from `node`.
     pub fn needs(&self, node: NodeId) -> bool {
+        self.cell().is_some_and(|cell| cell.nodes.contains(node))
+    }
+
+    /// Its cell. A rebuild has none.
+    pub fn cell(&self) -> Option<&Cell> {
         match self {
-            Self::Save(cell) | Self::Load(cell) | Self::Check(cell) => cell.nodes.contains(node),
-            Self::Rebuild(..) => false,
+            Self::Save(cell) | Self::Load(cell) | Self::Check(cell) => Some(cell),
+            Self::Scatter(cell, ..) | Self::Clear(cell, _) => Some(cell),
+            Self::Rebuild(..) => None,
         }
     }
 }
@@ -187,4 +220,7 @@ impl AggregatorError {
 requests! {
     64: Introduce => ();
     65: RunTask => Result<Done, AggregatorError>;
+    94: Appoint => ();
+    95: IntroduceMember => bool;
+    96: PassOn => Result<Result<Done, AggregatorError>, NotPassedOn>;
 }
