@@ -112,7 +112,12 @@ impl<'a> RunningCall<'a> {
             Intent::SaveArrays { file, number } => {
                 let unlisted =
                     || Status::Invalid.because("a save of arrays came without their list");
-                let inventory = summary.inventory.take().ok_or_else(unlisted)?;
+                let declaration = summary.declaration.take().ok_or_else(unlisted)?;
+                let speaks_for_all = declaration.speaks_for_all();
+                let inventory = declaration.into_inventory().ok_or_else(unlisted)?;
+                if !speaks_for_all {
+                    return Ok(self.hand_back(inventory).await);
+                }
                 replicas.check(&inventory)?;
                 if !inventory.is_settled() {
                     return Ok(self.hand_back(inventory).await);
@@ -142,7 +147,7 @@ impl<'a> RunningCall<'a> {
     }
 
     /// Ends a call that saves nothing, and tells the ranks what they list together.
-    async fn hand_back(&self, inventory: Box<Inventory>) -> Outcome {
+    async fn hand_back(&self, inventory: Inventory) -> Outcome {
         // Only the tree carries the list. A rank that asks the catalog has given the run up, and needs none.
         let recorded = self.attempt.decide(Ok(Report::default())).await?;
         Ok(Report { inventory: Some(inventory.into()), ..recorded })

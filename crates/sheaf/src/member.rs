@@ -231,11 +231,11 @@ impl Member {
             }
         };
         let LastPieces { table, summary, .. } = self.last_pieces.insert(last);
-        let inventory = match arguments {
-            CallArguments::SaveArrays { inventory, .. } => Some(Box::new(inventory.clone())),
+        let declaration = match arguments {
+            CallArguments::SaveArrays { declaration, .. } => Some(Box::new(declaration.clone())),
             _ => None,
         };
-        Ok((CallSummary { intent, inventory, ..summary.clone() }, table.clone()))
+        Ok((CallSummary { intent, declaration, ..summary.clone() }, table.clone()))
     }
 
     /// Sends one batch at a time, so that this takes little memory however long the list is.

@@ -78,7 +78,7 @@ fn demand(choices: &mut Choices) -> Option<CallSummary> {
         bytes: 1,
         pieces: 1,
         sketch,
-        inventory: None,
+        declaration: None,
     };
     let hostile = choices.corrupt(&honest);
     hostile.clone().merge(hostile).ok()
