@@ -78,6 +78,8 @@ pub struct StoreTraits {
     pub has_machines: bool,
     /// The fewest groups for which a rank is given a [strand](crate::strands), and so files of its own.
     pub least_strand_groups: u64,
+    /// Whether a stripe is enough for that, on a node where ranks with little have much together.
+    pub has_short_strands: bool,
     /// Into how many windows a strand may cut a group, so that more ranks have room to work at once.
     pub most_windows_a_group: u64,
 }
@@ -90,6 +92,7 @@ impl StoreTraits {
         has_machines: true,
         // A segment costs each of its servers a file and a sync.
         least_strand_groups: 4,
+        has_short_strands: false,
         // A shorter window has shorter stripes, which disks write more slowly.
         most_windows_a_group: 2,
     };
@@ -101,6 +104,7 @@ impl StoreTraits {
         lapse_ends_run: false,
         has_machines: false,
         least_strand_groups: 1,
+        has_short_strands: true,
         most_windows_a_group: 8,
     };
 }

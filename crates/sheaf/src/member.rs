@@ -14,7 +14,7 @@ use sheaf_core::digest::Digest;
 use sheaf_core::memory::{NoMemory, try_vec};
 use sheaf_core::message::job::{Arrive, Describe, Enter, Greet, Leave, Welcome};
 use sheaf_core::message::rank::OfferCores;
-use sheaf_core::strands::Cores;
+use sheaf_core::strands::{Cores, least_to_offer};
 use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
 use sheaf_core::table::{BadPiece, Overlaps, Table};
 use sheaf_core::tree::{RankAction, RankEvent, RankProtocol};
@@ -171,8 +171,7 @@ impl Member {
 
     /// Tells the leader whether this rank can work in a call in which it has so many `bytes`.
     async fn offer_cores(&mut self, bytes: u64) {
-        // A small call would lose more by this message than it could gain.
-        let is_large = bytes >= self.context.cluster.group_bytes();
+        let is_large = bytes >= least_to_offer(&self.context.cluster);
         let can_work = self.may_work && is_large && !self.is_in_background;
         let offer = can_work.then(|| self.context.host.cores());
         if std::mem::replace(&mut self.offered, offer) != offer {

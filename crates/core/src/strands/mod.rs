@@ -28,6 +28,9 @@ use crate::{ByteRange, Cluster, Rank};
 const LEAST_STRANDS: u64 = 8;
 /// No rank's bytes are cut into strands of fewer groups than this.
 const LEAST_GROUPS_WHEN_CUT: u64 = 4;
+/// Ranks with little get strands if they would leave the leader so many groups. One core takes longer
+/// to move those than the ranks take to make a file each.
+const GROUPS_FOR_SHORT_STRANDS: u64 = 4;
 /// Pieces that are smaller than a stripe by this factor, on average, are better merged with those of
 /// the node's other ranks. Each takes a line in an index.
 const STRIPE_TO_LEAST_PIECE: u64 = 1024;
@@ -166,10 +169,11 @@ impl Crew {
         }
         let group = cluster.group_bytes();
         let total = self.lists.bytes_within(range);
+        let least = self.least_strand(cluster, range);
         let of_rank = |rank: &Rank| {
             let list = self.lists.of(*rank)?;
             let bytes = list.bytes_within(range);
-            if bytes < cluster.traits.least_strand_groups * group {
+            if bytes < least {
                 return None;
             }
             let most = (bytes / (LEAST_GROUPS_WHEN_CUT * group)).max(1);
@@ -185,6 +189,21 @@ impl Crew {
         strands.sort_by_key(|(_, own)| Reverse(own[0].bytes));
         strands
     }
+
+    /// The fewest bytes of `range` for which a rank is given a strand.
+    fn least_strand(&self, cluster: &Cluster, range: ByteRange) -> u64 {
+        let usual = cluster.traits.least_strand_groups * cluster.group_bytes();
+        let lists = self.offers.keys().filter_map(|rank| self.lists.of(*rank));
+        let shares = lists.map(|list| list.bytes_within(range));
+        let short: u64 = shares.filter(|bytes| (cluster.stripe..usual).contains(bytes)).sum();
+        let is_much = short >= GROUPS_FOR_SHORT_STRANDS * cluster.group_bytes();
+        if cluster.traits.has_short_strands && is_much { cluster.stripe } else { usual }
+    }
+}
+
+/// The fewest bytes with which a rank offers its cores. With fewer, the message costs more than it gains.
+pub fn least_to_offer(cluster: &Cluster) -> u64 {
+    if cluster.traits.has_short_strands { cluster.stripe } else { cluster.group_bytes() }
 }
 
 /// The ranks that should fill windows: one for each core that neither another nor the `leader` uses.

@@ -39,6 +39,18 @@ fn a_rank_has_strands_in_proportion_to_its_bytes_and_they_cover_those() {
 }
 
 #[test]
+fn ranks_with_little_have_strands_in_a_folder_if_they_have_much_together() {
+    let servers = cluster(10, 0);
+    let mut folder = servers.clone();
+    folder.traits.has_short_strands = true;
+    let count = |cluster, shares: &[u64]| crew(shares).to_save(cluster, ByteRange::ALL).len();
+    assert_eq!(count(&folder, &[2; 16]), 16);
+    assert_eq!(count(&folder, &[2; 15]), 0);
+    assert_eq!(count(&folder, &[100, 100, 2, 2]), 2);
+    assert_eq!(count(&servers, &[2; 16]), 0);
+}
+
+#[test]
 fn a_rank_that_is_not_waiting_has_no_strand_and_nor_has_one_alone() {
     let mut crew = crew(&[40, 40, 40]);
     crew.offers.remove(&Rank(1));
