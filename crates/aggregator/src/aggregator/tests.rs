@@ -70,6 +70,7 @@ impl Leader {
         Answer {
             reply: Ok(()),
             permit: None,
+            checksum: None,
             bulk: vec![Bytes::from(vec![0; (end - start - 1) as usize])],
         }
     }

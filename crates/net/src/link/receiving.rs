@@ -39,6 +39,7 @@ impl Link {
             let (mut head, length) = next?;
             let label = Label::detach(&mut head)?;
             let mut bulk = Bytes::new();
+            let mut unchecked = None;
             if length > 0 {
                 let _keep_alive = self.keep_alive();
                 let Ok(mut buffer) = self.admit(label, length, &service).await else {
@@ -46,10 +47,15 @@ impl Link {
                     self.fail_for_lack_of_memory(label, length);
                     continue;
                 };
-                receiver.bulk(&mut buffer).await?;
+                match label {
+                    Label::Request { kind, .. } if service.checks_itself == Some(kind) => {
+                        unchecked = receiver.unchecked_bulk(&mut buffer).await?;
+                    }
+                    _ => receiver.bulk(&mut buffer).await?,
+                }
                 bulk = buffer.freeze();
             }
-            self.act_on(label, head, bulk, &service)?;
+            self.act_on(label, head, bulk, unchecked, &service)?;
         }
     }
 
@@ -120,11 +126,12 @@ impl Link {
         label: Label,
         head: Vec<u8>,
         bulk: Bytes,
+        unchecked: Option<u32>,
         service: &Service,
     ) -> Result<(), Malformed> {
         match label {
             Label::Request { id, kind } => {
-                let answer = service.answer(kind, &head, bulk, self.clone())?;
+                let answer = service.answer(kind, &head, bulk, unchecked, self.clone())?;
                 self.start_answer(id, head.len(), answer)?;
             }
             Label::Reply { id } => {

@@ -109,7 +109,9 @@ impl Leader {
         Incoming { request, .. }: Incoming<Pull>,
     ) -> Answer<Result<(), NotMoved>> {
         match self.pull_from_ranks(&request).await {
-            Ok((bulk, permit)) => Answer { reply: Ok(()), bulk, permit: Some(permit) },
+            Ok((bulk, permit)) => {
+                Answer { reply: Ok(()), bulk, checksum: None, permit: Some(permit) }
+            }
             Err(refusal) => Err(refusal).into(),
         }
     }
