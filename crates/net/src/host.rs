@@ -20,7 +20,7 @@ use sheaf_core::message::job::SharedName;
 use sheaf_core::strands::Cores;
 
 use crate::{
-    Address, DiskAccess, FileSystem, InjectedBug, Interface, Listener, Pipe, SharedMemory, Step,
+    Address, DiskAccess, InjectedBug, Interface, Listener, Mount, Pipe, SharedMemory, Step,
 };
 
 /// What a machine must provide. Roles use it through [`Host`].
@@ -67,7 +67,7 @@ pub trait Machine: Send + Sync + 'static {
         std::future::ready(None).boxed()
     }
     /// The shared folder, if this process saves to one and not to a cluster.
-    fn file_system(&self) -> Option<Arc<dyn FileSystem>> {
+    fn mount(&self) -> Option<Arc<Mount>> {
         None
     }
     /// New memory that other processes of this machine can map, if it has such a thing.
@@ -82,8 +82,12 @@ pub trait Machine: Send + Sync + 'static {
     fn cores(&self) -> Cores {
         Cores { first: 0, count: u32::MAX }
     }
-    /// Lets this process free the space of large files on these `cores`, each in turn, and not on its own.
+    /// Names the `cores` that [`Self::on_borrowed_core`] uses, each in turn.
     fn borrow_cores(&self, _cores: Vec<u32>) {}
+    /// Does `work`, which blocks, on the core of another rank of this node, if any has been named.
+    fn on_borrowed_core(&self, work: &dyn Fn() -> io::Result<()>) -> io::Result<()> {
+        work()
+    }
     /// This process.
     fn identity(&self) -> Identity;
     /// Lets a test inject a fault at a named moment.

@@ -45,7 +45,7 @@ const MAX_WINDOWS: u32 = 4;
 /// The longest index that a rank reads.
 const MAX_INDEX: u64 = 512 << 10;
 /// The most ranks of a node that fill windows. There are no slots for more.
-const MAX_FILLERS: usize = 10;
+const MAX_FILLERS: usize = 15;
 /// How many cores a leader's own threads can keep busy.
 const LEADER_CORES: u32 = 4;
 
@@ -156,7 +156,7 @@ impl Crew {
         })
     }
 
-    /// Gives `cut` the list of each rank that has enough in `range`, its bytes there, and how many strands
+    /// Gives `cut` the list of each rank that has enough, its bytes in `range`, and how many strands
     /// those should be.
     fn share_out(
         &self,
@@ -169,11 +169,11 @@ impl Crew {
         }
         let group = cluster.group_bytes();
         let total = self.lists.bytes_within(range);
-        let least = self.least_strand(cluster, range);
+        let least = self.least_strand(cluster);
         let of_rank = |rank: &Rank| {
             let list = self.lists.of(*rank)?;
             let bytes = list.bytes_within(range);
-            if bytes < least {
+            if bytes == 0 || list.bytes_within(ByteRange::ALL) < least {
                 return None;
             }
             let most = (bytes / (LEAST_GROUPS_WHEN_CUT * group)).max(1);
@@ -190,11 +190,11 @@ impl Crew {
         strands
     }
 
-    /// The fewest bytes of `range` for which a rank is given a strand.
-    fn least_strand(&self, cluster: &Cluster, range: ByteRange) -> u64 {
+    /// The fewest bytes for which a rank is given a strand.
+    fn least_strand(&self, cluster: &Cluster) -> u64 {
         let usual = cluster.traits.least_strand_groups * cluster.group_bytes();
         let lists = self.offers.keys().filter_map(|rank| self.lists.of(*rank));
-        let shares = lists.map(|list| list.bytes_within(range));
+        let shares = lists.map(|list| list.bytes_within(ByteRange::ALL));
         let short: u64 = shares.filter(|bytes| (cluster.stripe..usual).contains(bytes)).sum();
         let is_much = short >= GROUPS_FOR_SHORT_STRANDS * cluster.group_bytes();
         if cluster.traits.has_short_strands && is_much { cluster.stripe } else { usual }
