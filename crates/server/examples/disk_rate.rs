@@ -37,7 +37,7 @@ fn main() -> Result<()> {
     let links_each = number(4, 1)?;
     let threads = number(5, 2)? as usize;
     let root = tempfile::tempdir_in(arguments.first().ok_or("name a folder on the disk")?)?;
-    let site = site(root.path())?;
+    let site = site(root.path(), servers as u16)?;
     let runtimes: std::io::Result<Vec<_>> =
         (0..servers).map(|_| Runtime::new(&site, threads)).collect();
     let (runtimes, runtime) = (runtimes?, Runtime::new(&site, 8)?);
@@ -61,9 +61,10 @@ fn main() -> Result<()> {
     })
 }
 
-fn site(root: &Path) -> Result<Site> {
+fn site(root: &Path, servers: u16) -> Result<Site> {
     Keys::generate(&root.join("secret"))?;
-    let cluster = Arc::new(Cluster { id: "rate".into(), ..Cluster::default() });
+    let cluster =
+        Arc::new(Cluster { id: "rate".into(), ..sheaf_core::testing::cluster(servers, 0) });
     Ok(Site {
         path: root.join("cluster.toml"),
         from: None,
