@@ -84,6 +84,17 @@ fn only_a_rank_that_waits_and_has_many_bytes_writes_its_own() {
 }
 
 #[test]
+fn ranks_with_little_write_their_own_if_they_have_much_together() {
+    let rig = folder();
+    let layout = dealt(SIZE, 16, RECORD);
+    save(&rig, 1, &layout).unwrap();
+    assert_eq!(ranks_with_files(&rig, 1, &layout).len(), 16);
+    let image = Image::default().updated(1, SIZE, &layout);
+    load(&rig, &layout, &image).unwrap();
+    load(&rig, &dealt(SIZE, 14, 5000), &image).unwrap();
+}
+
+#[test]
 fn any_grid_reads_the_same_bytes_and_few_in_vain_also_with_holes_and_after_an_update() {
     for rig in [folder(), servers(), Rig::folder_keeping(Format::Flat, 2)] {
         let mut layout = skewed();
