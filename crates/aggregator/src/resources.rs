@@ -54,6 +54,7 @@ impl Resources {
             dir: request.target.clone(),
             format: request.format,
             avoid: request.avoid.clone(),
+            restarting: request.restarting.clone(),
             parity: request.parity,
             shared_domains: request.shared_domains.clone(),
             may_narrow: request.may_narrow,
@@ -67,6 +68,7 @@ impl Resources {
 
     pub fn server_writer(&self, request: &RunTask, serial: u32) -> Writer {
         Writer::new(&self.servers, request.object(serial), request.avoid.clone())
+            .falling_back_on(request.restarting.clone())
             .with_parity(request.parity)
             .with_domains(request.shared_domains.clone())
             .narrowing(request.may_narrow)

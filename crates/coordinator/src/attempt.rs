@@ -15,6 +15,7 @@ use sheaf_core::{
 use crate::context::Context;
 use crate::lease::Lease;
 use crate::pool::AggregatorPool;
+use crate::restarts::SealedParts;
 use crate::retry::RetryPolicy;
 use crate::space::Cleanup;
 
@@ -60,6 +61,9 @@ pub struct Attempt<'a> {
     pub last_epoch: Epoch,
     /// Servers that answer, but get no more writes because their syncs have failed or been late.
     pub avoided: BTreeSet<ServerId>,
+    pub sealed: SealedParts,
+    /// Whether what a task has written is sealed as soon as the task ends.
+    pub seals_ahead: bool,
     pub report: Report,
     pub retry: RetryPolicy<'a>,
     pub cleanup: Cleanup,
@@ -97,6 +101,8 @@ impl<'a> Attempt<'a> {
             yielding,
             last_epoch,
             avoided,
+            sealed: SealedParts::default(),
+            seals_ahead: false,
             report,
             retry,
             cleanup: Cleanup::new(context, id),
@@ -123,6 +129,14 @@ impl<'a> Attempt<'a> {
     /// Servers that nothing may be written to.
     pub fn servers_to_avoid(&self) -> BTreeSet<ServerId> {
         &(&self.context.servers.down() | &self.avoided) | &self.retired
+    }
+
+    /// Those of them that have nothing against them but that they may be restarting.
+    pub fn restarting_servers(&self) -> BTreeSet<ServerId> {
+        let servers = &self.context.servers;
+        let mut down = &(&servers.down() - &self.avoided) - &self.retired;
+        down.retain(|server| servers.may_be_restarting(*server));
+        down
     }
 
     /// The name of an object that the coordinator writes itself, under an epoch of its own.

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_catalog::CatalogError;
-use sheaf_core::durable::{Action, Event, MakeDurable, Origin, SavedCell, UnconfirmedParts};
+use sheaf_core::durable::{
+    Action, Event, Headway, MakeDurable, Origin, SavedCell, UnconfirmedParts,
+};
 use sheaf_core::image::{LostParts, Manifest, Part, Root, Segment};
 use sheaf_core::message::aggregator::Done;
 use sheaf_core::message::server::ServerError;
@@ -21,6 +23,7 @@ use sheaf_store::{SegmentWriter, Writer};
 use crate::attempt::Attempt;
 use crate::context::Context;
 use crate::events;
+use crate::restarts::all_lacking;
 use crate::task::PlannedTask;
 
 /// One after another, each group of a manifest would wait for the slowest server.
@@ -81,6 +84,9 @@ impl Attempt<'_> {
         let began = self.context.host.now();
         let mut found_intact = BTreeSet::new();
         let mut is_failure_noted = false;
+        let mut headway = Headway::default();
+        let mut lacking = UnconfirmedParts::new();
+        let mut rebuild_began = None;
         loop {
             // This grows with each round, so a server that is only slow is in time in the end.
             let spent = self.report.phases.transfer + (self.context.host.now() - began);
@@ -91,11 +97,18 @@ impl Attempt<'_> {
                     Ok(self.seal(machine, parts, may_hedge, spent).await)
                 }
                 Action::Confirm(parts) => {
-                    Ok(self.confirm(machine, parts, &mut found_intact, spent).await)
+                    let patience = self.patience_since(rebuild_began).await;
+                    Ok(self.confirm(machine, parts, &mut found_intact, spent, patience).await)
                 }
                 Action::CheckQuorum => self.check_quorum().await.map(|()| Event::HasQuorum),
                 Action::Rebuild { lost, reason } => {
-                    retries.note_or_fail(reason.clone())?;
+                    if headway.note_round(&lacking) && self.does_parity_cover_absent().await {
+                        retries = self.retry.start_rounds();
+                    } else {
+                        retries.note_or_fail(reason.clone())?;
+                    }
+                    // One loss is the usual fault. After a second, more are likely.
+                    self.seals_ahead = rebuild_began.replace(self.context.host.now()).is_some();
                     is_failure_noted = true;
                     events::rebuilding(self.id, lost.len(), reason);
                     self.rebuild(machine.rebuild_tasks(lost)).await.map(Event::Rebuilt)
@@ -115,12 +128,37 @@ impl Attempt<'_> {
                 Action::Commit(roots) => return Ok(roots.to_vec()),
             };
             is_failure_noted &= event.is_ok();
+            match &event {
+                Ok(Event::Sealed(unsealed)) => lacking = unsealed.clone(),
+                Ok(Event::Confirmed { lacking: more, .. }) => lacking.extend(more.clone()),
+                _ => {}
+            }
             let notes = machine.handle(event.unwrap_or_else(Event::Failed))?;
             self.report.rebuilt += notes.rebuilt;
             notes
                 .left_degraded
                 .iter()
                 .for_each(|(segment, why)| events::left_degraded(*segment, why));
+        }
+    }
+
+    async fn does_parity_cover_absent(&self) -> bool {
+        let servers = &self.context.servers;
+        if servers.are_short(self.policy.parity) {
+            servers.reconnect().await;
+        }
+        !servers.are_short(self.policy.parity)
+    }
+
+    /// How long to wait for a server that may be restarting. The first round waits for none, so that a
+    /// server that is dead costs no time.
+    async fn patience_since(&self, rebuild_began: Option<Duration>) -> Duration {
+        let Context { host, cluster, .. } = self.context;
+        match rebuild_began {
+            Some(began) if self.does_parity_cover_absent().await => {
+                timeouts::restart_patience(cluster, host.now() - began)
+            }
+            _ => Duration::ZERO,
         }
     }
 
@@ -157,7 +195,9 @@ impl Attempt<'_> {
             let rebuild_tasks = |late: &LostParts| machine.rebuild_tasks(late);
             self.seal_or_rebuild(&parts, spent, rebuild_tasks).await
         } else {
-            Event::Sealed(self.context.servers.seal_after(parts.into_iter().copied(), spent).await)
+            let parts = parts.into_iter().copied().collect();
+            let answers = self.sealed.clone().seal_each(&self.context.servers, parts, spent);
+            Event::Sealed(all_lacking(answers).await)
         };
         match event {
             Event::Sealed(lacking) => Event::Sealed(self.unless_ignored(lacking)),
@@ -172,13 +212,14 @@ impl Attempt<'_> {
         parts: Vec<&Part>,
         found_intact: &mut BTreeSet<Part>,
         spent: Duration,
+        patience: Duration,
     ) -> Event {
         let Context { host, servers, .. } = self.context;
         let mut lacking = UnconfirmedParts::new();
         if !host.has_bug(InjectedBug::CommitBeforeSync) {
             host.step(Step::Sealed).await;
-            let confirm = || servers.confirm_after(parts.iter().map(|part| **part), spent);
-            let (mut unconfirmed, confirmers) = confirm().await;
+            let (mut unconfirmed, confirmers) =
+                self.confirm_patiently(&parts, spent, patience).await;
             if unconfirmed.is_empty() {
                 unconfirmed = self.crowded(machine, &parts).await;
                 unconfirmed.extend(self.count_on(confirmers, &parts, machine.is_repair()).await);
@@ -206,7 +247,8 @@ impl Attempt<'_> {
                 };
                 // A server may have lost its disk while the others were reading.
                 if unconfirmed.is_empty() {
-                    let (refused, confirmers) = confirm().await;
+                    let (refused, confirmers) =
+                        self.confirm_patiently(&parts, spent, patience).await;
                     unconfirmed = self.count_on(confirmers, &parts, machine.is_repair()).await;
                     unconfirmed.extend(refused);
                 }

@@ -14,6 +14,7 @@ use sheaf_core::message::aggregator::Task;
 use crate::attempt::Attempt;
 use crate::context::Context;
 use crate::events;
+use crate::restarts::all_lacking;
 
 impl Attempt<'_> {
     /// Seals `parts`, or else runs the `rebuild_tasks` for those that are on late servers.
@@ -27,7 +28,8 @@ impl Attempt<'_> {
             (self.context, self.report.phases.transfer);
         let mut progress = SealProgress::new(cluster, self.policy.parity, parts, transfer);
         let (began, mut hedge_after) = (host.now(), None);
-        let mut answers = servers.seal_each(parts.iter().copied().copied(), spent);
+        let to_seal = parts.iter().copied().copied().collect();
+        let mut answers = self.sealed.clone().seal_each(servers, to_seal, spent);
         loop {
             tokio::select! {
                 biased;
@@ -40,8 +42,7 @@ impl Attempt<'_> {
             hedge_after = progress.hedge_after(host.now() - began, || self.servers_to_avoid());
         }
         let late = progress.awaited_parts();
-        let rest = answers.flat_map(|(_, lacking)| futures::stream::iter(lacking)).collect();
-        self.race(rest, rebuild_tasks(&late), late).await
+        self.race(all_lacking(answers), rebuild_tasks(&late), late).await
     }
 
     /// Runs the `tasks` that rebuild the `late` parts, unless their `seal` succeeds first.

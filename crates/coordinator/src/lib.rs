@@ -32,6 +32,7 @@ mod proxies;
 mod queries;
 mod reclaim;
 mod replicas;
+mod restarts;
 mod retry;
 mod roster;
 mod runs;

@@ -40,6 +40,9 @@ impl Server {
         }
         let wanted = Wanted { slot, range: Some(range), checksum: read.checksum };
         let found = match self.fetch(read.object, wanted, &self.outgoing).await {
+            Err(ServerError::Missing) if self.leftovers.lock().contains_key(&read.object) => {
+                self.fetch_leftover(read.object, wanted).await?
+            }
             // A recovery forgets who holds what, and may bring back a checkpoint that was dropped.
             Err(ServerError::Missing) if !self.copy.set_aside.lock().is_empty() => {
                 self.fetch_aside(read.object, wanted).await?
@@ -78,6 +81,21 @@ impl Server {
         budget.reserve(Buffer::footprint(blocks as usize)).await
     }
 
+    /// As [`Self::fetch`], for a stripe that an earlier boot has [left over](crate::leftovers).
+    async fn fetch_leftover(
+        self: &Arc<Self>,
+        id: ObjectId,
+        wanted: Wanted,
+    ) -> Result<(Bytes, Permit), ServerError> {
+        let permit = self.pay_for(wanted, &self.outgoing).await;
+        self.on_disk_to(DiskAccess::Read, move |server| {
+            let names = server.leftovers_of(id);
+            let stripe = names.iter().find_map(|name| server.salvage(name, wanted));
+            Ok((stripe.ok_or(ServerError::Missing)?, permit))
+        })
+        .await
+    }
+
     /// As [`Self::fetch`], for an object that is [set aside](crate::aside).
     async fn fetch_aside(
         self: &Arc<Self>,
@@ -113,7 +131,8 @@ impl Server {
             Err(_) => match self.trailer(object) {
                 Ok(trailer) => (Kind::Sealed, of_slot(&trailer)),
                 Err(ServerError::Damaged) => {
-                    return self.salvage(object, wanted).ok_or(ServerError::Damaged);
+                    let name = Kind::Sealed.name(object.id);
+                    return self.salvage(&name, wanted).ok_or(ServerError::Damaged);
                 }
                 Err(error) => return Err(error),
             },
@@ -151,10 +170,10 @@ impl Server {
     }
 
     /// Without a trailer, a whole stripe can still be checked against what its reader knows.
-    fn salvage(&self, object: &Object, wanted: Wanted) -> Option<Bytes> {
+    fn salvage(&self, name: &str, wanted: Wanted) -> Option<Bytes> {
         let range = wanted.range.filter(|range| range.start == 0)?;
         let (known, offset) = (wanted.checksum?, self.geometry.offset(wanted.slot));
-        let stripe = self.disk.read(&Kind::Sealed.name(object.id), offset, range.end).ok()?;
+        let stripe = self.disk.read(name, offset, range.end).ok()?;
         (checksum(&stripe) == known).then_some(stripe)
     }
 }

@@ -65,6 +65,9 @@ impl Server {
         if outcome == Err(ServerError::Fenced) {
             self.counters.lock().fenced_writes += 1;
         }
+        if outcome == Err(ServerError::NoSpace) {
+            self.remove_leftovers(self.objects_left_over()).await;
+        }
         outcome.map(|()| self.boot)
     }
 

@@ -19,6 +19,8 @@ pub struct WriteOptions {
     pub format: Format,
     /// Servers that must not be written to.
     pub avoid: BTreeSet<ServerId>,
+    /// Those of them that are tried all the same if no group can do without them.
+    pub restarting: BTreeSet<ServerId>,
     /// Parity stripes in each group.
     pub parity: u8,
     /// Servers that can fail together, whatever the cluster file says.
@@ -82,6 +84,7 @@ impl Storage for Arc<Servers> {
 
     fn writer(&self, object: ObjectId, options: WriteOptions) -> Arc<dyn SegmentWriter> {
         let writer = Writer::new(self, object, options.avoid)
+            .falling_back_on(options.restarting)
             .with_parity(options.parity)
             .with_domains(options.shared_domains);
         Arc::new(writer.narrowing(options.may_narrow))

@@ -109,6 +109,8 @@ pub enum Scenario {
     Wide,
     /// A server is lost or crawls in the middle of a large save, which must not take much longer.
     LostServer,
+    /// The servers are restarted one at a time, at any pace. No call may fail.
+    RollingRestart,
     /// A node is cut off from the aggregators, which must go on with the other nodes.
     SilentNode,
     /// A job's nodes are out in turn, or their connections are reset or stuck, or one of them dies.
@@ -273,6 +275,7 @@ pub fn simulate(
         }
         Scenario::Wide => world::widen(&mut cluster, &rng),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&rng),
+        Scenario::RollingRestart => cluster = scripted::rolling_restart::cluster(&rng),
         Scenario::OldDisk => cluster = scripted::recovery::small_cluster(&rng, &cluster),
         Scenario::Racks | Scenario::OldRacks => world::fill_racks(&mut cluster, &rng),
         Scenario::LostChanges => cluster = scripted::lost_changes::cluster(&rng, &cluster),

@@ -16,8 +16,8 @@ use crate::pattern::File;
 use crate::phase::Phase;
 use crate::scripted::{
     crawling, dead_aggregators, disk_losses, inherited_rot, lost_changes, lost_rebuild,
-    lost_server, no_catalog, no_quorum, outages, paused_rank, recovery, silent_node, stalled_jobs,
-    too_few, unverified,
+    lost_server, no_catalog, no_quorum, outages, paused_rank, recovery, rolling_restart,
+    silent_node, stalled_jobs, too_few, unverified,
 };
 use crate::times::{FOR_EVER, START_UP};
 use crate::world::{Lustre, Site, Trigger, World};
@@ -104,6 +104,7 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         }
         Scenario::InheritedRot => return inherited_rot::play(world).await,
         Scenario::LostServer => return lost_server::play(world, host).await,
+        Scenario::RollingRestart => return rolling_restart::play(world, host).await,
         Scenario::SilentNode => return silent_node::play(world, host).await,
         Scenario::Outages => return outages::play(world).await,
         Scenario::Reboot => return outages::reboot(world).await,

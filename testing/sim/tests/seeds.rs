@@ -67,6 +67,11 @@ fn a_lost_or_crawling_server_adds_little_to_a_save() {
 }
 
 #[test]
+fn servers_that_are_restarted_one_at_a_time_fail_no_call() {
+    holds(Scenario::RollingRestart, 100, "single rolls, endless rolls, rebuilt, status Ok");
+}
+
+#[test]
 fn a_silent_node_holds_up_only_its_own_cells() {
     holds(SilentNode, 50, "revoked");
 }

@@ -87,6 +87,7 @@ fn request_for(attempt: AttemptId, task: Task, goal: u64) -> RunTask {
         attempt,
         epoch: Epoch(1),
         avoid: Default::default(),
+        restarting: Default::default(),
         parity: 1,
         shared_domains: Default::default(),
         may_narrow: false,

@@ -153,6 +153,7 @@ impl Dispatch<'_, '_> {
             attempt: self.attempt.id,
             epoch: grant.epoch,
             avoid: self.attempt.servers_to_avoid(),
+            restarting: self.attempt.restarting_servers(),
             parity: self.attempt.policy.parity,
             shared_domains: self.attempt.policy.roster.shared_domains(),
             may_narrow: self.attempt.cleanup.has_run(),
@@ -196,6 +197,7 @@ impl Dispatch<'_, '_> {
             let node = self.tasks[grant.task].stats.sole_holder();
             events::task_done(self.attempt.id, grant, node, done.bytes, self.started..now);
             self.attempt.report.traffic += done.traffic;
+            self.attempt.seal_ahead(done);
             let (bytes, last) = self.output.entry(grant.aggregator).or_default();
             (*bytes, *last) = (*bytes + done.bytes, now);
             self.tries.works(grant.aggregator);

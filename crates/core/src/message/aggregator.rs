@@ -38,6 +38,8 @@ pub struct RunTask {
     pub epoch: Epoch,
     /// Servers that the task must not write to, because they are down or have failed to sync.
     pub avoid: BTreeSet<ServerId>,
+    /// Those of them that may only be restarting. They are tried if no group can do without them.
+    pub restarting: BTreeSet<ServerId>,
     /// Parity stripes in each group that it writes, whatever the aggregator's cluster file says.
     pub parity: u8,
     /// Servers that can fail together, whatever that file says.

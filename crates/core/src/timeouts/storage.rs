@@ -65,6 +65,17 @@ pub fn server_reconnect(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 16
 }
 
+/// How long a confirmation waits for a server that may be restarting, after a round that took
+/// `last_round`. Doing without the server would take about that long again.
+pub fn restart_patience(cluster: &Cluster, last_round: Duration) -> Duration {
+    last_round.min(suspect_after(cluster))
+}
+
+/// How often a server looks whether anybody can still want what its earlier boots left unsealed.
+pub fn leftover_check(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 4
+}
+
 /// How long a writer with too few servers waits for those that are down to be dialled again. One
 /// may seem down only because it has restarted since its link was made.
 pub fn too_few_servers(cluster: &Cluster) -> Duration {

@@ -100,6 +100,16 @@ impl Servers {
         self.peer(id).map_or(true, Remote::is_down)
     }
 
+    /// Whether its connection has broken or been refused. One that is silent or hung is not restarting.
+    pub fn may_be_restarting(&self, id: ServerId) -> bool {
+        self.peer(id).is_ok_and(Remote::has_broken_link)
+    }
+
+    /// Dials those that may be restarting, so that the ones which are back no longer seem down.
+    pub async fn reconnect(&self) {
+        join_all(self.peers.values().map(|peer| peer.reconnect())).await;
+    }
+
     /// The servers that are down.
     pub fn down(&self) -> BTreeSet<ServerId> {
         self.peers.keys().copied().filter(|id| self.is_down(*id)).collect()
@@ -343,15 +353,15 @@ impl Servers {
         self.check(parts, Seal, |_, errors| errors, spent).await
     }
 
-    /// As [`Self::seal_after`], but gives each server's answer as it comes.
+    /// As [`Self::seal_after`], but gives each server's parts and its answer as that comes.
     pub fn seal_each(
         &self,
         parts: impl Iterator<Item = Part>,
         spent: Duration,
-    ) -> impl Stream<Item = (ServerId, UnconfirmedParts)> + Unpin {
-        let seal = |(server, parts)| {
-            self.check_on(server, parts, &Seal, &|_, errors| errors, spent)
-                .map(move |lacking| (server, lacking))
+    ) -> impl Stream<Item = (ServerId, Vec<Part>, UnconfirmedParts)> + Unpin {
+        let seal = |(server, parts): (ServerId, Vec<Part>)| {
+            self.check_on(server, parts.clone(), &Seal, &|_, errors| errors, spent)
+                .map(move |lacking| (server, parts, lacking))
         };
         by_server(parts).into_iter().map(seal).collect::<FuturesUnordered<_>>()
     }

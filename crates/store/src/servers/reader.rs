@@ -3,17 +3,19 @@
 //! Every read names the checksum that the index has for its stripe, and the server refuses if it
 //! holds anything else. So a server with an old or wrong disk can fail a read, but not falsify it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{Either, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
+use parking_lot::Mutex;
 use sheaf_core::hedge::{GroupRead, ReadAction, ReadEvent, StoreError};
-use sheaf_core::image::{Blob, Entry, Group};
+use sheaf_core::image::{Blob, Entry, Group, LostParts};
 use sheaf_core::memory::NoMemory;
 use sheaf_core::message::server::Read;
 use sheaf_core::{ByteRange, ObjectId, ServerId, SheafError, Status, timeouts};
@@ -22,6 +24,9 @@ use sheaf_net::{Buffer, Bulk, LinkError, Permit, ensure_room};
 use super::parity::Shape;
 use super::{Remote, Servers};
 use crate::SegmentReader;
+
+/// How often one read begins again because servers have restarted under it.
+const MOST_RESTARTS: usize = 8;
 
 /// A range of the stripe with some index in its group.
 type StripeRange = (usize, ByteRange);
@@ -42,6 +47,10 @@ pub type OthersWait = Arc<dyn Fn() -> bool + Send + Sync>;
 pub struct Reader {
     servers: Arc<Servers>,
     suspects: BTreeSet<ServerId>,
+    /// Parts that are read only as a last resort, although their servers are in order.
+    shunned: Mutex<LostParts>,
+    /// When each server's connection last broke under a fetch.
+    broken_at: Mutex<BTreeMap<ServerId, Duration>>,
     others_wait: Option<OthersWait>,
     traffic: AtomicU64,
 }
@@ -49,7 +58,14 @@ pub struct Reader {
 impl Reader {
     /// A reader that asks `suspects`, like servers that are down, only as a last resort.
     pub fn new(servers: &Arc<Servers>, suspects: BTreeSet<ServerId>) -> Self {
-        Self { servers: servers.clone(), suspects, others_wait: None, traffic: AtomicU64::new(0) }
+        Self {
+            servers: servers.clone(),
+            suspects,
+            shunned: Mutex::default(),
+            broken_at: Mutex::default(),
+            others_wait: None,
+            traffic: AtomicU64::new(0),
+        }
     }
 
     /// The same reader, but it hardly waits for a server that is down while `others_wait`.
@@ -59,7 +75,38 @@ impl Reader {
 
     /// The bytes of `blob` in `range`, in order, in several chunks.
     pub async fn read(&self, blob: &Blob, range: ByteRange) -> Result<Vec<Bytes>, SheafError> {
-        self.read_into(blob, range, None).await
+        self.despite_restarts(|| self.read_into(blob, range, None)).await
+    }
+
+    /// From now on, reads these `parts` only if parity is not enough.
+    pub(super) fn shun(&self, parts: impl Iterator<Item = (ServerId, ObjectId)>) {
+        self.shunned.lock().extend(parts);
+    }
+
+    /// Repeats a `read` that has failed, if a server whose connection broke under it is back. In a quick
+    /// roll, one read can lose more servers than parity covers although only one is ever down.
+    pub(super) async fn despite_restarts<F: Future<Output = Result<Vec<Bytes>, SheafError>>>(
+        &self,
+        mut read: impl FnMut() -> F,
+    ) -> Result<Vec<Bytes>, SheafError> {
+        for _ in 0..MOST_RESTARTS {
+            let began = self.servers.host.now();
+            let result = read().await;
+            let lacks_servers = result.as_ref().is_err_and(|it| it.status == Status::Unavailable);
+            if !lacks_servers || !self.is_any_back(began).await {
+                return result;
+            }
+        }
+        read().await
+    }
+
+    /// Whether one of the servers whose connections have broken `since` then can be reached again.
+    async fn is_any_back(&self, since: Duration) -> bool {
+        let mut broken_at = self.broken_at.lock().clone();
+        broken_at.retain(|_, at| *at >= since);
+        let broken = Vec::from_iter(broken_at.keys().filter_map(|id| self.servers.peer(*id).ok()));
+        join_all(Vec::from_iter(broken.iter().map(|server| server.reconnect()))).await;
+        broken.iter().any(|server| server.last_error().is_none())
     }
 
     /// As [`Self::read`]. What comes straight from a server is received into its part of `place`.
@@ -167,8 +214,9 @@ impl Reader {
     }
 
     fn is_suspect(&self, group: &Group, index: usize) -> bool {
-        let server = group.stripes[index].server;
-        self.suspects.contains(&server) || self.servers.is_down(server)
+        let stripe = group.stripes[index];
+        let is_shunned = self.shunned.lock().contains(&(stripe.server, stripe.object));
+        is_shunned || self.suspects.contains(&stripe.server) || self.servers.is_down(stripe.server)
     }
 
     /// Whether others pay for a wait for `server`, if that is down.
@@ -198,7 +246,11 @@ impl Reader {
             let server = self.servers.peer(stripe.server)?;
             server.read(&request, bulk, || self.holds_up_others(server)).await
         };
-        Ok(match reply.await {
+        let reply = reply.await;
+        if matches!(reply, Err(LinkError::Broken(_))) {
+            self.broken_at.lock().insert(stripe.server, self.servers.host.now());
+        }
+        Ok(match reply {
             Ok((Ok(()), bytes)) if bytes.len() as u64 == range.len() => {
                 self.traffic.fetch_add(range.len(), Relaxed);
                 Ok(bytes)
@@ -247,9 +299,9 @@ impl SegmentReader for Reader {
         &self,
         entry: &Entry,
         span: ByteRange,
-        place: Option<Buffer>,
+        mut place: Option<Buffer>,
     ) -> Result<Vec<Bytes>, SheafError> {
-        self.read_into(&entry.data, span, place).await
+        self.despite_restarts(|| self.read_into(&entry.data, span, place.take())).await
     }
 
     async fn read_whole(&self, blob: &Blob) -> Result<Vec<u8>, SheafError> {

@@ -24,6 +24,9 @@ pub async fn rebuild_segment(
 ) -> Result<Arc<Segment>, SheafError> {
     /// Entries at a time, if the memory allows.
     const AT_ONCE: usize = 8;
+    // What a restarted server has left over is all on one disk, and parity is spread over many.
+    let attempt = writer.object().attempt;
+    reader.shun(lost.iter().copied().filter(|(_, object)| object.attempt == attempt));
     let mut entries = reader.entries(segment).await?;
     let blobs = entries.iter_mut().map(|entry| &mut entry.data);
     let damaged = blobs.filter(|blob| blob.stripes().any(|stripe| is_lost(stripe, lost)));
@@ -84,7 +87,8 @@ async fn replace_lost_stripes(
     }
     let wanted = gone.iter().map(|&index| (index, ByteRange::at(0, group.stored_length(index))));
     let wanted: Vec<_> = wanted.collect();
-    let stripes = reader.read_group(group, &wanted, None, RebuildMemory::Reserved).await?;
+    let read = || reader.read_group(group, &wanted, None, RebuildMemory::Reserved);
+    let stripes = reader.despite_restarts(read).await?;
     let stripes: Vec<_> = stripes.into_iter().map(ChecksummedStripe::new).collect();
     let Some(placed) = writer.place(&stripes, beside).await? else { return Ok(None) };
     let mut group = group.clone();
@@ -99,6 +103,7 @@ async fn regroup(
     writer: &Writer,
 ) -> Result<Vec<Group>, SheafError> {
     let all = data_ranges(group, ByteRange::at(0, group.length.into()));
-    let data = reader.read_group(group, &all, None, RebuildMemory::Reserved).await?.concat();
+    let read = || reader.read_group(group, &all, None, RebuildMemory::Reserved);
+    let data = reader.despite_restarts(read).await?.concat();
     writer.put_groups(data.into()).await
 }

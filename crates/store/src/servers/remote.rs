@@ -155,9 +155,13 @@ impl Remote {
 
     /// If it seems down only because a connection broke, gives a new one a moment to be made.
     pub(super) async fn reconnect(&self) {
-        if matches!(self.last_error(), Some(LinkError::Broken(_))) {
+        if self.has_broken_link() {
             self.host.timeout(timeouts::server_reconnect(&self.cluster), self.peer.link()).await;
         }
+    }
+
+    pub(super) fn has_broken_link(&self) -> bool {
+        matches!(self.last_error(), Some(LinkError::Broken(_)))
     }
 
     /// Why it is down, if it is.

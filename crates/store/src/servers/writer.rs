@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -54,6 +54,8 @@ pub struct Writer {
     servers: Arc<Servers>,
     object: ObjectId,
     avoid: BTreeSet<ServerId>,
+    fallback: BTreeSet<ServerId>,
+    needs_fallback: AtomicBool,
     parity: u8,
     shared_domains: Roster,
     may_narrow: bool,
@@ -69,6 +71,8 @@ impl Writer {
             servers: servers.clone(),
             object,
             avoid,
+            fallback: BTreeSet::new(),
+            needs_fallback: AtomicBool::new(false),
             parity: servers.cluster.parity,
             shared_domains: Roster::default(),
             may_narrow: true,
@@ -76,6 +80,12 @@ impl Writer {
             sent: Mutex::default(),
             traffic: AtomicU64::new(0),
         }
+    }
+
+    /// Lets it try these servers, although they are to be avoided, once too few others are left. In a
+    /// rolling restart, the server that was down when the task began is back by then.
+    pub fn falling_back_on(self, fallback: BTreeSet<ServerId>) -> Self {
+        Self { fallback, ..self }
     }
 
     /// Gives every group this many parity stripes, whatever the cluster file says.
@@ -155,6 +165,7 @@ impl Writer {
         let (full, parity) = (cluster.width_with(self.parity), usize::from(self.parity));
         for _ in 0..CHECKS {
             match self.choose(full + parity, &[]).len().saturating_sub(parity) {
+                0 if !self.fallback.is_empty() && !self.needs_fallback.swap(true, Relaxed) => {}
                 0 if !self.servers.down().is_empty() => {
                     host.sleep(timeouts::too_few_servers(cluster) / CHECKS).await
                 }
@@ -218,12 +229,22 @@ impl Writer {
     pub(super) fn choose(&self, count: usize, beside: &[ServerId]) -> Vec<ServerId> {
         let sent = self.sent.lock();
         let usable = |server| {
-            !self.avoid.contains(&server)
+            let is_fallback = self.needs_fallback.load(Relaxed) && self.fallback.contains(&server);
+            (is_fallback || !self.avoid.contains(&server))
                 && sent.get(&server).is_none_or(|sent| sent.error.is_none())
                 && !self.servers.is_down(server)
         };
         let now = self.servers.host.now();
-        self.servers.placement.lock().choose_by(&self.shared_domains, count, beside, usable, now)
+        let placement = self.servers.placement.lock();
+        // All that the object has on a server that has restarted under it must be moved later.
+        let has_restarted =
+            |server| sent.get(&server).is_some_and(|sent| sent.boot == Some(MIXED_BOOTS));
+        let preferred = |server| usable(server) && !has_restarted(server);
+        let chosen = placement.choose_by(&self.shared_domains, count, beside, preferred, now);
+        if chosen.len() == count {
+            return chosen;
+        }
+        placement.choose_by(&self.shared_domains, count, beside, usable, now)
     }
 
     /// Writes one stripe. Gives `None` if it has to go to another server.
