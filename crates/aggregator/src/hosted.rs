@@ -6,10 +6,12 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use sheaf_core::message::aggregator::{AggregatorError, Done, Introduce, RunTask, Task};
+use sheaf_core::message::aggregator::{
+    AggregatorError, Done, FindLateFile, Introduce, RunTask, Task,
+};
 use sheaf_core::message::job::Node;
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
-use sheaf_core::{Cluster, ServerId, timeouts};
+use sheaf_core::{Cluster, ObjectId, ServerId, timeouts};
 use sheaf_net::{Host, Incoming, Router, Service};
 use tokio::sync::Mutex;
 
@@ -88,6 +90,7 @@ impl Hosted {
         Router::new(Arc::new(hosted))
             .on(Self::introduce)
             .on(Self::on_run_task)
+            .on(Self::find_late_file)
             .on(Self::probe)
             .build()
     }
@@ -152,6 +155,13 @@ impl Hosted {
             *looked = self.host.now();
         }
         Some(aggregator.clone())
+    }
+
+    async fn find_late_file(
+        self: Arc<Self>,
+        incoming: Incoming<FindLateFile>,
+    ) -> Option<(ObjectId, Duration)> {
+        self.current().await?.late_file(&incoming.request)
     }
 
     async fn probe(self: Arc<Self>, _: Incoming<ProbeAggregator>) -> Activity {

@@ -58,8 +58,13 @@ impl Resources {
             parity: request.parity,
             shared_domains: request.shared_domains.clone(),
             may_narrow: request.may_narrow,
+            may_abandon: true,
         };
         self.storage.writer(request.object(serial), options)
+    }
+
+    pub fn storage(&self) -> &dyn Storage {
+        &*self.storage
     }
 
     pub fn server_reader(&self, request: &RunTask, others_wait: OthersWait) -> Reader {

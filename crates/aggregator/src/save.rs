@@ -51,6 +51,7 @@ async fn fill_segment(
     {
         index_size += ENTRY_SIZE + window.extents.encoded_len();
         pipeline.push(host.task(save_window(walker.clone(), writer.clone(), window, room)))?;
+        pipeline.hold_until_first(writer.windows_on_trust()).await?;
     }
     pipeline.drain().await
 }

@@ -1,14 +1,15 @@
 //! A coordinator's links to the aggregators.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use sheaf_core::cluster::AggregatorConfig;
 use sheaf_core::codec::encode;
-use sheaf_core::message::aggregator::{AggregatorError, Done, Introduce, RunTask};
+use sheaf_core::message::aggregator::{AggregatorError, Done, FindLateFile, Introduce, RunTask};
 use sheaf_core::message::job::Node;
-use sheaf_core::{AggregatorId, NodeId, timeouts};
+use sheaf_core::{AggregatorId, NodeId, ObjectId, timeouts};
 use sheaf_net::{Budget, Link, LinkError, Peer};
 use tokio::sync::Mutex;
 
@@ -80,6 +81,15 @@ impl AggregatorPool {
         let link = link.map_err(|why| AggregatorError::NotSent(aggregator.id, why.to_string()))?;
         let reply = link.call(&request).await;
         reply.map_err(|why| AggregatorError::NotAnswered(aggregator.id, why.to_string()))?
+    }
+
+    /// Asks the aggregator at `index`. If it does not answer, its task's own request says so.
+    pub async fn find_late_file(
+        &self,
+        index: usize,
+        request: FindLateFile,
+    ) -> Option<(ObjectId, Duration)> {
+        self.aggregators[index].peer.link().await.ok()?.call(&request).await.ok()?
     }
 
     async fn introduced_link(&self, aggregator: &AggregatorLink) -> Result<Link, LinkError> {

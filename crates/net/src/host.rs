@@ -40,6 +40,11 @@ pub trait Machine: Send + Sync + 'static {
     fn spawn_disk_work(&self, _access: DiskAccess, work: Box<dyn FnOnce() + Send>) {
         self.spawn_blocking(work);
     }
+    /// As [`Self::spawn_blocking`], for work that may never end. It holds up neither other work nor the
+    /// end of the process.
+    fn spawn_abandonable(&self, work: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(work);
+    }
     /// Connects. Fails with `PermissionDenied` if the two ends' keys differ, and with
     /// `Unsupported` if their protocols do. It has no time limit of its own.
     fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Pipe>>;
@@ -132,9 +137,24 @@ impl Host {
         access: DiskAccess,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        Self::output_of(work, |work| self.spawn_disk_work(access, work)).await
+    }
+
+    /// As [`Self::blocking`], by [`Machine::spawn_abandonable`].
+    pub async fn abandonable<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        Self::output_of(work, |work| self.spawn_abandonable(work)).await
+    }
+
+    async fn output_of<T: Send + 'static>(
+        work: impl FnOnce() -> T + Send + 'static,
+        spawn: impl FnOnce(Box<dyn FnOnce() + Send>),
+    ) -> T {
         let (sender, receiver) = oneshot::channel();
         let work = move || drop(sender.send(catch_unwind(AssertUnwindSafe(work))));
-        self.spawn_disk_work(access, Box::new(work));
+        spawn(Box::new(work));
         match receiver.await {
             Ok(output) => output.unwrap_or_else(|panic| resume_unwind(panic)),
             // The work was dropped unrun, which means that the process is on its way out.

@@ -80,6 +80,12 @@ pub trait SegmentWriter: Send + Sync {
     /// The bytes in a stripe, by which limits on memory are scaled.
     fn stripe(&self) -> u64;
 
+    /// How many windows to give it before it has stored one. A writer that may be stuck from its start
+    /// must not take all the memory that its node has for windows.
+    fn windows_on_trust(&self) -> usize {
+        usize::MAX
+    }
+
     /// How many bytes it has sent.
     fn traffic(&self) -> u64;
 

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use sheaf_core::folder::Format;
 use sheaf_core::roster::Roster;
-use sheaf_core::{ObjectId, ServerId};
+use sheaf_core::{AttemptId, Epoch, ObjectId, ServerId};
 use sheaf_net::Host;
 
 use crate::{Folder, OthersWait, Reader, SegmentReader, SegmentWriter, Servers, Writer};
@@ -27,6 +28,8 @@ pub struct WriteOptions {
     pub shared_domains: Roster,
     /// Whether full servers may be worked around with narrower groups.
     pub may_narrow: bool,
+    /// Whether nothing that the writer has stored is ever used, once one of its calls has been dropped.
+    pub may_abandon: bool,
 }
 
 /// Where bytes are kept.
@@ -47,6 +50,11 @@ pub trait Storage: Send + Sync {
 
     /// A writer of `object`.
     fn writer(&self, object: ObjectId, options: WriteOptions) -> Arc<dyn SegmentWriter>;
+
+    /// Which object of a grant has waited longest for one call to a file system, and how long.
+    fn longest_call(&self, _: AttemptId, _: Epoch) -> Option<(ObjectId, Duration)> {
+        None
+    }
 }
 
 /// The folder that `host` saves to, or else these `servers`.
@@ -68,7 +76,11 @@ impl Storage for Folder {
     }
 
     fn writer(&self, object: ObjectId, options: WriteOptions) -> Arc<dyn SegmentWriter> {
-        Self::writer(self, &options.dir, object, options.format)
+        self.new_writer(&options.dir, object, options.format, options.may_abandon)
+    }
+
+    fn longest_call(&self, attempt: AttemptId, epoch: Epoch) -> Option<(ObjectId, Duration)> {
+        Self::longest_call(self, attempt, epoch)
     }
 }
 

@@ -2,13 +2,16 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_core::image::{LostParts, Segment};
-use sheaf_core::message::aggregator::{AggregatorError, Done, Introduce, RunTask, Task};
+use sheaf_core::message::aggregator::{
+    AggregatorError, Done, FindLateFile, Introduce, RunTask, Task,
+};
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
-use sheaf_core::{NodeId, SheafError, Status, Traffic, timeouts};
+use sheaf_core::{NodeId, ObjectId, SheafError, Status, Traffic, timeouts};
 use sheaf_net::{Incoming, Link, Step};
 use sheaf_store::{OthersWait, SegmentReader, SegmentWriter};
 
@@ -224,6 +227,10 @@ impl Aggregator {
         counter.count(segment.bytes);
         let traffic = Traffic { exchange: 0, storage: reader.traffic() + writer.traffic() };
         Ok(Done { segments: vec![rebuilt], bytes: 0, traffic })
+    }
+
+    pub fn late_file(&self, request: &FindLateFile) -> Option<(ObjectId, Duration)> {
+        self.resources.storage().longest_call(request.attempt, request.epoch)
     }
 
     pub async fn probe(self: Arc<Self>, _: Incoming<ProbeAggregator>) -> Activity {

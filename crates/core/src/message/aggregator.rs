@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -184,7 +185,17 @@ impl AggregatorError {
     }
 }
 
+/// Asks which of a grant's files has waited longest for the file system, and how long, if any is waiting.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FindLateFile {
+    /// The attempt.
+    pub attempt: AttemptId,
+    /// The grant.
+    pub epoch: Epoch,
+}
+
 requests! {
     64: Introduce => ();
     65: RunTask => Result<Done, AggregatorError>;
+    75: FindLateFile => Option<(ObjectId, Duration)>;
 }

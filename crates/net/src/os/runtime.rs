@@ -39,6 +39,8 @@ use crate::{Address, FileSystem, Host, Interface, Listener, Machine, Pipe, Secre
 const MAX_BLOCKING_THREADS: usize = 64;
 const BLOCKING_THREAD_LINGERS: Duration = Duration::from_secs(5);
 const WIDE_THREADS: usize = 4;
+/// Each call that is stuck for good keeps one of these, and a few pages of its stack.
+const MAX_ABANDONABLE_THREADS: usize = 4096;
 
 /// Owns the threads. Dropping it stops every task, and waits for blocking work that has begun.
 ///
@@ -58,6 +60,8 @@ struct RuntimeState {
     /// Held for reading while a timer is polled, since tokio panics if its threads are gone.
     stopped: RwLock<bool>,
     wide: Mutex<Option<Threads>>,
+    /// Threads for [`Machine::spawn_abandonable`], once it has been called.
+    abandonable: Mutex<Option<Threads>>,
     frugal: Arc<FrugalThreads>,
     /// Whether tokio has ever failed to start a thread for blocking work. It is not asked again.
     has_lacked_threads: AtomicBool,
@@ -75,6 +79,7 @@ impl Runtime {
             started: Instant::now(),
             stopped: RwLock::new(false),
             wide: Mutex::new(None),
+            abandonable: Mutex::new(None),
             frugal: Arc::default(),
             has_lacked_threads: AtomicBool::new(false),
         };
@@ -108,6 +113,10 @@ impl Drop for Runtime {
         *self.shared.stopped.write() = true;
         let wide = self.shared.wide.lock().take();
         drop(wide);
+        let abandonable = self.shared.abandonable.lock().take();
+        if let Some(threads) = abandonable {
+            threads.shutdown_timeout(timeouts::FOLDER_LATE_CALL);
+        }
         self.shared.frugal.stop();
     }
 }
@@ -141,6 +150,10 @@ struct Os {
 impl Os {
     /// Gives `work` back if there is no thread for it.
     fn offer_to_tokio(&self, work: Work) -> Option<Work> {
+        self.offer_to(&self.handle, work)
+    }
+
+    fn offer_to(&self, threads: &Handle, work: Work) -> Option<Work> {
         // tokio then panics, and keeps what it was given in its queue.
         let offered = Arc::new(Mutex::new(Some(work)));
         let queued = offered.clone();
@@ -148,9 +161,29 @@ impl Os {
             let work = queued.lock().take();
             work.into_iter().for_each(|work| work());
         };
-        catch_unwind(AssertUnwindSafe(|| self.handle.spawn_blocking(run))).err()?;
+        catch_unwind(AssertUnwindSafe(|| threads.spawn_blocking(run))).err()?;
         self.shared.has_lacked_threads.store(true, Relaxed);
         offered.lock().take()
+    }
+
+    /// `None` if the process must be frugal with threads.
+    fn abandonable_handle(&self) -> Option<Handle> {
+        if has_limit() || self.shared.has_lacked_threads.load(Relaxed) {
+            return None;
+        }
+        let stopped = self.shared.stopped.read();
+        let mut threads = self.shared.abandonable.lock();
+        if threads.is_none() && !*stopped {
+            *threads = Builder::new_current_thread()
+                .max_blocking_threads(MAX_ABANDONABLE_THREADS)
+                .thread_keep_alive(BLOCKING_THREAD_LINGERS)
+                .thread_name("sheaf")
+                .thread_stack_size(stack_size())
+                .on_thread_start(block_signals)
+                .build()
+                .ok();
+        }
+        threads.as_ref().map(|threads| threads.handle().clone())
     }
 
     /// The wider set of threads, which is started when it is first asked for.
@@ -204,6 +237,16 @@ impl Machine for Os {
         // The system will start no thread. This holds up the caller's other tasks, but ends no job.
         if let Some(work) = left {
             work();
+        }
+    }
+
+    fn spawn_abandonable(&self, work: Box<dyn FnOnce() + Send>) {
+        let left = match self.abandonable_handle() {
+            Some(threads) => self.offer_to(&threads, work),
+            None => Some(work),
+        };
+        if let Some(work) = left {
+            self.spawn_blocking(work);
         }
     }
 

@@ -57,6 +57,8 @@ struct TaskState {
     running: u32,
     /// Grants that have failed, and are not yet fenced.
     fencing: u32,
+    /// The aggregator that is to begin it again, if its last grant was [restarted](Schedule::restart).
+    returns_to: Option<usize>,
 }
 
 /// The grants of one list of tasks, until all are done.
@@ -324,6 +326,14 @@ impl Schedule {
         vec![grant]
     }
 
+    /// A grant is to begin again, through no fault of its aggregator, which is first in line for the
+    /// task. Gives that grant, which the caller must withdraw and fence.
+    pub fn restart(&mut self, epoch: Epoch) -> Option<Grant> {
+        let grant = self.revoke(epoch)?;
+        self.tasks[grant.task].returns_to = Some(grant.aggregator);
+        Some(grant)
+    }
+
     /// Gives an aggregator no task for a while, and then one at a time until it has finished one.
     pub fn back_off(&mut self, aggregator: usize, now: Duration) {
         let aggregator = &mut self.aggregators[aggregator];
@@ -341,7 +351,10 @@ impl Schedule {
         let task = &mut self.tasks[grant.task];
         task.fencing -= 1;
         if !task.done && task.running == 0 && task.fencing == 0 {
-            self.to_grant_again.push_back(grant.task);
+            match task.returns_to.take() {
+                Some(aggregator) => self.aggregators[aggregator].queue.push_front(grant.task),
+                None => self.to_grant_again.push_back(grant.task),
+            }
         }
     }
 }
