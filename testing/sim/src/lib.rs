@@ -109,6 +109,8 @@ pub enum Scenario {
     Wide,
     /// A server is lost or crawls in the middle of a large save, which must not take much longer.
     LostServer,
+    /// As `LostServer`, where every disk has a long queue.
+    LongQueues,
     /// The servers are restarted one at a time, at any pace. No call may fail.
     RollingRestart,
     /// A node is cut off from the aggregators, which must go on with the other nodes.
@@ -275,6 +277,7 @@ pub fn simulate(
         }
         Scenario::Wide => world::widen(&mut cluster, &rng),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&rng),
+        Scenario::LongQueues => cluster = scripted::lost_server::wide_cluster(),
         Scenario::RollingRestart => cluster = scripted::rolling_restart::cluster(&rng),
         Scenario::OldDisk => cluster = scripted::recovery::small_cluster(&rng, &cluster),
         Scenario::Racks | Scenario::OldRacks => world::fill_racks(&mut cluster, &rng),

@@ -104,6 +104,7 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         }
         Scenario::InheritedRot => return inherited_rot::play(world).await,
         Scenario::LostServer => return lost_server::play(world, host).await,
+        Scenario::LongQueues => return lost_server::behind_long_queues(world, host).await,
         Scenario::RollingRestart => return rolling_restart::play(world, host).await,
         Scenario::SilentNode => return silent_node::play(world, host).await,
         Scenario::Outages => return outages::play(world).await,

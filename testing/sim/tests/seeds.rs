@@ -67,6 +67,11 @@ fn a_lost_or_crawling_server_adds_little_to_a_save() {
 }
 
 #[test]
+fn a_lost_server_adds_little_to_a_save_whose_disks_have_long_queues() {
+    holds(Scenario::LongQueues, 48, "timed Restart, timed PowerLoss, timed Isolation, timed Crawl");
+}
+
+#[test]
 fn servers_that_are_restarted_one_at_a_time_fail_no_call() {
     holds(Scenario::RollingRestart, 100, "single rolls, endless rolls, rebuilt, status Ok");
 }

@@ -127,6 +127,12 @@ pub fn straggler_hedge(elapsed: Duration) -> Duration {
     (elapsed * 2).max(Duration::from_millis(200))
 }
 
+/// How long a writer waits for one failure domain alone before hedging, in a group that has taken
+/// `elapsed`. It has nothing else on its way, so the wait is pure loss, and the hedge delays nothing.
+pub fn sole_straggler_hedge(elapsed: Duration) -> Duration {
+    (elapsed / 8).max(Duration::from_millis(200))
+}
+
 /// How long to wait before hedging, when no other stripe has arrived to compare with. Rebuilding a
 /// stripe takes eight reads, so this is long enough that an ordinary queue does not cause it.
 pub fn lone_stripe_hedge(cluster: &Cluster) -> Duration {

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -201,18 +202,23 @@ impl Writer {
     ) -> Result<Option<Vec<Stripe>>, SheafError> {
         let Servers { host, cluster, .. } = &*self.servers;
         let lone_limit = timeouts::lone_stripe_hedge(cluster);
-        let mut group = GroupWrite::new(stripes.len(), beside, lone_limit, host.now());
+        let began = host.now();
+        let mut group = GroupWrite::new(stripes.len(), beside, lone_limit, began);
+        let mut awaited = Vec::new();
         let mut pending = FuturesUnordered::new();
         loop {
             match group.next_action(|count, used| self.choose(count, used))? {
                 WriteAction::Send(writes) => {
+                    awaited.extend(&writes);
                     for (index, server) in writes {
                         let write = self.write(server, stripes[index].clone());
                         pending.push(async move { (index, write.await) });
                     }
                 }
                 WriteAction::Wait(hedge_at) => {
-                    let timer = hedge_at.map(|at| host.sleep(at.saturating_sub(host.now())));
+                    // Beside fewer than two others, a stripe is too often the only one by chance.
+                    awaited.retain(|(index, _)| stripes.len() > 2 && group.awaits(*index));
+                    let timer = hedge_at.map(|at| self.until_late(&awaited, began, at));
                     tokio::select! {
                         biased;
                         Some((index, stored)) = pending.next() => group.finished(index, stored?, host.now())?,
@@ -222,6 +228,22 @@ impl Writer {
                 WriteAction::Done(stored) => return Ok(Some(stored)),
                 WriteAction::TooFewServers => return Ok(None),
             }
+        }
+    }
+
+    /// Ends at `hedge_at`, or once the placement finds all the `awaited` stripes of a group late. Behind
+    /// long queues that is much sooner.
+    async fn until_late(&self, awaited: &[(usize, ServerId)], began: Duration, hedge_at: Duration) {
+        const LOOKS: u32 = 4;
+        let Servers { host, placement, .. } = &*self.servers;
+        loop {
+            let now = host.now();
+            let is_late = |(_, server): &(_, _)| placement.lock().is_late(*server, began, now);
+            if now >= hedge_at || (!awaited.is_empty() && awaited.iter().all(is_late)) {
+                return;
+            }
+            let pause = timeouts::sole_straggler_hedge(now - began) / LOOKS;
+            host.sleep(pause.min(hedge_at - now)).await;
         }
     }
 
