@@ -15,7 +15,7 @@ use sheaf_core::{
 use crate::context::Context;
 use crate::lease::Lease;
 use crate::pool::AggregatorPool;
-use crate::restarts::SealedParts;
+use crate::restarts::Restarts;
 use crate::retry::RetryPolicy;
 use crate::space::Cleanup;
 
@@ -61,9 +61,7 @@ pub struct Attempt<'a> {
     pub last_epoch: Epoch,
     /// Servers that answer, but get no more writes because their syncs have failed or been late.
     pub avoided: BTreeSet<ServerId>,
-    pub sealed: SealedParts,
-    /// Whether what a task has written is sealed as soon as the task ends.
-    pub seals_ahead: bool,
+    pub restarts: Restarts,
     pub report: Report,
     pub retry: RetryPolicy<'a>,
     pub cleanup: Cleanup,
@@ -101,8 +99,7 @@ impl<'a> Attempt<'a> {
             yielding,
             last_epoch,
             avoided,
-            sealed: SealedParts::default(),
-            seals_ahead: false,
+            restarts: Restarts::default(),
             report,
             retry,
             cleanup: Cleanup::new(context, id),

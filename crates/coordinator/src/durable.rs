@@ -86,7 +86,6 @@ impl Attempt<'_> {
         let mut is_failure_noted = false;
         let mut headway = Headway::default();
         let mut lacking = UnconfirmedParts::new();
-        let mut rebuild_began = None;
         loop {
             // This grows with each round, so a server that is only slow is in time in the end.
             let spent = self.report.phases.transfer + (self.context.host.now() - began);
@@ -96,9 +95,12 @@ impl Attempt<'_> {
                 Action::Seal { parts, may_hedge } => {
                     Ok(self.seal(machine, parts, may_hedge, spent).await)
                 }
+                // The round has failed already, and the next restart may come at any moment.
+                Action::Confirm(_) if !lacking.is_empty() && self.restarts.has_seen_restart() => {
+                    Ok(self.confirmed_but_for(lacking.clone()))
+                }
                 Action::Confirm(parts) => {
-                    let patience = self.patience_since(rebuild_began).await;
-                    Ok(self.confirm(machine, parts, &mut found_intact, spent, patience).await)
+                    Ok(self.confirm(machine, parts, &mut found_intact, spent).await)
                 }
                 Action::CheckQuorum => self.check_quorum().await.map(|()| Event::HasQuorum),
                 Action::Rebuild { lost, reason } => {
@@ -107,8 +109,6 @@ impl Attempt<'_> {
                     } else {
                         retries.note_or_fail(reason.clone())?;
                     }
-                    // One loss is the usual fault. After a second, more are likely.
-                    self.seals_ahead = rebuild_began.replace(self.context.host.now()).is_some();
                     is_failure_noted = true;
                     events::rebuilding(self.id, lost.len(), reason);
                     self.rebuild(machine.rebuild_tasks(lost)).await.map(Event::Rebuilt)
@@ -139,26 +139,6 @@ impl Attempt<'_> {
                 .left_degraded
                 .iter()
                 .for_each(|(segment, why)| events::left_degraded(*segment, why));
-        }
-    }
-
-    async fn does_parity_cover_absent(&self) -> bool {
-        let servers = &self.context.servers;
-        if servers.are_short(self.policy.parity) {
-            servers.reconnect().await;
-        }
-        !servers.are_short(self.policy.parity)
-    }
-
-    /// How long to wait for a server that may be restarting. The first round waits for none, so that a
-    /// server that is dead costs no time.
-    async fn patience_since(&self, rebuild_began: Option<Duration>) -> Duration {
-        let Context { host, cluster, .. } = self.context;
-        match rebuild_began {
-            Some(began) if self.does_parity_cover_absent().await => {
-                timeouts::restart_patience(cluster, host.now() - began)
-            }
-            _ => Duration::ZERO,
         }
     }
 
@@ -196,7 +176,7 @@ impl Attempt<'_> {
             self.seal_or_rebuild(&parts, spent, rebuild_tasks).await
         } else {
             let parts = parts.into_iter().copied().collect();
-            let answers = self.sealed.clone().seal_each(&self.context.servers, parts, spent);
+            let answers = self.restarts.clone().seal_each(&self.context.servers, parts, spent);
             Event::Sealed(all_lacking(answers).await)
         };
         match event {
@@ -212,14 +192,12 @@ impl Attempt<'_> {
         parts: Vec<&Part>,
         found_intact: &mut BTreeSet<Part>,
         spent: Duration,
-        patience: Duration,
     ) -> Event {
         let Context { host, servers, .. } = self.context;
         let mut lacking = UnconfirmedParts::new();
         if !host.has_bug(InjectedBug::CommitBeforeSync) {
             host.step(Step::Sealed).await;
-            let (mut unconfirmed, confirmers) =
-                self.confirm_patiently(&parts, spent, patience).await;
+            let (mut unconfirmed, confirmers) = self.confirm_patiently(&parts, spent).await;
             if unconfirmed.is_empty() {
                 unconfirmed = self.crowded(machine, &parts).await;
                 unconfirmed.extend(self.count_on(confirmers, &parts, machine.is_repair()).await);
@@ -247,15 +225,19 @@ impl Attempt<'_> {
                 };
                 // A server may have lost its disk while the others were reading.
                 if unconfirmed.is_empty() {
-                    let (refused, confirmers) =
-                        self.confirm_patiently(&parts, spent, patience).await;
+                    let (refused, confirmers) = self.confirm_patiently(&parts, spent).await;
                     unconfirmed = self.count_on(confirmers, &parts, machine.is_repair()).await;
                     unconfirmed.extend(refused);
                 }
             }
             lacking = self.unless_ignored(unconfirmed);
         }
-        Event::Confirmed { lacking, down: servers.down() }
+        self.confirmed_but_for(lacking)
+    }
+
+    fn confirmed_but_for(&self, lacking: UnconfirmedParts) -> Event {
+        let down = &self.context.servers.down() | &self.restarts.take_found_away();
+        Event::Confirmed { lacking, down }
     }
 
     /// Ends only once more servers are out than parity covers, with the `parts` that are then lacking.

@@ -31,7 +31,7 @@ impl Attempt<'_> {
         let mut progress = SealProgress::new(cluster, self.policy.parity, parts, transfer);
         let (began, mut hedge_after) = (host.now(), None);
         let to_seal = parts.iter().copied().copied().collect();
-        let mut answers = self.sealed.clone().seal_each(servers, to_seal, spent);
+        let mut answers = self.restarts.clone().seal_each(servers, to_seal, spent);
         loop {
             let hedge = hedge_after.map(|time| {
                 host.timeout(time, self.until_unwell(progress.awaited_servers(), began))

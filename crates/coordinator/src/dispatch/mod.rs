@@ -153,7 +153,10 @@ impl Dispatch<'_, '_> {
         let most = match self.attempt.yielding.map(|yielding| yielding.load(Relaxed)) {
             Some(true) => 1,
             Some(false) => self.attempt.pool.aggregators.len() + 1,
-            None => usize::MAX,
+            None => self
+                .attempt
+                .restarts
+                .most_tasks(&self.attempt.context.cluster, self.attempt.pool.aggregators.len()),
         };
         if self.schedule.running().len() >= most || self.attempt.cleanup.is_running() {
             return None;

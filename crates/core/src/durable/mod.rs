@@ -101,7 +101,7 @@ pub enum Event {
     Confirmed {
         /// The parts that were not confirmed.
         lacking: UnconfirmedParts,
-        /// The servers that the caller has no link to.
+        /// The servers that the caller has had no link to, at some time in this round.
         down: BTreeSet<ServerId>,
     },
     /// Enough servers are up to copy a commit.

@@ -65,10 +65,9 @@ pub fn server_reconnect(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 16
 }
 
-/// How long a confirmation waits for a server that may be restarting, after a round that took
-/// `last_round`. Doing without the server would take about that long again.
-pub fn restart_patience(cluster: &Cluster, last_round: Duration) -> Duration {
-    last_round.min(suspect_after(cluster))
+/// How long a confirmation waits for a server that may be restarting, once another has restarted.
+pub fn restart_patience(cluster: &Cluster) -> Duration {
+    suspect_after(cluster)
 }
 
 /// How often a server looks whether anybody can still want what its earlier boots left unsealed.

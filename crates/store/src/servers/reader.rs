@@ -3,7 +3,7 @@
 //! Every read names the checksum that the index has for its stripe, and the server refuses if it
 //! holds anything else. So a server with an old or wrong disk can fail a read, but not falsify it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -49,8 +49,6 @@ pub struct Reader {
     suspects: BTreeSet<ServerId>,
     /// Parts that are read only as a last resort, although their servers are in order.
     shunned: Mutex<LostParts>,
-    /// When each server's connection last broke under a fetch.
-    broken_at: Mutex<BTreeMap<ServerId, Duration>>,
     others_wait: Option<OthersWait>,
     traffic: AtomicU64,
 }
@@ -62,7 +60,6 @@ impl Reader {
             servers: servers.clone(),
             suspects,
             shunned: Mutex::default(),
-            broken_at: Mutex::default(),
             others_wait: None,
             traffic: AtomicU64::new(0),
         }
@@ -102,9 +99,7 @@ impl Reader {
 
     /// Whether one of the servers whose connections have broken `since` then can be reached again.
     async fn is_any_back(&self, since: Duration) -> bool {
-        let mut broken_at = self.broken_at.lock().clone();
-        broken_at.retain(|_, at| *at >= since);
-        let broken = Vec::from_iter(broken_at.keys().filter_map(|id| self.servers.peer(*id).ok()));
+        let broken = Vec::from_iter(self.servers.peers.values().filter(|it| it.was_away(since)));
         join_all(Vec::from_iter(broken.iter().map(|server| server.reconnect()))).await;
         broken.iter().any(|server| server.last_error().is_none())
     }
@@ -246,11 +241,7 @@ impl Reader {
             let server = self.servers.peer(stripe.server)?;
             server.read(&request, bulk, || self.holds_up_others(server)).await
         };
-        let reply = reply.await;
-        if matches!(reply, Err(LinkError::Broken(_))) {
-            self.broken_at.lock().insert(stripe.server, self.servers.host.now());
-        }
-        Ok(match reply {
+        Ok(match reply.await {
             Ok((Ok(()), bytes)) if bytes.len() as u64 == range.len() => {
                 self.traffic.fetch_add(range.len(), Relaxed);
                 Ok(bytes)

@@ -1,5 +1,6 @@
 //! Rebuilding the lost stripes of a segment on other servers, so that it has all its parity again.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{TryStreamExt, stream};
@@ -24,9 +25,10 @@ pub async fn rebuild_segment(
 ) -> Result<Arc<Segment>, SheafError> {
     /// Entries at a time, if the memory allows.
     const AT_ONCE: usize = 8;
-    // What a restarted server has left over is all on one disk, and parity is spread over many.
-    let attempt = writer.object().attempt;
-    reader.shun(lost.iter().copied().filter(|(_, object)| object.attempt == attempt));
+    if is_parity_quicker(segment, lost, writer) {
+        let attempt = writer.object().attempt;
+        reader.shun(lost.iter().copied().filter(|(_, object)| object.attempt == attempt));
+    }
     let mut entries = reader.entries(segment).await?;
     let blobs = entries.iter_mut().map(|entry| &mut entry.data);
     let damaged = blobs.filter(|blob| blob.stripes().any(|stripe| is_lost(stripe, lost)));
@@ -37,6 +39,14 @@ pub async fn rebuild_segment(
         })
         .await?;
     writer.finish(&entries, &segment.parts).await
+}
+
+/// A server that has restarted can still give the stripes that it had not sealed. That takes one read
+/// where parity takes a whole group's, but all of them from the few disks that have `lost` parts.
+fn is_parity_quicker(segment: &Segment, lost: &LostParts, writer: &Writer) -> bool {
+    let all_servers = BTreeSet::from_iter(segment.parts.iter().map(|part| part.server));
+    let lost_servers = BTreeSet::from_iter(lost.iter().map(|(server, _)| server));
+    lost_servers.len() * writer.full_width() < all_servers.len()
 }
 
 fn is_lost(stripe: &Stripe, lost: &LostParts) -> bool {

@@ -36,6 +36,8 @@ pub struct Remote {
     pace: Mutex<Pace>,
     /// When the timed probe began that is under way, if one is.
     timed_since: Mutex<Option<Duration>>,
+    /// When a request last failed because its connection broke or was refused.
+    broken_at: Mutex<Option<Duration>>,
     this: Weak<Self>,
 }
 
@@ -59,6 +61,7 @@ impl Remote {
             is_monitored: AtomicBool::new(false),
             pace: Mutex::default(),
             timed_since: Mutex::default(),
+            broken_at: Mutex::default(),
             this: this.clone(),
         })
     }
@@ -98,6 +101,9 @@ impl Remote {
             biased;
             answer = self.peer.exchange(request, bulk) => {
                 unanswered.0 = None;
+                if matches!(answer, Err(LinkError::Broken(_))) {
+                    self.note_broken();
+                }
                 answer.map_err(|error| self.hung_disk().unwrap_or(error))
             }
             error = self.give_up(deadline_ticks, timeouts::request_deadline_ticks::<R>()) => Err(error),
@@ -156,8 +162,18 @@ impl Remote {
     /// If it seems down only because a connection broke, gives a new one a moment to be made.
     pub(super) async fn reconnect(&self) {
         if self.has_broken_link() {
+            self.note_broken();
             self.host.timeout(timeouts::server_reconnect(&self.cluster), self.peer.link()).await;
         }
+    }
+
+    fn note_broken(&self) {
+        *self.broken_at.lock() = Some(self.host.now());
+    }
+
+    /// Whether a request has found its connection broken `since` then. It may be back by now.
+    pub fn was_away(&self, since: Duration) -> bool {
+        *self.broken_at.lock() >= Some(since)
     }
 
     pub(super) fn has_broken_link(&self) -> bool {

@@ -158,6 +158,11 @@ impl Writer {
         count
     }
 
+    /// The data stripes of a group while all servers are up.
+    pub(super) fn full_width(&self) -> usize {
+        self.servers.cluster.width_with(self.parity)
+    }
+
     /// The most data stripes that a group can have just now. Before this gives zero, it waits
     /// a little for servers that are down to be dialled again.
     async fn width(&self) -> usize {
