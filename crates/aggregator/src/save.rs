@@ -54,6 +54,7 @@ async fn fill_segment(
     {
         index_room.take(&window.extents);
         pipeline.push(host.task(save_window(walker.clone(), writer.clone(), window, room)))?;
+        pipeline.hold_until_first(writer.windows_on_trust()).await?;
     }
     pipeline.drain().await
 }

@@ -33,6 +33,7 @@ mod proxies;
 mod queries;
 mod reclaim;
 mod replicas;
+mod restarts;
 mod retry;
 mod roster;
 mod runs;
