@@ -7,14 +7,15 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::try_join;
 use futures::stream::FuturesUnordered;
 use sheaf_core::message::aggregator::{AggregatorError, Cell, Done, RunTask, Task, TaskResult};
 use sheaf_core::message::rank::{RunStrand, StrandWork};
-use sheaf_core::strands::{Crew, Room, Strand, StrandTotals, Strands, servers_checksum};
-use sheaf_core::{Rank, timeouts};
+use sheaf_core::strands::{Crew, Finished, Room, Strand, StrandTotals, Strands, servers_checksum};
+use sheaf_core::{Rank, SheafError, Status, timeouts};
 use tokio::sync::Mutex;
 
 use crate::local::LocalNode;
@@ -42,6 +43,7 @@ pub struct StrandedTask<'a> {
     room: Room,
     /// How many strands and walks have begun.
     begun: AtomicU32,
+    finished: parking_lot::Mutex<Finished>,
     /// A task has memory for the lists and indexes of one walk.
     walking: Mutex<()>,
 }
@@ -81,6 +83,7 @@ impl<'a> StrandedTask<'a> {
             count,
             room: Room::among(cluster, count, budget),
             begun: AtomicU32::new(0),
+            finished: Default::default(),
             walking: Mutex::default(),
         })
     }
@@ -115,6 +118,7 @@ impl<'a> StrandedTask<'a> {
     async fn move_strand(&self, rank: Rank, strand: &Strand) -> TaskResult {
         let _room = self.resources.memory.lend(self.room.bytes()).await;
         let request = self.request_for(strand);
+        let began = self.resources.host.now();
         let mut counted = 0;
         let watch = async {
             loop {
@@ -127,10 +131,28 @@ impl<'a> StrandedTask<'a> {
         let done = tokio::select! {
             biased;
             done = self.leader.run_strand(rank, &request) => done?,
+            error = self.until_late(strand.bytes) => return Err(error),
             never = watch => never,
         };
+        self.finished.lock().note(strand.bytes, self.resources.host.now() - began);
         self.counter.count(done.bytes.saturating_sub(counted));
         Ok(done)
+    }
+
+    /// Ends when a strand of so many `bytes` should be written again. A file stays on the storage target that
+    /// it was made on, so only a new one gets round a stuck target. On servers each stripe is hedged instead.
+    async fn until_late(&self, bytes: u64) -> SheafError {
+        let Resources { host, cluster, .. } = self.resources;
+        if cluster.traits.has_machines || !matches!(*self.request.task, Task::Save(_)) {
+            return std::future::pending().await;
+        }
+        // Counted in ticks, so that a pause of the whole node makes no strand late.
+        let mut time = Duration::ZERO;
+        while !self.finished.lock().is_late(bytes, time) {
+            host.sleep(timeouts::STRAND_PROGRESS).await;
+            time += timeouts::STRAND_PROGRESS;
+        }
+        Status::Unavailable.because("its file is much slower than those of other ranks")
     }
 
     fn request_for(&self, strand: &Strand) -> RunStrand {
@@ -138,7 +160,11 @@ impl<'a> StrandedTask<'a> {
         let (work, dir) = match *self.request.task {
             Task::Save(_) => {
                 let shared_domains = self.request.shared_domains.clone();
-                (StrandWork::Save { parity, shared_domains, may_narrow }, &self.request.target)
+                let restarting = self.request.restarting.clone();
+                (
+                    StrandWork::Save { parity, shared_domains, may_narrow, restarting },
+                    &self.request.target,
+                )
             }
             _ => (StrandWork::Load(strand.segments.clone()), &self.request.source),
         };

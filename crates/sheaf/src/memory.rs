@@ -100,6 +100,17 @@ impl RankMemory for Borrowed {
     }
 }
 
+#[test]
+fn a_write_past_the_cache_changes_just_its_bytes_at_any_alignment() {
+    for (position, length) in (0..70).zip((4090..).step_by(3)) {
+        let from: Vec<_> = (0..length).map(|at| (at % 251) as u8 + 1).collect();
+        let mut bytes = vec![0; 5000];
+        let memory = Borrowed { start: bytes.as_mut_ptr().expose_provenance() };
+        memory.write_past_cache(position as u64, &from);
+        assert!(bytes == [vec![0; position], from, vec![0; 5000 - position - length]].concat());
+    }
+}
+
 /// Memory for the tests, which is a vector.
 #[cfg(test)]
 impl RankMemory for parking_lot::Mutex<Vec<u8>> {

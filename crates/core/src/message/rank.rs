@@ -53,7 +53,7 @@ checked! {
 pub enum StrandWork {
     /// Into new segments. The fields are those of the task.
     #[allow(missing_docs)]
-    Save { parity: u8, shared_domains: Roster, may_narrow: bool },
+    Save { parity: u8, shared_domains: Roster, may_narrow: bool, restarting: BTreeSet<ServerId> },
     /// Out of these segments, in file order. The strand fails unless they hold just the rank's bytes.
     Load(Vec<Arc<Segment>>),
 }

@@ -13,6 +13,7 @@ mod tests;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +23,7 @@ use crate::listing::{NodeLists, RankList};
 use crate::message::aggregator::Cell;
 use crate::plan::gather::Holdings;
 use crate::range::scale;
-use crate::{ByteRange, Cluster, Rank};
+use crate::{ByteRange, Cluster, Rank, timeouts};
 
 /// A node has about this many strands even if it has fewer ranks, since a file takes one writer at a time.
 const LEAST_STRANDS: u64 = 8;
@@ -42,6 +43,8 @@ const MAX_STRANDS_A_SERVER: u64 = 32;
 const LEAST_WINDOWS: u64 = 8;
 /// The most windows that one strand has on their way.
 const MAX_WINDOWS: u32 = 4;
+/// A strand is late after this many times as long as the slowest that has ended, and a short grace.
+const LATE: f64 = 4.0;
 /// The longest index that a rank reads.
 const MAX_INDEX: u64 = 512 << 10;
 /// The most ranks of a node that fill windows. There are no slots for more.
@@ -237,6 +240,28 @@ fn whole_segments(cell: &Cell) -> Vec<Arc<Segment>> {
 fn cut_at(range: ByteRange, cuts: impl Iterator<Item = u64>) -> impl Iterator<Item = ByteRange> {
     let part = |start: &mut u64, end| Some(ByteRange::new(std::mem::replace(start, end), end));
     cuts.chain([range.end]).scan(range.start, part)
+}
+
+/// The strands of a task that have ended, by which one whose file is stuck is told from a slow file system.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Finished {
+    longest: Option<Duration>,
+    most_bytes: u64,
+}
+
+impl Finished {
+    /// Notes a strand of so many `bytes` that took `time`.
+    pub fn note(&mut self, bytes: u64, time: Duration) {
+        self.longest = self.longest.max(Some(time));
+        self.most_bytes = self.most_bytes.max(bytes);
+    }
+
+    /// Whether a strand of so many `bytes` is late after `time`. None is until another has ended.
+    pub fn is_late(&self, bytes: u64, time: Duration) -> bool {
+        let times_as_long = (bytes as f64 / self.most_bytes.max(1) as f64).max(1.0);
+        let spare = time.saturating_sub(timeouts::STRAND_GRACE).div_f64(LATE * times_as_long);
+        self.longest.is_some_and(|longest| spare > longest)
+    }
 }
 
 /// One strand's part of its node's memory.

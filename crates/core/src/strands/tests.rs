@@ -111,3 +111,13 @@ fn each_core_that_the_leader_lacks_has_one_filler() {
     let all = Cores { first: 0, count: 6 };
     assert_eq!(fillers(&(0..9).map(|rank| (Rank(rank), all)).collect(), all).len(), 2);
 }
+
+#[test]
+fn a_strand_is_late_only_beside_others_that_have_ended() {
+    let seconds = Duration::from_secs;
+    let mut finished = Finished::default();
+    assert!(!finished.is_late(100, seconds(1000)));
+    finished.note(100, seconds(10));
+    assert!(!finished.is_late(1, seconds(41)) && finished.is_late(100, seconds(43)));
+    assert!(!finished.is_late(200, seconds(81)));
+}

@@ -24,8 +24,11 @@ pub fn leader_redial(silence: Duration) -> Duration {
     (job_link_silence(silence) / 4).min(Duration::from_secs(3))
 }
 
-/// How often a rank is asked how far its strand has come. Only `sheaf top` and the metrics show that.
+/// How often a rank is asked how far its strand has come, and the strand is compared with others.
 pub const STRAND_PROGRESS: Duration = Duration::from_millis(500);
+
+/// No strand is late sooner than this. A sync may take as long on a busy disk.
+pub const STRAND_GRACE: Duration = Duration::from_secs(2);
 
 /// A strand whose file has not answered for this long is left to the leader, which writes new files.
 pub const STRAND_STALL: Duration = Duration::from_secs(10);

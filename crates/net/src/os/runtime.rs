@@ -236,19 +236,17 @@ impl Machine for Os {
 
     fn spawn_thread(&self, task: BoxFuture<'static, ()>) {
         // There may be only one thread for all blocking work then, which must not be kept for long.
-        if has_limit() || self.shared.has_lacked_threads.load(Relaxed) {
-            return self.spawn(task);
-        }
+        let Some(threads) = self.abandonable_handle() else { return self.spawn(task) };
         let offered = Arc::new(Mutex::new(Some(task)));
         let taken = offered.clone();
-        let handle = self.handle.clone();
+        let handle = threads.clone();
         let run = move || {
             let task = taken.lock().take();
             BLOCKS_IN_PLACE.set(true);
             task.into_iter().for_each(|task| handle.block_on(task));
             BLOCKS_IN_PLACE.set(false);
         };
-        if self.offer_to_tokio(Box::new(run)).is_some() {
+        if self.offer_to(&threads, Box::new(run)).is_some() {
             offered.lock().take().into_iter().for_each(|task| self.spawn(task));
         }
     }
@@ -268,6 +266,9 @@ impl Machine for Os {
     }
 
     fn spawn_abandonable(&self, work: Box<dyn FnOnce() + Send>) {
+        if BLOCKS_IN_PLACE.get() {
+            return work();
+        }
         let left = match self.abandonable_handle() {
             Some(threads) => self.offer_to(&threads, work),
             None => Some(work),

@@ -93,10 +93,18 @@ impl Worker {
         self.strands.lock().retain(|_, other| other.strong_count() > 0);
         self.strands.lock().insert(id, Arc::downgrade(&strand));
         match work {
-            StrandWork::Save { parity, shared_domains, may_narrow } => {
+            StrandWork::Save { parity, shared_domains, may_narrow, restarting } => {
                 let format = Format::Segments;
-                let options =
-                    WriteOptions { dir, format, avoid, parity, shared_domains, may_narrow };
+                let options = WriteOptions {
+                    dir,
+                    format,
+                    avoid,
+                    parity,
+                    shared_domains,
+                    may_narrow,
+                    restarting,
+                    may_abandon: true,
+                };
                 strand.save(&*storage, options).await
             }
             StrandWork::Load(segments) => {
