@@ -100,7 +100,7 @@ impl Server {
         self: &Arc<Self>,
         id: ObjectId,
         wanted: Wanted,
-    ) -> Result<(Bytes, Permit), ServerError> {
+    ) -> Result<(Found, Permit), ServerError> {
         let permit = self.pay_for(wanted, &self.outgoing).await;
         self.on_disk_to(DiskAccess::Read, move |server| {
             let names = server.leftovers_of(id);

@@ -27,19 +27,6 @@ pub fn retransmit_every_second(socket: &impl AsRawFd) {
     unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_TCP, TCP_RTO_MAX_MS, value, length) };
 }
 
-/// Writes up to `length` bytes from `address`, whoever owns that memory by the time that they are read.
-pub fn write_from(
-    file: &File,
-    address: *const u8,
-    length: usize,
-    offset: u64,
-) -> nix::Result<usize> {
-    // SAFETY: Only the kernel reads the memory, and it gives an error if that is no longer mapped.
-    let written =
-        unsafe { libc::pwrite64(file.as_raw_fd(), address.cast(), length, offset.cast_signed()) };
-    Errno::result(written).map(isize::cast_unsigned)
-}
-
 /// Discards one of `signals` that is pending for this thread, if there is one.
 pub fn discard_pending(signals: &SigSet) {
     let at_once = libc::timespec { tv_sec: 0, tv_nsec: 0 };
