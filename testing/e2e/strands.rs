@@ -23,10 +23,10 @@ fn servers() -> Rig {
     Rig::shaped(ClusterShape { aggregators: 0, ..ClusterShape::default() })
 }
 
-/// Three ranks with a third each, and one with a single piece.
+/// Three ranks with a third each, and one with a single piece, which lies between the first two of rank 0.
 fn skewed() -> Layout {
     let mut layout = dealt(SIZE, 3, RECORD);
-    let single = layout[1].remove(9);
+    let single = layout[1].remove(0);
     layout.push(vec![single]);
     layout
 }
