@@ -86,10 +86,12 @@ pub fn plan(
 
 fn is_finely_interleaved(cluster: &Cluster, image: &Manifest) -> bool {
     let few = straight_peers(cluster).max(1);
-    let owners = |band: &Band| BTreeSet::from_iter(band.members().map(|it| it.owner)).len();
-    let segments = |band: &Band| Manifest::of([vec![band.clone()]]).most_at_one_offset(|_| 1);
-    let mut gathered = image.bands().filter(|band| band.is_gathered());
-    gathered.any(|band| owners(band) > few || segments(band) > few as u64 * SEGMENTS_PER_PEER)
+    image.bands().filter(|band| band.is_gathered()).any(|band| {
+        let owners = BTreeSet::from_iter(band.members().map(|member| member.owner)).len();
+        let most = if owners > few { few as u64 } else { few as u64 * SEGMENTS_PER_PEER };
+        // A band may have many owners whose segments lie side by side, and are then read whole by ranges.
+        Manifest::of([vec![band.clone()]]).most_at_one_offset(|_| 1) > most
+    })
 }
 
 /// Whether `layer` is known to hold every byte of `range`. No two of a band's segments have the same byte,

@@ -117,6 +117,14 @@ fn few_writers_little_data_and_tiny_pieces_are_read_by_ranges() {
 }
 
 #[test]
+fn many_writers_that_do_not_interleave_are_read_by_ranges() {
+    let side_by_side = gathered(32).map_segments(|it| {
+        segment(it.id.serial, ByteRange::at(u64::from(it.id.serial) * 2 * MIB, 2 * MIB), 2 * MIB)
+    });
+    assert!(plan(&job(16), &Manifest::of([vec![side_by_side]]), &cells(0..8, 800)).is_none());
+}
+
+#[test]
 fn layers_are_painted_oldest_first_in_each_round_of_pages_and_over_zeros_if_there_are_holes() {
     let hole = ByteRange::at(MIB, 60 * MIB);
     let update = Band::whole(segment(99, hole, MIB));
