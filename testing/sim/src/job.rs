@@ -379,6 +379,9 @@ impl Job {
             Verb::Load(rng.one_in(2).then_some(Checkpoint(number)))
         };
         let mut plan = Plan { file, verb, size, layout, defect: None, salt: rng.any() };
+        if self.world.has_many_nodes() && is_save && last > 0 {
+            self.keep_gathered(&mut plan);
+        }
         match rng.below(16) {
             0 if is_save => plan.spoil(rng),
             1..5 => self.repeat_layout(&mut plan),
@@ -386,6 +389,20 @@ impl Job {
             _ => {}
         }
         plan
+    }
+
+    /// Makes a save either gather anew, or so small that it leaves most of a gathered layer uncompacted.
+    fn keep_gathered(&self, plan: &mut Plan) {
+        let rng = &self.world.rng;
+        match &mut plan.verb {
+            Verb::Save { inherit, .. } if rng.one_in(3) => *inherit = false,
+            _ => {
+                for ranges in &mut plan.layout {
+                    ranges.truncate(rng.below(2));
+                    ranges.iter_mut().for_each(|range| range.end = range.end.min(range.start + 8));
+                }
+            }
+        }
     }
 
     /// Applications often ask for the same pieces call after call.
