@@ -1,10 +1,13 @@
 //! Restarts on another grid, from checkpoints that many nodes have gathered.
 
+use std::collections::BTreeMap;
+
 use fastrand::Rng;
 use sheaf_core::Report;
 use sheaf_core::folder::Format;
 use sheaf_local::{ClusterShape, NodeRanks, Role};
 
+use crate::c_program::link;
 use crate::image::{Image, Layout, dealt, piece, scattered};
 use crate::rig::*;
 
@@ -93,4 +96,31 @@ fn servers_are_read_once_and_around_one_that_is_lost() {
     restart(&rig, &image, &readers, SIZE + SIZE / 10);
     rig.destroy(Role::Server.number(3));
     restart(&rig, &image, &readers, SIZE + SIZE / 10);
+}
+
+/// Runs `regrid.c` with one rank on each of `nodes`, and gives how many descriptors its call added to each.
+fn descriptors_added(rig: &Rig, nodes: usize, arguments: &str) -> BTreeMap<usize, i64> {
+    let mut job = rig.sheaf(&format!("run -n {nodes} --nodes {nodes} -- ./program {arguments}"));
+    let printed = succeeds(job.env("SHEAF_DOMAINS", "gather"));
+    let parse = |line: &str| {
+        let (rank, count) = line.split_once(' ').unwrap();
+        (rank.parse().unwrap(), count.parse().unwrap())
+    };
+    let added: BTreeMap<_, _> = printed.lines().map(parse).collect();
+    assert_eq!(added.len(), nodes);
+    added
+}
+
+#[test]
+fn no_node_has_links_to_most_others_and_neither_has_the_root() {
+    let rig = folder();
+    link(&rig, "testing/e2e/regrid.c");
+    let most_peers = |nodes: i64| 2 * nodes.isqrt() + 16;
+
+    let added = descriptors_added(&rig, 121, "save 1000");
+    assert!(added.values().all(|count| *count <= most_peers(121)), "{added:?}");
+
+    // Every writer has bytes for every reader. Two peers have a link in each direction.
+    let added = descriptors_added(&rig, 100, "read 1237");
+    assert!(added.values().all(|count| *count <= 2 * most_peers(100)), "{added:?}");
 }
