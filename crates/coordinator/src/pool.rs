@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
@@ -13,11 +14,12 @@ use sheaf_core::cluster::AggregatorConfig;
 use sheaf_core::codec::encode;
 use sheaf_core::message::Request;
 use sheaf_core::message::aggregator::{
-    AggregatorError, Appoint, Done, Introduce, IntroduceMember, NotPassedOn, PassOn, RunTask,
+    AggregatorError, Appoint, Done, FindLateFile, Introduce, IntroduceMember, NotPassedOn, PassOn,
+    RunTask,
 };
 use sheaf_core::message::job::Node;
 use sheaf_core::scatter::{Groups, straight_peers};
-use sheaf_core::{AggregatorId, NodeId, timeouts};
+use sheaf_core::{AggregatorId, NodeId, ObjectId, timeouts};
 use sheaf_net::{Budget, Link, LinkError, Peer};
 use tokio::sync::Mutex;
 
@@ -180,6 +182,15 @@ impl AggregatorPool {
         let deputy = self.deputy_of(index).filter(|deputy| !deputy.peer.is_down())?;
         let link = self.prepared_link(&deputy.peer, &deputy.appointed_on, &self.appointment).await;
         link.inspect_err(|_| self.do_without_deputy(index)).ok()
+    }
+
+    /// Asks the aggregator at `index`. If it does not answer, its task's own request says so.
+    pub async fn find_late_file(
+        &self,
+        index: usize,
+        request: FindLateFile,
+    ) -> Option<(ObjectId, Duration)> {
+        self.aggregators[index].peer.link().await.ok()?.call(&request).await.ok()?
     }
 
     async fn introduced_link(&self, aggregator: &AggregatorLink) -> Result<Link, LinkError> {

@@ -20,7 +20,7 @@ use sheaf_core::message::job::SharedName;
 use sheaf_core::strands::Cores;
 
 use crate::{
-    Address, DiskAccess, FileSystem, InjectedBug, Interface, Listener, Pipe, SharedMemory, Step,
+    Address, DiskAccess, InjectedBug, Interface, Listener, Mount, Pipe, SharedMemory, Step,
 };
 
 /// What a machine must provide. Roles use it through [`Host`].
@@ -46,6 +46,11 @@ pub trait Machine: Send + Sync + 'static {
     fn spawn_disk_work(&self, _access: DiskAccess, work: Box<dyn FnOnce() + Send>) {
         self.spawn_blocking(work);
     }
+    /// As [`Self::spawn_blocking`], for work that may never end. It holds up neither other work nor the
+    /// end of the process.
+    fn spawn_abandonable(&self, work: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(work);
+    }
     /// Connects. Fails with `PermissionDenied` if the two ends' keys differ, and with
     /// `Unsupported` if their protocols do. It has no time limit of its own.
     fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Pipe>>;
@@ -67,7 +72,7 @@ pub trait Machine: Send + Sync + 'static {
         std::future::ready(None).boxed()
     }
     /// The shared folder, if this process saves to one and not to a cluster.
-    fn file_system(&self) -> Option<Arc<dyn FileSystem>> {
+    fn mount(&self) -> Option<Arc<Mount>> {
         None
     }
     /// New memory that other processes of this machine can map, if it has such a thing.
@@ -82,8 +87,12 @@ pub trait Machine: Send + Sync + 'static {
     fn cores(&self) -> Cores {
         Cores { first: 0, count: u32::MAX }
     }
-    /// Lets this process free the space of large files on these `cores`, each in turn, and not on its own.
+    /// Names the `cores` that [`Self::on_borrowed_core`] uses, each in turn.
     fn borrow_cores(&self, _cores: Vec<u32>) {}
+    /// Does `work`, which blocks, on the core of another rank of this node, if any has been named.
+    fn on_borrowed_core(&self, work: &dyn Fn() -> io::Result<()>) -> io::Result<()> {
+        work()
+    }
     /// This process.
     fn identity(&self) -> Identity;
     /// Lets a test inject a fault at a named moment.
@@ -152,9 +161,24 @@ impl Host {
         access: DiskAccess,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        Self::output_of(work, |work| self.spawn_disk_work(access, work)).await
+    }
+
+    /// As [`Self::blocking`], by [`Machine::spawn_abandonable`].
+    pub async fn abandonable<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        Self::output_of(work, |work| self.spawn_abandonable(work)).await
+    }
+
+    async fn output_of<T: Send + 'static>(
+        work: impl FnOnce() -> T + Send + 'static,
+        spawn: impl FnOnce(Box<dyn FnOnce() + Send>),
+    ) -> T {
         let (sender, receiver) = oneshot::channel();
         let work = move || drop(sender.send(catch_unwind(AssertUnwindSafe(work))));
-        self.spawn_disk_work(access, Box::new(work));
+        spawn(Box::new(work));
         match receiver.await {
             Ok(output) => output.unwrap_or_else(|panic| resume_unwind(panic)),
             // The work was dropped unrun, which means that the process is on its way out.

@@ -70,6 +70,7 @@ impl Leader {
         Answer {
             reply: Ok(()),
             permit: None,
+            checksum: None,
             bulk: vec![Bytes::from(vec![0; (end - start - 1) as usize])],
         }
     }
@@ -87,6 +88,7 @@ fn request_for(attempt: AttemptId, task: Task, goal: u64) -> RunTask {
         attempt,
         epoch: Epoch(1),
         avoid: Default::default(),
+        restarting: Default::default(),
         parity: 1,
         shared_domains: Default::default(),
         may_narrow: false,

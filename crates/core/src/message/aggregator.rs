@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +41,8 @@ pub struct RunTask {
     pub epoch: Epoch,
     /// Servers that the task must not write to, because they are down or have failed to sync.
     pub avoid: BTreeSet<ServerId>,
+    /// Those of them that may only be restarting. They are tried if no group can do without them.
+    pub restarting: BTreeSet<ServerId>,
     /// Parity stripes in each group that it writes, whatever the aggregator's cluster file says.
     pub parity: u8,
     /// Servers that can fail together, whatever that file says.
@@ -217,9 +220,19 @@ impl AggregatorError {
     }
 }
 
+/// Asks which of a grant's files has waited longest for the file system, and how long, if any is waiting.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FindLateFile {
+    /// The attempt.
+    pub attempt: AttemptId,
+    /// The grant.
+    pub epoch: Epoch,
+}
+
 requests! {
     64: Introduce => ();
     65: RunTask => Result<Done, AggregatorError>;
+    75: FindLateFile => Option<(ObjectId, Duration)>;
     94: Appoint => ();
     95: IntroduceMember => bool;
     96: PassOn => Result<Result<Done, AggregatorError>, NotPassedOn>;

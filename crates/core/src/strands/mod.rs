@@ -13,6 +13,7 @@ mod tests;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -22,12 +23,15 @@ use crate::listing::{NodeLists, RankList};
 use crate::message::aggregator::Cell;
 use crate::plan::gather::Holdings;
 use crate::range::scale;
-use crate::{ByteRange, Cluster, Rank};
+use crate::{ByteRange, Cluster, Rank, timeouts};
 
 /// A node has about this many strands even if it has fewer ranks, since a file takes one writer at a time.
 const LEAST_STRANDS: u64 = 8;
 /// No rank's bytes are cut into strands of fewer groups than this.
 const LEAST_GROUPS_WHEN_CUT: u64 = 4;
+/// Ranks with little get strands if they would leave the leader so many groups. One core takes longer
+/// to move those than the ranks take to make a file each.
+const GROUPS_FOR_SHORT_STRANDS: u64 = 4;
 /// Pieces that are smaller than a stripe by this factor, on average, are better merged with those of
 /// the node's other ranks. Each takes a line in an index.
 const STRIPE_TO_LEAST_PIECE: u64 = 1024;
@@ -35,10 +39,12 @@ const STRIPE_TO_LEAST_PIECE: u64 = 1024;
 const MAX_STRANDS: u64 = 1024;
 /// And the most for each server. A strand has links to about 18, and a server must have memory for them all.
 const MAX_STRANDS_A_SERVER: u64 = 32;
-/// More windows of a node than this, on their way at once, gain nothing.
-const USEFUL_WINDOWS: u64 = 16;
+/// A node with fewer strands still has this many windows on their way, as its aggregator would.
+const LEAST_WINDOWS: u64 = 8;
 /// The most windows that one strand has on their way.
 const MAX_WINDOWS: u32 = 4;
+/// A strand is late after this many times as long as the slowest that has ended, and a short grace.
+const LATE: f64 = 4.0;
 /// The longest index that a rank reads.
 const MAX_INDEX: u64 = 512 << 10;
 /// The most ranks of a node that fill windows. There are no slots for more.
@@ -166,10 +172,10 @@ impl Crew {
         }
         let group = cluster.group_bytes();
         let total = self.lists.bytes_within(range);
+        let least = self.least_strand(cluster);
         let of_rank = |rank: &Rank| {
             let list = self.lists.of(*rank)?;
             let bytes = list.bytes_within(range);
-            let least = cluster.traits.least_strand_groups * group;
             if bytes == 0 || list.bytes_within(ByteRange::ALL) < least {
                 return None;
             }
@@ -186,6 +192,21 @@ impl Crew {
         strands.sort_by_key(|(_, own)| Reverse(own[0].bytes));
         strands
     }
+
+    /// The fewest bytes for which a rank is given a strand.
+    fn least_strand(&self, cluster: &Cluster) -> u64 {
+        let usual = cluster.traits.least_strand_groups * cluster.group_bytes();
+        let lists = self.offers.keys().filter_map(|rank| self.lists.of(*rank));
+        let shares = lists.map(|list| list.bytes_within(ByteRange::ALL));
+        let short: u64 = shares.filter(|bytes| (cluster.stripe..usual).contains(bytes)).sum();
+        let is_much = short >= GROUPS_FOR_SHORT_STRANDS * cluster.group_bytes();
+        if cluster.traits.has_short_strands && is_much { cluster.stripe } else { usual }
+    }
+}
+
+/// The fewest bytes with which a rank offers its cores. With fewer, the message costs more than it gains.
+pub fn least_to_offer(cluster: &Cluster) -> u64 {
+    if cluster.traits.has_short_strands { cluster.stripe } else { cluster.group_bytes() }
 }
 
 /// The ranks that should fill windows: one for each core that neither another nor the `leader` uses.
@@ -221,6 +242,28 @@ fn cut_at(range: ByteRange, cuts: impl Iterator<Item = u64>) -> impl Iterator<It
     cuts.chain([range.end]).scan(range.start, part)
 }
 
+/// The strands of a task that have ended, by which one whose file is stuck is told from a slow file system.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Finished {
+    longest: Option<Duration>,
+    most_bytes: u64,
+}
+
+impl Finished {
+    /// Notes a strand of so many `bytes` that took `time`.
+    pub fn note(&mut self, bytes: u64, time: Duration) {
+        self.longest = self.longest.max(Some(time));
+        self.most_bytes = self.most_bytes.max(bytes);
+    }
+
+    /// Whether a strand of so many `bytes` is late after `time`. None is until another has ended.
+    pub fn is_late(&self, bytes: u64, time: Duration) -> bool {
+        let times_as_long = (bytes as f64 / self.most_bytes.max(1) as f64).max(1.0);
+        let spare = time.saturating_sub(timeouts::STRAND_GRACE).div_f64(LATE * times_as_long);
+        self.longest.is_some_and(|longest| spare > longest)
+    }
+}
+
 /// One strand's part of its node's memory.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Room {
@@ -241,7 +284,7 @@ impl Room {
         while window.next_power_of_two() > share && window > least {
             window /= 2;
         }
-        let windows = (share / window.next_power_of_two()).min(USEFUL_WINDOWS.div_ceil(count));
+        let windows = (share / window.next_power_of_two()).min(LEAST_WINDOWS.div_ceil(count));
         Self { window: window as u32, windows: (windows as u32).clamp(1, MAX_WINDOWS) }
     }
 

@@ -39,6 +39,18 @@ fn a_rank_has_strands_in_proportion_to_its_bytes_and_they_cover_those() {
 }
 
 #[test]
+fn ranks_with_little_have_strands_in_a_folder_if_they_have_much_together() {
+    let servers = cluster(10, 0);
+    let mut folder = servers.clone();
+    folder.traits.has_short_strands = true;
+    let count = |cluster, shares: &[u64]| crew(shares).to_save(cluster, ByteRange::ALL).len();
+    assert_eq!(count(&folder, &[2; 16]), 16);
+    assert_eq!(count(&folder, &[2; 15]), 0);
+    assert_eq!(count(&folder, &[100, 100, 2, 2]), 2);
+    assert_eq!(count(&servers, &[2; 16]), 0);
+}
+
+#[test]
 fn a_rank_that_is_not_waiting_has_no_strand_and_nor_has_one_alone() {
     let mut crew = crew(&[40, 40, 40]);
     crew.offers.remove(&Rank(1));
@@ -75,8 +87,8 @@ fn windows_shrink_until_all_strands_fit_or_stripes_would_be_short() {
     let room = |count| Room::among(&cluster(10, 0), count, 128 * MIB);
     assert_eq!(room(2), Room { window: 8 << 20, windows: 4 });
     assert_eq!(room(16), Room { window: 8 << 20, windows: 1 });
-    assert_eq!(room(1000), Room { window: 4 << 20, windows: 1 });
-    assert!((1..=32).all(|count| room(count).bytes() * count as usize <= 128 << 20));
+    assert_eq!(room(1000), Room { window: 2 << 20, windows: 1 });
+    assert!((1..=64).all(|count| room(count).bytes() * count as usize <= 128 << 20));
 }
 
 #[test]
@@ -98,4 +110,14 @@ fn each_core_that_the_leader_lacks_has_one_filler() {
     assert_eq!(fillers(&bound, core(1)), [Rank(0), Rank(2)]);
     let all = Cores { first: 0, count: 6 };
     assert_eq!(fillers(&(0..9).map(|rank| (Rank(rank), all)).collect(), all).len(), 2);
+}
+
+#[test]
+fn a_strand_is_late_only_beside_others_that_have_ended() {
+    let seconds = Duration::from_secs;
+    let mut finished = Finished::default();
+    assert!(!finished.is_late(100, seconds(1000)));
+    finished.note(100, seconds(10));
+    assert!(!finished.is_late(1, seconds(41)) && finished.is_late(100, seconds(43)));
+    assert!(!finished.is_late(200, seconds(81)));
 }

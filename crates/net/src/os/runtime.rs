@@ -22,26 +22,24 @@ use sheaf_core::{Cluster, timeouts};
 use tokio::runtime::{Builder, Handle, Runtime as Threads};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::client_cache::ClientCache;
 use super::cluster_file::{ClusterFile, Look};
 use super::cores::{BorrowedCores, own_cores};
 use super::credentials::Credentials;
-use super::folder::OsFolder;
-use super::from_folder::FromFolder;
 use super::frugal_threads::{FrugalThreads, Work};
 use super::listener::OsListener;
-use super::mount_check::MountCheck;
 use super::socket::Priority;
 use super::usage::memory_figure;
 use super::{Site, block_signals, handshake, prepare_for, processor_time, stack_size};
 use crate::headroom::{
     has_ample_room, has_limit, has_room_for_thread, leaves_headroom, thread_size,
 };
-use crate::{Address, FileSystem, Host, Interface, Listener, Machine, Pipe, Secret, SharedMemory};
+use crate::{Address, Host, Interface, Listener, Machine, Mount, Pipe, Secret, SharedMemory};
 
 const MAX_BLOCKING_THREADS: usize = 64;
 const BLOCKING_THREAD_LINGERS: Duration = Duration::from_secs(5);
 const WIDE_THREADS: usize = 4;
+/// Each call that is stuck for good keeps one of these, and a few pages of its stack.
+const MAX_ABANDONABLE_THREADS: usize = 4096;
 
 thread_local! {
     /// Whether this thread is running one task alone, for [`Machine::spawn_thread`].
@@ -59,14 +57,14 @@ pub struct Runtime {
 struct RuntimeState {
     site: Site,
     cluster_file: ClusterFile,
-    mount_check: Arc<MountCheck>,
-    from: Option<Arc<FromFolder>>,
-    client_cache: Arc<ClientCache>,
-    borrowed_cores: Arc<BorrowedCores>,
+    mount: Option<Arc<Mount>>,
+    borrowed_cores: BorrowedCores,
     started: Instant,
     /// Held for reading while a timer is polled, since tokio panics if its threads are gone.
     stopped: RwLock<bool>,
     wide: Mutex<Option<Threads>>,
+    /// Threads for [`Machine::spawn_abandonable`], once it has been called.
+    abandonable: Mutex<Option<Threads>>,
     frugal: Arc<FrugalThreads>,
     /// Whether tokio has ever failed to start a thread for blocking work. It is not asked again.
     has_lacked_threads: AtomicBool,
@@ -78,13 +76,15 @@ impl Runtime {
         let shared = RuntimeState {
             site: site.clone(),
             cluster_file: ClusterFile::new(site),
-            mount_check: Arc::default(),
-            from: site.from.as_deref().map(FromFolder::new).map(Arc::new),
-            client_cache: Arc::default(),
-            borrowed_cores: Arc::default(),
+            mount: site
+                .cluster
+                .folder
+                .map(|_| Mount::new(site.path.clone(), site.from.clone()).into()),
+            borrowed_cores: BorrowedCores::default(),
             started: Instant::now(),
             stopped: RwLock::new(false),
             wide: Mutex::new(None),
+            abandonable: Mutex::new(None),
             frugal: Arc::default(),
             has_lacked_threads: AtomicBool::new(false),
         };
@@ -118,6 +118,10 @@ impl Drop for Runtime {
         *self.shared.stopped.write() = true;
         let wide = self.shared.wide.lock().take();
         drop(wide);
+        let abandonable = self.shared.abandonable.lock().take();
+        if let Some(threads) = abandonable {
+            threads.shutdown_timeout(timeouts::FOLDER_LATE_CALL);
+        }
         self.shared.frugal.stop();
     }
 }
@@ -151,6 +155,10 @@ struct Os {
 impl Os {
     /// Gives `work` back if there is no thread for it.
     fn offer_to_tokio(&self, work: Work) -> Option<Work> {
+        self.offer_to(&self.handle, work)
+    }
+
+    fn offer_to(&self, threads: &Handle, work: Work) -> Option<Work> {
         // tokio then panics, and keeps what it was given in its queue.
         let offered = Arc::new(Mutex::new(Some(work)));
         let queued = offered.clone();
@@ -158,9 +166,29 @@ impl Os {
             let work = queued.lock().take();
             work.into_iter().for_each(|work| work());
         };
-        catch_unwind(AssertUnwindSafe(|| self.handle.spawn_blocking(run))).err()?;
+        catch_unwind(AssertUnwindSafe(|| threads.spawn_blocking(run))).err()?;
         self.shared.has_lacked_threads.store(true, Relaxed);
         offered.lock().take()
+    }
+
+    /// `None` if the process must be frugal with threads.
+    fn abandonable_handle(&self) -> Option<Handle> {
+        if has_limit() || self.shared.has_lacked_threads.load(Relaxed) {
+            return None;
+        }
+        let stopped = self.shared.stopped.read();
+        let mut threads = self.shared.abandonable.lock();
+        if threads.is_none() && !*stopped {
+            *threads = Builder::new_current_thread()
+                .max_blocking_threads(MAX_ABANDONABLE_THREADS)
+                .thread_keep_alive(BLOCKING_THREAD_LINGERS)
+                .thread_name("sheaf")
+                .thread_stack_size(stack_size())
+                .on_thread_start(block_signals)
+                .build()
+                .ok();
+        }
+        threads.as_ref().map(|threads| threads.handle().clone())
     }
 
     /// The wider set of threads, which is started when it is first asked for.
@@ -208,19 +236,17 @@ impl Machine for Os {
 
     fn spawn_thread(&self, task: BoxFuture<'static, ()>) {
         // There may be only one thread for all blocking work then, which must not be kept for long.
-        if has_limit() || self.shared.has_lacked_threads.load(Relaxed) {
-            return self.spawn(task);
-        }
+        let Some(threads) = self.abandonable_handle() else { return self.spawn(task) };
         let offered = Arc::new(Mutex::new(Some(task)));
         let taken = offered.clone();
-        let handle = self.handle.clone();
+        let handle = threads.clone();
         let run = move || {
             let task = taken.lock().take();
             BLOCKS_IN_PLACE.set(true);
             task.into_iter().for_each(|task| handle.block_on(task));
             BLOCKS_IN_PLACE.set(false);
         };
-        if self.offer_to_tokio(Box::new(run)).is_some() {
+        if self.offer_to(&threads, Box::new(run)).is_some() {
             offered.lock().take().into_iter().for_each(|task| self.spawn(task));
         }
     }
@@ -236,6 +262,19 @@ impl Machine for Os {
         // The system will start no thread. This holds up the caller's other tasks, but ends no job.
         if let Some(work) = left {
             work();
+        }
+    }
+
+    fn spawn_abandonable(&self, work: Box<dyn FnOnce() + Send>) {
+        if BLOCKS_IN_PLACE.get() {
+            return work();
+        }
+        let left = match self.abandonable_handle() {
+            Some(threads) => self.offer_to(&threads, work),
+            None => Some(work),
+        };
+        if let Some(work) = left {
+            self.spawn_blocking(work);
         }
     }
 
@@ -270,6 +309,9 @@ impl Machine for Os {
     }
 
     fn for_leader(&self, interface: Option<Interface>) -> Option<Host> {
+        if !has_limit() {
+            self.spawn_blocking(Box::new(super::descriptors::grow_table));
+        }
         let credentials = Credentials::new(&self.shared.site);
         Some(Host::new(Arc::new(Self { credentials, interface, ..self.clone() })))
     }
@@ -308,17 +350,8 @@ impl Machine for Os {
         })
     }
 
-    fn file_system(&self) -> Option<Arc<dyn FileSystem>> {
-        let Site { path, cluster, .. } = &self.shared.site;
-        let folder = || OsFolder {
-            host: Host::new(Arc::new(self.clone())),
-            root: path.clone(),
-            from: self.shared.from.clone(),
-            mount_check: self.shared.mount_check.clone(),
-            cache: self.shared.client_cache.clone(),
-            borrowed_cores: self.shared.borrowed_cores.clone(),
-        };
-        cluster.folder.map(|_| Arc::new(folder()) as _)
+    fn mount(&self) -> Option<Arc<Mount>> {
+        self.shared.mount.clone()
     }
 
     fn share_memory(&self, length: u32) -> Option<SharedMemory> {
@@ -337,6 +370,10 @@ impl Machine for Os {
 
     fn borrow_cores(&self, cores: Vec<u32>) {
         self.shared.borrowed_cores.set(cores);
+    }
+
+    fn on_borrowed_core(&self, work: &dyn Fn() -> io::Result<()>) -> io::Result<()> {
+        self.shared.borrowed_cores.run(work)
     }
 
     fn identity(&self) -> Identity {

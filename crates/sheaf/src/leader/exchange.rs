@@ -115,7 +115,9 @@ impl Leader {
         Incoming { request, .. }: Incoming<Pull>,
     ) -> Answer<Result<(), NotMoved>> {
         match self.pull_from_ranks(&request).await {
-            Ok((bulk, permit)) => Answer { reply: Ok(()), bulk, permit: Some(permit) },
+            Ok((bulk, permit)) => {
+                Answer { reply: Ok(()), bulk, checksum: None, permit: Some(permit) }
+            }
             Err(refusal) => Err(refusal).into(),
         }
     }
@@ -204,8 +206,10 @@ impl LocalNode for Leader {
             arena.slot_guard(&buffer).map(|slot_guard| (buffer, slot_guard))
         };
         let are_ranks_filling = !self.fillers.lock().busy.is_empty();
-        take_from(&self.arenas.own)
-            .or_else(|| are_ranks_filling.then(|| take_from(&self.arenas.filled))?)
+        take_from(&self.arenas.own).or_else(|| {
+            (are_ranks_filling && self.has_spare_fillers())
+                .then(|| take_from(&self.arenas.filled))?
+        })
     }
 
     async fn copy_shared(
@@ -234,8 +238,11 @@ impl LocalNode for Leader {
         self.ask_rank(rank, &StrandProgress(id)).await.unwrap_or(0)
     }
 
-    fn fillers(&self) -> usize {
-        self.fillers.lock().ranks.len()
+    fn has_spare_fillers(&self) -> bool {
+        const USUAL_WINDOWS: usize = 9;
+        // With other nodes, the leader needs that memory for their parcels and slots.
+        let is_alone = self.state.read(|state| state.ranks.len() == self.settings.size as usize);
+        is_alone && self.fillers.lock().ranks.len() > USUAL_WINDOWS
     }
 
     fn has_idle_filler(&self) -> bool {

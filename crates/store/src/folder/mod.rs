@@ -31,6 +31,7 @@ mod afresh;
 mod arrays;
 mod arrays_reader;
 mod bad_medium;
+mod calls;
 mod change;
 mod checkpoints;
 mod displace;
@@ -65,9 +66,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
+use sheaf_core::file_errors::folder_error;
 use sheaf_core::folder::OLD_CATALOG_DIR;
 use sheaf_core::{Call, RunId, SheafError, Status};
-use sheaf_net::{FileSystem, Host, Watched, folder_error};
+use sheaf_fs::FileSystem;
+use sheaf_net::{Host, Watched};
 use tokio::sync::Semaphore;
 
 pub use self::arrays::write_array_list;
@@ -85,6 +88,7 @@ pub struct Folder {
     host: Host,
     files: Arc<dyn FileSystem>,
     stripe: u64,
+    calls: Arc<Mutex<Vec<calls::FileCall>>>,
     /// How many tasks are tidying up in the background.
     chores: Arc<Watched<usize>>,
     /// How many more files its readers may keep open for good.
@@ -103,13 +107,14 @@ pub struct Folder {
 impl Folder {
     /// The folder that `host` saves to, if it saves to one.
     pub fn of(host: &Host, stripe: u64) -> Option<Self> {
-        let files = host.file_system()?;
+        let files = sheaf_fs::file_system(host)?;
         // The rest is left for the files that are opened as they are needed.
         let keepable = Arc::new(Semaphore::new(files.most_open_files() / 2));
         Some(Self {
             host: host.clone(),
             files,
             stripe,
+            calls: Arc::default(),
             chores: Arc::default(),
             keepable,
             lone_runs: Arc::default(),
