@@ -23,4 +23,13 @@ Jobs of up to 64 nodes have no deputies.
 
 ## Measured
 
-FIGURES
+One idle 32-core machine played all nodes, in a folder. The two changes were measured only together. Descriptors and memory are the deputies' gain.
+
+| the root | processor s, first save | processor s, restart on the same grid | descriptors | anonymous MB after the save |
+| --- | ---: | ---: | ---: | ---: |
+| 4,096 nodes of 244 KB, one run: before | 8.8 | 3.4 | 4,206 | 93 |
+| after | 0.58 | 0.34 | 175 | 30 |
+| 1,024 nodes of 2 MB, four runs: before | 1.39-1.45 | 0.55-0.64 | 1,134 | 34-39 |
+| after | 0.29-0.32 | 0.20-0.23 | 143 | 21-23 |
+
+The save on 4,096 nodes took 1.6 s instead of 7.3. The aim of 0.3 processor seconds is missed: the root still sends one grant, and takes one result, for each node.

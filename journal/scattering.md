@@ -51,4 +51,29 @@ a revoked task may still be sending old bytes. So a rank refuses any pass earlie
 
 ## Measured
 
-FIGURES
+One idle 32-core machine played all nodes, with one rank each and storage in memory. Three quarters as many nodes read, with other cuts, and every
+byte was checked. The old and the new code ran alternately. The first pair has the range of three runs, and the others are single runs.
+
+| nodes that saved | | s | bytes read for each | opens a GB | mean read, KB | processor s a GB | the same, on the same grid | between nodes | new connections |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 1,024, all in turn at 8,138 bytes, read at 10,851 | by ranges | 11.8-12.4 | 9.3-9.7 | 121,000-127,000 | 73 | 149-151 | 5.5-5.8 | 1.00 | 127,000-135,000 |
+| | scattered | 1.7-1.8 | 1.00 | 1,015 | 1,000 | 24-25 | 5.1-5.5 | 1.06 | 22,300 |
+| the same, read at 9,973 | by ranges | 10.9 | 9.3 | 121,000 | 73 | 145 | 5.8 | 1.00 | 133,000 |
+| | scattered | 3.7 | 1.00 | 1,015 | 1,000 | 55 | 5.5 | 1.93 | 41,800 |
+| 1,056, 32 across | saved by exchange | 3.0 | 1.00 | 137 | 8,316 | 51 | 23 | 1.00 | 27,200 |
+| | scattered | 1.3 | 1.00 | 2,028 | 500 | 33 | 5.2 | 1.16 | 16,300 |
+| 256, on 24 servers | by ranges | 0.76 | 1.95 | | | 21 | 5.6 | 0.99 | 4,500 |
+| | scattered | 0.66 | 1.01 | | | 20 | 5.4 | 1.02 | 6,700 |
+
+The save on 1,056 nodes took 0.30 s instead of 5.1, and no byte left its node.
+
+The aim was three times the processor time of a restart on the same grid. It is 4.5 to 4.7 times in the first case, and 10 in the second. Across these
+runs the time follows the new connections, at about 2 ms each, and a node has only 2.7 MB to set against them. The restart on the same grid
+is also a job's second call, and dials nothing. No profile was taken. Using one link for both directions, or three legs, would be the next things to try.
+
+## Wrong guesses
+
+- That the first case is an all-to-all. 1,024 × 8,138 is nearly 768 × 10,851, so each writer has bytes for few readers, and most go straight.
+  The second case was added for that reason.
+- That a band with many owners is interleaved. With 4,096 nodes whose bytes lay side by side, scattering took 63 processor s a GB against 26 by ranges,
+  and gained nothing. What counts now is how many segments meet one offset.
