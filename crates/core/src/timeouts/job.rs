@@ -93,3 +93,7 @@ pub fn late_leader_delay(cluster: &Cluster) -> Duration {
 pub fn memory_holder_answer(cluster: &Cluster) -> Duration {
     suspect_after(cluster)
 }
+
+/// A rank that enters a call this much later than the first is named in the log. The call's report counts
+/// only from the last rank's entry, so nothing else shows that wait.
+pub const NOTABLE_LATENESS: Duration = Duration::from_secs(1);
