@@ -36,6 +36,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::fmt;
 use std::panic::{self, AssertUnwindSafe};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
@@ -107,6 +108,14 @@ pub enum Scenario {
     Crawling,
     /// Jobs and drafts under faults, on a cluster with groups of 16+2.
     Wide,
+    /// As `Jobs`, where ranks have so many bytes that they write and read them in strands.
+    Strands,
+    /// The same in a folder, where ranks also fill windows.
+    FolderStrands,
+    /// As `Jobs`, where many nodes gather their saves, and restart on other grids.
+    Regrid,
+    /// The same in a folder.
+    FolderRegrid,
     /// A server is lost or crawls in the middle of a large save, which must not take much longer.
     LostServer,
     /// As `LostServer`, where every disk has a long queue.
@@ -149,6 +158,8 @@ pub enum Scenario {
     Unrecorded,
     /// A purge takes the links that a close has made to its draft's files.
     PurgedClose,
+    /// A purge takes the links that a save has made to the files of its base.
+    PurgedSave,
     /// A purge takes all the files of a draft's base, which was committed as the draft began.
     PurgedBase,
     /// The close of a flat file writes twice, and the first write lands after the commit.
@@ -253,11 +264,15 @@ pub fn simulate(
         }
         Scenario::StalledJobs => scripted::stalled_jobs::shrink(&mut cluster),
         Scenario::PausedRank if rng.one_in(3) => cluster.aggregators.clear(),
+        Scenario::Strands | Scenario::Regrid => cluster.aggregators.clear(),
         Scenario::Segments
+        | Scenario::FolderStrands
+        | Scenario::FolderRegrid
         | Scenario::Rivals
         | Scenario::SegmentsCloses
         | Scenario::FailingTwice
         | Scenario::PurgedClose
+        | Scenario::PurgedSave
         | Scenario::PurgedBase => cluster = folder::draw_cluster(&rng, Format::Segments),
         Scenario::Flat
         | Scenario::FlatCloses
@@ -305,6 +320,10 @@ pub fn simulate(
         cluster.aggregators.clear();
     }
     let world = World::new(rng, Arc::new(cluster), bug);
+    let has_large_shares = matches!(scenario, Scenario::Strands | Scenario::FolderStrands);
+    world.has_large_shares.store(has_large_shares, Relaxed);
+    let has_many_nodes = matches!(scenario, Scenario::Regrid | Scenario::FolderRegrid);
+    world.has_many_nodes.store(has_many_nodes, Relaxed);
     let logger = |level| {
         let logger = tracing_subscriber::fmt().with_max_level(level).with_target(false);
         tracing::subscriber::set_default(logger.with_timer(LogPrefix(world.clone())).finish())

@@ -50,6 +50,9 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
     if scenario == Scenario::PurgedClose {
         return crate::folder::troubled_closes::purge_links(&world).await;
     }
+    if scenario == Scenario::PurgedSave {
+        return crate::folder::troubled_closes::purge_inherited_links(&world).await;
+    }
     if scenario == Scenario::PurgedBase {
         return crate::folder::troubled_closes::purge_base(&world).await;
     }
@@ -91,7 +94,7 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
     let rng = &world.rng;
     let names = rng.pick(&[&["climate"][..], &["climate"], &["climate", "ocean"]]);
     // Groups that are twice as wide need files that are twice as long.
-    let unit = world.cluster.stripe * if scenario == Scenario::Wide { 2 } else { 1 };
+    let unit = world.file_unit() * if scenario == Scenario::Wide { 2 } else { 1 };
     let files: Vec<_> = names.iter().map(|name| File::draw(rng, name, unit)).collect();
     match scenario {
         Scenario::DiskLosses => return disk_losses::play(world, host, &files[0]).await,

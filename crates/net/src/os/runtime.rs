@@ -2,6 +2,7 @@
 //!
 //! A rank starts with one thread. Only if it comes to lead its node does it start a wider set.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -16,31 +17,34 @@ use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use sheaf_core::message::Identity;
 use sheaf_core::message::job::SharedName;
+use sheaf_core::strands::Cores;
 use sheaf_core::{Cluster, timeouts};
 use tokio::runtime::{Builder, Handle, Runtime as Threads};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::client_cache::ClientCache;
 use super::cluster_file::{ClusterFile, Look};
+use super::cores::{BorrowedCores, own_cores};
 use super::credentials::Credentials;
-use super::folder::OsFolder;
-use super::from_folder::FromFolder;
 use super::frugal_threads::{FrugalThreads, Work};
 use super::listener::OsListener;
-use super::mount_check::MountCheck;
 use super::socket::Priority;
 use super::usage::memory_figure;
 use super::{Site, block_signals, handshake, prepare_for, processor_time, stack_size};
 use crate::headroom::{
     has_ample_room, has_limit, has_room_for_thread, leaves_headroom, thread_size,
 };
-use crate::{Address, FileSystem, Host, Interface, Listener, Machine, Pipe, Secret, SharedMemory};
+use crate::{Address, Host, Interface, Listener, Machine, Mount, Pipe, Secret, SharedMemory};
 
 const MAX_BLOCKING_THREADS: usize = 64;
 const BLOCKING_THREAD_LINGERS: Duration = Duration::from_secs(5);
 const WIDE_THREADS: usize = 4;
 /// Each call that is stuck for good keeps one of these, and a few pages of its stack.
 const MAX_ABANDONABLE_THREADS: usize = 4096;
+
+thread_local! {
+    /// Whether this thread is running one task alone, for [`Machine::spawn_thread`].
+    static BLOCKS_IN_PLACE: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Owns the threads. Dropping it stops every task, and waits for blocking work that has begun.
 ///
@@ -53,9 +57,8 @@ pub struct Runtime {
 struct RuntimeState {
     site: Site,
     cluster_file: ClusterFile,
-    mount_check: Arc<MountCheck>,
-    from: Option<Arc<FromFolder>>,
-    client_cache: Arc<ClientCache>,
+    mount: Option<Arc<Mount>>,
+    borrowed_cores: BorrowedCores,
     started: Instant,
     /// Held for reading while a timer is polled, since tokio panics if its threads are gone.
     stopped: RwLock<bool>,
@@ -73,9 +76,11 @@ impl Runtime {
         let shared = RuntimeState {
             site: site.clone(),
             cluster_file: ClusterFile::new(site),
-            mount_check: Arc::default(),
-            from: site.from.as_deref().map(FromFolder::new).map(Arc::new),
-            client_cache: Arc::default(),
+            mount: site
+                .cluster
+                .folder
+                .map(|_| Mount::new(site.path.clone(), site.from.clone()).into()),
+            borrowed_cores: BorrowedCores::default(),
             started: Instant::now(),
             stopped: RwLock::new(false),
             wide: Mutex::new(None),
@@ -229,7 +234,27 @@ impl Machine for Os {
         self.handle.spawn(task);
     }
 
+    fn spawn_thread(&self, task: BoxFuture<'static, ()>) {
+        // There may be only one thread for all blocking work then, which must not be kept for long.
+        let Some(threads) = self.abandonable_handle() else { return self.spawn(task) };
+        let offered = Arc::new(Mutex::new(Some(task)));
+        let taken = offered.clone();
+        let handle = threads.clone();
+        let run = move || {
+            let task = taken.lock().take();
+            BLOCKS_IN_PLACE.set(true);
+            task.into_iter().for_each(|task| handle.block_on(task));
+            BLOCKS_IN_PLACE.set(false);
+        };
+        if self.offer_to(&threads, Box::new(run)).is_some() {
+            offered.lock().take().into_iter().for_each(|task| self.spawn(task));
+        }
+    }
+
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        if BLOCKS_IN_PLACE.get() {
+            return work();
+        }
         let left = match has_limit() || self.shared.has_lacked_threads.load(Relaxed) {
             true => self.shared.frugal.run(work, MAX_BLOCKING_THREADS).err(),
             false => self.offer_to_tokio(work),
@@ -241,6 +266,9 @@ impl Machine for Os {
     }
 
     fn spawn_abandonable(&self, work: Box<dyn FnOnce() + Send>) {
+        if BLOCKS_IN_PLACE.get() {
+            return work();
+        }
         let left = match self.abandonable_handle() {
             Some(threads) => self.offer_to(&threads, work),
             None => Some(work),
@@ -281,6 +309,9 @@ impl Machine for Os {
     }
 
     fn for_leader(&self, interface: Option<Interface>) -> Option<Host> {
+        if !has_limit() {
+            self.spawn_blocking(Box::new(super::descriptors::grow_table));
+        }
         let credentials = Credentials::new(&self.shared.site);
         Some(Host::new(Arc::new(Self { credentials, interface, ..self.clone() })))
     }
@@ -319,16 +350,8 @@ impl Machine for Os {
         })
     }
 
-    fn file_system(&self) -> Option<Arc<dyn FileSystem>> {
-        let Site { path, cluster, .. } = &self.shared.site;
-        let folder = || OsFolder {
-            host: Host::new(Arc::new(self.clone())),
-            root: path.clone(),
-            from: self.shared.from.clone(),
-            mount_check: self.shared.mount_check.clone(),
-            cache: self.shared.client_cache.clone(),
-        };
-        cluster.folder.map(|_| Arc::new(folder()) as _)
+    fn mount(&self) -> Option<Arc<Mount>> {
+        self.shared.mount.clone()
     }
 
     fn share_memory(&self, length: u32) -> Option<SharedMemory> {
@@ -339,6 +362,18 @@ impl Machine for Os {
     fn map_shared(&self, name: SharedName) -> Option<SharedMemory> {
         let note = |error: &_| tracing::debug!("cannot map shared memory: {error}");
         SharedMemory::open(name).inspect_err(note).ok()
+    }
+
+    fn cores(&self) -> Cores {
+        own_cores()
+    }
+
+    fn borrow_cores(&self, cores: Vec<u32>) {
+        self.shared.borrowed_cores.set(cores);
+    }
+
+    fn on_borrowed_core(&self, work: &dyn Fn() -> io::Result<()>) -> io::Result<()> {
+        self.shared.borrowed_cores.run(work)
     }
 
     fn identity(&self) -> Identity {

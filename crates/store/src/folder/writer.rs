@@ -11,7 +11,8 @@ use sheaf_core::extents::Extents;
 use sheaf_core::folder::{Format, flat_image, object_path};
 use sheaf_core::image::{Blob, FileSpan, Part};
 use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
-use sheaf_net::{InjectedBug, OpenFile, OpenMode};
+use sheaf_fs::{OpenFile, OpenMode};
+use sheaf_net::InjectedBug;
 use tokio::sync::OnceCell;
 
 use super::Folder;
@@ -172,6 +173,11 @@ impl SegmentWriter for FolderWriter {
             Some(image) => self.write(image, extents.clone(), None, bytes).await,
             None => self.put(bytes).await,
         }
+    }
+
+    async fn is_copying(&self) -> Result<bool, SheafError> {
+        let file = self.own.file.get_or_try_init(|| self.open(&self.own, &self.own.path)).await?;
+        Ok(!file.bypasses_cache())
     }
 
     async fn close(&self) -> Result<Vec<Part>, SheafError> {
