@@ -152,13 +152,17 @@ impl Attempt<'_> {
         let (first, mut roots) = (self.new_object(), Vec::new());
         for (serial, manifest) in (0..).zip(manifests) {
             let object = ObjectId { serial, ..first };
-            let writer = Writer::new(&self.context.servers, object, &self.avoided | &self.retired)
-                .with_parity(self.policy.parity)
-                .with_groups_at_once(MANIFEST_GROUPS_AT_ONCE)
-                .with_domains(self.policy.roster.shared_domains());
-            roots.push(writer.root(manifest).await?);
+            let root = self.manifest_writer(object).root(manifest).await?;
+            roots.push(self.seal_root_ahead(root).await);
         }
         Ok(roots)
+    }
+
+    pub(crate) fn manifest_writer(&self, object: ObjectId) -> Writer {
+        Writer::new(&self.context.servers, object, &self.avoided | &self.retired)
+            .with_parity(self.policy.parity)
+            .with_groups_at_once(MANIFEST_GROUPS_AT_ONCE)
+            .with_domains(self.policy.roster.shared_domains())
     }
 
     async fn seal(
@@ -211,7 +215,9 @@ impl Attempt<'_> {
             // Reading may take minutes, for which a save that lacks servers must not wait.
             if unconfirmed.is_empty() && !unread.is_empty() {
                 let read = async {
-                    let damaged = servers.scrub(unread.iter().copied()).await;
+                    let damaged = self
+                        .patiently(unread.clone(), |parts| servers.scrub(parts.into_iter()))
+                        .await;
                     let is_intact =
                         |part: &&Part| !damaged.contains_key(&(part.server, part.object));
                     found_intact.extend(unread.iter().filter(is_intact));

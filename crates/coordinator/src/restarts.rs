@@ -14,15 +14,18 @@ use std::time::Duration;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use sheaf_core::durable::UnconfirmedParts;
-use sheaf_core::image::Part;
+use sheaf_core::image::{LostParts, Part, Root};
 use sheaf_core::message::aggregator::Done;
 use sheaf_core::message::server::ServerError;
 use sheaf_core::numbers::Confirmers;
 use sheaf_core::{Boot, Cluster, ServerId, timeouts};
-use sheaf_store::Servers;
+use sheaf_store::{Reader, Servers, rebuild_root};
 
 use crate::attempt::Attempt;
 use crate::context::Context;
+
+/// How often one copy of a manifest is mended, before a new round writes another.
+const MOST_MENDS: usize = 4;
 
 /// What one attempt has had sealed, and has seen of restarts. Clones share it.
 #[derive(Clone, Default)]
@@ -51,10 +54,11 @@ impl Restarts {
     /// How many tasks to run at once. What a task has written can be lost until the task ends, so while
     /// one server after another restarts, a few quick tasks lose less than many slow ones.
     pub fn most_tasks(&self, cluster: &Cluster, aggregators: usize) -> usize {
-        match self.0.lock().restarted.len() {
-            0 | 1 => usize::MAX,
-            _ => aggregators.max(cluster.servers.len() / 2),
-        }
+        if self.are_rolling() { aggregators.max(cluster.servers.len() / 2) } else { usize::MAX }
+    }
+
+    fn are_rolling(&self) -> bool {
+        self.0.lock().restarted.len() > 1
     }
 
     fn note_boots<'p>(&self, parts: impl Iterator<Item = &'p Part>) {
@@ -131,40 +135,83 @@ impl Attempt<'_> {
         !servers.are_short(self.policy.parity)
     }
 
-    /// Has `parts` confirmed, and gives a server that may be restarting time to come back. In a
-    /// quick roll one is always down, so rebuilding its parts would only lead to the next.
+    /// While one server after another restarts, seals a manifest and mends what it has lost meanwhile.
+    /// A new round would write all of it again, and lose another part in that time.
+    pub async fn seal_root_ahead(&mut self, mut root: Root) -> Root {
+        let servers = &self.context.servers;
+        let mends = if self.restarts.are_rolling() { MOST_MENDS } else { 0 };
+        for _ in 0..mends {
+            let answers =
+                self.restarts.clone().seal_each(servers, root.parts.clone(), Duration::ZERO);
+            // The round's own seal deals with a server that is late, and with whatever else fails here.
+            let patience = timeouts::restart_patience(&self.context.cluster);
+            let lacking = self.context.host.timeout(patience, all_lacking(answers)).await;
+            let lost = LostParts::from_iter(lacking.unwrap_or_default().into_keys());
+            if lost.is_empty() {
+                break;
+            }
+            let object = self.new_object();
+            let reader = Reader::new(servers, BTreeSet::new());
+            match rebuild_root(&root, &lost, &reader, &self.manifest_writer(object)).await {
+                Ok(mended) => root = mended,
+                Err(_) => break,
+            }
+        }
+        root
+    }
+
+    /// Has `parts` confirmed, [`Self::patiently`].
     pub async fn confirm_patiently(
         &self,
         parts: &[&Part],
         spent: Duration,
     ) -> (UnconfirmedParts, Confirmers) {
+        let confirmers = &Mutex::new(Confirmers::new());
+        let confirm = |parts: Vec<Part>| async move {
+            let (refused, answered) =
+                self.context.servers.confirm_after(parts.into_iter(), spent).await;
+            confirmers.lock().extend(answered);
+            refused
+        };
+        let lacking = self.patiently(parts.iter().copied().copied().collect(), confirm).await;
+        (lacking, std::mem::take(&mut *confirmers.lock()))
+    }
+
+    /// Has the servers `check` the `parts`, and gives one that may be restarting time to come back. In a
+    /// quick roll one is always down, so rebuilding its parts would only lead to the next.
+    pub async fn patiently<F: Future<Output = UnconfirmedParts>>(
+        &self,
+        mut parts: Vec<Part>,
+        check: impl Fn(Vec<Part>) -> F,
+    ) -> UnconfirmedParts {
         let Context { host, cluster, servers, .. } = self.context;
-        let mut to_ask = Vec::from_iter(parts.iter().copied().copied());
         let mut lacking = UnconfirmedParts::new();
-        let mut confirmers = Confirmers::new();
-        let mut first_answered = None;
-        loop {
+        let patience = timeouts::restart_patience(cluster);
+        let mut waited = Duration::ZERO;
+        for tries in 1.. {
             let asked = host.now();
-            let (refused, answered) = servers.confirm_after(to_ask.iter().copied(), spent).await;
-            confirmers.extend(answered);
-            to_ask.retain(|part| {
+            let refused = check(parts.clone()).await;
+            parts.retain(|part| {
                 refused.get(&(part.server, part.object)) == Some(&None)
                     && servers.peer(part.server).is_ok_and(|server| server.was_away(asked))
             });
             lacking.extend(refused);
-            self.restarts.0.lock().found_away.extend(to_ask.iter().map(|part| part.server));
-            let waited = host.now().saturating_sub(*first_answered.get_or_insert(host.now()));
-            let are_back = to_ask.iter().all(|part| !servers.is_down(part.server));
+            self.restarts.0.lock().found_away.extend(parts.iter().map(|part| part.server));
+            // A longer try has found its server back, and lost it again. That too must come to an end.
+            if tries > 1 {
+                waited += (host.now() - asked).min(patience / 4) + timeouts::REDIAL_PAUSE;
+            }
+            let are_back = parts.iter().all(|part| !servers.is_down(part.server));
             // Until a server has come back, one that is down is more likely dead.
-            let may_wait = (are_back || self.restarts.has_seen_restart())
-                && waited < timeouts::restart_patience(cluster);
-            if to_ask.is_empty() || !may_wait || !self.does_parity_cover_absent().await {
-                return (lacking, confirmers);
+            let may_wait = (are_back || self.restarts.has_seen_restart()) && waited < patience;
+            if parts.is_empty() || !may_wait || !self.does_parity_cover_absent().await {
+                break;
             }
             host.sleep(timeouts::REDIAL_PAUSE).await;
-            for part in &to_ask {
+            for part in &parts {
                 lacking.remove(&(part.server, part.object));
             }
         }
+        lacking
     }
 }

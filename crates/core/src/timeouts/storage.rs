@@ -129,7 +129,13 @@ pub fn straggler_hedge(elapsed: Duration) -> Duration {
 /// How long a writer waits for one failure domain alone before hedging, in a group that has taken
 /// `elapsed`. It has nothing else on its way, so the wait is pure loss, and the hedge delays nothing.
 pub fn sole_straggler_hedge(elapsed: Duration) -> Duration {
-    (elapsed / 8).max(Duration::from_millis(200))
+    (elapsed / 16).max(Duration::from_millis(200))
+}
+
+/// A server that has answered nothing for this long gets a stripe only if a group needs it. One that
+/// merely has a long queue has answered a probe by then.
+pub fn quiet_server(cluster: &Cluster) -> Duration {
+    request_tick(cluster) * (TICKS_BEFORE_PROBING + 1)
 }
 
 /// How long to wait before hedging, when no other stripe has arrived to compare with. Rebuilding a

@@ -35,7 +35,7 @@ use sheaf_core::{AttemptId, Cluster, Epoch, ServerId, SheafError, Status, timeou
 use sheaf_net::{Budget, Host, LinkError, Peer, Watched};
 
 pub use self::reader::{OthersWait, Reader};
-pub use self::rebuild::rebuild_segment;
+pub use self::rebuild::{rebuild_root, rebuild_segment};
 pub use self::remote::Remote;
 use self::stalls::Stalls;
 pub use self::writer::Writer;

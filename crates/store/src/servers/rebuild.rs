@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{TryStreamExt, stream};
-use sheaf_core::image::{Blob, Group, LostParts, Segment, Stripe};
+use sheaf_core::image::{Blob, Group, LostParts, Root, Segment, Stripe};
 use sheaf_core::{ByteRange, SheafError};
 use sheaf_net::{Budget, Buffer};
 
 use super::parity::ChecksummedStripe;
 use super::reader::{Reader, RebuildMemory, data_ranges};
 use super::writer::Writer;
+use crate::backend::used_by;
 use crate::{SegmentReader, SegmentWriter};
 
 /// A segment with the same bytes as `segment`, that uses none of the `lost` parts.
@@ -39,6 +40,20 @@ pub async fn rebuild_segment(
         })
         .await?;
     writer.finish(&entries, &segment.parts).await
+}
+
+/// The manifest at `root`, stored so that it uses none of the `lost` parts. It takes one group's memory.
+pub async fn rebuild_root(
+    root: &Root,
+    lost: &LostParts,
+    reader: &Reader,
+    writer: &Writer,
+) -> Result<Root, SheafError> {
+    let mut root = root.clone();
+    rebuild_blob(&mut root.blob, lost, reader, writer, &Budget::new(usize::MAX), &drop).await?;
+    root.parts.extend(writer.close().await?);
+    root.parts = used_by([&root.blob], root.parts);
+    Ok(root)
 }
 
 /// A server that has restarted can still give the stripes that it had not sealed. That takes one read

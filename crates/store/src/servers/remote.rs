@@ -38,6 +38,8 @@ pub struct Remote {
     timed_since: Mutex<Option<Duration>>,
     /// When a request last failed because its connection broke or was refused.
     broken_at: Mutex<Option<Duration>>,
+    /// When the first request was sent since it last answered any.
+    quiet_since: Mutex<Option<Duration>>,
     this: Weak<Self>,
 }
 
@@ -62,6 +64,7 @@ impl Remote {
             pace: Mutex::default(),
             timed_since: Mutex::default(),
             broken_at: Mutex::default(),
+            quiet_since: Mutex::default(),
             this: this.clone(),
         })
     }
@@ -97,10 +100,12 @@ impl Remote {
         deadline_ticks: u32,
     ) -> Result<(R::Reply, Bytes), LinkError> {
         let mut unanswered = MonitorOnDrop(Some(self));
+        self.quiet_since.lock().get_or_insert(self.host.now());
         tokio::select! {
             biased;
             answer = self.peer.exchange(request, bulk) => {
                 unanswered.0 = None;
+                *self.quiet_since.lock() = None;
                 if matches!(answer, Err(LinkError::Broken(_))) {
                     self.note_broken();
                 }
@@ -165,6 +170,12 @@ impl Remote {
             self.note_broken();
             self.host.timeout(timeouts::server_reconnect(&self.cluster), self.peer.link()).await;
         }
+    }
+
+    /// Whether it has fallen silent, although not yet for long enough to count as down.
+    pub(super) fn is_quiet(&self, now: Duration) -> bool {
+        let limit = timeouts::quiet_server(&self.cluster);
+        self.quiet_since.lock().is_some_and(|since| now > since + limit)
     }
 
     fn note_broken(&self) {
@@ -325,6 +336,8 @@ impl Remote {
             health = self.peer.call(&Probe) => health,
             health = bypass => health,
         };
+        // If the probe has failed, the server now counts as down.
+        *self.quiet_since.lock() = None;
         Some(health.ok()?.disk_stall)
     }
 

@@ -266,7 +266,8 @@ impl Writer {
         // All that the object has on a server that has restarted under it must be moved later.
         let has_restarted =
             |server| sent.get(&server).is_some_and(|sent| sent.boot == Some(MIXED_BOOTS));
-        let preferred = |server| usable(server) && !has_restarted(server);
+        let is_quiet = |server| self.servers.peer(server).is_ok_and(|peer| peer.is_quiet(now));
+        let preferred = |server| usable(server) && !has_restarted(server) && !is_quiet(server);
         let chosen = placement.choose_by(&self.shared_domains, count, beside, preferred, now);
         if chosen.len() == count {
             return chosen;
