@@ -1,0 +1,24 @@
+# Working round a silent or slow server sooner
+
+## The problem
+
+Behind long queues, a server that was cut off, paused or hung added 5 to 7 s to a save of 3.1 s. The waits were multiples of
+the queue. A stripe was hedged after three times what half its group had taken, which is most of the save. The seal then waited half the time of a
+rebuild for a server that answered nothing at all.
+
+## The rules
+
+None of them gives anything up. They only start other work sooner, so every limit on refusing is unchanged.
+
+- **A writer that waits for one failure domain alone** hedges after 0.2 s, or a sixteenth of the group's time. All its other
+  writes are done, so the hedge delays nothing of its own. It needs no probe, and finds a slow disk too. The writer ranks that domain last for 15 s.
+  Without that, the earlier hedge would hide from the smoothed pace how slow the server is.
+- **A late seal is probed.** If the server is silent, or its disk had stalled before the seal, the rebuild begins at once.
+- **A server that has answered nothing for 1.5 s** gets a stripe only if a group needs it.
+
+A smaller factor for every group was rejected without a trial: healthy queues differ by that much, and hedges would lengthen them.
+
+## What is left
+
+The rebuild itself, which reads 16 stripes for each that is lost, is about 1 s of what a fault adds. Writing those stripes from
+the ranks' memory would remove that. It was not begun.
