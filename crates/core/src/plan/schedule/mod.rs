@@ -422,7 +422,10 @@ impl Schedule {
         task.fencing -= 1;
         if !task.done && task.running == 0 && task.fencing == 0 {
             match task.returns_to.take() {
-                Some(aggregator) => self.aggregators[aggregator].queue.push_front(grant.task),
+                Some(aggregator) => {
+                    self.aggregators[aggregator].queue.push_front(grant.task);
+                    self.relist(aggregator);
+                }
                 None => self.to_grant_again.push_back(grant.task),
             }
         }
