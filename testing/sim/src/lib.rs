@@ -122,6 +122,8 @@ pub enum Scenario {
     LongQueues,
     /// The servers are restarted one at a time, at any pace. No call may fail.
     RollingRestart,
+    /// As `RollingRestart`, where each server is restarted once under each job.
+    OneRoll,
     /// A node is cut off from the aggregators, which must go on with the other nodes.
     SilentNode,
     /// A job's nodes are out in turn, or their connections are reset or stuck, or one of them dies.
@@ -293,7 +295,9 @@ pub fn simulate(
         Scenario::Wide => world::widen(&mut cluster, &rng),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&rng),
         Scenario::LongQueues => cluster = scripted::lost_server::wide_cluster(),
-        Scenario::RollingRestart => cluster = scripted::rolling_restart::cluster(&rng),
+        Scenario::RollingRestart | Scenario::OneRoll => {
+            cluster = scripted::rolling_restart::cluster(&rng)
+        }
         Scenario::OldDisk => cluster = scripted::recovery::small_cluster(&rng, &cluster),
         Scenario::Racks | Scenario::OldRacks => world::fill_racks(&mut cluster, &rng),
         Scenario::LostChanges => cluster = scripted::lost_changes::cluster(&rng, &cluster),

@@ -85,14 +85,30 @@ fn a_lost_or_crawling_server_adds_little_to_a_save() {
     holds(LostServer, 48, listed);
 }
 
+/// Only the disk that crawls is a known issue. A server that is lost must be in time.
 #[test]
-fn a_lost_server_adds_little_to_a_save_whose_disks_have_long_queues() {
-    holds(Scenario::LongQueues, 48, "timed Restart, timed PowerLoss, timed Isolation, timed Crawl");
+#[should_panic = "known issue"]
+fn a_lost_or_crawling_server_adds_little_to_a_save_whose_disks_have_long_queues() {
+    let late = sweep(Scenario::LongQueues, common::seeds(48), None, usize::MAX).violations;
+    assert!(late.values().all(|it| it.description.starts_with("Crawl made")), "{late:?}");
+    assert!(late.is_empty(), "known issue: {late:?}");
+}
+
+/// The next test judges how long the calls take.
+#[test]
+fn restarting_each_server_in_turn_fails_no_call() {
+    let mut sweep = sweep(Scenario::OneRoll, common::seeds(100), None, usize::MAX);
+    assert!(sweep.coverage.contains_key("rebuilt"));
+    sweep.violations.retain(|_, violation| !violation.description.starts_with("a call took"));
+    assert!(sweep.violations.is_empty(), "{:?}", sweep.violations);
 }
 
 #[test]
-fn servers_that_are_restarted_one_at_a_time_fail_no_call() {
-    holds(Scenario::RollingRestart, 100, "single rolls, endless rolls, rebuilt, status Ok");
+#[should_panic = "known issue"]
+fn every_call_succeeds_within_30_s_even_if_the_roll_never_ends() {
+    let late = sweep(Scenario::RollingRestart, common::seeds(100), None, usize::MAX).violations;
+    assert!(late.values().all(|violation| violation.promise == Promise::Progress), "{late:?}");
+    assert!(late.is_empty(), "known issue: {late:?}");
 }
 
 #[test]

@@ -27,31 +27,33 @@ pub fn cluster(rng: &SharedRng) -> Cluster {
     plain_cluster(servers, 2, parity, 1024)
 }
 
-pub async fn play(world: &Arc<World>, host: &Host) {
+/// If rolls `may_be_endless`, half of them begin again after the last server.
+pub async fn play(world: &Arc<World>, host: &Host, may_be_endless: bool) {
+    let roll = || roll(world, host, may_be_endless);
     world.set_latency(Duration::from_micros(100));
     world.servers().into_iter().for_each(|site| world.throttle(site, STRIPE_TIME));
     let stripes = STRIPES_A_SERVER * world.cluster.servers.len() as u64;
     let file = File::dense("climate", stripes * world.cluster.stripe);
-    during_a_roll(world, host, run(world, in_blocks(world, &file, 4))).await;
-    during_a_roll(world, host, save(world, &file, 2)).await;
-    during_a_roll(world, host, load(world, &file)).await;
+    during_a_roll(roll(), run(world, in_blocks(world, &file, 4))).await;
+    during_a_roll(roll(), save(world, &file, 2)).await;
+    during_a_roll(roll(), load(world, &file)).await;
     world.servers().into_iter().for_each(|site| world.throttle(site, Duration::ZERO));
     check_after_faults(world, host, &[file]).await;
 }
 
-async fn during_a_roll(world: &World, host: &Host, job: impl Future<Output = ()>) {
+async fn during_a_roll(roll: impl Future<Output = Infallible>, job: impl Future<Output = ()>) {
     tokio::select! {
         biased;
         () = job => {}
-        never = roll(world, host) => match never {},
+        never = roll => match never {},
     }
 }
 
-async fn roll(world: &World, host: &Host) -> Infallible {
+async fn roll(world: &World, host: &Host, may_be_endless: bool) -> Infallible {
     let World { rng, cluster, .. } = world;
     let servers = Servers::new(host, cluster, 0, 1);
     let downtime = Duration::from_millis(rng.pick(&[0, 30, 300, 2000]));
-    let is_endless = rng.one_in(2);
+    let is_endless = rng.one_in(2) && may_be_endless;
     world.count(if is_endless { "endless rolls" } else { "single rolls" });
     let gap = match is_endless {
         true => (SHORTEST_ENDLESS_LAP / cluster.servers.len() as u32).saturating_sub(downtime),
