@@ -76,6 +76,8 @@ pub struct RefusalClock {
     failing: BTreeMap<Work, Duration>,
     /// The greatest lack among those failures.
     lack: Lack,
+    /// Whether the last of them was for lack of room.
+    is_making_room: bool,
     since_failure: Duration,
     since_progress: Duration,
     supply: Supply,
@@ -120,7 +122,7 @@ impl RefusalClock {
         // Longer times make no difference, and the model needs a finite number of states.
         let longest = failing.max(2 * one_try);
         self.since_failure = longest.min(self.since_failure + elapsed);
-        self.since_progress = longest.min(self.since_progress + elapsed);
+        self.since_progress = (longest + one_try).min(self.since_progress + elapsed);
     }
 
     /// Takes note of how the servers are now.
@@ -153,6 +155,11 @@ impl RefusalClock {
 
     /// Takes note that a try at `work` has failed, and says whether to try again.
     pub fn failed(&mut self, work: Work, lack: Lack) -> bool {
+        let was_making_room = std::mem::replace(&mut self.is_making_room, lack != Lack::Service);
+        if was_making_room && lack == Lack::Service && self.since_failure > self.limits.pause {
+            // The time that this took is no part of an outage that follows it.
+            self.since_failure = Duration::ZERO;
+        }
         let added = self.time_added_by(work);
         self.failing.values_mut().for_each(|time| *time += added);
         self.begin_failing(work);
@@ -200,7 +207,7 @@ impl RefusalClock {
         let Limits { failing, shortage, one_try, .. } = self.limits;
         // A still longer try may have waited for a folder that hung, which must only cost time.
         let is_slow_try = self.since_failure > one_try && self.since_failure < 2 * one_try;
-        let is_second_slow_try = is_slow_try && self.since_progress >= 2 * one_try;
+        let is_second_slow_try = is_slow_try && self.since_progress > self.since_failure + one_try;
         // Tasks were at work for most of so long a gap, unless the attempt was making room.
         let is_other_trouble = self.since_failure >= 2 * one_try && self.lack == Lack::Service;
         let lasting = if self.short_for >= shortage { self.supply } else { Supply::Enough };

@@ -97,6 +97,13 @@ fn a_long_search_for_room_counts_as_lack_of_space() {
 }
 
 #[test]
+fn making_room_takes_no_time_from_a_later_outage() {
+    let mut attempt = attempt();
+    attempt.clock.failed(Work::Task(0), Lack::Room);
+    assert_eq!(attempt.tasks_fail(&[], 18..), Some(42));
+}
+
+#[test]
 fn an_error_that_cannot_pass_is_not_retried() {
     assert!(!may_pass(&Status::Corrupt.because("")));
     assert!(!may_pass(&SheafError::broken_invariant("a rule", "a file", 1)));
@@ -225,6 +232,11 @@ fn a_step_that_is_slow_to_fail_is_given_up_within_a_minute() {
 #[test]
 fn a_hang_between_two_failures_leaves_a_step_more_tries() {
     assert_eq!(attempt().fails(STEP, [0].into_iter().chain(177..)), Some(185));
+}
+
+#[test]
+fn one_slow_try_after_a_quick_one_counts_for_less_than_the_limit() {
+    assert_eq!(attempt().fails(STEP, [10, 36]), None);
 }
 
 #[test]
