@@ -28,6 +28,9 @@ then compares each entry with its own pieces. So 3f5e5dc8's format holds them, a
 **A strand is part of its node's task.** The coordinator sees one task a node. A strand writes under that epoch and is withdrawn with it, so fencing is as it was.
 Any error of a strand only sends that rank's bytes the old way, which then meets the same trouble or does not. So there is one set of errors and retries.
 
+**A stuck storage target** holds up one file for good. Granting the whole task again would make dozens of new files, of which one is likely to be stuck too. So only that rank's
+bytes are written again, once its strand has taken four times as long as the slowest that has ended, or has copied nothing for 10 s.
+
 **One band.** With the usual eight, a rank would have eight files. The price is that a rival, or a task that is granted again, repeats all of a node's bytes, and
 that later partial saves free a strand's segment only once they have compacted all its hull.
 
@@ -70,5 +73,40 @@ Sixteen bound ranks, 4.3 GB, in memory, on 32 virtual cores of an EPYC. GB/s. A 
 
 One whole group was kept. Two do not fit in the budget, and halving stripes doubles the requests to servers, which are the limit of most clusters. In a profile of saves and
 restarts together, the ranks spend 0.41 s a GB on their own copy, 0.31 on the kernel's and 0.19 on checksums. The servers spend 0.44 on their sockets' and files' copies in
-`copy_to_iter` and `copy_from_iter`, 0.36 on waking threads and 0.25 on checksums. A group of 9 MiB does not stay in a core's cache on either side. Sending a stripe at a time,
+`copy_to_iter` and `copy_from_iter`, 0.36 in the scheduler and its locks and 0.25 on checksums. A group of 9 MiB does not stay in a core's cache on either side. Sending a stripe at a time,
 with parity summed as it goes, would mend the ranks' half. It was not built, since a late stripe would then have to be packed again.
+
+**Stores past the cache** in a restart gave 15.4, 16.3 and 14.5 GB/s, against 10.9, 13.2 and 12.6 without. An ordinary store first fetches the line that it overwrites.
+
+**Filling** gave a `flat` restart 7.1 GB/s with nine windows on their way, and 7.9 to 8.5 with fifteen, though on a smaller file. The guess had been 10. That is half of what
+strands reach, which settles the choice where both are possible. The likely limit is the leader's one core, which sends 17 requests a window. It was not profiled.
+
+## In turn with 3f5e5dc8
+
+Three runs of each, in memory, built without link-time optimisation. The second run of the new code lost 86 processor seconds to its host. GB/s, each the median of three rounds.
+
+| | save, before | after | restart, before | after |
+| --- | --- | --- | --- | --- |
+| a file for each rank | | 22.6, 21.2, 20.5 | | 16.3, 16.5, 16.3 |
+| `segments`, 16 bound ranks | 1.4, 1.8, 1.6 | 18.4, 17.2, 17.1 | 2.1, 2.3, 2.0 | 15.4, 16.3, 14.5 |
+| free | | 14.3, 17.7, 16.5 | | 10.3, 15.1, 14.8 |
+| on two cores | 1.4, 1.5, 1.4 | 2.9, 2.5, 3.0 | 2.0, 2.2, 1.9 | 2.7, 3.3, 3.3 |
+| 128 ranks on 32 | 1.0, 1.1, 1.2 | 13.3, 15.3, 14.0 | 1.3, 1.3, 1.5 | 11.2, 11.7, 12.5 |
+| `flat`, bound | 1.6, 1.7, 1.7 | 1.6, 1.7, 1.7 | 1.9, 2.1, 2.0 | 8.2, 8.5, 7.9 |
+| servers, bound | 1.3, 1.5, 1.5 | 6.2, 4.1, 6.4 | 2.4, 2.7, 2.7 | 8.2, 5.3, 8.4 |
+| 16 ranks on two cores | 1.7, 1.8, 1.9 | 2.4, 2.0, 2.2 | 2.5, 2.6, 2.8 | 2.7, 2.3, 2.7 |
+
+The old code had 64 MiB a rank in the rows for `segments` and servers, bound, and the new 256. Next, `sheaf bench` with 16 free ranks and 600 MB: the second save, and the
+job's first restart, which is on another grid. Milliseconds.
+
+| | save, before | after | restart, before | after |
+| --- | --- | --- | --- | --- |
+| `segments`: `cirrus` | 139, 125, 143 | 47, 56, 45 | 97, 91, 91 | **128, 159, 118** |
+| `skewed` | 159, 125, 152 | 59, 78, 67 | 113, 102, 112 | **134, 239, 125** |
+| `holes` | 153, 144, 153 | 45, 65, 46 | 153, 151, 147 | **190, 285, 178** |
+| servers: `cirrus` | 194, 189, 183 | 132, 151, 129 | 147, 138, 209 | **190, 213, 182** |
+| `skewed` | 184, 187, 191 | 171, 221, 182 | 130, 140, 151 | 138, 137, 130 |
+
+**So free ranks restart a fifth to a third more slowly on another grid.** A window is no longer one run of a file, so its bytes are copied once more. And the restart now makes the
+slots, which the save used to. On servers no rank fills windows, since each would need links to all servers and memory to rebuild stripes. So bound ranks lose there too, by an amount that was not measured.
+The sum of a node's peaks of memory rose from 140 MB to 254 in those runs, because the ranks' peaks in a save are added to the leader's in a restart.
