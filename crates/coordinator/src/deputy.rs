@@ -5,12 +5,13 @@
 //! closes, the deputy withdraws the task too.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use sheaf_core::NodeId;
 use sheaf_core::message::aggregator::{
-    AggregatorError, Appoint, Done, IntroduceMember, NotPassedOn, PassOn,
+    AggregatorError, Appoint, Done, FindMembersLateFile, IntroduceMember, NotPassedOn, PassOn,
 };
+use sheaf_core::{NodeId, ObjectId};
 use sheaf_net::{Incoming, Router, Service};
 
 use crate::context::Context;
@@ -22,6 +23,7 @@ pub fn deputy_service(context: &Context) -> Service {
         .on(Deputy::appoint)
         .on(Deputy::introduce_member)
         .on(Deputy::pass_on)
+        .on(Deputy::find_late_file)
         .build()
 }
 
@@ -52,6 +54,14 @@ impl Deputy {
             Err(AggregatorError::NotAnswered(_, why)) => Err(NotPassedOn::NotAnswered(why)),
             answer => Ok(answer),
         }
+    }
+
+    async fn find_late_file(
+        self: Arc<Self>,
+        asked: Incoming<FindMembersLateFile>,
+    ) -> Option<(ObjectId, Duration)> {
+        let FindMembersLateFile(node, request) = asked.request;
+        self.pool_with(node).ok()?.find_late_file(node.0 as usize, request).await
     }
 
     fn pool_with(&self, node: NodeId) -> Result<Arc<AggregatorPool>, NotPassedOn> {

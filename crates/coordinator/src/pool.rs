@@ -14,8 +14,8 @@ use sheaf_core::cluster::AggregatorConfig;
 use sheaf_core::codec::encode;
 use sheaf_core::message::Request;
 use sheaf_core::message::aggregator::{
-    AggregatorError, Appoint, Done, FindLateFile, Introduce, IntroduceMember, NotPassedOn, PassOn,
-    RunTask,
+    AggregatorError, Appoint, Done, FindLateFile, FindMembersLateFile, Introduce, IntroduceMember,
+    NotPassedOn, PassOn, RunTask,
 };
 use sheaf_core::message::job::Node;
 use sheaf_core::scatter::{Groups, straight_peers};
@@ -190,6 +190,9 @@ impl AggregatorPool {
         index: usize,
         request: FindLateFile,
     ) -> Option<(ObjectId, Duration)> {
+        if let Some(deputy) = self.link_to_deputy(index).await {
+            return deputy.call(&FindMembersLateFile(NodeId(index as u32), request)).await.ok()?;
+        }
         self.aggregators[index].peer.link().await.ok()?.call(&request).await.ok()?
     }
 

@@ -90,7 +90,7 @@ const DECODERS: &[fn(&[u8])] = decoders! {
         job::TakeCensus, job::RunLost, job::Leave, job::List, job::Pull, job::Deliver, job::PingRanks,
         job::PullWindow, job::DeliverWindow, job::CopyShared, job::Reattach, job::PingLeader,
         job::RollCall, rank::OfferCores, rank::RunStrand, rank::StrandProgress, rank::FillWindow,
-        aggregator::Appoint, aggregator::IntroduceMember, aggregator::PassOn,
+        aggregator::Appoint, aggregator::IntroduceMember, aggregator::PassOn, aggregator::FindMembersLateFile,
         post::HandOver, post::Relay, post::PaintRank, post::ClearRank,
         server::Write, server::Read, server::Seal, server::Confirm, server::Scrub, server::Fence,
         server::Replicate, server::ExpectServer, server::DescribeCopy, server::FetchCopy,

@@ -87,6 +87,10 @@ pub struct IntroduceMember(pub NodeId);
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct PassOn(pub NodeId, pub RunTask);
 
+/// Has a deputy ask the aggregator of a node about a late file. The reply is `None` if that does not answer.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FindMembersLateFile(pub NodeId, pub FindLateFile);
+
 /// Why a deputy has no answer from an aggregator.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum NotPassedOn {
@@ -236,4 +240,5 @@ requests! {
     94: Appoint => ();
     95: IntroduceMember => bool;
     96: PassOn => Result<Result<Done, AggregatorError>, NotPassedOn>;
+    97: FindMembersLateFile => <FindLateFile as super::Request>::Reply;
 }
