@@ -33,18 +33,6 @@ pub fn raise_descriptor_limit() {
     setrlimit(Resource::RLIMIT_NOFILE, hard, hard).ok();
 }
 
-/// Has the kernel grow this process's table of descriptors now. This blocks. In a process with threads,
-/// each doubling takes milliseconds, which a leader's first call would otherwise wait for.
-pub fn grow_table() {
-    const ROOM: i32 = 512;
-    // Under a low limit, even the two descriptors that this takes for a moment might be missed.
-    if limits().0 >= 2 * ROOM as u64
-        && let Ok(root) = std::fs::File::open("/")
-    {
-        rustix::io::fcntl_dupfd_cloexec(root, ROOM - 1).ok();
-    }
-}
-
 /// Makes something that needs a descriptor, raising the soft limit if that is in the way.
 pub fn open<T>(make: impl Fn() -> io::Result<T>) -> io::Result<T> {
     match make() {

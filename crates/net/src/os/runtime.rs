@@ -309,9 +309,6 @@ impl Machine for Os {
     }
 
     fn for_leader(&self, interface: Option<Interface>) -> Option<Host> {
-        if !has_limit() {
-            self.spawn_blocking(Box::new(super::descriptors::grow_table));
-        }
         let credentials = Credentials::new(&self.shared.site);
         Some(Host::new(Arc::new(Self { credentials, interface, ..self.clone() })))
     }
