@@ -137,13 +137,14 @@ impl Shape {
     async fn visit(
         self,
         epoch: Epoch,
+        links: usize,
         visit: impl AsyncFn(ObjectId, u64) -> Result<()>,
     ) -> Result<()> {
         let offsets = (0..u64::from(self.stripes)).map(|slot| slot * STRIPE);
         let stripes = self.objects(epoch).flat_map(|id| offsets.clone().map(move |at| (id, at)));
         stream::iter(stripes)
             .map(|(id, at)| visit(id, at))
-            .buffer_unordered(DEPTH)
+            .buffer_unordered(DEPTH * links)
             .try_collect()
             .await
     }
@@ -167,7 +168,7 @@ impl Client {
             let write = Write { object, offset, client: 1 };
             Ok(self.link_for(object).exchange(&write, vec![bytes.clone()]).await?.0.map(drop)?)
         };
-        shape.visit(epoch, write).await
+        shape.visit(epoch, self.links.len(), write).await
     }
 
     async fn seal(&self, epoch: Epoch, shape: Shape) -> Result<()> {
@@ -183,7 +184,7 @@ impl Client {
                 .call(&Read { object, offset, length: STRIPE as u32, checksum: None })
                 .await??)
         };
-        shape.visit(epoch, read).await
+        shape.visit(epoch, self.links.len(), read).await
     }
 
     async fn delete(&self, epoch: Epoch, shape: Shape) -> Result<()> {
