@@ -91,6 +91,7 @@ const DECODERS: &[fn(&[u8])] = decoders! {
         job::PullWindow, job::DeliverWindow, job::CopyShared, job::Reattach, job::PingLeader,
         job::RollCall, rank::OfferCores, rank::RunStrand, rank::StrandProgress, rank::FillWindow,
         aggregator::Appoint, aggregator::IntroduceMember, aggregator::PassOn,
+        aggregator::FindLateFile,
         post::HandOver, post::Relay, post::PaintRank, post::ClearRank,
         server::Write, server::Read, server::Seal, server::Confirm, server::Scrub, server::Fence,
         server::Replicate, server::ExpectServer, server::DescribeCopy, server::FetchCopy,
