@@ -18,6 +18,15 @@ None of them gives anything up. They only start other work sooner, so every limi
 
 A smaller factor for every group was rejected without a trial: healthy queues differ by that much, and hedges would lengthen them.
 
+## What the simulator showed
+
+`long-queues` has 24 servers and a save of 3.0 s. In six seeds, before the third rule and with an eighth in place of the
+sixteenth, a restart added 1.2 and 1.4 s, a cut 1.4, a loss of power 1.3 and 2.4, and a disk that is four times slower 1.3.
+The next save, by a new job, took 0.3 to 1.0 s more.
+
+As the rules are now, 43 of 48 seeds add at most 2.5 s, and 1 s to the next save. The other five all have the slow disk, which
+added up to 2.6 and 1.7 s. Each writer finds a slow disk by itself, and a new job knows nothing.
+
 ## What is left
 
 The rebuild itself, which reads 16 stripes for each that is lost, is about 1 s of what a fault adds. Writing those stripes from

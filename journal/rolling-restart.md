@@ -1,4 +1,4 @@
-# Servers that restart one at a time fail no call
+# Servers that restart one at a time
 
 ## The problem
 
@@ -35,12 +35,21 @@ file whose earlier sync may have failed. It also adds a write to every stripe of
 | --- | ---: | ---: |
 | leftovers, remembered seals, headway | 8 of 34 | 20 |
 | seal as tasks end; copy leftovers where parity would read more; fewer tasks at once; no confirmation in a round that has failed | 1 of 40 | 14 |
-| mend the manifest; repeat a scrub | RESULT |
+| mend the manifest; repeat a scrub; and strands, which came in at the same time | 11 of 100 | 37 |
+| the same, with one lap under each job (`one-roll`) | 0 of 100 | 1 |
 
-The changes within a row were not measured apart. The wrong guesses:
+The changes within a row were not measured apart, so it is not known that mending the manifest helps. A seed ends at its
+first late call, which hides any later error. The wrong guesses:
 
 - That rounds would shrink by themselves. A rebuild from parity of half the stripes took longer than a lap, and lost as much again.
 - That parity is always the quicker source. It is while few servers have lost anything, since a leftover comes from one disk.
 - A server that missed two seals, and was back each time before the round ended, counted as failing and was avoided for good.
 - The manifest was written whole in each round. With a restart every 0.3 s, thirty rounds in a row each lost a part of it.
 - A server that was killed while it read inherited parts had all of them rebuilt.
+
+## What is left
+
+**A roll that never ends can still fail a save.** Every error above came after nine laps or more. One rebuild task and one
+manifest take a few seconds on those disks, and lose a part in that time nearly always. Once every server has been blamed, such
+rounds make no headway. Two things to try: put rebuilt stripes on the servers that restarted last, and rebuild a part as soon as its early seal fails.
+Counting every such round as headway would end the errors, but servers that crash at each seal would then hold a call for ever.
