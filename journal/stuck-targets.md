@@ -30,5 +30,6 @@ again under a new epoch. `core/hedge/stuck_files.rs` has the limits. An abandone
 - Each stuck file keeps one or two descriptors and about two threads. A process has room for 4,096 such threads.
 - Under `ulimit -v` the ordinary threads are used, so a stuck call keeps the job from exiting.
 - A save with too few tasks to compare waits 10 s, and a second for each 20 MiB.
+- A partial save reads what it inherits, and so waits for a target that holds any of that.
 - The manifest, the description and the records of a run are not watched, nor are the old checkpoints that a commit looks at.
 - Only shims have played the target. A file system that makes an unlink wait for a stuck write would hold up the commit.
