@@ -110,3 +110,18 @@ job's first restart, which is on another grid. Milliseconds.
 **So free ranks restart a fifth to a third more slowly on another grid.** A window is no longer one run of a file, so its bytes are copied once more. And the restart now makes the
 slots, which the save used to. On servers no rank fills windows, since each would need links to all servers and memory to rebuild stripes. So bound ranks lose there too, by an amount that was not measured.
 The sum of a node's peaks of memory rose from 140 MB to 254 in those runs, because the ranks' peaks in a save are added to the leader's in a restart.
+
+## Beside ADIOS2
+
+`bench/yardsticks/peers`: 32 bound ranks and 4 GB. This is one run, of the first version of strands. Seconds.
+
+| | a file a rank | ADIOS2 BP5, tuned | Sheaf |
+| --- | ---: | ---: | ---: |
+| in memory: save | 0.17 | 0.32 | 0.19 |
+| restart; on another grid | 0.24; 0.14 | 0.32; 0.78 | 0.27; 0.56 |
+| processor seconds a GB: save; restart | 1.21; 1.74 | 2.51; 2.31 | 1.25; 1.83 |
+| extra MB: save; restart | 17; 5 | 513; 661 | 90; 87 |
+| on a disk: save | 0.90 | 1.02 | 1.15 |
+| restart; on another grid | 0.97; 1.62 | 1.34; 1.33 | 1.08; 1.66 |
+
+In memory Sheaf takes 3 to 5% more processor time than a file for each rank, so the limit is now the kernel's copying and its pages. Why the save to a disk takes 1.28 times as long is not known.
