@@ -381,3 +381,21 @@ Each was read, and most were run, by someone who had not changed it.
 | `folder_access.rs`, `only_the_run_gets_through…` | its set-up waits for publishing to end | the same test | no check is weaker |
 | `stored/hdf5_write_that_no_message_follows_comes_late` | the ranks meet through files, since it raced without Sheaf too | the same script | right: the promise is for a write that has returned. It still makes no MPI call, and has a further control |
 | `test_local_files.LocalFiles.test_hdf5` | `MPI_Finalize` commits no unflushed file | the same test, on `out.incomplete` | called for, and as strict |
+
+### The kit, the file system's crate, and the data path
+
+| test | removed or rewritten, and why | what checks it now | verdict of the second reader |
+| --- | --- | --- | --- |
+| `check/history.py` | rewritten: it forgot a checkpoint whose removal had met errors, and called a right read of it wrong | it remembers one more for each save amid a folder's errors | called for. Such a read must still have that checkpoint's bytes, and what may be `EXPIRED` is unchanged. Looser only in how long an expired checkpoint may linger after errors |
+| `may_not_fire` in `container_hides_a_save_that_dies_in_its_commit` and `slow_close_undoes_a_save_by_the_other_name` | a fault is excused from the new rule that it must fire | the same verdicts | as strict. On 3f5e5dc8 the excused faults fire, and both show their bug |
+| the same in `flat_image_moved_back_is_destroyed_after_one_error_in_going_back`, `rival_undoes_a_close_in_place`, `former_member_writes_into_a_private_file` and `stranger_takes_the_turn_to_write` | the same | the same verdicts | as strict. Each still requires another hit, pause or trap that shows that it was staged |
+| the same in `failed_save_stays_if_its_withdrawal_is_cut_short`, `withdrawn_save_stays_as_the_flat_file` and `stranger_who_made_the_work_directory_swaps_an_image` | the same | the same verdicts | as strict, by reading. They now only guard against the old design's return. The last passes on any refusal of the first save |
+| `folder/rm_says_no_file_and_removes_a_saved_checkpoint` | rewritten: its fault no longer fired | it holds each of the command's 26 calls in turn | the same verdict at more moments. It holds on 3f5e5dc8 too, at 510 calls. It was not run on f2a3dec, which has the bug |
+| `kit/fs_shim.c` | rewritten: it spares all of MPI's own reads, writes, truncates and stats | the same faults, on more of Sheaf's calls, and each must now fire | as strict for Sheaf's calls. MPI's own are left to `paths/trip.c`. It knows Sheaf by the name of its library or program |
+| the store's `tidying.rs` | its double forwards every call | the same assertions | stricter |
+| the simulator's `privacy` (new) | narrowed after a failure: it leaves out a draft's marker, the copy of the old list of arrays, and the reserve | all else that a save or a draft makes | as strict as the guide, which promises privacy by a closed directory. The marker is excused only while it is empty. A list that was closed with `chmod` can be read in that copy |
+| the simulator's `lustre` (new) | its two faults went on into the checks after healing | they end after the last round | called for: every round still has them |
+| the simulator's check of fences | it overhears a grant on its way to a deputy, and skips the deputy's copy | the same rule for writes | as strict: without deputies a grant is sent once |
+| unit tests of the planner, aggregator, windows, loans, shared memory, gathering and arguments; the fuzzer's plans | follow new signatures | the same assertions | as strict |
+| the simulator's drawn jobs and `lost_server` | gain cases for new scenarios | the old scenarios draw as before | as strict |
+| `restarting_each_server_in_turn_fails_no_call` (new) | it drops violations of time | every other violation | weaker than row 83 with row 22: a seed ends at its first late call, so an error after that is not seen. The endless roll's known issue accepts refusals as well as lateness |
