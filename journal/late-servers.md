@@ -27,6 +27,18 @@ The next save, by a new job, took 0.3 to 1.0 s more.
 As the rules are now, 43 of 48 seeds add at most 2.5 s, and 1 s to the next save. The other five all have the slow disk, which
 added up to 2.6 and 1.7 s. Each writer finds a slow disk by itself, and a new job knows nothing.
 
+## With real processes
+
+Three runs of each build in turn, on 32 cores, with disks played by a shim. The later build also has strands. Seconds added to a save of 3.1 s, on 24 servers.
+
+| fault | before | after | to the next save, before | after |
+| --- | --- | --- | ---: | ---: |
+| none | -0.3, -0.1, -0.1 | 0.0, 0.0, 0.0 | up to 0.0 | up to 0.3 |
+| killed | 1.1, 1.4, 1.5 | 1.4, 1.4, 1.3 | up to 0.2 | up to 0.2 |
+| paused | 5.7, 5.2, 5.4 | 2.0, 2.1, 1.9 | up to 0.0 | up to 0.3 |
+| disk hung | 3.7, 4.4, 5.2 | 1.9, 2.0, 2.0 | up to 0.1 | up to 0.2 |
+| disk ten times slower | 5.7, 7.7, 5.5 | 2.3, 2.5, 2.2 | up to 4.7 | up to 0.2 |
+
 ## What is left
 
 The rebuild itself, which reads 16 stripes for each that is lost, is about 1 s of what a fault adds. Writing those stripes from

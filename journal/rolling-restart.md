@@ -47,6 +47,11 @@ first late call, which hides any later error. The wrong guesses:
 - The manifest was written whole in each round. With a restart every 0.3 s, thirty rounds in a row each lost a part of it.
 - A server that was killed while it read inherited parts had all of them rebuilt.
 
+## With real processes
+
+Three runs of each build in turn, on 32 cores, with disks played by a shim. The later build also has strands. 24 servers got SIGTERM 1 s apart, under saves of 3 s.
+Before, the save failed in two runs, and took 28 s in the third. Now every save succeeds, and the worst takes 4.9, 4.9 and 5.0 s.
+
 ## What is left
 
 **A roll that never ends can still fail a save.** Every error above came after nine laps or more. One rebuild task and one

@@ -16,6 +16,17 @@ again under a new epoch. `core/hedge/stuck_files.rs` has the limits. An abandone
 - It runs on threads of their own, for which no other work waits, and the end of the job only a second.
 - A file gets two windows until it has stored one, so that the node's other tasks go on and show what is usual.
 
+## Measured
+
+Three runs of each build in turn, on 32 cores, with disks played by a shim. The later build also has strands.
+
+| one target of 16 | before, s | after, s |
+| --- | ---: | ---: |
+| healthy, 16 nodes, 40 MB/s a target | 3.4 to 4.9 | 3.4 to 3.7 |
+| ten times slower | 14.8 to 16.8 | 4.3 to 4.5 |
+| stuck | not reached in time | 4.1 to 4.5, and once in each run 6.8 to 8.0 |
+| stuck, 4 nodes, in memory, where a save takes 0.2 s | the eighth save does not end | 58 saves, the worst 2.1 |
+
 ## The options, weighed and not built
 
 | option | why not |
