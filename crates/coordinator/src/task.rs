@@ -27,8 +27,7 @@ impl PlannedTask {
         mut stats: CellStats,
         image: Manifest,
     ) -> Self {
-        let cell =
-            Cell { range, nodes: std::mem::take(&mut stats.nodes), image, in_strands: false };
+        let cell = Cell { range, nodes: std::mem::take(&mut stats.nodes), image };
         Self { task: Arc::new(kind(cell)), stats, owner: None }
     }
 
@@ -42,7 +41,7 @@ impl PlannedTask {
         let (kind, cell): (fn(Cell) -> Task, _) = match &*self.task {
             Task::Save(cell) => (Task::Save, cell),
             Task::Load(cell) => (Task::Load, cell),
-            _ => return vec![self],
+            Task::Check(_) | Task::Rebuild(..) => return vec![self],
         };
         let ranges = plan::divide(cluster, cell.range, &cell.image);
         if ranges.len() == 1 {
@@ -50,7 +49,7 @@ impl PlannedTask {
         }
         let part = |range| {
             let image = cell.image.cut_to(range);
-            let task = Arc::new(kind(Cell { range, nodes: cell.nodes.clone(), image, ..*cell }));
+            let task = Arc::new(kind(Cell { range, nodes: cell.nodes.clone(), image }));
             Self { task, stats: self.stats.share(cell.range, range), owner: self.owner }
         };
         ranges.into_iter().map(part).collect()
@@ -67,7 +66,7 @@ impl PlannedTask {
     pub fn cell(&self) -> Option<SavedCell> {
         match &*self.task {
             Task::Save(cell) => Some(SavedCell { range: cell.range, owner: self.owner }),
-            _ => None,
+            Task::Load(_) | Task::Check(_) | Task::Rebuild(..) => None,
         }
     }
 

@@ -42,7 +42,6 @@ mod pinned;
 mod settings;
 mod unwind;
 mod view;
-mod worker;
 
 pub use arguments::CallArguments;
 pub use background::{Buffers, Saving};

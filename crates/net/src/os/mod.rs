@@ -5,7 +5,6 @@
 
 mod address;
 mod cluster_file;
-mod cores;
 mod credentials;
 mod descriptors;
 mod frame;

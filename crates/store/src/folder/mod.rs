@@ -31,7 +31,6 @@ mod afresh;
 mod arrays;
 mod arrays_reader;
 mod bad_medium;
-mod calls;
 mod change;
 mod checkpoints;
 mod displace;
@@ -88,7 +87,6 @@ pub struct Folder {
     host: Host,
     files: Arc<dyn FileSystem>,
     stripe: u64,
-    calls: Arc<Mutex<Vec<calls::FileCall>>>,
     /// How many tasks are tidying up in the background.
     chores: Arc<Watched<usize>>,
     /// How many more files its readers may keep open for good.
@@ -114,7 +112,6 @@ impl Folder {
             host: host.clone(),
             files,
             stripe,
-            calls: Arc::default(),
             chores: Arc::default(),
             keepable,
             lone_runs: Arc::default(),

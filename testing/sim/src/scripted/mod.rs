@@ -15,7 +15,6 @@ pub mod no_quorum;
 pub mod outages;
 pub mod paused_rank;
 pub mod recovery;
-pub mod rolling_restart;
 pub mod silent_node;
 pub mod stalled_jobs;
 pub mod too_few;
