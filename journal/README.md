@@ -27,6 +27,7 @@ Older entries use words that the code has since dropped:
 | [aggregators-in-the-job](aggregators-in-the-job.md) | By default each node's leader hosts the aggregator, so a compute node needs no daemon |
 | [inside-a-node](inside-a-node.md) | A rank copies its own bytes, since `process_vm_readv` could touch a buffer after its call |
 | [shared-windows](shared-windows.md) | Ranks copy straight into a window in shared memory, which saves a copy |
+| [new-data-path](new-data-path.md) | Ranks that write their own bytes save ten times as fast. Where that code is, and what keeps it out |
 | [tiny-pieces](tiny-pieces.md) | Piece lists are compact, and one that is repeated is not sent again |
 | [restart](restart.md) | What made restarts slow, and what one costs with a server gone |
 | [transport](transport.md) | Requests travel under TLS, and checkpoint bytes beside them with a checksum |
