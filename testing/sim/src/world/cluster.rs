@@ -14,6 +14,7 @@ use sheaf_net::Host;
 use super::catalog::Served;
 use super::{Condition, Death, Site, World};
 use crate::check::WatchedDisk;
+use crate::fault_log::Effect;
 use crate::rng::SharedRng;
 
 /// A cluster with the shipped timeouts, that has at least one failure domain to spare.
@@ -136,6 +137,8 @@ impl World {
             match (ended.await, site) {
                 // The server's stamp has rotted, so it is given an empty folder.
                 (Ok(Status::Invalid), Site::Server(id)) if self.fault_log.has_rotted(site) => {
+                    // The rot may have counted as repaired long ago, and only now is the disk lost.
+                    self.fault_log.add(site, Effect::Lost, self.now(), Duration::ZERO);
                     self.disk(id).wipe();
                 }
                 (Ok(_), _) => self.sleep(Duration::from_millis(500)).await,
