@@ -68,8 +68,8 @@ int sheaf_write_all(sheaf_job *job, const char *file, uint64_t checkpoint, uint6
 /* Reads pieces, which may overlap, of one checkpoint into `buffer`, back to back.
  *
  * If *checkpoint is 0, reads the newest, the same on all ranks, and stores its number there. After
- * a failure the buffer may hold some of the checkpoint's bytes. It is never touched once the call has
- * returned. */
+ * a failure parts of the buffer may have been overwritten, and none of it may be used. It is never
+ * touched once the call has returned. */
 int sheaf_read_all(sheaf_job *job, const char *file, uint64_t *checkpoint,
                    const sheaf_piece *pieces, size_t count, void *buffer);
 

@@ -27,7 +27,11 @@ Older entries use words that the code has since dropped:
 | [aggregators-in-the-job](aggregators-in-the-job.md) | By default each node's leader hosts the aggregator, so a compute node needs no daemon |
 | [inside-a-node](inside-a-node.md) | A rank copies its own bytes, since `process_vm_readv` could touch a buffer after its call |
 | [shared-windows](shared-windows.md) | Ranks copy straight into a window in shared memory, which saves a copy |
-| [new-data-path](new-data-path.md) | Ranks that write their own bytes save ten times as fast. Where that code is, and what keeps it out |
+| [strands](strands.md) | Waiting ranks write and read their own bytes, and fill windows for each other |
+| [many-small-variables](many-small-variables.md) | Short strands, digests of lists and cheaper expiry make a small save four times as fast |
+| [scattering](scattering.md) | A restart on another grid reads each segment once, and scatters it |
+| [deputies](deputies.md) | The root gives its tasks through a deputy for each group of nodes |
+| [one-checksum](one-checksum.md) | A server sums each byte once |
 | [tiny-pieces](tiny-pieces.md) | Piece lists are compact, and one that is repeated is not sent again |
 | [restart](restart.md) | What made restarts slow, and what one costs with a server gone |
 | [transport](transport.md) | Requests travel under TLS, and checkpoint bytes beside them with a checksum |
@@ -62,6 +66,9 @@ Older entries use words that the code has since dropped:
 | [hung-disks](hung-disks.md) | A server times its own disk, and counts as paused while that hangs |
 | [failed-disks](failed-disks.md) | Each confirmation reads from the disk itself, and a probe tells a failed disk from a bad object |
 | [lost-and-slow-servers](lost-and-slow-servers.md) | A late sync races a rebuild, and a slow disk is given few writes |
+| [rolling-restart](rolling-restart.md) | A restart costs only what that server had not sealed |
+| [stuck-targets](stuck-targets.md) | A file whose call is late is given up, and keeps no memory |
+| [late-servers](late-servers.md) | A stripe is hedged sooner when one failure domain alone is awaited |
 | [full-disk](full-disk.md) | Servers and the catalog reserve room, so that a full disk refuses saves and nothing else |
 | [isolating-jobs](isolating-jobs.md) | A job that has stopped gives an aggregator's memory back to those that need it |
 | [leader-state-machine](leader-state-machine.md) | The protocol of ranks and leaders is four state machines, and a model runs the two that decide outcomes |

@@ -382,7 +382,7 @@ Each was read, and most were run, by someone who had not changed it.
 | `stored/hdf5_write_that_no_message_follows_comes_late` | the ranks meet through files, since it raced without Sheaf too | the same script | right: the promise is for a write that has returned. It still makes no MPI call, and has a further control |
 | `test_local_files.LocalFiles.test_hdf5` | `MPI_Finalize` commits no unflushed file | the same test, on `out.incomplete` | called for, and as strict |
 
-### The kit, and the file system's crate
+### The kit, the file system's crate, and the data path
 
 | test | removed or rewritten, and why | what checks it now | verdict of the second reader |
 | --- | --- | --- | --- |
@@ -395,6 +395,10 @@ Each was read, and most were run, by someone who had not changed it.
 | the store's `tidying.rs` | its double forwards every call | the same assertions | stricter |
 | the simulator's `privacy` (new) | narrowed after a failure: it leaves out a draft's marker, the copy of the old list of arrays, and the reserve | all else that a save or a draft makes | as strict as the guide, which promises privacy by a closed directory. The marker is excused only while it is empty. A list that was closed with `chmod` can be read in that copy |
 | the simulator's `lustre` (new) | its two faults went on into the checks after healing | they end after the last round | called for: every round still has them |
+| the simulator's check of fences | it overhears a grant on its way to a deputy, and skips the deputy's copy | the same rule for writes | as strict: without deputies a grant is sent once |
+| unit tests of the planner, aggregator, windows, loans, shared memory, gathering and arguments; the fuzzer's plans | follow new signatures | the same assertions | as strict |
+| the simulator's drawn jobs and `lost_server` | gain cases for new scenarios | the old scenarios draw as before | as strict |
+| `restarting_each_server_in_turn_fails_no_call` (new) | it drops violations of time | every other violation | weaker than row 83 with row 22: a seed ends at its first late call, so an error after that is not seen. The endless roll's known issue accepts refusals as well as lateness |
 
 ### The main scenario's last four seeds
 

@@ -15,7 +15,7 @@ Arrays lie back to back by name, so a rank cannot compute its offsets without th
 | --- | --- | --- |
 | agree on the list, then save | 2, always | each call records an outcome, and small saves are already several times as slow as their peers' |
 | pieces relative to their array, translated by the leaders | 1 | the summary, the census and the fingerprints all work on offsets |
-| **guess, and call again if anyone guessed wrongly** | 1; 2 when lists first differ or change | chosen |
+| **guess, and call again if anyone guessed wrongly** | 1; 2 when lists first differ or change, and [once 3](many-small-variables.md) | chosen |
 
 The first two were reasoned, not built. A rank guesses its last arrangement, or that all ranks list what it does. The root compares a digest of each guess
 with the arrangement that follows from the merged inventory, so a wrong guess can cost a call and never a byte. Ranks need not have the same cache.

@@ -7,10 +7,12 @@ from pathlib import Path
 from content import CONFLICT, CORRUPT, EXPIRED, INVALID, JUNK, NO_SPACE, NOT_COMMITTED, OK, PEER_LOST, STATUSES, UNAVAILABLE
 from history import LOOKS, REMOVALS, SAVES, History
 from record import GRACE, TOTAL, Record, covered, crowded, events_of, touches
+from ways import count_ways
 
 MB = 10**6
 HELD_UP = 20  # seconds, for a call that has only other jobs' trouble to put up with
 ROWS = [*range(1, 15), *range(16, 27), 28, 29, 30, 31, 33, 34, 36, 37, 38, 40, 41, 42, 47, 48, 49, 50, 53, 55, 56, 57, 58, *range(64, 68), *range(71, 77)]
+HEAVY_ROWS = [83, 84, 88]
 
 
 class Judge:
@@ -78,6 +80,8 @@ class Judge:
             rows.add(67)
         if call.file == "named":
             rows |= {65} | ({64, 66} if call.is_load else set())
+        if save.mode == "own":
+            rows.add(88)
         if save.size == 1 << 60:
             rows.add(28)
         if save.mpi:
@@ -188,7 +192,9 @@ class Judge:
             elif fault.role in ("server", "aggregator", "catalog"):
                 rows.add({"empty": 30, "old": 30, "rot": 2, "silent-rot": 2}.get(fault.kind, 19))
             elif fault.role in ("folder", "cluster"):
-                rows.add({"retire": 31, "jitter": 22, "flaky": 13}.get(fault.kind, 38))
+                rows.add({"retire": 31, "jitter": 22, "flaky": 13, "stuck": 84}.get(fault.kind, 38))
+            elif fault.role == "roll":
+                rows.add(83)
             elif fault.role == "disk":
                 rows.add(33)
         return rows - {23} if len(rows) > 1 else rows
@@ -224,7 +230,8 @@ class Judge:
 
     def judge_verify(self, call, refused):
         record, history = self.record, self.histories[call.file]
-        if not touches([fault.span for fault in record.by_role["server"]], call.start, call.last) and not history.overlapping(call, history.changes):
+        # It reads redundancy too, and so rightly fails while any server is down.
+        if not touches([fault.span for fault in record.by_role["server"] + record.by_role["roll"]], call.start, call.last) and not history.overlapping(call, history.changes):
             self.hold([73], call, not refused, f"gave {seen(call)}")
 
     # Time.
@@ -253,7 +260,7 @@ class Judge:
                 seconds = end - start - covered(excused, start, end)
                 self.hold([21], call, seconds <= limit, f"went on for {seconds:.0f} s with too few servers, to {seen(call)}")
         seconds = call.last - call.start - covered(excused + record.too_few, call.start, call.last)
-        self.hold([22], call, seconds <= limit, f"went on for {seconds:.0f} s with no reason to wait, to {seen(call)}")
+        self.hold({22} | self.troubles(call) & {83, 84}, call, seconds <= limit, f"went on for {seconds:.0f} s with no reason to wait, to {seen(call)}")
         if self.troubles(call) == {23} and not fatal:
             self.hold([23], call, seconds <= HELD_UP, f"took {seconds:.0f} s")
 
@@ -337,25 +344,29 @@ def judge_file(path):
     calls = Counter(("MPI " if call.mpi else "") + call.verb for call in record.calls)
     faults = Counter(f"{fault.role} {fault.kind}" for fault in record.faults)
     broken = {row: [f"{path.parent.name}: {text}" for _, text in sorted(texts.items(), key=lambda item: f"{item[0]:>9}")] for row, texts in judge.broken.items()}
-    return calls, faults, Counter({row: len(keys) for row, keys in judge.tried.items()}), broken
+    return calls, faults, Counter({row: len(keys) for row, keys in judge.tried.items()}), broken, count_ways(record)
 
 
 def report(paths, show):
     """Prints the totals of these records, and returns whether every promise was kept."""
     calls, faults, tried, broken = Counter(), Counter(), Counter(), defaultdict(list)
+    ways = Counter()
     with ProcessPoolExecutor(6) as pool:
-        for more_calls, more_faults, more_tried, more_broken in pool.map(judge_file, paths):
+        for more_calls, more_faults, more_tried, more_broken, more_ways in pool.map(judge_file, paths):
+            ways += more_ways
             calls, faults, tried = calls + more_calls, faults + more_faults, tried + more_tried
             for row, texts in more_broken.items():
                 broken[row] += texts
     for name, counts in (("calls", calls), ("faults", faults)):
         print(f"\n{counts.total()} {name}:", ", ".join(f"{kind} {count}" for kind, count in sorted(counts.items())))
+    print("\nways:", ", ".join(f"{way} {count}" for way, count in sorted(ways.items())) or "only windows and ranges")
+    rows = ROWS + [row for row in HEAVY_ROWS if tried[row]]
     print("\n  # exercised  broken")
-    for row in ROWS:
-        print(f"{row:3} {tried[row]:9} {len(broken[row]) or '.':>7}  {titles()[row][:100]}")
-    for row in ROWS:
+    for row in rows:
+        print(f"{row:3} {tried[row]:9} {len(broken[row]) or '.':>7}  {titles().get(row, '')[:100]}")
+    for row in rows:
         for text in broken[row][:show]:
             print(f"\npromise {row}: {text}")
-    failed = [row for row in ROWS if broken[row]]
+    failed = [row for row in rows if broken[row]]
     print(f"\n{len(paths)} records. Not exercised: {[row for row in ROWS if not tried[row]] or 'none'}. Broken: {failed or 'none'}.")
     return not failed

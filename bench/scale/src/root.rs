@@ -117,8 +117,12 @@ impl Plan {
         for (domain, neighbourhood) in self.domains.iter().zip(neighbourhoods) {
             for &number in domain {
                 let (range, CellStats { bytes, ref nodes, .. }, owner) = cells[number];
-                let task =
-                    encode(&Cell { range, nodes: nodes.clone(), image: Manifest::default() });
+                let task = encode(&Cell {
+                    range,
+                    nodes: nodes.clone(),
+                    image: Manifest::default(),
+                    in_strands: false,
+                });
                 self.task_size = self.task_size.max(task.len());
                 let stored = ByteRange::at(range.start, bytes);
                 let segments = segments(cluster, number, stored, neighbourhood);

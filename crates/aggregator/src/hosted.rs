@@ -6,10 +6,12 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use sheaf_core::message::aggregator::{AggregatorError, Done, Introduce, RunTask, Task};
+use sheaf_core::message::aggregator::{
+    AggregatorError, Done, FindLateFile, Introduce, RunTask, Task,
+};
 use sheaf_core::message::job::Node;
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
-use sheaf_core::{Cluster, ServerId, timeouts};
+use sheaf_core::{Cluster, ObjectId, ServerId, timeouts};
 use sheaf_net::{Host, Incoming, Router, Service};
 use tokio::sync::Mutex;
 
@@ -17,6 +19,7 @@ use crate::aggregator::{Aggregator, not_introduced};
 use crate::local::{HomeNode, LocalNode};
 use crate::memory::{MemoryBudgets, Size};
 use crate::meter::Meter;
+use crate::post::Post;
 use crate::resources::Resources;
 
 /// The aggregator of `node`, which its leader serves on its own listener.
@@ -27,8 +30,10 @@ pub fn in_leader(
     local: Arc<dyn LocalNode>,
     size: Size,
 ) -> Service {
-    let home = HomeNode { name: node.name.clone(), local: Some((node, local)) };
-    Hosted::service(host, cluster, home, size, None)
+    let post = Post::new(host, &cluster, &node.name, local.clone());
+    let name = node.name.clone();
+    let home = HomeNode { name, local: Some((node, local)), post: Some(post.clone()) };
+    post.service(&Hosted::service(host, cluster, home, size, None))
 }
 
 /// The aggregator that rebuilds segments in server `id`.
@@ -68,7 +73,7 @@ impl Drop for Reservation {
 fn is_large(request: &RunTask, stripe: u64) -> bool {
     let inherited = match &*request.task {
         Task::Save(cell) => cell.image.estimated_bytes(),
-        Task::Load(_) | Task::Check(_) => 0,
+        Task::Load(_) | Task::Check(_) | Task::Scatter(..) | Task::Clear(..) => 0,
         Task::Rebuild(..) => return true,
     };
     request.goal.saturating_add(inherited) > stripe / 2
@@ -88,6 +93,7 @@ impl Hosted {
         Router::new(Arc::new(hosted))
             .on(Self::introduce)
             .on(Self::on_run_task)
+            .on(Self::find_late_file)
             .on(Self::probe)
             .build()
     }
@@ -152,6 +158,13 @@ impl Hosted {
             *looked = self.host.now();
         }
         Some(aggregator.clone())
+    }
+
+    async fn find_late_file(
+        self: Arc<Self>,
+        incoming: Incoming<FindLateFile>,
+    ) -> Option<(ObjectId, Duration)> {
+        self.current().await?.late_file(&incoming.request)
     }
 
     async fn probe(self: Arc<Self>, _: Incoming<ProbeAggregator>) -> Activity {

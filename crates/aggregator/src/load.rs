@@ -62,23 +62,34 @@ async fn read<'a>(
     window: &Window,
 ) -> Result<(Buffer, Option<LocalPart<'a>>), AggregatorError> {
     let (image, transit) = (&walker.image, &walker.resources.memory.transit);
-    let (mut buffer, local) = walker.buffer_for(window)?;
+    let (mut buffer, mut local) = walker.buffer_for(window)?;
+    if let Some(part) = &local
+        && walker.fill_local(window, part).await?
+    {
+        return Ok((buffer, local));
+    }
+    let start = buffer.as_ptr().addr();
     if local.is_some()
         && let Some((chunks, _permit)) =
-            image.read_runs(&window.extents, Some(&buffer), transit).await?
+            image.read_runs(&window.extents, Some(&mut buffer), transit).await?
     {
         let follows =
-            |end, chunk: &Bytes| (chunk.as_ptr() == end).then(|| chunk.as_ptr_range().end);
-        if chunks.iter().try_fold(buffer.as_ptr(), follows).is_some() {
+            |end, chunk: &Bytes| (chunk.as_ptr().addr() == end).then(|| end + chunk.len());
+        if chunks.iter().try_fold(start, follows).is_none() {
+            // A stripe was rebuilt, and its server's late answer may yet land in `buffer`.
+            let (mut other, local) = walker.buffer_for(window)?;
+            chunks.iter().fold(0, |start, chunk| {
+                other[start..][..chunk.len()].copy_from_slice(chunk);
+                start + chunk.len()
+            });
+            return Ok((other, local));
+        }
+        drop(chunks);
+        if buffer.rejoin() {
             return Ok((buffer, local));
         }
-        // A stripe was rebuilt, and its server's late answer may yet land in `buffer`.
-        let (mut other, local) = walker.buffer_for(window)?;
-        chunks.iter().fold(0, |start, chunk| {
-            other[start..][..chunk.len()].copy_from_slice(chunk);
-            start + chunk.len()
-        });
-        return Ok((other, local));
+        // A reader has kept a share of some chunk.
+        (buffer, local) = walker.buffer_for(window)?;
     }
     image.read(&window.extents, &mut buffer, transit).await?;
     Ok((buffer, local))

@@ -4,7 +4,7 @@
 
 use sheaf_core::Cluster;
 use sheaf_core::cluster::AggregatorConfig;
-use sheaf_net::Budget;
+use sheaf_net::{Budget, Permit};
 
 use crate::overhead::Overhead;
 use crate::turns::Turns;
@@ -12,6 +12,10 @@ use crate::waiting::WaitingRoom;
 
 /// The stripes' worth of memory in which each task holds the indexes that it reads.
 pub const INDEX_STRIPES: u64 = 6;
+
+/// The stripes' worth of further windows that a node has on their way while its ranks fill them. Each keeps
+/// only one core busy.
+pub const FILLED_STRIPES: u64 = 48;
 
 /// How much an aggregator may add to the process that hosts it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -30,6 +34,8 @@ pub struct MemoryBudgets {
     pub tasks: Turns,
     /// Windows, with their descriptions and parity.
     pub windows: Budget,
+    /// Further windows, for a node whose ranks fill them. Their slots are part of the leader's own limit.
+    pub filled_windows: Budget,
     /// Bytes on their way into or out of a window.
     pub transit: Budget,
     /// Piece lists that are kept from call to call. Nothing waits for this.
@@ -44,7 +50,7 @@ impl MemoryBudgets {
         match size {
             Size::Full => Self::within(AggregatorConfig::default_memory_mb(), cluster),
             // Three windows with their parity, or two groups that are being rebuilt.
-            Size::Small => Self::with(2, [32, 8, 0].map(|stripes| stripes * stripe as usize)),
+            Size::Small => Self::with(2, [32, 0, 8, 0].map(|stripes| stripes * stripe as usize)),
         }
     }
 
@@ -53,11 +59,11 @@ impl MemoryBudgets {
         let scaled = |share: u64| (share * (limit_mb - 64) / 192) as usize;
         // Eight narrow windows fit with their parity, or five of the widest.
         let windows = if cluster.width() > Cluster::NARROW_WIDTH { 94 } else { 76 };
-        let shares = [windows, 128 - windows, 20];
+        let shares = [windows, FILLED_STRIPES + 1, 128 - windows, 20];
         Self::with(scaled(6), shares.map(|share| scaled(share) * cluster.stripe as usize))
     }
 
-    fn with(tasks: usize, [windows, transit, listings]: [usize; 3]) -> Self {
+    fn with(tasks: usize, [windows, filled_windows, transit, listings]: [usize; 4]) -> Self {
         sheaf_net::retain_buffers(windows + transit);
         let (windows, transit) = (Budget::new(windows), Budget::new(transit));
         Self {
@@ -65,9 +71,22 @@ impl MemoryBudgets {
             waiting: WaitingRoom::new(),
             tasks: Turns::new(tasks),
             windows,
+            filled_windows: Budget::new(filled_windows),
             transit,
             listings: Budget::new(listings),
         }
+    }
+
+    /// All that there is for the bytes of a checkpoint.
+    pub fn for_bytes(&self) -> usize {
+        self.windows.total() + self.transit.total()
+    }
+
+    /// Waits for `bytes` of [`Self::for_bytes`], which a rank of this node is to use.
+    pub async fn lend(&self, bytes: usize) -> [Permit; 2] {
+        let share = |budget: &Budget| bytes * budget.total() / self.for_bytes();
+        let windows = self.windows.reserve(share(&self.windows)).await;
+        [windows, self.transit.reserve(share(&self.transit)).await]
     }
 
     /// Whether one of the budgets that tasks wait for has nothing left.

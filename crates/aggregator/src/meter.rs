@@ -54,7 +54,7 @@ impl Meter {
     pub fn begin(&self, request: &RunTask) -> MeteredTask {
         let kind = match *request.task {
             Task::Save(_) | Task::Check(_) => TaskKind::Save,
-            Task::Load(_) => TaskKind::Load,
+            Task::Load(_) | Task::Scatter(..) | Task::Clear(..) => TaskKind::Load,
             Task::Rebuild(..) => TaskKind::Rebuild,
         };
         let key = (request.attempt, kind);

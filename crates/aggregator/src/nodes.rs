@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use sheaf_core::message::Request;
 use sheaf_core::message::aggregator::{AggregatorError, Task};
 use sheaf_core::message::job::{List, Listed, Listing, Node, NotMoved, PingRanks};
 use sheaf_core::{AttemptId, ByteRange, Cluster, NodeId, timeouts};
@@ -95,12 +96,12 @@ impl Nodes {
     /// The nodes that have pieces for `task`. A hostile task could name millions, so at most one more
     /// than the run has is collected, which is enough to fail the task.
     pub fn holders(&self, task: &Task) -> Vec<NodeId> {
-        match task {
-            Task::Save(cell) | Task::Load(cell) | Task::Check(cell) => {
-                cell.nodes.iter().take(self.leaders.len() + 1).collect()
-            }
-            Task::Rebuild(..) => Vec::new(),
-        }
+        task.cell().iter().flat_map(|cell| cell.nodes.iter()).take(self.count() + 1).collect()
+    }
+
+    /// How many nodes the run has.
+    pub fn count(&self) -> usize {
+        self.leaders.len()
     }
 
     /// Whether bytes to and from `node` cross the network.
@@ -222,27 +223,46 @@ impl Nodes {
         request: R,
         bulk: Vec<Bytes>,
     ) -> Result<(R::Answer, Bytes), AggregatorError> {
-        let leader @ LeaderLink { name, local, .. } = self.leader(node)?;
-        let message = |why: String| format!("node {name} does not serve its pieces: {why}");
-        let to_error = |refusal: NotMoved| match refusal {
-            NotMoved::Stale(stale) => AggregatorError::Node(message(stale.to_string())),
-            NotMoved::NoMemory(error) => {
-                AggregatorError::NodeHasNoMemory(format!("a rank on node {name} {error}"))
-            }
-        };
+        let LeaderLink { name, local, .. } = self.leader(node)?;
         if let Some(local) = local {
-            return request.ask_directly(&**local, bulk).await.map_err(to_error);
+            return request.ask_directly(&**local, bulk).await.map_err(|why| not_served(name, why));
         }
-        let connection = self.connection_to(leader);
-        match connection.peer.exchange(&request, bulk).await {
-            Ok((Ok(answer), bulk)) => Ok((answer, bulk)),
-            Ok((Err(refusal), _)) => Err(to_error(refusal.into())),
-            Err(LinkError::PeerHasNoMemory(error)) => Err(to_error(error.into())),
-            Err(LinkError::NoMemory(error)) => Err(error.into()),
-            Err(error) => {
-                self.stalls.suspect(node);
-                Err(AggregatorError::Unreachable(node, message(error.to_string())))
-            }
+        match self.call(node, &request, bulk).await? {
+            (Ok(answer), bulk) => Ok((answer, bulk)),
+            (Err(refusal), _) => Err(not_served(name, refusal.into())),
         }
     }
+
+    /// Sends any request to the leader of `node`, over a link.
+    pub async fn call<R: Request>(
+        &self,
+        node: NodeId,
+        request: &R,
+        bulk: Vec<Bytes>,
+    ) -> Result<(R::Reply, Bytes), AggregatorError> {
+        let leader @ LeaderLink { name, .. } = self.leader(node)?;
+        let connection = self.connection_to(leader);
+        connection.peer.exchange(request, bulk).await.map_err(|error| match error {
+            LinkError::PeerHasNoMemory(error) => not_served(name, error.into()),
+            LinkError::NoMemory(error) => error.into(),
+            error => {
+                self.stalls.suspect(node);
+                AggregatorError::Unreachable(node, does_not_serve(name, &error))
+            }
+        })
+    }
+}
+
+/// The error for a `refusal` by the node with this `name`.
+pub fn not_served(name: &str, refusal: NotMoved) -> AggregatorError {
+    match refusal {
+        NotMoved::Stale(stale) => AggregatorError::Node(does_not_serve(name, &stale)),
+        NotMoved::NoMemory(error) => {
+            AggregatorError::NodeHasNoMemory(format!("a rank on node {name} {error}"))
+        }
+    }
+}
+
+fn does_not_serve(name: &str, why: &dyn std::fmt::Display) -> String {
+    format!("node {name} does not serve its pieces: {why}")
 }

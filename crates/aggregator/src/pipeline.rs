@@ -45,6 +45,15 @@ impl<T> Pipeline<T> {
         Ok(())
     }
 
+    /// Waits for the first window, if it has not ended and `most` are on their way.
+    pub async fn hold_until_first(&mut self, most: usize) -> Result<(), AggregatorError> {
+        if self.finished.is_empty() && self.running.len() >= most {
+            let first = self.running.try_next().await?;
+            self.finished.extend(first);
+        }
+        Ok(())
+    }
+
     /// Waits for all of them, and gives their results in order.
     pub async fn drain(mut self) -> Result<Vec<T>, AggregatorError> {
         while let Some(finished) = self.running.try_next().await? {

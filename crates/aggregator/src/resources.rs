@@ -19,7 +19,7 @@ pub struct Resources {
     pub cluster: Arc<Cluster>,
     pub memory: MemoryBudgets,
     /// Which writer this aggregator is, of how many. Writers start at different servers.
-    writer: (usize, usize),
+    pub writer: (usize, usize),
     servers: Arc<Servers>,
     storage: Arc<dyn Storage>,
 }
@@ -54,11 +54,17 @@ impl Resources {
             dir: request.target.clone(),
             format: request.format,
             avoid: request.avoid.clone(),
+            restarting: request.restarting.clone(),
             parity: request.parity,
             shared_domains: request.shared_domains.clone(),
             may_narrow: request.may_narrow,
+            may_abandon: true,
         };
         self.storage.writer(request.object(serial), options)
+    }
+
+    pub fn storage(&self) -> &dyn Storage {
+        &*self.storage
     }
 
     pub fn server_reader(&self, request: &RunTask, others_wait: OthersWait) -> Reader {
@@ -67,6 +73,7 @@ impl Resources {
 
     pub fn server_writer(&self, request: &RunTask, serial: u32) -> Writer {
         Writer::new(&self.servers, request.object(serial), request.avoid.clone())
+            .falling_back_on(request.restarting.clone())
             .with_parity(request.parity)
             .with_domains(request.shared_domains.clone())
             .narrowing(request.may_narrow)

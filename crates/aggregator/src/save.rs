@@ -11,7 +11,7 @@ use sheaf_core::image::Entry;
 use sheaf_core::message::aggregator::{AggregatorError, Done, RunTask};
 use sheaf_core::message::job::{Direction, Pull};
 use sheaf_core::table::Overlaps;
-use sheaf_core::window::{Parcel, Walk, Window};
+use sheaf_core::window::{IndexRoom, Parcel, Walk, Window};
 use sheaf_net::{Buffer, Permit, Step};
 use sheaf_store::SegmentWriter;
 
@@ -19,14 +19,16 @@ use crate::nodes::wrong_length;
 use crate::pipeline::{Pipeline, few_at_a_time};
 use crate::walker::{Sources, Walker};
 
-/// About what an entry takes in an index, without its extents.
-const ENTRY_SIZE: usize = 256;
-
-pub async fn save(walker: Arc<Walker>, request: &RunTask) -> Result<Done, AggregatorError> {
+/// Saves the walker's cell, in segments that are numbered from `first_serial` on.
+pub async fn save(
+    walker: Arc<Walker>,
+    request: &RunTask,
+    first_serial: u32,
+) -> Result<Done, AggregatorError> {
     let mut walk = walker.walk(Overlaps::Refuse);
     let (mut segments, mut written) = (Vec::new(), 0);
     loop {
-        let writer = walker.resources.writer(request, segments.len() as u32);
+        let writer = walker.resources.writer(request, first_serial + segments.len() as u32);
         let entries = fill_segment(&walker, &mut walk, &writer).await?;
         if entries.is_empty() {
             let mut done = Done { segments, ..walker.done() };
@@ -45,12 +47,14 @@ async fn fill_segment(
     writer: &Arc<dyn SegmentWriter>,
 ) -> Result<Vec<Entry>, AggregatorError> {
     let (host, cluster) = (&walker.resources.host, &walker.resources.cluster);
-    let (mut pipeline, mut index_size) = (Pipeline::new(), 0);
-    while index_size < (cluster.stripe as usize / 8).max(3 * ENTRY_SIZE)
+    let mut pipeline = Pipeline::new();
+    let mut index_room = IndexRoom::of(cluster);
+    while !index_room.is_used_up()
         && let Some((window, room)) = walker.next_window(walk).await?
     {
-        index_size += ENTRY_SIZE + window.extents.encoded_len();
+        index_room.take(&window.extents);
         pipeline.push(host.task(save_window(walker.clone(), writer.clone(), window, room)))?;
+        pipeline.hold_until_first(writer.windows_on_trust()).await?;
     }
     pipeline.drain().await
 }
@@ -90,7 +94,11 @@ async fn pull_parcels(
     buffer: &mut Buffer,
 ) -> Result<(), AggregatorError> {
     let pulls = walker.parcels(window, sources).map(|parcel| pull(walker, parcel));
-    few_at_a_time(pulls, |(parcel, bytes, _permit)| parcel.scatter(&bytes, buffer)).await
+    // This node's ranks are filling their own places meanwhile, so only the parcel's are borrowed.
+    let scatter = |(parcel, bytes, _permit): (Parcel, Bytes, Permit)| {
+        parcel.for_each_piece(|from, to| buffer.range_mut(to).copy_from_slice(&bytes[from]));
+    };
+    few_at_a_time(pulls, scatter).await
 }
 
 async fn pull(

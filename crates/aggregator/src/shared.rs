@@ -12,6 +12,7 @@ use sheaf_core::NodeId;
 use sheaf_core::memory::NoMemory;
 use sheaf_core::message::aggregator::AggregatorError;
 use sheaf_core::message::job::{CopyResult, DeliverWindow, Direction, PullWindow, WindowMap};
+use sheaf_core::message::rank::FillWindow;
 use sheaf_core::window::Window;
 use sheaf_net::{Buffer, SlotGuard};
 
@@ -62,6 +63,33 @@ impl Walker {
         let copy = async { leader.copy_shared(map, direction, slot_guard).await.map_err(to_error) };
         let sharing = self.nodes.watch(node, copy).await?;
         Ok((!self.count_if_copied(node, sharing, bytes)).then_some(source))
+    }
+
+    /// Has a waiting rank read `window` into the slot of `part`, if one is idle. Says whether one did.
+    pub async fn fill_local(
+        &self,
+        window: &Window,
+        part: &LocalPart<'_>,
+    ) -> Result<bool, AggregatorError> {
+        if !part.leader.has_idle_filler() {
+            return Ok(false);
+        }
+        let Some(entries) = self.image.entries_with(&window.extents).await? else {
+            return Ok(false);
+        };
+        let request = FillWindow {
+            attempt: self.attempt,
+            dir: self.source.clone(),
+            memory: part.slot_guard.name(),
+            wanted: window.extents.clone(),
+            entries,
+            is_one_layer: self.image.depth() == 1,
+        };
+        let filled = part.leader.fill_shared(request, part.slot_guard.clone()).await;
+        let fetched = filled.map_err(|stale| {
+            AggregatorError::Node(format!("a rank of this node does not read: {stale}"))
+        })?;
+        Ok(fetched.inspect(|bytes| self.count_fetched(*bytes)).is_some())
     }
 
     /// The node in another process that holds all of `window`, if it may be asked for it whole.

@@ -26,7 +26,7 @@ pub async fn run(
         Status::Unavailable
             .because(format!("aggregator {id} cannot listen on {}: {error}", settings.address))
     })?;
-    let home = HomeNode { name: settings.node.clone(), local: None };
+    let home = HomeNode { name: settings.node.clone(), ..HomeNode::default() };
     let memory = MemoryBudgets::within(settings.memory_mb, &cluster);
     let writer = (position, cluster.aggregators.len());
     let resources = Resources::new(host, cluster.clone(), writer, memory);

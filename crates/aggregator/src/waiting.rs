@@ -33,10 +33,12 @@ impl WaitingRoom {
 }
 
 fn footprint(task: &Task) -> usize {
+    let cell = task.cell().map_or(0, |cell| {
+        cell.image.footprint(Segment::footprint) + cell.nodes.iter().take(HALF).count() * 8
+    });
     match task {
-        Task::Save(cell) | Task::Load(cell) | Task::Check(cell) => {
-            cell.image.footprint(Segment::footprint) + cell.nodes.iter().take(HALF).count() * 8
-        }
         Task::Rebuild(segment, lost) => segment.footprint() + lost.len() * 64,
+        Task::Scatter(_, _, pages) => cell + pages.iter().count() * 16,
+        _ => cell,
     }
 }

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf_core::extents::Extents;
-use sheaf_core::message::aggregator::{AggregatorError, Cell, Done, RunTask};
+use sheaf_core::listing::NodeLists;
+use sheaf_core::message::aggregator::{AggregatorError, Cell, Done, RunTask, Task};
 use sheaf_core::message::job::Listing;
 use sheaf_core::table::Overlaps;
 use sheaf_core::window::{Limits, Next, Parcel, Walk, Window};
@@ -29,7 +30,12 @@ pub struct Walker {
     pub nodes: Arc<Nodes>,
     /// The nodes that have pieces in the cell. These are the walk's first sources.
     pub holders: Vec<NodeId>,
+    /// The lists of some ranks of this node, if the walk is for those alone.
+    only: Option<NodeLists>,
+    /// The directory of the image, in a folder.
+    pub source: String,
     range: ByteRange,
+    is_load: bool,
     parity: u8,
     done: Mutex<Done>,
     pub counter: ByteCounter,
@@ -57,18 +63,26 @@ impl Walker {
         nodes: &Arc<Nodes>,
         holders: Vec<NodeId>,
         counter: ByteCounter,
-    ) -> Arc<Self> {
-        Arc::new(Self {
+    ) -> Self {
+        Self {
             resources: resources.clone(),
             attempt: request.attempt,
             image: Image::with_index_memory(reader, cell.image.clone(), INDEX_STRIPES),
             holders,
             nodes: nodes.clone(),
+            only: None,
+            source: request.source.clone(),
             range: cell.range,
+            is_load: matches!(*request.task, Task::Load(_)),
             parity: request.parity,
             done: Mutex::default(),
             counter,
-        })
+        }
+    }
+
+    /// The same walker for only the ranks that have these `lists`. Its one holder must be their node.
+    pub fn for_ranks(self, lists: NodeLists) -> Self {
+        Self { only: Some(lists), ..self }
     }
 
     /// A walk over the nodes' pieces and, in a save, over the layers that it compacts.
@@ -114,7 +128,18 @@ impl Walker {
         let stripe = Buffer::footprint(length.div_ceil(cluster.width_with(self.parity)));
         let parity = stripe * usize::from(self.parity);
         let room = Buffer::footprint(length) + parity + window.footprint();
-        (window, self.resources.memory.windows.reserve(room).await)
+        let memory = &self.resources.memory;
+        let permit = tokio::select! {
+            biased;
+            permit = memory.windows.reserve(room) => permit,
+            permit = memory.filled_windows.reserve(room), if self.has_spare_fillers() => permit,
+        };
+        (window, permit)
+    }
+
+    fn has_spare_fillers(&self) -> bool {
+        let [node] = self.holders[..] else { return false };
+        self.is_load && self.nodes.local(node).is_some_and(|leader| leader.has_spare_fillers())
     }
 
     async fn list(
@@ -128,6 +153,9 @@ impl Walker {
                 self.image.list(source - self.holders.len(), range, limit).await?;
             return Ok((source, Page::Layer(until, extents)));
         };
+        if let Some(lists) = &self.only {
+            return Ok((source, Page::Node(Arc::new(lists.list(range, limit)))));
+        }
         let room = &self.resources.memory.listings;
         let (listing, sent) = self.nodes.list(node, self.attempt, (range, limit), room).await?;
         self.count(node, 0, sent);
@@ -161,6 +189,11 @@ impl Walker {
         if self.nodes.is_remote(node) {
             done.traffic.exchange += (bytes + overhead) as u64;
         }
+    }
+
+    /// Counts `bytes` that a rank has fetched from storage for this task.
+    pub fn count_fetched(&self, bytes: u64) {
+        self.done.lock().traffic.storage += bytes;
     }
 
     /// What has been exchanged and read.

@@ -15,6 +15,7 @@ use sheaf_core::{
 use crate::context::Context;
 use crate::lease::Lease;
 use crate::pool::AggregatorPool;
+use crate::restarts::Restarts;
 use crate::retry::RetryPolicy;
 use crate::space::Cleanup;
 
@@ -60,6 +61,7 @@ pub struct Attempt<'a> {
     pub last_epoch: Epoch,
     /// Servers that answer, but get no more writes because their syncs have failed or been late.
     pub avoided: BTreeSet<ServerId>,
+    pub restarts: Restarts,
     pub report: Report,
     pub retry: RetryPolicy<'a>,
     pub cleanup: Cleanup,
@@ -97,6 +99,7 @@ impl<'a> Attempt<'a> {
             yielding,
             last_epoch,
             avoided,
+            restarts: Restarts::default(),
             report,
             retry,
             cleanup: Cleanup::new(context, id),
@@ -123,6 +126,14 @@ impl<'a> Attempt<'a> {
     /// Servers that nothing may be written to.
     pub fn servers_to_avoid(&self) -> BTreeSet<ServerId> {
         &(&self.context.servers.down() | &self.avoided) | &self.retired
+    }
+
+    /// Those of them that have nothing against them but that they may be restarting.
+    pub fn restarting_servers(&self) -> BTreeSet<ServerId> {
+        let servers = &self.context.servers;
+        let mut down = &(&servers.down() - &self.avoided) - &self.retired;
+        down.retain(|server| servers.may_be_restarting(*server));
+        down
     }
 
     /// The name of an object that the coordinator writes itself, under an epoch of its own.

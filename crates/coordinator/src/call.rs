@@ -10,13 +10,15 @@ use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
 use sheaf_core::folder::Format;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::layers::stack;
-use sheaf_core::message::aggregator::Done;
+use sheaf_core::message::aggregator::{Done, Task};
+use sheaf_core::message::post::Pass;
 use sheaf_core::numbers::is_out_of_service;
 use sheaf_core::plan::Domains;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
 use sheaf_core::{
-    AttemptId, ByteRange, Checkpoint, FileName, Outcome, Report, SheafError, Status, timeouts,
+    AttemptId, ByteRange, Checkpoint, FileName, Outcome, Phases, Report, SheafError, Status,
+    timeouts,
 };
 use sheaf_net::Step;
 
@@ -25,7 +27,7 @@ use crate::backend::SaveIntent;
 use crate::context::Context;
 use crate::events;
 use crate::hold::Hold;
-use crate::planner::{Planner, SavePlan};
+use crate::planner::{LoadPass, Moves, Planner, SavePlan};
 use crate::retry::RetryPolicy;
 use crate::task::PlannedTask;
 use crate::tree::JobTree;
@@ -112,7 +114,12 @@ impl<'a> RunningCall<'a> {
             Intent::SaveArrays { file, number } => {
                 let unlisted =
                     || Status::Invalid.because("a save of arrays came without their list");
-                let inventory = summary.inventory.take().ok_or_else(unlisted)?;
+                let declaration = summary.declaration.take().ok_or_else(unlisted)?;
+                let speaks_for_all = declaration.speaks_for_all();
+                let inventory = declaration.into_inventory().ok_or_else(unlisted)?;
+                if !speaks_for_all {
+                    return Ok(self.hand_back(inventory).await);
+                }
                 replicas.check(&inventory)?;
                 if !inventory.is_settled() {
                     return Ok(self.hand_back(inventory).await);
@@ -142,7 +149,7 @@ impl<'a> RunningCall<'a> {
     }
 
     /// Ends a call that saves nothing, and tells the ranks what they list together.
-    async fn hand_back(&self, inventory: Box<Inventory>) -> Outcome {
+    async fn hand_back(&self, inventory: Inventory) -> Outcome {
         // Only the tree carries the list. A rank that asks the catalog has given the run up, and needs none.
         let recorded = self.attempt.decide(Ok(Report::default())).await?;
         Ok(Report { inventory: Some(inventory.into()), ..recorded })
@@ -216,7 +223,7 @@ impl<'a> RunningCall<'a> {
             Some(stripe) => self.planner().save_flat(summary.sketch, size, old, stripe).await,
         };
         let ahead = self.attempt.context.backend.while_writing(self.attempt.id, &old);
-        let (done, ()) = try_join(self.transfer(&tasks), ahead.map(Ok)).await?;
+        let (done, ()) = try_join(self.transfer(&tasks, Moves::All), ahead.map(Ok)).await?;
         self.fingerprints.checked = fingerprint;
         self.attempt.context.host.step(Step::Written).await;
 
@@ -266,8 +273,22 @@ impl<'a> RunningCall<'a> {
             return Ok(());
         }
         let image = self.attempt.manifest(&kept.root).await?;
-        let tasks = self.planner().load(summary.sketch, kept.size, image).await;
-        self.transfer(&tasks).await.map(drop)
+        // The read may be running again after a repair. Each earlier pass has used up an epoch.
+        let first_pass = Pass(self.attempt.last_epoch.0 + 1);
+        let passes = self.planner().load(summary.sketch, kept.size, image, first_pass).await;
+        let is_scattered = |planned: &PlannedTask| matches!(*planned.task, Task::Scatter(..));
+        if passes.iter().any(|pass| pass.tasks.iter().any(is_scattered)) {
+            // Nodes that get no task may still have to relay, or to keep a page.
+            self.attempt.pool.introduce_all().await;
+        }
+        let mut phases = Phases::default();
+        for LoadPass { tasks, moves } in passes {
+            self.transfer(&tasks, moves).await?;
+            phases.plan += self.attempt.report.phases.plan;
+            phases.transfer += self.attempt.report.phases.transfer;
+        }
+        self.attempt.report.phases = phases;
+        Ok(())
     }
 
     fn planner(&self) -> Planner<'_> {
@@ -277,13 +298,21 @@ impl<'a> RunningCall<'a> {
     }
 
     /// Has the tasks done, and checks that what was moved adds up to what was declared.
-    async fn transfer(&mut self, tasks: &[PlannedTask]) -> Result<Vec<Done>, SheafError> {
+    async fn transfer(
+        &mut self,
+        tasks: &[PlannedTask],
+        moves: Moves,
+    ) -> Result<Vec<Done>, SheafError> {
         self.attempt.report.phases.plan = self.end_phase();
         let results = self.attempt.dispatch(tasks, self.domains).await?;
         let done: Vec<_> = results.into_iter().collect::<Result<_, _>>()?;
         self.attempt.report.phases.transfer = self.end_phase();
-        let (moved, declared) =
-            (done.iter().map(|done| done.bytes).sum::<u64>(), self.attempt.report.bytes);
+        let moved: u64 = done.iter().map(|done| done.bytes).sum();
+        let declared = match moves {
+            Moves::All => self.attempt.report.bytes,
+            Moves::Exactly(bytes) => bytes,
+            Moves::Some => moved.min(self.attempt.report.bytes),
+        };
         if moved != declared {
             return Err(Status::Corrupt
                 .because(format!("{declared} bytes were declared, but {moved} were moved")));

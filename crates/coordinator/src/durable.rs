@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_catalog::CatalogError;
-use sheaf_core::durable::{Action, Event, MakeDurable, Origin, SavedCell, UnconfirmedParts};
+use sheaf_core::durable::{
+    Action, Event, Headway, MakeDurable, Origin, SavedCell, UnconfirmedParts,
+};
 use sheaf_core::image::{LostParts, Manifest, Part, Root, Segment};
 use sheaf_core::message::aggregator::Done;
 use sheaf_core::message::server::ServerError;
@@ -21,6 +23,7 @@ use sheaf_store::{SegmentWriter, Writer};
 use crate::attempt::Attempt;
 use crate::context::Context;
 use crate::events;
+use crate::restarts::all_lacking;
 use crate::task::PlannedTask;
 
 /// One after another, each group of a manifest would wait for the slowest server.
@@ -81,6 +84,8 @@ impl Attempt<'_> {
         let began = self.context.host.now();
         let mut found_intact = BTreeSet::new();
         let mut is_failure_noted = false;
+        let mut headway = Headway::default();
+        let mut lacking = UnconfirmedParts::new();
         loop {
             // This grows with each round, so a server that is only slow is in time in the end.
             let spent = self.report.phases.transfer + (self.context.host.now() - began);
@@ -90,12 +95,20 @@ impl Attempt<'_> {
                 Action::Seal { parts, may_hedge } => {
                     Ok(self.seal(machine, parts, may_hedge, spent).await)
                 }
+                // The round has failed already, and the next restart may come at any moment.
+                Action::Confirm(_) if !lacking.is_empty() && self.restarts.has_seen_restart() => {
+                    Ok(self.confirmed_but_for(lacking.clone()))
+                }
                 Action::Confirm(parts) => {
                     Ok(self.confirm(machine, parts, &mut found_intact, spent).await)
                 }
                 Action::CheckQuorum => self.check_quorum().await.map(|()| Event::HasQuorum),
                 Action::Rebuild { lost, reason } => {
-                    retries.note_or_fail(reason.clone())?;
+                    if headway.note_round(&lacking) && self.does_parity_cover_absent().await {
+                        retries = self.retry.start_rounds();
+                    } else {
+                        retries.note_or_fail(reason.clone())?;
+                    }
                     is_failure_noted = true;
                     events::rebuilding(self.id, lost.len(), reason);
                     self.rebuild(machine.rebuild_tasks(lost)).await.map(Event::Rebuilt)
@@ -115,6 +128,11 @@ impl Attempt<'_> {
                 Action::Commit(roots) => return Ok(roots.to_vec()),
             };
             is_failure_noted &= event.is_ok();
+            match &event {
+                Ok(Event::Sealed(unsealed)) => lacking = unsealed.clone(),
+                Ok(Event::Confirmed { lacking: more, .. }) => lacking.extend(more.clone()),
+                _ => {}
+            }
             let notes = machine.handle(event.unwrap_or_else(Event::Failed))?;
             self.report.rebuilt += notes.rebuilt;
             notes
@@ -134,13 +152,17 @@ impl Attempt<'_> {
         let (first, mut roots) = (self.new_object(), Vec::new());
         for (serial, manifest) in (0..).zip(manifests) {
             let object = ObjectId { serial, ..first };
-            let writer = Writer::new(&self.context.servers, object, &self.avoided | &self.retired)
-                .with_parity(self.policy.parity)
-                .with_groups_at_once(MANIFEST_GROUPS_AT_ONCE)
-                .with_domains(self.policy.roster.shared_domains());
-            roots.push(writer.root(manifest).await?);
+            let root = self.manifest_writer(object).root(manifest).await?;
+            roots.push(self.seal_root_ahead(root).await);
         }
         Ok(roots)
+    }
+
+    pub(crate) fn manifest_writer(&self, object: ObjectId) -> Writer {
+        Writer::new(&self.context.servers, object, &self.avoided | &self.retired)
+            .with_parity(self.policy.parity)
+            .with_groups_at_once(MANIFEST_GROUPS_AT_ONCE)
+            .with_domains(self.policy.roster.shared_domains())
     }
 
     async fn seal(
@@ -157,7 +179,9 @@ impl Attempt<'_> {
             let rebuild_tasks = |late: &LostParts| machine.rebuild_tasks(late);
             self.seal_or_rebuild(&parts, spent, rebuild_tasks).await
         } else {
-            Event::Sealed(self.context.servers.seal_after(parts.into_iter().copied(), spent).await)
+            let parts = parts.into_iter().copied().collect();
+            let answers = self.restarts.clone().seal_each(&self.context.servers, parts, spent);
+            Event::Sealed(all_lacking(answers).await)
         };
         match event {
             Event::Sealed(lacking) => Event::Sealed(self.unless_ignored(lacking)),
@@ -177,8 +201,7 @@ impl Attempt<'_> {
         let mut lacking = UnconfirmedParts::new();
         if !host.has_bug(InjectedBug::CommitBeforeSync) {
             host.step(Step::Sealed).await;
-            let confirm = || servers.confirm_after(parts.iter().map(|part| **part), spent);
-            let (mut unconfirmed, confirmers) = confirm().await;
+            let (mut unconfirmed, confirmers) = self.confirm_patiently(&parts, spent).await;
             if unconfirmed.is_empty() {
                 unconfirmed = self.crowded(machine, &parts).await;
                 unconfirmed.extend(self.count_on(confirmers, &parts, machine.is_repair()).await);
@@ -192,7 +215,9 @@ impl Attempt<'_> {
             // Reading may take minutes, for which a save that lacks servers must not wait.
             if unconfirmed.is_empty() && !unread.is_empty() {
                 let read = async {
-                    let damaged = servers.scrub(unread.iter().copied()).await;
+                    let damaged = self
+                        .patiently(unread.clone(), |parts| servers.scrub(parts.into_iter()))
+                        .await;
                     let is_intact =
                         |part: &&Part| !damaged.contains_key(&(part.server, part.object));
                     found_intact.extend(unread.iter().filter(is_intact));
@@ -206,14 +231,19 @@ impl Attempt<'_> {
                 };
                 // A server may have lost its disk while the others were reading.
                 if unconfirmed.is_empty() {
-                    let (refused, confirmers) = confirm().await;
+                    let (refused, confirmers) = self.confirm_patiently(&parts, spent).await;
                     unconfirmed = self.count_on(confirmers, &parts, machine.is_repair()).await;
                     unconfirmed.extend(refused);
                 }
             }
             lacking = self.unless_ignored(unconfirmed);
         }
-        Event::Confirmed { lacking, down: servers.down() }
+        self.confirmed_but_for(lacking)
+    }
+
+    fn confirmed_but_for(&self, lacking: UnconfirmedParts) -> Event {
+        let down = &self.context.servers.down() | &self.restarts.take_found_away();
+        Event::Confirmed { lacking, down }
     }
 
     /// Ends only once more servers are out than parity covers, with the `parts` that are then lacking.

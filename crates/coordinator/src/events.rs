@@ -115,6 +115,19 @@ pub fn late_seal(attempt: AttemptId, parts: usize, servers: &BTreeSet<ServerId>)
     tracing::info!(event = "late_seal", %attempt, parts, ?servers, "rebuilding beside a late sync");
 }
 
+/// A `node` has `waited` so long for one write or sync of the file at `path`.
+pub fn late_file(attempt: AttemptId, node: &str, path: &str, waited: Duration) {
+    let seconds = waited.as_secs_f64();
+    tracing::warn!(
+        event = "late_file",
+        %attempt,
+        node,
+        path,
+        seconds,
+        "writing to a new file instead: a storage target may be stuck or slow"
+    );
+}
+
 /// A repair has left a segment as it was.
 pub fn left_degraded(segment: ObjectId, reason: &SheafError) {
     tracing::error!(event = "rebuild_error", %segment, %reason, "cannot rebuild a segment for now");

@@ -64,9 +64,9 @@ impl<'a> Hold<'a> {
         let segments = manifest.segments();
         match &*task {
             Task::Rebuild(segment, _) => !segments.contains_key(&segment.id),
-            Task::Save(cell) | Task::Load(cell) | Task::Check(cell) => {
+            task => task.cell().is_some_and(|cell| {
                 cell.image.segments().keys().any(|id| !segments.contains_key(id))
-            }
+            }),
         }
     }
 }

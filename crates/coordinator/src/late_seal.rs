@@ -6,14 +6,17 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join_all};
 use sheaf_core::durable::{Event, SealProgress, UnconfirmedParts};
 use sheaf_core::image::{LostParts, Part};
 use sheaf_core::message::aggregator::Task;
+use sheaf_core::message::server::Probe;
+use sheaf_core::{ServerId, timeouts};
 
 use crate::attempt::Attempt;
 use crate::context::Context;
 use crate::events;
+use crate::restarts::all_lacking;
 
 impl Attempt<'_> {
     /// Seals `parts`, or else runs the `rebuild_tasks` for those that are on late servers.
@@ -27,21 +30,39 @@ impl Attempt<'_> {
             (self.context, self.report.phases.transfer);
         let mut progress = SealProgress::new(cluster, self.policy.parity, parts, transfer);
         let (began, mut hedge_after) = (host.now(), None);
-        let mut answers = servers.seal_each(parts.iter().copied().copied(), spent);
+        let to_seal = parts.iter().copied().copied().collect();
+        let mut answers = self.restarts.clone().seal_each(servers, to_seal, spent);
         loop {
+            let hedge = hedge_after.map(|time| {
+                host.timeout(time, self.until_unwell(progress.awaited_servers(), began))
+            });
             tokio::select! {
                 biased;
                 answer = answers.next() => match answer {
                     Some((server, lacking)) => progress.answered(server, lacking),
                     None => return Event::Sealed(progress.into_lacking()),
                 },
-                Some(()) = OptionFuture::from(hedge_after.map(|time| host.sleep(time))) => break,
+                Some(_) = OptionFuture::from(hedge) => break,
             }
             hedge_after = progress.hedge_after(host.now() - began, || self.servers_to_avoid());
         }
         let late = progress.awaited_parts();
-        let rest = answers.flat_map(|(_, lacking)| futures::stream::iter(lacking)).collect();
-        self.race(rest, rebuild_tasks(&late), late).await
+        self.race(all_lacking(answers), rebuild_tasks(&late), late).await
+    }
+
+    /// Ends only if none of the `late` servers is just busy with the seal that `began` then: each is
+    /// silent, or its disk had stalled before. Waiting any longer for those would be in vain.
+    async fn until_unwell(&self, late: Vec<ServerId>, began: Duration) {
+        let Context { host, servers, .. } = self.context;
+        let grace = (host.now() - began).max(timeouts::LATE_SEAL_GRACE);
+        host.sleep(grace / 2).await;
+        let is_unwell = |server| async move {
+            let health = host.timeout(grace, servers.ask(server, Probe)).await.flatten();
+            health.is_none_or(|health| health.disk_stall > host.now() - began)
+        };
+        if join_all(Vec::from_iter(late.into_iter().map(is_unwell))).await.contains(&false) {
+            std::future::pending().await
+        }
     }
 
     /// Runs the `tasks` that rebuild the `late` parts, unless their `seal` succeeds first.

@@ -1,14 +1,25 @@
 //! A coordinator's links to the aggregators.
+//!
+//! The root of a large job reaches most of them through [deputies](crate::deputy). Once that has failed for
+//! an aggregator, the root dials it itself.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use sheaf_core::cluster::AggregatorConfig;
 use sheaf_core::codec::encode;
-use sheaf_core::message::aggregator::{AggregatorError, Done, Introduce, RunTask};
+use sheaf_core::message::Request;
+use sheaf_core::message::aggregator::{
+    AggregatorError, Appoint, Done, FindLateFile, FindMembersLateFile, Introduce, IntroduceMember,
+    NotPassedOn, PassOn, RunTask,
+};
 use sheaf_core::message::job::Node;
-use sheaf_core::{AggregatorId, NodeId, timeouts};
+use sheaf_core::scatter::{Groups, straight_peers};
+use sheaf_core::{AggregatorId, NodeId, ObjectId, timeouts};
 use sheaf_net::{Budget, Link, LinkError, Peer};
 use tokio::sync::Mutex;
 
@@ -17,13 +28,18 @@ use crate::context::Context;
 /// The most bytes of introductions that are being sent at once. Each is a copy of the list of nodes,
 /// and for 6,250 nodes and half as many aggregators all of them together would be 600 MB.
 const MAX_INTRODUCTION_BYTES: usize = 8 << 20;
+/// The root has deputies if its job has this many times more nodes than a node has straight peers.
+const NODES_PER_PEER: usize = 4;
 
 /// Every aggregator of the cluster, in the order of the cluster file, or else of the run's nodes.
 pub struct AggregatorPool {
     pub aggregators: Vec<AggregatorLink>,
-    introduction: Introduce,
+    /// It holds the introduction.
+    appointment: Appoint,
     /// One unit for each introduction that may be on its way.
     introducing: Budget,
+    /// The groups of the run, if each has a deputy.
+    groups: Option<Groups>,
 }
 
 pub struct AggregatorLink {
@@ -33,33 +49,88 @@ pub struct AggregatorLink {
     pub home: Option<NodeId>,
     /// The link on which the aggregator has been told the run's nodes. A new link needs that again.
     introduced_on: Mutex<Option<Link>>,
+    /// The link on which its leader has been made a deputy.
+    appointed_on: Mutex<Option<Link>>,
+    has_lost_deputy: AtomicBool,
+}
+
+impl AggregatorLink {
+    fn new(context: &Context, id: AggregatorId, address: &str, home: Option<NodeId>) -> Self {
+        Self {
+            id,
+            peer: Peer::new(&context.host, address, timeouts::link_silence(&context.cluster)),
+            home,
+            introduced_on: Mutex::default(),
+            appointed_on: Mutex::default(),
+            has_lost_deputy: AtomicBool::new(false),
+        }
+    }
 }
 
 impl AggregatorPool {
     pub fn new(context: &Context, nodes: Vec<Node>) -> Self {
-        let Context { host, cluster, .. } = context;
+        let cluster = &context.cluster;
         let numbered = nodes.iter().enumerate().rev();
         let places: BTreeMap<_, _> = numbered.map(|(place, node)| (&node.name, place)).collect();
-        let link = |aggregator: &AggregatorConfig| AggregatorLink {
-            id: aggregator.id,
-            peer: Peer::new(host, &aggregator.address, timeouts::link_silence(cluster)),
-            home: places.get(&aggregator.node).map(|place| NodeId(*place as _)),
-            introduced_on: Mutex::default(),
+        let link = |aggregator: &AggregatorConfig| {
+            let home = places.get(&aggregator.node).map(|place| NodeId(*place as _));
+            AggregatorLink::new(context, aggregator.id, &aggregator.address, home)
         };
         let aggregators = cluster.aggregators.iter().map(link).collect();
-        let introducing = Budget::new((MAX_INTRODUCTION_BYTES / encode(&nodes).len()).max(1));
-        Self { aggregators, introduction: Introduce(nodes), introducing }
+        let is_large = nodes.len() > NODES_PER_PEER * straight_peers(cluster).max(1);
+        let groups = (cluster.aggregators_in_job && is_large).then(|| Groups::of(nodes.len()));
+        Self::of(aggregators, Introduce(nodes), groups)
+    }
+
+    /// A deputy's links to the aggregators in the nodes of `introduction`.
+    pub fn of_deputy(context: &Context, introduction: Introduce) -> Self {
+        // Only the root names aggregators in errors.
+        let link = |node: &Node| AggregatorLink::new(context, AggregatorId(0), &node.address, None);
+        Self::of(introduction.0.iter().map(link).collect(), introduction, None)
+    }
+
+    fn of(
+        aggregators: Vec<AggregatorLink>,
+        introduction: Introduce,
+        groups: Option<Groups>,
+    ) -> Self {
+        let at_once = MAX_INTRODUCTION_BYTES / encode(&introduction).len();
+        let introducing = Budget::new(at_once.max(1));
+        Self { aggregators, appointment: Appoint(introduction), introducing, groups }
     }
 
     /// The nodes of the run.
     pub fn nodes(&self) -> Vec<Node> {
-        self.introduction.0.clone()
+        self.introduction().0.clone()
+    }
+
+    fn introduction(&self) -> &Introduce {
+        &self.appointment.0
     }
 
     /// Starts to dial the aggregators that have no link, so that it is known which are up by the
     /// time that tasks are assigned.
     pub fn dial_all(&self) {
-        self.aggregators.iter().for_each(|aggregator| drop(aggregator.peer.link()));
+        let own = (0..self.aggregators.len()).filter(|index| self.deputy_of(*index).is_none());
+        own.for_each(|index| drop(self.aggregators[index].peer.link()));
+    }
+
+    /// Tells the run's nodes to every aggregator that can be reached.
+    pub async fn introduce_all(&self) {
+        let up =
+            (0..self.aggregators.len()).filter(|index| !self.aggregators[*index].peer.is_down());
+        join_all(up.map(|index| self.introduce(index))).await;
+    }
+
+    /// Tells the run's nodes to the aggregator at `index`, and says whether that could be done.
+    pub async fn introduce(&self, index: usize) -> bool {
+        if let Some(deputy) = self.link_to_deputy(index).await {
+            if matches!(deputy.call(&IntroduceMember(NodeId(index as u32))).await, Ok(true)) {
+                return true;
+            }
+            self.do_without_deputy(index);
+        }
+        self.introduced_link(&self.aggregators[index]).await.is_ok()
     }
 
     /// Whether there are aggregators, and each failed to answer last time.
@@ -76,19 +147,72 @@ impl AggregatorPool {
     /// Has the aggregator at `index` run a task. Dropping the future withdraws the task.
     pub async fn run_task(&self, index: usize, request: RunTask) -> Result<Done, AggregatorError> {
         let aggregator = &self.aggregators[index];
+        if let Some(deputy) = self.link_to_deputy(index).await {
+            let failure = match deputy.call(&PassOn(NodeId(index as u32), request.clone())).await {
+                Ok(Ok(answer)) => return answer,
+                Ok(Err(failure)) => failure,
+                Err(why) => {
+                    NotPassedOn::NotAnswered(format!("the node that passes its tasks on: {why}"))
+                }
+            };
+            self.do_without_deputy(index);
+            // A grant that may be running must not be sent again: both would write under one epoch.
+            if let NotPassedOn::NotAnswered(why) = failure {
+                return Err(AggregatorError::NotAnswered(aggregator.id, why));
+            }
+        }
         let link = self.introduced_link(aggregator).await;
         let link = link.map_err(|why| AggregatorError::NotSent(aggregator.id, why.to_string()))?;
         let reply = link.call(&request).await;
         reply.map_err(|why| AggregatorError::NotAnswered(aggregator.id, why.to_string()))?
     }
 
+    fn deputy_of(&self, index: usize) -> Option<&AggregatorLink> {
+        let deputy = self.groups?.deputy(NodeId(index as u32))?;
+        let has_lost_it = self.aggregators[index].has_lost_deputy.load(Relaxed);
+        self.aggregators.get(deputy.0 as usize).filter(|_| !has_lost_it)
+    }
+
+    fn do_without_deputy(&self, index: usize) {
+        self.aggregators[index].has_lost_deputy.store(true, Relaxed);
+    }
+
+    /// A link to the deputy of the aggregator at `index`, if it has one that can be reached.
+    async fn link_to_deputy(&self, index: usize) -> Option<Link> {
+        let deputy = self.deputy_of(index).filter(|deputy| !deputy.peer.is_down())?;
+        let link = self.prepared_link(&deputy.peer, &deputy.appointed_on, &self.appointment).await;
+        link.inspect_err(|_| self.do_without_deputy(index)).ok()
+    }
+
+    /// Asks the aggregator at `index`. If it does not answer, its task's own request says so.
+    pub async fn find_late_file(
+        &self,
+        index: usize,
+        request: FindLateFile,
+    ) -> Option<(ObjectId, Duration)> {
+        if let Some(deputy) = self.link_to_deputy(index).await {
+            return deputy.call(&FindMembersLateFile(NodeId(index as u32), request)).await.ok()?;
+        }
+        self.aggregators[index].peer.link().await.ok()?.call(&request).await.ok()?
+    }
+
     async fn introduced_link(&self, aggregator: &AggregatorLink) -> Result<Link, LinkError> {
-        let link = aggregator.peer.link().await?;
-        let mut introduced_on = aggregator.introduced_on.lock().await;
-        if introduced_on.as_ref() != Some(&link) {
+        self.prepared_link(&aggregator.peer, &aggregator.introduced_on, self.introduction()).await
+    }
+
+    /// A link to `peer` that has carried the `request` once. `sent_on` remembers which link has.
+    async fn prepared_link<R: Request>(
+        &self,
+        peer: &Peer,
+        sent_on: &Mutex<Option<Link>>,
+        request: &R,
+    ) -> Result<Link, LinkError> {
+        let link = peer.link().await?;
+        let mut sent_on = sent_on.lock().await;
+        if sent_on.as_ref() != Some(&link) {
             let _turn = self.introducing.reserve(1).await;
-            link.call(&self.introduction).await?;
-            *introduced_on = Some(link.clone());
+            link.call(request).await?;
+            *sent_on = Some(link.clone());
         }
         Ok(link)
     }

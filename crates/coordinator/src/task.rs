@@ -27,7 +27,8 @@ impl PlannedTask {
         mut stats: CellStats,
         image: Manifest,
     ) -> Self {
-        let cell = Cell { range, nodes: std::mem::take(&mut stats.nodes), image };
+        let cell =
+            Cell { range, nodes: std::mem::take(&mut stats.nodes), image, in_strands: false };
         Self { task: Arc::new(kind(cell)), stats, owner: None }
     }
 
@@ -41,7 +42,7 @@ impl PlannedTask {
         let (kind, cell): (fn(Cell) -> Task, _) = match &*self.task {
             Task::Save(cell) => (Task::Save, cell),
             Task::Load(cell) => (Task::Load, cell),
-            Task::Check(_) | Task::Rebuild(..) => return vec![self],
+            _ => return vec![self],
         };
         let ranges = plan::divide(cluster, cell.range, &cell.image);
         if ranges.len() == 1 {
@@ -49,7 +50,7 @@ impl PlannedTask {
         }
         let part = |range| {
             let image = cell.image.cut_to(range);
-            let task = Arc::new(kind(Cell { range, nodes: cell.nodes.clone(), image }));
+            let task = Arc::new(kind(Cell { range, nodes: cell.nodes.clone(), image, ..*cell }));
             Self { task, stats: self.stats.share(cell.range, range), owner: self.owner }
         };
         ranges.into_iter().map(part).collect()
@@ -66,7 +67,7 @@ impl PlannedTask {
     pub fn cell(&self) -> Option<SavedCell> {
         match &*self.task {
             Task::Save(cell) => Some(SavedCell { range: cell.range, owner: self.owner }),
-            Task::Load(_) | Task::Check(_) | Task::Rebuild(..) => None,
+            _ => None,
         }
     }
 

@@ -17,6 +17,10 @@ pub trait JobTree: Sync {
     /// Ends once every rank has answered, and so never if one has been lost.
     fn ping(&self) -> BoxFuture<'_, ()>;
 
+    /// Whether the leaders have memory to relay bytes and to keep pages. Those of MPI-IO's jobs have
+    /// memory only while they run tasks.
+    fn has_memory_to_scatter(&self) -> bool;
+
     /// For each leader below the root, a request to renew `id`.
     fn renewers(&self, id: AttemptId) -> Vec<Proxy<'_>>;
 }

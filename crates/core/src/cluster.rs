@@ -76,11 +76,27 @@ pub struct StoreTraits {
     pub lapse_ends_run: bool,
     /// Whether the store has machines of its own, which may have to reach a job.
     pub has_machines: bool,
+    /// The fewest groups for which a rank is given a [strand](crate::strands), and so files of its own.
+    pub least_strand_groups: u64,
+    /// Whether a stripe is enough for that, on a node where ranks with little have much together.
+    pub has_short_strands: bool,
+    /// Into how many windows a strand may cut a group, so that more ranks have room to work at once.
+    pub most_windows_a_group: u64,
 }
 
 impl StoreTraits {
-    const SERVERS: Self =
-        Self { width: None, least_running: 2, lapse_ends_run: true, has_machines: true };
+    const SERVERS: Self = Self {
+        width: None,
+        least_running: 2,
+        lapse_ends_run: true,
+        has_machines: true,
+        // A segment costs each of its servers a file and a sync.
+        least_strand_groups: 4,
+        has_short_strands: false,
+        // A shorter window has shorter stripes, which disks write more slowly. A quarter is within a
+        // rank's own limit, however many ranks a node has.
+        most_windows_a_group: 4,
+    };
 
     const FOLDER: Self = Self {
         width: Some(Cluster::NARROW_WIDTH),
@@ -88,6 +104,9 @@ impl StoreTraits {
         least_running: u64::MAX,
         lapse_ends_run: false,
         has_machines: false,
+        least_strand_groups: 1,
+        has_short_strands: true,
+        most_windows_a_group: 8,
     };
 }
 

@@ -14,7 +14,7 @@ use crate::{ByteRange, NodeId, Rank};
 
 /// One rank's ranges, in the batches in which they arrived.
 #[derive(Debug, Clone, Default)]
-struct RankList(Vec<Extents>);
+pub(crate) struct RankList(Vec<Extents>);
 
 impl RankList {
     /// Appends a batch that has ranges. Returns whether it lies past those before it.
@@ -30,6 +30,34 @@ impl RankList {
         let batches =
             self.0[first..].iter().take_while(move |batch| batch.hull().start < range.end);
         batches.flat_map(move |batch| batch.within(range))
+    }
+
+    /// How many of its bytes lie before `offset`.
+    pub fn bytes_before(&self, offset: u64) -> u64 {
+        let rest = ByteRange::new(offset, u64::MAX);
+        let (passed, later) = self.0.split_at(self.0.partition_point(|it| it.hull().end <= offset));
+        let next = later.first().and_then(|batch| batch.packed_within(rest).next());
+        passed.iter().map(Extents::bytes).sum::<u64>() + next.map_or(0, |(_, position)| position)
+    }
+
+    pub fn bytes_within(&self, range: ByteRange) -> u64 {
+        self.bytes_before(range.end).saturating_sub(self.bytes_before(range.start))
+    }
+
+    /// The offset of the byte that has `position` of its bytes before it.
+    pub fn offset_of(&self, mut position: u64) -> u64 {
+        for batch in &self.0 {
+            if position < batch.bytes() {
+                return batch.unpack(ByteRange::at(position, 1)).start;
+            }
+            position -= batch.bytes();
+        }
+        ByteRange::ALL.end
+    }
+
+    pub fn mean_piece(&self) -> u64 {
+        let pieces: usize = self.0.iter().map(Extents::count).sum();
+        self.bytes_within(ByteRange::ALL) / pieces.max(1) as u64
     }
 }
 
@@ -68,6 +96,22 @@ impl NodeLists {
     /// Whatever was worked out from the lists holds for as long as this stays the same.
     pub fn version(&self) -> ListVersion {
         self.version
+    }
+
+    pub(crate) fn of(&self, rank: Rank) -> Option<&RankList> {
+        self.ranks.get(&rank).map(Arc::as_ref)
+    }
+
+    /// The lists of the ranks that `is_wanted` picks.
+    pub fn select(&self, is_wanted: impl Fn(Rank) -> bool) -> Self {
+        let mut selected = self.clone();
+        selected.ranks.retain(|rank, _| is_wanted(*rank));
+        selected
+    }
+
+    /// The bytes in `range`, counted once for each rank that has them.
+    pub fn bytes_within(&self, range: ByteRange) -> u64 {
+        self.ranks.values().map(|list| list.bytes_within(range)).fold(0, u64::saturating_add)
     }
 
     /// How much of each cell this node holds.

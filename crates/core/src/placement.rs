@@ -3,6 +3,9 @@
 //! Each writer has its own *neighbourhood* of about nine more servers than a group needs. That
 //! bounds its connections and the parts of a segment, and still leaves it a choice. Within it the
 //! writer takes the servers that it expects to answer soonest, one from each failure domain.
+//!
+//! A failure domain is *late* once the writer has waited a while for it and for no other. Only the last
+//! such domain is remembered, so that wrong guesses on a busy cluster never leave few to choose from.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -53,6 +56,10 @@ pub struct Placement {
     /// In this writer's order of preference.
     candidates: Vec<Candidate>,
     neighbourhood: usize,
+    /// The only failure domain that has writes in flight, if there is just one, and since when.
+    sole_busy: Option<(ServerId, Duration)>,
+    /// The failure domain that was last found late, and when.
+    late: Option<(ServerId, Duration)>,
 }
 
 impl Placement {
@@ -74,6 +81,8 @@ impl Placement {
         let group = cluster.width() + usize::from(cluster.parity);
         Self {
             candidates: candidates.collect(),
+            sole_busy: None,
+            late: None,
             neighbourhood: (group + group.min(SPARE_SERVERS))
                 .max(2 * (2 * servers.len() / writers)),
         }
@@ -113,7 +122,8 @@ impl Placement {
                 candidate.pace(now).map_or(1.0, |pace| (pace / usual / 2.0).max(1.0).powi(2));
             (f64::from(candidate.in_flight + 1) * slowness) as u64
         };
-        ranked[..near].sort_by_cached_key(|candidate| (delay(candidate), candidate.placed));
+        let late = self.late_since(now.saturating_sub(timeouts::SERVER_PACE_HALF_LIFE));
+        ranked[..near].sort_by_cached_key(|it| (late == Some(it.domain), delay(it), it.placed));
 
         let neighbours = self.candidates.iter().filter(|candidate| beside.contains(&candidate.id));
         let mut taken: BTreeSet<_> = neighbours.map(|candidate| candidate.domain).collect();
@@ -134,6 +144,7 @@ impl Placement {
             candidate.placed += 1;
             candidate.in_flight
         });
+        self.note_busy(now);
         Ticket { server, since: now, queued }
     }
 
@@ -145,6 +156,31 @@ impl Placement {
         let known = candidate.pace(now).unwrap_or(sample);
         let pace = if answered { 0.75 * known + 0.25 * sample } else { known.max(sample) };
         candidate.pace = Some((pace, now));
+        self.note_busy(now);
+    }
+
+    fn note_busy(&mut self, now: Duration) {
+        let mut busy = self.candidates.iter().filter(|it| it.in_flight > 0).map(|it| it.domain);
+        let sole = busy.next().filter(|first| busy.all(|other| other == *first));
+        if sole != self.sole_busy.map(|(domain, _)| domain) {
+            self.sole_busy = sole.map(|domain| (domain, now));
+        }
+    }
+
+    /// Whether `server` is late with its stripe of a group that `began` then.
+    pub fn is_late(&mut self, server: ServerId, began: Duration, now: Duration) -> bool {
+        // This is remembered, because the first group that hedges makes another domain busy.
+        if let Some((domain, since)) = self.sole_busy
+            && now >= since + timeouts::sole_straggler_hedge(now - began)
+        {
+            self.late = Some((domain, now));
+        }
+        let late = self.late_since(began);
+        self.find(server).is_some_and(|candidate| late == Some(candidate.domain))
+    }
+
+    fn late_since(&self, since: Duration) -> Option<ServerId> {
+        self.late.filter(|(_, at)| *at >= since).map(|(domain, _)| domain)
     }
 
     fn find(&mut self, server: ServerId) -> Option<&mut Candidate> {

@@ -8,7 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::arrays::{Contents, Inventory};
+use crate::arrays::{Contents, Declaration};
 use crate::codec::checked;
 use crate::plan::{Sketch, cost};
 use crate::table::Table;
@@ -96,7 +96,7 @@ pub struct CallSummary {
     /// Roughly where in the file those pieces lie.
     pub sketch: Sketch,
     /// What they list, in [`Intent::SaveArrays`].
-    pub inventory: Option<Box<Inventory>>,
+    pub declaration: Option<Box<Declaration>>,
 }
 
 /// A summary, or the first thing found wrong with it.
@@ -114,7 +114,7 @@ impl CallSummary {
             bytes,
             pieces,
             sketch,
-            inventory: None,
+            declaration: None,
         }
     }
 
@@ -127,9 +127,9 @@ impl CallSummary {
                 low.rank, low.intent, high.rank, high.intent
             )));
         }
-        if let Some((ours, theirs)) = low.inventory.take().zip(high.inventory) {
+        if let Some((ours, theirs)) = low.declaration.take().zip(high.declaration) {
             let merged = ours.merge(*theirs).map_err(|why| Status::Invalid.because(why))?;
-            low.inventory = Some(Box::new(merged));
+            low.declaration = Some(Box::new(merged));
         }
         low.furthest =
             low.furthest.into_iter().chain(high.furthest).max_by_key(|(range, _)| range.end);

@@ -147,6 +147,44 @@ impl Table {
         })
     }
 
+    /// The first of the rank's bytes in `within`, with neighbours merged: at most so many `bytes`, in at
+    /// most `count` ranges.
+    pub fn first_extents(&self, within: ByteRange, bytes: u64, count: usize) -> Extents {
+        let mut extents = Extents::default();
+        let mut ranges = self.within(within).map(|placed| placed.range).peekable();
+        while extents.bytes() < bytes
+            && extents.count() < count
+            && let Some(mut run) = ranges.next()
+        {
+            let room = bytes - extents.bytes();
+            while let Some(next) = ranges.next_if(|next| next.start == run.end && run.len() < room)
+            {
+                run.end = next.end;
+            }
+            extents.push(ByteRange::at(run.start, run.len().min(room)));
+        }
+        extents
+    }
+
+    /// Whether `extents` are the rank's next bytes from `start` on, however each side is cut.
+    pub fn continues_with(&self, start: u64, extents: &Extents) -> bool {
+        let mut own = self.within(ByteRange::new(start, MAX_FILE_SIZE)).map(|placed| placed.range);
+        let mut held = ByteRange::default();
+        for mut extent in extents.iter() {
+            while !extent.is_empty() {
+                if held.is_empty() {
+                    held = own.next().unwrap_or_default();
+                }
+                if held.is_empty() || held.start != extent.start {
+                    return false;
+                }
+                extent.start = extent.end.min(held.end);
+                held.start = extent.start;
+            }
+        }
+        true
+    }
+
     /// The copies that complete a read: from a position, to a position, and how many bytes.
     pub fn overlap_copies(&self) -> impl Iterator<Item = (u64, u64, u64)> + '_ {
         let (primaries, whole) = self.placed.split_at(self.primaries);
@@ -221,6 +259,26 @@ mod tests {
             prop_assert_eq!(table.totals(), (lengths.iter().sum(), lengths.len() as u64));
             prop_assert!(table.placed.capacity() <= list.len());
         }
+    }
+
+    #[test]
+    fn only_its_next_bytes_continue_a_table() {
+        let list = pieces(&[(10, 5), (15, 5), (30, 10), (50, 1)]);
+        let table = Table::of_buffer(&list, 100, Overlaps::Refuse).unwrap();
+        let extents = |list: &[(u64, u64)]| -> Extents {
+            list.iter().map(|&(start, length)| ByteRange::at(start, length)).collect()
+        };
+        assert_eq!(
+            table.first_extents(ByteRange::new(12, 99), 11, 9),
+            extents(&[(12, 8), (30, 3)])
+        );
+        assert_eq!(table.first_extents(ByteRange::ALL, 99, 1), extents(&[(10, 10)]));
+        assert!(table.continues_with(0, &extents(&[(10, 2), (12, 8), (30, 3)])));
+        for wrong in [&[(11, 9)][..], &[(10, 11)], &[(10, 9), (30, 1)], &[(10, 10), (50, 1)]] {
+            assert!(!table.continues_with(0, &extents(wrong)));
+        }
+        assert!(!table.continues_with(11, &extents(&[(10, 10)])));
+        assert!(!table.continues_with(50, &extents(&[(50, 2)])));
     }
 
     #[test]

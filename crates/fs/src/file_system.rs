@@ -45,8 +45,19 @@ pub trait OpenFile: Send + Sync {
     /// be holes that nobody writes, since short ones may be filled with zeros. No byte before the
     /// first place or after the last is touched.
     async fn write(&self, places: Extents, bytes: Bytes) -> io::Result<()>;
+    /// As [`Self::write`] at one `offset`, for a file that may be stuck for good. If this is dropped, the
+    /// memory of `bytes` is free at once and the process can end. The file may then get any bytes at all
+    /// in their place, at any time, so the caller must never use the file again.
+    async fn write_or_abandon(&self, offset: u64, bytes: Bytes) -> io::Result<()> {
+        let place = sheaf_core::ByteRange::at(offset, bytes.len() as u64);
+        self.write([place].into_iter().collect(), bytes).await
+    }
     /// Fills `buffer` from `places`, or fails with `UnexpectedEof`.
     async fn read(&self, places: Extents, buffer: Buffer) -> io::Result<Buffer>;
+    /// Whether a large transfer waits for a device. Otherwise it is a copy, made by the caller's core.
+    fn bypasses_cache(&self) -> bool {
+        false
+    }
     /// An offset from `from` on, up to which there are only holes. It may be past the file's end.
     async fn skip_holes(&self, from: u64) -> io::Result<u64> {
         Ok(from)
@@ -58,6 +69,10 @@ pub trait OpenFile: Send + Sync {
     /// A file that was opened with `Write` or `CreateShared` has other writers, and this fails if one
     /// of their calls has: see [`SharedWrites`](crate::SharedWrites).
     async fn sync(&self) -> io::Result<()>;
+    /// As [`Self::sync`], for a file that may be stuck for good. If this is dropped, the process can end.
+    async fn sync_or_abandon(&self) -> io::Result<()> {
+        self.sync().await
+    }
     /// Closes the file, as dropping it does, and gives the error of that. Nothing else may follow.
     async fn close(&self) -> io::Result<()>;
 }

@@ -95,3 +95,16 @@ pub fn take_read_lease(file: &File) -> bool {
             && libc::fcntl(descriptor, libc::F_SETLEASE, libc::F_RDLCK) == 0
     }
 }
+
+/// Writes up to `length` bytes from `address`, whoever owns that memory by the time that they are read.
+pub fn write_from(
+    file: &File,
+    address: *const u8,
+    length: usize,
+    offset: u64,
+) -> nix::Result<usize> {
+    // SAFETY: Only the kernel reads the memory, and it gives an error if that is no longer mapped.
+    let written =
+        unsafe { libc::pwrite64(file.as_raw_fd(), address.cast(), length, offset.cast_signed()) };
+    Errno::result(written).map(isize::cast_unsigned)
+}

@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::slot_bytes::SlotBytes;
 use crate::slot_guard::{SlotGuard, SlotUse};
 use crate::{Buffer, Host, SharedMemory};
 
@@ -66,7 +67,10 @@ impl Arena {
         }
         let current_use = Arc::new(SlotUse { name: slot.memory.name(), _permit: permit });
         slot.current_use = Arc::downgrade(&current_use);
-        Some(Buffer::shared(slot.memory.clone(), SlotGuard(current_use), length))
+        #[allow(unsafe_code)]
+        // SAFETY: the slot was free, so the bytes of its last use are gone.
+        let bytes = unsafe { SlotBytes::new(slot.memory.clone(), SlotGuard(current_use), length) };
+        Some(Buffer::shared(bytes))
     }
 
     /// A guard of the slot that `bytes` are the start of, if there is one.

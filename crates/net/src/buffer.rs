@@ -14,7 +14,7 @@ use sheaf_core::memory::{NoMemory, try_vec};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::pages::{HUGE_PAGE, Pages};
-use crate::{SharedMemory, SlotGuard};
+use crate::slot_bytes::SlotBytes;
 
 /// What a small buffer starts out with. Not zero in tests, so that nothing comes to rely on it.
 const FRESH: u8 = if cfg!(debug_assertions) { 0xa5 } else { 0 };
@@ -23,13 +23,33 @@ const FRESH: u8 = if cfg!(debug_assertions) { 0xa5 } else { 0 };
 const LEAST_STRIPE: usize = 128 << 10;
 
 static POOL: Mutex<Pool> =
-    Mutex::new(Pool { idle: BTreeMap::new(), mapped: 0, retained: 0, withheld: 0 });
+    Mutex::new(Pool { idle: BTreeMap::new(), mapped: 0, retained: 0, extra: 0, withheld: 0 });
 
 /// Lets this process keep idle buffers while all its buffers together take at most `bytes`.
 /// The limit only ever rises.
 pub fn retain_buffers(bytes: usize) {
     let mut pool = POOL.lock();
     pool.retained = pool.retained.max(bytes);
+}
+
+/// Lets this process keep buffers beyond the limit of [`retain_buffers`], until this is dropped.
+pub struct ExtraBuffers(usize);
+
+impl ExtraBuffers {
+    /// The limit is at least the sum of the `bytes` of all these. A leader's is that much anyway.
+    pub fn of(bytes: usize) -> Self {
+        POOL.lock().extra += bytes;
+        Self(bytes)
+    }
+}
+
+impl Drop for ExtraBuffers {
+    fn drop(&mut self) {
+        let mut pool = POOL.lock();
+        pool.extra -= self.0;
+        let evicted = pool.evict();
+        drop((pool, evicted));
+    }
 }
 
 /// Gives the buffers that are idle now back to the kernel.
@@ -47,13 +67,15 @@ struct Pool {
     mapped: usize,
     /// See [`retain_buffers`].
     retained: usize,
+    /// See [`ExtraBuffers`].
+    extra: usize,
     /// What all budgets together [withhold](Budget::withhold).
     withheld: usize,
 }
 
 impl Pool {
     fn limit(&self) -> usize {
-        self.retained.saturating_sub(self.withheld)
+        self.retained.saturating_sub(self.withheld).max(self.extra)
     }
 
     /// Takes out idle buffers until the rest are within the limit. Drop them without the lock.
@@ -116,7 +138,7 @@ pub struct Buffer {
 enum Storage {
     Small(Vec<u8>),
     Large(Pages),
-    Shared { memory: SharedMemory, start: usize, slot_guard: SlotGuard },
+    Shared(SlotBytes),
 }
 
 impl Buffer {
@@ -140,17 +162,33 @@ impl Buffer {
         Ok(Self { memory: Storage::Small(bytes), length, permit: None })
     }
 
-    pub(crate) fn shared(memory: SharedMemory, slot_guard: SlotGuard, length: usize) -> Self {
-        Self { memory: Storage::Shared { memory, start: 0, slot_guard }, length, permit: None }
+    pub(crate) fn shared(bytes: SlotBytes) -> Self {
+        Self { length: bytes.len(), memory: Storage::Shared(bytes), permit: None }
     }
 
-    /// If it is in shared memory, a buffer for the bytes in `range`, which keeps the slot as well.
-    /// As with a [`SlotGuard`], the caller must leave those bytes to whoever it gives that to.
-    pub fn part(&self, range: Range<usize>) -> Option<Self> {
-        let Storage::Shared { memory, start, slot_guard } = &self.memory else { return None };
-        let (memory, start, slot_guard) = (memory.clone(), start + range.start, slot_guard.clone());
-        let memory = Storage::Shared { memory, start, slot_guard };
-        (range.end <= self.length).then(|| Self { memory, length: range.len(), permit: None })
+    /// Takes its first `length` bytes away, if it has as many and is in shared memory.
+    pub fn split_to(&mut self, length: usize) -> Option<Self> {
+        let Storage::Shared(bytes) = &mut self.memory else { return None };
+        self.length = self.length.checked_sub(length)?;
+        Some(Self::shared(bytes.split_to(length)))
+    }
+
+    /// Takes back all that was split off, unless some of that is still alive. Says whether it is whole.
+    #[must_use]
+    pub fn rejoin(&mut self) -> bool {
+        let Storage::Shared(bytes) = &mut self.memory else { return true };
+        let is_whole = bytes.rejoin();
+        self.length = bytes.len();
+        is_whole
+    }
+
+    /// The bytes in `range`. Unlike indexing, this borrows no others, which ranks may be filling.
+    pub fn range_mut(&mut self, range: Range<usize>) -> &mut [u8] {
+        match &mut self.memory {
+            Storage::Small(bytes) => &mut bytes[range],
+            Storage::Large(pages) => &mut pages[..self.length][range],
+            Storage::Shared(bytes) => bytes.get_mut(range),
+        }
     }
 
     /// The memory that a buffer of `length` bytes takes.
@@ -177,18 +215,14 @@ impl Deref for Buffer {
         match &self.memory {
             Storage::Small(bytes) => bytes,
             Storage::Large(pages) => &pages[..self.length],
-            Storage::Shared { memory, start, .. } => memory.bytes(*start..start + self.length),
+            Storage::Shared(bytes) => bytes.get(),
         }
     }
 }
 
 impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
-        match &mut self.memory {
-            Storage::Small(bytes) => bytes,
-            Storage::Large(pages) => &mut pages[..self.length],
-            Storage::Shared { memory, start, .. } => memory.bytes_mut(*start..*start + self.length),
-        }
+        self.range_mut(0..self.length)
     }
 }
 

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use sheaf_core::Cluster;
 use sheaf_core::message::Identity;
 use sheaf_core::message::job::SharedName;
+use sheaf_core::strands::Cores;
 
 use crate::{
     Address, DiskAccess, InjectedBug, Interface, Listener, Mount, Pipe, SharedMemory, Step,
@@ -34,10 +35,20 @@ pub trait Machine: Send + Sync + 'static {
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     /// Runs a task until it ends or the process does.
     fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// As [`Self::spawn`], on a thread of its own if there is room for one. That thread also does the
+    /// task's blocking work, so none of the task's own timers can end meanwhile.
+    fn spawn_thread(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
     /// Runs work that blocks, without holding up tasks.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
     /// As [`Self::spawn_blocking`]. Only a test's machine cares what kind of work it is.
     fn spawn_disk_work(&self, _access: DiskAccess, work: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(work);
+    }
+    /// As [`Self::spawn_blocking`], for work that may never end. It holds up neither other work nor the
+    /// end of the process.
+    fn spawn_abandonable(&self, work: Box<dyn FnOnce() + Send>) {
         self.spawn_blocking(work);
     }
     /// Connects. Fails with `PermissionDenied` if the two ends' keys differ, and with
@@ -71,6 +82,16 @@ pub trait Machine: Send + Sync + 'static {
     /// Maps memory that a process of this machine shares, if that is allowed.
     fn map_shared(&self, _name: SharedName) -> Option<SharedMemory> {
         None
+    }
+    /// The cores on which the calling thread may run. A simulated machine has all that anybody wants.
+    fn cores(&self) -> Cores {
+        Cores { first: 0, count: u32::MAX }
+    }
+    /// Names the `cores` that [`Self::on_borrowed_core`] uses, each in turn.
+    fn borrow_cores(&self, _cores: Vec<u32>) {}
+    /// Does `work`, which blocks, on the core of another rank of this node, if any has been named.
+    fn on_borrowed_core(&self, work: &dyn Fn() -> io::Result<()>) -> io::Result<()> {
+        work()
     }
     /// This process.
     fn identity(&self) -> Identity;
@@ -110,11 +131,19 @@ impl Host {
         &self,
         future: impl Future<Output = T> + Send + 'static,
     ) -> JoinHandle<T> {
-        let (sender, output) = oneshot::channel();
-        let work = AssertUnwindSafe(future).catch_unwind().map(|output| drop(sender.send(output)));
-        let (work, abort) = abortable(work);
-        self.spawn(work.map(drop).boxed());
-        JoinHandle { output, abort: Some(abort) }
+        let (task, handle) = with_handle(future);
+        self.spawn(task);
+        handle
+    }
+
+    /// As [`Self::task`], by [`Machine::spawn_thread`].
+    pub fn thread<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> JoinHandle<T> {
+        let (task, handle) = with_handle(future);
+        self.spawn_thread(task);
+        handle
     }
 
     /// Runs work that blocks. Once this has been polled, the work runs even if it is dropped.
@@ -132,9 +161,24 @@ impl Host {
         access: DiskAccess,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        Self::output_of(work, |work| self.spawn_disk_work(access, work)).await
+    }
+
+    /// As [`Self::blocking`], by [`Machine::spawn_abandonable`].
+    pub async fn abandonable<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        Self::output_of(work, |work| self.spawn_abandonable(work)).await
+    }
+
+    async fn output_of<T: Send + 'static>(
+        work: impl FnOnce() -> T + Send + 'static,
+        spawn: impl FnOnce(Box<dyn FnOnce() + Send>),
+    ) -> T {
         let (sender, receiver) = oneshot::channel();
         let work = move || drop(sender.send(catch_unwind(AssertUnwindSafe(work))));
-        self.spawn_disk_work(access, Box::new(work));
+        spawn(Box::new(work));
         match receiver.await {
             Ok(output) => output.unwrap_or_else(|panic| resume_unwind(panic)),
             // The work was dropped unrun, which means that the process is on its way out.
@@ -185,6 +229,15 @@ impl std::ops::Deref for Host {
 pub struct JoinHandle<T> {
     output: oneshot::Receiver<std::thread::Result<T>>,
     abort: Option<AbortHandle>,
+}
+
+fn with_handle<T: Send + 'static>(
+    future: impl Future<Output = T> + Send + 'static,
+) -> (BoxFuture<'static, ()>, JoinHandle<T>) {
+    let (sender, output) = oneshot::channel();
+    let work = AssertUnwindSafe(future).catch_unwind().map(|output| drop(sender.send(output)));
+    let (work, abort) = abortable(work);
+    (work.map(drop).boxed(), JoinHandle { output, abort: Some(abort) })
 }
 
 impl<T: 'static> JoinHandle<T> {

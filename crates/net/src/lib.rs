@@ -18,13 +18,14 @@ mod pages;
 mod peer;
 mod pipe;
 mod shared;
+mod slot_bytes;
 mod slot_guard;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod watched;
 
 pub use arena::Arena;
-pub use buffer::{Budget, Buffer, Permit, release_buffers, retain_buffers};
+pub use buffer::{Budget, Buffer, ExtraBuffers, Permit, release_buffers, retain_buffers};
 pub use fault::{DiskAccess, InjectedBug, Step};
 pub use headroom::{SpareMemory, ensure_room};
 pub use host::{Backoff, Host, JoinHandle, Machine, Secret};

@@ -104,6 +104,11 @@ pub trait Receiver: Send {
     /// That frame's bulk, intact. Must be called next, with that length, unless it is zero.
     async fn bulk(&mut self, into: &mut [u8]) -> io::Result<()>;
 
+    /// As [`Self::bulk`], but if this gives a CRC-32C, the bulk is intact only if it has that.
+    async fn unchecked_bulk(&mut self, into: &mut [u8]) -> io::Result<Option<u32>> {
+        self.bulk(into).await.map(|()| None)
+    }
+
     /// In place of [`Self::bulk`], passes over that frame's bulk without holding it.
     async fn skip_bulk(&mut self) -> io::Result<()>;
 }

@@ -129,15 +129,21 @@ impl SharedMemory {
         ptr::eq(bytes.as_ptr(), self.0.start)
     }
 
-    /// The bytes in `range`, which the protocol must have given to the caller to read.
-    pub fn bytes(&self, range: Range<usize>) -> &[u8] {
+    /// The bytes in `range`.
+    ///
+    /// # Safety
+    /// Nobody may write them while they are borrowed.
+    pub unsafe fn bytes(&self, range: Range<usize>) -> &[u8] {
         // SAFETY: the range is mapped for as long as `self` lives.
         unsafe { slice::from_raw_parts(self.at(&range), range.len()) }
     }
 
-    /// The bytes in `range`, which the protocol must have given to the caller to write.
-    pub fn bytes_mut(&mut self, range: Range<usize>) -> &mut [u8] {
-        // SAFETY: as for reading. Other handles write only to other bytes meanwhile.
+    /// The bytes in `range`, to be written.
+    ///
+    /// # Safety
+    /// Nobody else may read or write them while they are borrowed, through any handle.
+    pub unsafe fn bytes_mut(&mut self, range: Range<usize>) -> &mut [u8] {
+        // SAFETY: as for reading.
         unsafe { slice::from_raw_parts_mut(self.at(&range), range.len()) }
     }
 
@@ -231,8 +237,11 @@ mod tests {
         // With another length it is not taken for the one that this process has already.
         let name = SharedName { length: 4000, ..created.name() };
         let opened = SharedMemory::open(name).unwrap();
-        created.bytes_mut(3998..4000).copy_from_slice(b"ab");
-        assert!(opened.bytes(3998..4000) == b"ab" && !opened.starts(created.bytes(0..1)));
+        // SAFETY: the write has ended before anything is read.
+        unsafe {
+            created.bytes_mut(3998..4000).copy_from_slice(b"ab");
+            assert!(opened.bytes(3998..4000) == b"ab" && !opened.starts(created.bytes(0..1)));
+        }
         assert!(SharedMemory::open(SharedName { token: 18, ..name }).is_err());
         assert!(SharedMemory::open(SharedName { descriptor: 2, ..name }).is_err());
         assert!(SharedMemory::open(SharedName { length: 1 << 30, ..name }).is_err());

@@ -1,6 +1,7 @@
-//! How fast ten servers on one disk take, seal and give back stripes, over loopback.
+//! How fast servers on one disk take, seal and give back stripes, over loopback.
 //!
-//! `cargo run --release --example disk_rate -- DIR [OBJECTS [STRIPES]]`, counted for each server.
+//! `cargo run --release --example disk_rate -- DIR [OBJECTS [STRIPES [SERVERS [LINKS [THREADS]]]]]`.
+//! Objects, links and threads are counted for each server.
 
 use std::error::Error;
 use std::path::Path;
@@ -23,9 +24,8 @@ use sheaf_server::{OsDisk, Server};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
-const SERVERS: u16 = 10;
 const STRIPE: u64 = 1 << 20;
-/// Requests in flight to each server.
+/// Requests in flight on each link.
 const DEPTH: usize = 8;
 const ATTEMPT: AttemptId = AttemptId { run: RunId(1), call: Call(1) };
 
@@ -33,9 +33,13 @@ fn main() -> Result<()> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let number = |at: usize, default| arguments.get(at).map_or(Ok(default), |text| text.parse());
     let shape = Shape { objects: number(1, 80)?, stripes: number(2, 3)? };
+    let servers = number(3, 10)?;
+    let links_each = number(4, 1)?;
+    let threads = number(5, 2)? as usize;
     let root = tempfile::tempdir_in(arguments.first().ok_or("name a folder on the disk")?)?;
-    let site = site(root.path())?;
-    let runtimes: std::io::Result<Vec<_>> = (0..SERVERS).map(|_| Runtime::new(&site, 2)).collect();
+    let site = site(root.path(), servers as u16)?;
+    let runtimes: std::io::Result<Vec<_>> =
+        (0..servers).map(|_| Runtime::new(&site, threads)).collect();
     let (runtimes, runtime) = (runtimes?, Runtime::new(&site, 8)?);
     // Eleven processes' worth, since here they share one.
     sheaf_net::retain_buffers(1 << 30);
@@ -47,18 +51,20 @@ fn main() -> Result<()> {
         ledger.open(ATTEMPT, &file, purpose, Duration::MAX).await?;
         for (id, runtime) in (0..).map(ServerId).zip(&runtimes) {
             let address = start(&runtime.host(), &site, id, ledger.clone()).await?;
-            let link =
-                Link::dial(&host, &address, Service::default(), Duration::from_secs(60)).await?;
-            clients.push(Client { id, boot: link.call(&Probe).await?.boot, link });
+            let dial = |_| Link::dial(&host, &address, Service::default(), Duration::from_secs(60));
+            let links = try_join_all((0..links_each).map(dial)).await?;
+            let link = links.first().ok_or("a server needs a link")?.clone();
+            clients.push(Client { id, boot: link.call(&Probe).await?.boot, link, links });
         }
         measure_rates(&clients, shape).await?;
         measure_latencies(&clients[0]).await
     })
 }
 
-fn site(root: &Path) -> Result<Site> {
+fn site(root: &Path, servers: u16) -> Result<Site> {
     Keys::generate(&root.join("secret"))?;
-    let cluster = Arc::new(Cluster { id: "rate".into(), ..Cluster::default() });
+    let cluster =
+        Arc::new(Cluster { id: "rate".into(), ..sheaf_core::testing::cluster(servers, 0) });
     Ok(Site {
         path: root.join("cluster.toml"),
         from: None,
@@ -78,7 +84,7 @@ async fn start(host: &Host, site: &Site, id: ServerId, ledger: Ledger) -> Result
 
 async fn measure_rates(clients: &[Client], shape: Shape) -> Result<()> {
     let stripe: Bytes = (0..STRIPE).map(|at| scramble(at) as u8).collect();
-    let megabytes = f64::from(u32::from(SERVERS) * shape.objects * shape.stripes) * 1.048_576;
+    let megabytes = f64::from(clients.len() as u32 * shape.objects * shape.stripes) * 1.048_576;
     for epoch in (1..=3).map(Epoch) {
         let write =
             timed(try_join_all(clients.iter().map(|c| c.write(epoch, shape, &stripe)))).await?;
@@ -131,13 +137,14 @@ impl Shape {
     async fn visit(
         self,
         epoch: Epoch,
+        links: usize,
         visit: impl AsyncFn(ObjectId, u64) -> Result<()>,
     ) -> Result<()> {
         let offsets = (0..u64::from(self.stripes)).map(|slot| slot * STRIPE);
         let stripes = self.objects(epoch).flat_map(|id| offsets.clone().map(move |at| (id, at)));
         stream::iter(stripes)
             .map(|(id, at)| visit(id, at))
-            .buffer_unordered(DEPTH)
+            .buffer_unordered(DEPTH * links)
             .try_collect()
             .await
     }
@@ -147,15 +154,21 @@ struct Client {
     id: ServerId,
     boot: Boot,
     link: Link,
+    /// All the links to the server, among which the objects are dealt.
+    links: Vec<Link>,
 }
 
 impl Client {
+    fn link_for(&self, object: ObjectId) -> &Link {
+        &self.links[object.serial as usize % self.links.len()]
+    }
+
     async fn write(&self, epoch: Epoch, shape: Shape, bytes: &Bytes) -> Result<()> {
         let write = async |object, offset| {
             let write = Write { object, offset, client: 1 };
-            Ok(self.link.exchange(&write, vec![bytes.clone()]).await?.0.map(drop)?)
+            Ok(self.link_for(object).exchange(&write, vec![bytes.clone()]).await?.0.map(drop)?)
         };
-        shape.visit(epoch, write).await
+        shape.visit(epoch, self.links.len(), write).await
     }
 
     async fn seal(&self, epoch: Epoch, shape: Shape) -> Result<()> {
@@ -167,11 +180,11 @@ impl Client {
     async fn read(&self, epoch: Epoch, shape: Shape) -> Result<()> {
         let read = async |object, offset| {
             Ok(self
-                .link
+                .link_for(object)
                 .call(&Read { object, offset, length: STRIPE as u32, checksum: None })
                 .await??)
         };
-        shape.visit(epoch, read).await
+        shape.visit(epoch, self.links.len(), read).await
     }
 
     async fn delete(&self, epoch: Epoch, shape: Shape) -> Result<()> {

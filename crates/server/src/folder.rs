@@ -1,7 +1,7 @@
 //! The folder as a whole: whose it is, what a restart keeps of it, and how its names are synced.
 //!
 //! - A server uses only a folder that has its own stamp, or neither a stamp nor objects.
-//! - A restart keeps sealed objects, and removes open ones.
+//! - A restart keeps sealed objects. Open ones are no objects any more: see [`crate::leftovers`].
 //! - A change of names counts as durable only if no sync of the folder failed while it was made.
 
 use std::io;

@@ -29,9 +29,23 @@ pub struct Wanted {
     pub checksum: Option<u32>,
 }
 
+/// Bytes of one stripe, which have just matched their checksums.
+pub struct Found {
+    pub bytes: Bytes,
+    /// Their CRC-32C if they are the whole stripe, so that they are not summed again for the wire.
+    pub checksum: Option<u32>,
+}
+
+impl Found {
+    fn in_stripe(bytes: Bytes, stripe: &Checksums) -> Self {
+        let is_whole = bytes.len() as u64 == stripe.length();
+        Self { bytes, checksum: is_whole.then(|| stripe.whole()) }
+    }
+}
+
 impl Server {
     /// The bytes, and a permit for their memory.
-    pub(crate) async fn read(self: Arc<Self>, read: Read) -> Result<(Bytes, Permit), ServerError> {
+    pub(crate) async fn read(self: Arc<Self>, read: Read) -> Result<(Found, Permit), ServerError> {
         let _place = self.enter()?;
         let (slot, start) = self.geometry.locate(read.offset).ok_or(ServerError::Missing)?;
         let range = ByteRange::at(start, u64::from(read.length));
@@ -40,6 +54,9 @@ impl Server {
         }
         let wanted = Wanted { slot, range: Some(range), checksum: read.checksum };
         let found = match self.fetch(read.object, wanted, &self.outgoing).await {
+            Err(ServerError::Missing) if self.leftovers.lock().contains_key(&read.object) => {
+                self.fetch_leftover(read.object, wanted).await?
+            }
             // A recovery forgets who holds what, and may bring back a checkpoint that was dropped.
             Err(ServerError::Missing) if !self.copy.set_aside.lock().is_empty() => {
                 self.fetch_aside(read.object, wanted).await?
@@ -56,7 +73,7 @@ impl Server {
         id: ObjectId,
         wanted: Wanted,
         budget: &Budget,
-    ) -> Result<(Bytes, Permit), ServerError> {
+    ) -> Result<(Found, Permit), ServerError> {
         let object = self.find(id).await?.shared().await;
         let lock = match object.if_open(|open| open.trailer.stripes.contains_key(&wanted.slot)) {
             Ok(true) => Some(object.lock(wanted.slot).await?),
@@ -78,12 +95,27 @@ impl Server {
         budget.reserve(Buffer::footprint(blocks as usize)).await
     }
 
+    /// As [`Self::fetch`], for a stripe that an earlier boot has [left over](crate::leftovers).
+    async fn fetch_leftover(
+        self: &Arc<Self>,
+        id: ObjectId,
+        wanted: Wanted,
+    ) -> Result<(Found, Permit), ServerError> {
+        let permit = self.pay_for(wanted, &self.outgoing).await;
+        self.on_disk_to(DiskAccess::Read, move |server| {
+            let names = server.leftovers_of(id);
+            let stripe = names.iter().find_map(|name| server.salvage(name, wanted));
+            Ok((stripe.ok_or(ServerError::Missing)?, permit))
+        })
+        .await
+    }
+
     /// As [`Self::fetch`], for an object that is [set aside](crate::aside).
     async fn fetch_aside(
         self: &Arc<Self>,
         id: ObjectId,
         wanted: Wanted,
-    ) -> Result<(Bytes, Permit), ServerError> {
+    ) -> Result<(Found, Permit), ServerError> {
         let permit = self.pay_for(wanted, &self.outgoing).await;
         self.on_disk_to(DiskAccess::Read, move |server| {
             Ok((server.read_aside(id, wanted).ok_or(ServerError::Missing)?, permit))
@@ -92,7 +124,7 @@ impl Server {
     }
 
     /// Nothing repairs such an object, so a damaged one is as good as missing.
-    fn read_aside(&self, id: ObjectId, wanted: Wanted) -> Option<Bytes> {
+    fn read_aside(&self, id: ObjectId, wanted: Wanted) -> Option<Found> {
         let _no_purge = self.copy.aside_files.read();
         // A purge may just have given it its own name back.
         let names = [aside::name_of(id), Kind::Sealed.name(id)];
@@ -103,17 +135,19 @@ impl Server {
             return None;
         }
         let range = wanted.range.filter(|range| range.end <= checksums.length())?;
-        self.read_blocks(name, wanted.slot, checksums, range).ok()
+        let bytes = self.read_blocks(name, wanted.slot, checksums, range).ok()?;
+        Some(Found::in_stripe(bytes, checksums))
     }
 
-    fn read_stripe(&self, object: &Object, wanted: Wanted) -> Result<Bytes, ServerError> {
+    fn read_stripe(&self, object: &Object, wanted: Wanted) -> Result<Found, ServerError> {
         let of_slot = |trailer: &Trailer| trailer.stripes.get(&wanted.slot).cloned();
         let (kind, checksums) = match object.if_open(|open| of_slot(&open.trailer)) {
             Ok(checksums) => (Kind::Open, checksums),
             Err(_) => match self.trailer(object) {
                 Ok(trailer) => (Kind::Sealed, of_slot(&trailer)),
                 Err(ServerError::Damaged) => {
-                    return self.salvage(object, wanted).ok_or(ServerError::Damaged);
+                    let name = Kind::Sealed.name(object.id);
+                    return self.salvage(&name, wanted).ok_or(ServerError::Damaged);
                 }
                 Err(error) => return Err(error),
             },
@@ -130,7 +164,8 @@ impl Server {
             return Err(ServerError::Missing);
         }
         let bytes = self.read_blocks(&kind.name(object.id), wanted.slot, &checksums, range);
-        bytes.map_err(|error| self.handle_disk_error(object, &error))
+        let bytes = bytes.map_err(|error| self.handle_disk_error(object, &error))?;
+        Ok(Found::in_stripe(bytes, &checksums))
     }
 
     /// Reads `range` of a stripe, and checks every block that it touches.
@@ -151,10 +186,10 @@ impl Server {
     }
 
     /// Without a trailer, a whole stripe can still be checked against what its reader knows.
-    fn salvage(&self, object: &Object, wanted: Wanted) -> Option<Bytes> {
+    fn salvage(&self, name: &str, wanted: Wanted) -> Option<Found> {
         let range = wanted.range.filter(|range| range.start == 0)?;
         let (known, offset) = (wanted.checksum?, self.geometry.offset(wanted.slot));
-        let stripe = self.disk.read(&Kind::Sealed.name(object.id), offset, range.end).ok()?;
-        (checksum(&stripe) == known).then_some(stripe)
+        let stripe = self.disk.read(name, offset, range.end).ok()?;
+        (checksum(&stripe) == known).then_some(Found { bytes: stripe, checksum: Some(known) })
     }
 }

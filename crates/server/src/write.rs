@@ -1,6 +1,7 @@
 //! Writing stripes into open objects.
 //!
 //! A stripe is always written whole, from its start, so that its checksums are made in one pass.
+//! The same pass shows whether it was damaged on the way.
 //! A write that supplies less than that pays for reading the rest. The fence is checked once more
 //! just before the disk is touched, however long the write has queued.
 //!
@@ -11,9 +12,10 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use sheaf_core::codec::checksum;
 use sheaf_core::message::server::{ServerError, Write};
 use sheaf_core::{Boot, ByteRange};
-use sheaf_net::{Buffer, Permit, Step};
+use sheaf_net::{Buffer, Incoming, Permit, Step};
 
 use crate::format::{Checksums, Geometry, Kind};
 use crate::model::Charge;
@@ -25,6 +27,8 @@ struct Cut {
     slot: u32,
     start: u64,
     bytes: Bytes,
+    /// Those of a stripe that has just these bytes.
+    checksums: Checksums,
 }
 
 /// A [`Cut`] that has its stripe's lock, and knows what the stripe held.
@@ -32,6 +36,7 @@ struct Patch {
     slot: u32,
     range: ByteRange,
     bytes: Bytes,
+    checksums: Checksums,
     old: Option<Checksums>,
     _lock: StripeLock,
 }
@@ -57,13 +62,24 @@ struct Ready {
 impl Server {
     pub(crate) async fn write(
         self: Arc<Self>,
-        write: Write,
-        bulk: Bytes,
+        Incoming { request: write, bulk, unchecked, link }: Incoming<Write>,
     ) -> Result<Boot, ServerError> {
         let _place = self.enter()?;
-        let outcome = self.write_unless_fenced(write, bulk).await;
+        let cuts = split(self.geometry, write.offset, bulk.clone())
+            .ok_or_else(|| ServerError::Failed("the write is too long, or too far out".into()))?;
+        if unchecked.is_some_and(|sent| sent != checksum_of(&bulk, &cuts)) {
+            let why = "a write's bulk data was damaged on the way";
+            tracing::warn!("{why}, so its link is closed");
+            // The writer must take this for a fault of the network, and not of this server.
+            link.close();
+            return Err(ServerError::Failed(why.into()));
+        }
+        let outcome = self.write_unless_fenced(write, cuts).await;
         if outcome == Err(ServerError::Fenced) {
             self.counters.lock().fenced_writes += 1;
+        }
+        if outcome == Err(ServerError::NoSpace) {
+            self.remove_leftovers(self.objects_left_over()).await;
         }
         outcome.map(|()| self.boot)
     }
@@ -71,11 +87,9 @@ impl Server {
     async fn write_unless_fenced(
         self: &Arc<Self>,
         write: Write,
-        bulk: Bytes,
+        cuts: Vec<Cut>,
     ) -> Result<(), ServerError> {
-        let bytes = bulk.len() as u64;
-        let cuts = split(self.geometry, write.offset, bulk)
-            .ok_or_else(|| ServerError::Failed("the write is too long, or too far out".into()))?;
+        let bytes = cuts.iter().map(|cut| cut.bytes.len() as u64).sum();
         self.fences.admit(write.object).await?;
         self.require_working_disk()?;
         self.seal_early().await;
@@ -119,7 +133,7 @@ impl Server {
         let open = |objects: &mut Objects, id| objects.get_or_open(id, self.boot);
         let object = self.look_up(write.object, open).await?.shared().await;
         let (mut patches, mut charge) = (Vec::new(), Charge::default());
-        for Cut { slot, start, bytes } in cuts {
+        for Cut { slot, start, bytes, checksums } in cuts {
             let mut lock = object.lock(slot).await?;
             if lock.replace(write.client).is_some_and(|holder| holder != write.client) {
                 self.counters.lock().lock_revocations += 1;
@@ -127,7 +141,7 @@ impl Server {
             }
             let old = object.if_open(|open| open.trailer.stripes.get(&slot).cloned())?;
             let range = ByteRange::at(start, bytes.len() as u64);
-            let patch = Patch { slot, range, bytes, old, _lock: lock };
+            let patch = Patch { slot, range, bytes, checksums, old, _lock: lock };
             charge.bytes += if patch.is_partial() { 2 * self.geometry.stripe } else { range.len() };
             patches.push(patch);
         }
@@ -164,7 +178,10 @@ impl Server {
     fn patch(&self, name: &str, patch: &Patch) -> io::Result<Checksums> {
         let merged = patch.is_partial().then(|| self.merge(name, patch)).transpose()?;
         let stripe = merged.as_deref().unwrap_or(&patch.bytes);
-        let checksums = Checksums::of(stripe, self.geometry);
+        let checksums = match merged {
+            Some(_) => Checksums::of(stripe, self.geometry),
+            None => patch.checksums.clone(),
+        };
         self.disk.write(name, self.geometry.offset(patch.slot), stripe)?;
         Ok(checksums)
     }
@@ -185,6 +202,14 @@ impl Server {
     }
 }
 
+/// The CRC-32C of `bulk`, which has been split into `cuts`.
+fn checksum_of(bulk: &[u8], cuts: &[Cut]) -> u32 {
+    match cuts {
+        [only] => only.checksums.whole(),
+        _ => checksum(bulk),
+    }
+}
+
 /// Cuts a write where it crosses into the next stripe.
 fn split(geometry: Geometry, mut offset: u64, mut bulk: Bytes) -> Option<Vec<Cut>> {
     if bulk.len() as u64 > geometry.stripe {
@@ -194,7 +219,8 @@ fn split(geometry: Geometry, mut offset: u64, mut bulk: Bytes) -> Option<Vec<Cut
     while !bulk.is_empty() {
         let (slot, start) = geometry.locate(offset)?;
         let length = (geometry.stripe - start).min(bulk.len() as u64);
-        cuts.push(Cut { slot, start, bytes: bulk.split_to(length as usize) });
+        let bytes = bulk.split_to(length as usize);
+        cuts.push(Cut { slot, start, checksums: Checksums::of(&bytes, geometry), bytes });
         offset += length;
     }
     Some(cuts)

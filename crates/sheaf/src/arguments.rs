@@ -3,7 +3,7 @@
 //! [`CallArguments`] that pass those checks become an [`Intent`], on which all ranks must then
 //! agree.
 
-use sheaf_core::arrays::{Contents, Inventory};
+use sheaf_core::arrays::{Contents, Declaration};
 use sheaf_core::summary::Intent;
 use sheaf_core::{Checkpoint, FileName, MAX_FILE_SIZE, SheafError, Status};
 
@@ -37,7 +37,7 @@ pub enum CallArguments<'a> {
         /// The checkpoint's number.
         number: Checkpoint,
         /// What this rank lists.
-        inventory: &'a Inventory,
+        declaration: &'a Declaration,
     },
     /// Save a checkpoint that inherits nothing, and whose bytes are the cells of arrays.
     ReplaceArrays {
@@ -104,6 +104,8 @@ impl CallArguments<'_> {
 #[cfg(test)]
 mod tests {
 
+    use sheaf_core::arrays::Inventory;
+
     use super::*;
 
     fn save(file: &str, number: u64, size: u64) -> Result<Intent, SheafError> {
@@ -126,8 +128,9 @@ mod tests {
 
     #[test]
     fn arrays_are_numbered_from_one_too() {
-        let inventory = &Inventory::new(sheaf_core::Rank(0), Contents::default(), &[], |_| 0);
-        let save = |number| CallArguments::SaveArrays { file: "f", number, inventory };
+        let own = Inventory::new(sheaf_core::Rank(0), Contents::default(), &[], |_| 0);
+        let declaration = &Declaration::in_full(own);
+        let save = |number| CallArguments::SaveArrays { file: "f", number, declaration };
         assert!(save(Checkpoint(1)).check().is_ok() && save(Checkpoint(0)).check().is_err());
     }
 

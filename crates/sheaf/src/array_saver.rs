@@ -3,14 +3,17 @@
 //! The rank guesses the checkpoint's [`Arrangement`], and calls. If every rank has guessed right, that
 //! call is the save. Otherwise it brings back the job's [`Inventory`], further calls find any gaps,
 //! and the last one saves. So ranks that list different arrays pay for that in their first save only.
+//!
+//! Until ranks have been found to differ, all but the first send only a digest of their inventory.
 
 #![allow(unsafe_code)]
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use sheaf_core::arrays::{Arrangement, Contents, Inventory, Metadata, Rows, Survey};
+use sheaf_core::arrays::{Arrangement, Contents, Declaration, Inventory, Metadata, Rows, Survey};
 use sheaf_core::digest::Digest;
 use sheaf_core::{Checkpoint, Outcome, Rank, Report, SheafError, Status};
 
@@ -59,11 +62,13 @@ pub(crate) struct ArraySaver {
     ranks: u32,
     /// The newest first.
     plans: Mutex<VecDeque<Arc<Plan>>>,
+    /// Whether digests have failed this job. They would cost each further save a call, if tried again.
+    ranks_differ: AtomicBool,
 }
 
 impl ArraySaver {
     pub fn new(rank: Rank, ranks: u32) -> Self {
-        Self { rank, ranks, plans: Mutex::default() }
+        Self { rank, ranks, plans: Mutex::default(), ranks_differ: AtomicBool::new(false) }
     }
 
     /// # Safety
@@ -85,7 +90,7 @@ impl ArraySaver {
         let mut save = Save { saver: self, member, file, number, blocks, own };
         // The second time round, all ranks have the plan that follows from their lists.
         for _ in 0..2 {
-            match save.call_with_pieces(&plan).await? {
+            match save.call_until_all_are_heard(&plan).await? {
                 Reply::Saved(report) => return Ok(*report),
                 Reply::CallAgain(job) => plan = Arc::new(save.plan_for(&job).await?),
             }
@@ -100,6 +105,13 @@ impl ArraySaver {
         let if_all_list =
             || Arc::new(Plan::new(own, Arrangement::if_all_list(own), Fills::default()));
         known.filter(|plan| plan.has_fills_that_suit(own)).unwrap_or_else(if_all_list)
+    }
+
+    fn declare(&self, own: Inventory) -> Declaration {
+        match self.rank == Rank(0) || self.ranks_differ.load(Relaxed) {
+            true => Declaration::in_full(own),
+            false => Declaration::abridged(&own),
+        }
     }
 
     fn remember(&self, plan: Arc<Plan>) {
@@ -121,6 +133,17 @@ struct Save<'a> {
 }
 
 impl Save<'_> {
+    /// Calls once more if the root has found that digests are not enough. All ranks see the same.
+    async fn call_until_all_are_heard(&mut self, plan: &Plan) -> Result<Reply, SheafError> {
+        match self.call_with_pieces(plan).await? {
+            Reply::CallAgain(heard) if heard.ranks() < self.saver.ranks => {
+                self.saver.ranks_differ.store(true, Relaxed);
+                self.call_with_pieces(plan).await
+            }
+            reply => Ok(reply),
+        }
+    }
+
     async fn call_with_pieces(&mut self, plan: &Plan) -> Result<Reply, SheafError> {
         let Plan { arrangement, fills, .. } = plan;
         let rank = self.saver.rank;
@@ -162,7 +185,8 @@ impl Save<'_> {
         rows: Result<Vec<Rows>, SheafError>,
     ) -> Result<Reply, SheafError> {
         let Self { file, number, .. } = *self;
-        let arguments = CallArguments::SaveArrays { file, number, inventory: &inventory };
+        let declaration = &self.saver.declare(inventory);
+        let arguments = CallArguments::SaveArrays { file, number, declaration };
         // SAFETY: the rows lie within the regions or the plan's fills, and a save never writes to them.
         let report = unsafe { call_with_rows(self.member, arguments, rows).await }?;
         if report.saved_by.is_some() {

@@ -42,6 +42,7 @@ mod pinned;
 mod settings;
 mod unwind;
 mod view;
+mod worker;
 
 pub use arguments::CallArguments;
 pub use background::{Buffers, Saving};

@@ -13,6 +13,8 @@ use sheaf_coordinator::Context;
 use sheaf_core::digest::Digest;
 use sheaf_core::memory::{NoMemory, try_vec};
 use sheaf_core::message::job::{Arrive, Describe, Enter, Greet, Leave, Welcome};
+use sheaf_core::message::rank::OfferCores;
+use sheaf_core::strands::{Cores, least_to_offer};
 use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
 use sheaf_core::table::{BadPiece, Overlaps, Table};
 use sheaf_core::tree::{RankAction, RankEvent, RankProtocol};
@@ -26,6 +28,7 @@ use crate::leader::Leader;
 use crate::leader_names::LeaderNames;
 use crate::loan::{Lender, LoanAccess, copy_overlaps};
 use crate::log::warn_of_short_lease;
+use crate::worker::Worker;
 use crate::{CallArguments, RankMemory, Settings};
 
 /// The pieces of the last call. An application usually repeats them, and then they are neither
@@ -51,6 +54,13 @@ pub struct Member {
     protocol: RankProtocol,
     link: Link,
     lender: Arc<Lender>,
+    worker: Arc<Worker>,
+    /// Whether its job has a whole aggregator on each node, whose work and memory its ranks can share.
+    may_work: bool,
+    /// Whether the application goes on computing during calls, and so needs its cores.
+    pub(crate) is_in_background: bool,
+    /// The cores that the leader takes it to have for such work.
+    offered: Option<Cores>,
     last_pieces: Option<LastPieces>,
     /// The node's leader, if it runs in this process.
     leader: Option<JoinHandle<()>>,
@@ -71,13 +81,26 @@ impl Member {
         }
         warn_of_short_lease(&context.cluster, settings);
         let lender = Lender::new(&context.host, context.cluster.stripe as usize);
+        let worker = Worker::new(&context.host, context.cluster.clone(), lender.clone());
         let name = sheaf_core::codec::encode(&(scope, &settings.job, &settings.node));
         let names = LeaderNames::new(xxh3_128(&name));
         let (link, Welcome { run, file_settings }, leader) =
-            greet_leader(&context, settings, names, lender.service()).await?;
+            greet_leader(&context, settings, names, lender.service(&worker.service())).await?;
         let Settings { rank, size, .. } = *settings;
-        let (protocol, last_pieces) = Default::default();
-        let mut member = Self { context, rank, run, protocol, link, lender, last_pieces, leader };
+        let mut member = Self {
+            may_work: context.cluster.aggregators.is_empty() && settings.memory_group.is_none(),
+            context,
+            rank,
+            run,
+            protocol: RankProtocol::default(),
+            link,
+            lender,
+            worker,
+            is_in_background: false,
+            offered: None,
+            last_pieces: None,
+            leader,
+        };
         let ticket = member.context.host.random();
         let mistake = mistake.or_else(|| settings.differ_from_leaders(&file_settings));
         let arrival = Arrive { rank, ticket, size, node_ranks: 1, mistake };
@@ -137,11 +160,24 @@ impl Member {
             Intent::Save { .. } | Intent::SaveArrays { .. } => LoanAccess::Read,
             Intent::Load { .. } => LoanAccess::Write,
         };
+        self.offer_cores(summary.bytes).await;
         let lender = self.lender.clone();
         let loan = lender.lend(self.next_attempt(), table.clone(), memory.clone(), access);
         let outcome = self.enter(Some(Ok(summary))).await;
         drop(loan);
+        self.worker.end_call();
         outcome.inspect(|_| copy_overlaps(&table, &*memory))
+    }
+
+    /// Tells the leader whether this rank can work in a call in which it has so many `bytes`.
+    async fn offer_cores(&mut self, bytes: u64) {
+        let is_large = bytes >= least_to_offer(&self.context.cluster);
+        let can_work = self.may_work && is_large && !self.is_in_background;
+        let offer = can_work.then(|| self.context.host.cores());
+        if std::mem::replace(&mut self.offered, offer) != offer {
+            // If the link has closed, entering the call notices that.
+            self.link.call(&OfferCores(offer)).await.ok();
+        }
     }
 
     /// Makes a collective call fail on all ranks, because of something wrong with this one.
@@ -194,11 +230,11 @@ impl Member {
             }
         };
         let LastPieces { table, summary, .. } = self.last_pieces.insert(last);
-        let inventory = match arguments {
-            CallArguments::SaveArrays { inventory, .. } => Some(Box::new(inventory.clone())),
+        let declaration = match arguments {
+            CallArguments::SaveArrays { declaration, .. } => Some(Box::new(declaration.clone())),
             _ => None,
         };
-        Ok((CallSummary { intent, inventory, ..summary.clone() }, table.clone()))
+        Ok((CallSummary { intent, declaration, ..summary.clone() }, table.clone()))
     }
 
     /// Sends one batch at a time, so that this takes little memory however long the list is.

@@ -13,6 +13,10 @@ pub trait RankMemory: Send + Sync {
     fn read(&self, position: u64, into: &mut [u8]);
     /// Copies bytes in. Never called in a save.
     fn write(&self, position: u64, from: &[u8]);
+    /// As [`Self::write`], in a call that has more bytes than any cache would keep.
+    fn write_past_cache(&self, position: u64, from: &[u8]) {
+        self.write(position, from);
+    }
 }
 
 /// Some of this process's memory, by its address, so that another thread can be told of it.
@@ -68,6 +72,42 @@ impl RankMemory for Borrowed {
         // SAFETY: the creator ensures that the position is valid, and `from` is the library's own
         // memory.
         unsafe { self.at(position).copy_from_nonoverlapping(from.as_ptr(), from.len()) }
+    }
+
+    /// An ordinary store first fetches the line of memory that it is about to overwrite.
+    #[cfg(target_arch = "x86_64")]
+    fn write_past_cache(&self, position: u64, from: &[u8]) {
+        use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
+        const LINE: usize = 64;
+        /// A shorter piece does not pay for its fence.
+        const LEAST: usize = 4 << 10;
+
+        if from.len() < LEAST {
+            return self.write(position, from);
+        }
+        let (head, rest) = from.split_at(self.at(position).addr().wrapping_neg() % LINE);
+        let (lines, tail) = rest.split_at(rest.len() / LINE * LINE);
+        self.write(position, head);
+        self.write(position + (head.len() + lines.len()) as u64, tail);
+        let to = self.at(position + head.len() as u64).cast::<__m128i>();
+        // SAFETY: as for `write`. `to` is aligned, and the fence comes before any other access.
+        unsafe {
+            for (index, word) in lines.chunks_exact(size_of::<__m128i>()).enumerate() {
+                _mm_stream_si128(to.add(index), _mm_loadu_si128(word.as_ptr().cast()));
+            }
+            _mm_sfence();
+        }
+    }
+}
+
+#[test]
+fn a_write_past_the_cache_changes_just_its_bytes_at_any_alignment() {
+    for (position, length) in (0..70).zip((4090..).step_by(3)) {
+        let from: Vec<_> = (0..length).map(|at| (at % 251) as u8 + 1).collect();
+        let mut bytes = vec![0; 5000];
+        let memory = Borrowed { start: bytes.as_mut_ptr().expose_provenance() };
+        memory.write_past_cache(position as u64, &from);
+        assert!(bytes == [vec![0; position], from, vec![0; 5000 - position - length]].concat());
     }
 }
 

@@ -26,6 +26,11 @@ pub trait SegmentReader: Send + Sync {
         place: Option<Buffer>,
     ) -> Result<Vec<Bytes>, SheafError>;
 
+    /// Whether `blob` is read through the page cache, and so by the reader's own core.
+    async fn is_copied(&self, _blob: &Blob) -> bool {
+        false
+    }
+
     /// All of an index or a manifest.
     async fn read_whole(&self, blob: &Blob) -> Result<Vec<u8>, SheafError>;
 
@@ -73,12 +78,24 @@ pub trait SegmentWriter: Send + Sync {
         self.put(bytes).await
     }
 
+    /// Whether it writes through the page cache, and so with the writer's own core. Only a writer that
+    /// has bytes to store may ask, since this may create its file.
+    async fn is_copying(&self) -> Result<bool, SheafError> {
+        Ok(false)
+    }
+
     /// Ends the writing, and gives every part that was written to. In a folder their bytes are now
     /// durable. On servers they are not until the coordinator has had them sealed.
     async fn close(&self) -> Result<Vec<Part>, SheafError>;
 
     /// The bytes in a stripe, by which limits on memory are scaled.
     fn stripe(&self) -> u64;
+
+    /// How many windows to give it before it has stored one. A writer that may be stuck from its start
+    /// must not take all the memory that its node has for windows.
+    fn windows_on_trust(&self) -> usize {
+        usize::MAX
+    }
 
     /// How many bytes it has sent.
     fn traffic(&self) -> u64;

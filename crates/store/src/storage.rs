@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use sheaf_core::folder::Format;
 use sheaf_core::roster::Roster;
-use sheaf_core::{ObjectId, ServerId};
+use sheaf_core::{AttemptId, Epoch, ObjectId, ServerId};
 use sheaf_net::Host;
 
 use crate::{Folder, OthersWait, Reader, SegmentReader, SegmentWriter, Servers, Writer};
@@ -19,12 +20,16 @@ pub struct WriteOptions {
     pub format: Format,
     /// Servers that must not be written to.
     pub avoid: BTreeSet<ServerId>,
+    /// Those of them that are tried all the same if no group can do without them.
+    pub restarting: BTreeSet<ServerId>,
     /// Parity stripes in each group.
     pub parity: u8,
     /// Servers that can fail together, whatever the cluster file says.
     pub shared_domains: Roster,
     /// Whether full servers may be worked around with narrower groups.
     pub may_narrow: bool,
+    /// Whether nothing that the writer has stored is ever used, once one of its calls has been dropped.
+    pub may_abandon: bool,
 }
 
 /// Where bytes are kept.
@@ -45,6 +50,11 @@ pub trait Storage: Send + Sync {
 
     /// A writer of `object`.
     fn writer(&self, object: ObjectId, options: WriteOptions) -> Arc<dyn SegmentWriter>;
+
+    /// Which object of a grant has waited longest for one call to a file system, and how long.
+    fn longest_call(&self, _: AttemptId, _: Epoch) -> Option<(ObjectId, Duration)> {
+        None
+    }
 }
 
 /// The folder that `host` saves to, or else these `servers`.
@@ -66,7 +76,11 @@ impl Storage for Folder {
     }
 
     fn writer(&self, object: ObjectId, options: WriteOptions) -> Arc<dyn SegmentWriter> {
-        Self::writer(self, &options.dir, object, options.format)
+        self.new_writer(&options.dir, object, options.format, options.may_abandon)
+    }
+
+    fn longest_call(&self, attempt: AttemptId, epoch: Epoch) -> Option<(ObjectId, Duration)> {
+        Self::longest_call(self, attempt, epoch)
     }
 }
 
@@ -82,6 +96,7 @@ impl Storage for Arc<Servers> {
 
     fn writer(&self, object: ObjectId, options: WriteOptions) -> Arc<dyn SegmentWriter> {
         let writer = Writer::new(self, object, options.avoid)
+            .falling_back_on(options.restarting)
             .with_parity(options.parity)
             .with_domains(options.shared_domains);
         Arc::new(writer.narrowing(options.may_narrow))

@@ -11,7 +11,7 @@ use sheaf_catalog::{Selector, Swap};
 use sheaf_core::codec::{checksum, decode, encode};
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Manifest};
-use sheaf_core::message::{Identify, Renew, Request, aggregator, job, server, watch};
+use sheaf_core::message::{Identify, Renew, Request, aggregator, job, post, rank, server, watch};
 use sheaf_core::placement::Placement;
 use sheaf_core::{Cluster, catalog_log, records, timeouts};
 use sheaf_format::Stored;
@@ -89,7 +89,10 @@ const DECODERS: &[fn(&[u8])] = decoders! {
         job::Greet, job::JoinTree, job::Attach, job::Arrive, job::Describe, job::Enter, job::CallStarted,
         job::TakeCensus, job::RunLost, job::Leave, job::List, job::Pull, job::Deliver, job::PingRanks,
         job::PullWindow, job::DeliverWindow, job::CopyShared, job::Reattach, job::PingLeader,
-        job::RollCall,
+        job::RollCall, rank::OfferCores, rank::RunStrand, rank::StrandProgress, rank::FillWindow,
+        aggregator::Appoint, aggregator::IntroduceMember, aggregator::PassOn, aggregator::FindMembersLateFile,
+        aggregator::FindLateFile,
+        post::HandOver, post::Relay, post::PaintRank, post::ClearRank,
         server::Write, server::Read, server::Seal, server::Confirm, server::Scrub, server::Fence,
         server::Replicate, server::ExpectServer, server::DescribeCopy, server::FetchCopy,
         server::LocateCopy, server::Inventory, server::Delete, server::Probe, Swap,

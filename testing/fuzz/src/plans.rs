@@ -78,7 +78,7 @@ fn demand(choices: &mut Choices) -> Option<CallSummary> {
         bytes: 1,
         pieces: 1,
         sketch,
-        inventory: None,
+        declaration: None,
     };
     let hostile = choices.corrupt(&honest);
     hostile.clone().merge(hostile).ok()
@@ -107,7 +107,7 @@ pub fn plans(choices: &mut Choices) {
         (0..cells.len() as u32).map(|at| census.cells.remove(&at).unwrap_or_default()).collect();
     let declared: Vec<_> = cells.iter().copied().zip(cell_stats.clone()).collect();
     gather::gather(&small_cluster(1), Domains::Gather, &declared, &census.holdings);
-    gather::checks(&small_cluster(1), &declared);
+    gather::checks(&small_cluster(1), &declared, false);
     gather::coarsen(&small_cluster(1), &declared);
     let compactions = plan_compactions(&small_cluster(1), &old, &declared);
     let new = stack(&old, &compactions, cells.iter().map(|cell| Band::whole(segment(0, *cell))));
@@ -156,6 +156,6 @@ fn move_parcels(window: &Window, limits: Limits) {
     for parcel in window.parcels(100, 0) {
         let mut bytes = vec![0; parcel.bytes];
         parcel.gather(&buffer, &mut bytes);
-        parcel.scatter(&bytes, &mut buffer);
+        parcel.for_each_piece(|from, to| buffer[to].copy_from_slice(&bytes[from]));
     }
 }

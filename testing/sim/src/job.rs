@@ -92,6 +92,13 @@ impl Job {
                 let ranks = plans.first().map_or(1, |plan| plan.layout.len());
                 (0..ranks).map(|rank| rank / 2).collect()
             }
+            Script::Drawn(..) if world.has_large_shares() => {
+                rng.pick(&[&[0, 0][..], &[0, 0, 0], &[0, 0, 1], &[0, 1, 0, 1]]).to_vec()
+            }
+            Script::Drawn(..) if world.has_many_nodes() => {
+                let nodes = rng.pick(&[3, 4, 5, 7, 10]);
+                (0..nodes + rng.below(3)).map(|rank| rank % nodes).collect()
+            }
             Script::Drawn(..) if rng.one_in(150) => {
                 world.count("trees of two levels");
                 (0..36).collect()
@@ -112,6 +119,8 @@ impl Job {
                 Domains::Gather,
             ]),
         );
+        let domains = if world.has_large_shares() { Domains::Local } else { domains };
+        let domains = if world.has_many_nodes() { Domains::Gather } else { domains };
         tracing::info!("lane {lane} starts a job, with ranks on nodes {nodes:?}");
         let world = world.clone();
         let job = Arc::new(Self {
@@ -357,6 +366,7 @@ impl Job {
         let newest = history.readable(&file.name).pop();
         let (last, old_size) =
             newest.map_or((0, None), |image| (image.number.0, Some(image.size())));
+        let saves = if self.world.has_many_nodes() { saves / 2 } else { saves };
         let is_save = rng.below(8) < saves || (last == 0 && !rng.one_in(8));
         let resized = || rng.within(0..=file.limit);
         let size = old_size.filter(|_| !is_save || !rng.one_in(3)).unwrap_or_else(resized);
@@ -371,12 +381,30 @@ impl Job {
             Verb::Load(rng.one_in(2).then_some(Checkpoint(number)))
         };
         let mut plan = Plan { file, verb, size, layout, defect: None, salt: rng.any() };
+        if self.world.has_many_nodes() && is_save && last > 0 {
+            self.keep_gathered(&mut plan);
+        }
         match rng.below(16) {
             0 if is_save => plan.spoil(rng),
             1..5 => self.repeat_layout(&mut plan),
+            5..12 if self.world.has_large_shares() => self.repeat_layout(&mut plan),
             _ => {}
         }
         plan
+    }
+
+    /// Makes a save either gather anew, or so small that it leaves most of a gathered layer uncompacted.
+    fn keep_gathered(&self, plan: &mut Plan) {
+        let rng = &self.world.rng;
+        match &mut plan.verb {
+            Verb::Save { inherit, .. } if rng.one_in(3) => *inherit = false,
+            _ => {
+                for ranges in &mut plan.layout {
+                    ranges.truncate(rng.below(2));
+                    ranges.iter_mut().for_each(|range| range.end = range.end.min(range.start + 8));
+                }
+            }
+        }
     }
 
     /// Applications often ask for the same pieces call after call.

@@ -23,6 +23,8 @@ pub async fn run_lane(world: &Arc<World>, lane: usize, files: &[File]) {
     let saves = if lane == 0 { 6 } else { rng.pick(&[0, 4, 7]) };
     for _ in 0..rng.pick(&[1, 1, 2]) {
         let calls = if rng.one_in(100) { 20 } else { 1 + rng.below(4) };
+        // A restart comes after a save, and one with layers after two.
+        let calls = if world.has_many_nodes() { calls + 3 } else { calls };
         let job = Job::start(world, lane, Script::Drawn(files.to_vec(), calls, saves));
         job.is_ending().await;
         jobs.push(job);

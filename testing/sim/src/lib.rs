@@ -36,6 +36,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::fmt;
 use std::panic::{self, AssertUnwindSafe};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
@@ -109,8 +110,22 @@ pub enum Scenario {
     Crawling,
     /// Jobs and drafts under faults, on a cluster with groups of 16+2.
     Wide,
+    /// As `Jobs`, where ranks have so many bytes that they write and read them in strands.
+    Strands,
+    /// The same in a folder, where ranks also fill windows.
+    FolderStrands,
+    /// As `Jobs`, where many nodes gather their saves, and restart on other grids.
+    Regrid,
+    /// The same in a folder.
+    FolderRegrid,
     /// A server is lost or crawls in the middle of a large save, which must not take much longer.
     LostServer,
+    /// As `LostServer`, where every disk has a long queue.
+    LongQueues,
+    /// The servers are restarted one at a time, at any pace. No call may fail.
+    RollingRestart,
+    /// As `RollingRestart`, where each server is restarted once under each job.
+    OneRoll,
     /// A node is cut off from the aggregators, which must go on with the other nodes.
     SilentNode,
     /// A job's nodes are out in turn, or their connections are reset or stuck, or one of them dies.
@@ -267,7 +282,10 @@ pub fn simulate(
         }
         Scenario::StalledJobs => scripted::stalled_jobs::shrink(&mut cluster),
         Scenario::PausedRank if rng.one_in(3) => cluster.aggregators.clear(),
+        Scenario::Strands | Scenario::Regrid => cluster.aggregators.clear(),
         Scenario::Segments
+        | Scenario::FolderStrands
+        | Scenario::FolderRegrid
         | Scenario::Rivals
         | Scenario::SegmentsCloses
         | Scenario::FailingTwice
@@ -296,6 +314,10 @@ pub fn simulate(
         }
         Scenario::Wide => world::widen(&mut cluster, &rng),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&rng),
+        Scenario::LongQueues => cluster = scripted::lost_server::wide_cluster(),
+        Scenario::RollingRestart | Scenario::OneRoll => {
+            cluster = scripted::rolling_restart::cluster(&rng)
+        }
         Scenario::OldDisk => cluster = scripted::recovery::small_cluster(&rng, &cluster),
         Scenario::Racks | Scenario::OldRacks => world::fill_racks(&mut cluster, &rng),
         Scenario::LostChanges => cluster = scripted::lost_changes::cluster(&rng, &cluster),
@@ -324,6 +346,10 @@ pub fn simulate(
         cluster.aggregators.clear();
     }
     let world = World::new(rng, Arc::new(cluster), bug);
+    let has_large_shares = matches!(scenario, Scenario::Strands | Scenario::FolderStrands);
+    world.has_large_shares.store(has_large_shares, Relaxed);
+    let has_many_nodes = matches!(scenario, Scenario::Regrid | Scenario::FolderRegrid);
+    world.has_many_nodes.store(has_many_nodes, Relaxed);
     let logger = |level| {
         let logger = tracing_subscriber::fmt().with_max_level(level).with_target(false);
         tracing::subscriber::set_default(logger.with_timer(LogPrefix(world.clone())).finish())

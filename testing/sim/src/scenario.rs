@@ -17,8 +17,8 @@ use crate::pattern::File;
 use crate::phase::Phase;
 use crate::scripted::{
     crawling, dead_aggregators, disk_losses, inherited_rot, lost_changes, lost_rebuild,
-    lost_server, no_catalog, no_quorum, outages, paused_rank, recovery, silent_node, stalled_jobs,
-    too_few, unverified,
+    lost_server, no_catalog, no_quorum, outages, paused_rank, recovery, rolling_restart,
+    silent_node, stalled_jobs, too_few, unverified,
 };
 use crate::times::{FOR_EVER, START_UP};
 use crate::world::{Lustre, Site, Trigger, World};
@@ -104,7 +104,7 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
     let rng = &world.rng;
     let names = rng.pick(&[&["climate"][..], &["climate"], &["climate", "ocean"]]);
     // Groups that are twice as wide need files that are twice as long.
-    let unit = world.cluster.stripe * if scenario == Scenario::Wide { 2 } else { 1 };
+    let unit = world.file_unit() * if scenario == Scenario::Wide { 2 } else { 1 };
     let files: Vec<_> = names.iter().map(|name| File::draw(rng, name, unit)).collect();
     match scenario {
         Scenario::DiskLosses => return disk_losses::play(world, host, &files[0]).await,
@@ -117,6 +117,9 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         }
         Scenario::InheritedRot => return inherited_rot::play(world).await,
         Scenario::LostServer => return lost_server::play(world, host).await,
+        Scenario::LongQueues => return lost_server::behind_long_queues(world, host).await,
+        Scenario::RollingRestart => return rolling_restart::play(world, host, true).await,
+        Scenario::OneRoll => return rolling_restart::play(world, host, false).await,
         Scenario::SilentNode => return silent_node::play(world, host).await,
         Scenario::Outages => return outages::play(world).await,
         Scenario::Reboot => return outages::reboot(world).await,

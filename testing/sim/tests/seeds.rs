@@ -60,10 +60,55 @@ fn every_promise_holds_with_the_widest_groups() {
 }
 
 #[test]
+fn every_promise_holds_when_ranks_move_their_own_bytes() {
+    let listed = "\
+        strands saved, strands loaded, checks for overlaps, revoked, status Ok, status Invalid, \
+        injected at Step(RankCopying), injected at Step(WindowFilled)";
+    holds(Scenario::Strands, SEEDS / 16, &format!("{listed}, rebuilt, replaced in the job"));
+    holds(Scenario::FolderStrands, SEEDS / 16, &format!("{listed}, windows filled by ranks"));
+}
+
+#[test]
+fn every_promise_holds_in_restarts_on_other_grids() {
+    let listed = "\
+        scattered, updates scattered, cleared before scattering, letters relayed, revoked, \
+        granted through deputies, fault Cut, fault Kill, fault Pause, status Ok, status PeerLost, \
+        injected at Step(RankCopying), injected at Step(WindowFilled)";
+    holds(Scenario::Regrid, SEEDS / 24, listed);
+    holds(Scenario::FolderRegrid, SEEDS / 24, listed);
+}
+
+#[test]
 fn a_lost_or_crawling_server_adds_little_to_a_save() {
     let listed =
         "timed Restart, timed PowerLoss, timed Isolation, timed Crawl, aggregated in the job";
     holds(LostServer, 48, listed);
+}
+
+/// Only the disk that crawls is a known issue. A server that is lost must be in time.
+#[test]
+#[should_panic = "known issue"]
+fn a_lost_or_crawling_server_adds_little_to_a_save_whose_disks_have_long_queues() {
+    let late = sweep(Scenario::LongQueues, common::seeds(48), None, usize::MAX).violations;
+    assert!(late.values().all(|it| it.description.starts_with("Crawl made")), "{late:?}");
+    assert!(late.is_empty(), "known issue: {late:?}");
+}
+
+/// The next test judges how long the calls take.
+#[test]
+fn restarting_each_server_in_turn_fails_no_call() {
+    let mut sweep = sweep(Scenario::OneRoll, common::seeds(100), None, usize::MAX);
+    assert!(sweep.coverage.contains_key("rebuilt"));
+    sweep.violations.retain(|_, violation| !violation.description.starts_with("a call took"));
+    assert!(sweep.violations.is_empty(), "{:?}", sweep.violations);
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn every_call_succeeds_within_30_s_even_if_the_roll_never_ends() {
+    let late = sweep(Scenario::RollingRestart, common::seeds(100), None, usize::MAX).violations;
+    assert!(late.values().all(|violation| violation.promise == Promise::Progress), "{late:?}");
+    assert!(late.is_empty(), "known issue: {late:?}");
 }
 
 #[test]

@@ -2,13 +2,18 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_core::image::{LostParts, Segment};
-use sheaf_core::message::aggregator::{AggregatorError, Done, Introduce, RunTask, Task};
+use sheaf_core::message::aggregator::{
+    AggregatorError, Done, FindLateFile, Introduce, RunTask, Task,
+};
+use sheaf_core::message::post::Pass;
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
-use sheaf_core::{NodeId, SheafError, Status, Traffic, timeouts};
+use sheaf_core::scatter::Groups;
+use sheaf_core::{NodeId, ObjectId, SheafError, Status, Traffic, timeouts};
 use sheaf_net::{Incoming, Link, Step};
 use sheaf_store::{OthersWait, SegmentReader, SegmentWriter};
 
@@ -16,7 +21,9 @@ use crate::local::HomeNode;
 use crate::meter::{ByteCounter, Meter};
 use crate::nodes::Nodes;
 use crate::resources::Resources;
+use crate::scatter::Scattering;
 use crate::stall::TaskGuard;
+use crate::strands::StrandedTask;
 use crate::turns::{Applicant, Pace, Turn};
 use crate::walker::Walker;
 use crate::{load, save};
@@ -63,7 +70,12 @@ impl Aggregator {
         if runs.iter().any(|(known, _)| *known == link) {
             return;
         }
-        runs.push((link.clone(), Arc::new(nodes)));
+        let nodes = Arc::new(nodes);
+        let own = request.0.iter().position(|node| self.home.local_node(node).is_some());
+        if let (Some(post), Some(own)) = (&self.home.post, own) {
+            post.introduce(nodes.clone(), NodeId(own as u32));
+        }
+        runs.push((link.clone(), nodes));
         let all = self.runs.clone();
         let forget = async move {
             link.closed().await;
@@ -121,12 +133,29 @@ impl Aggregator {
         let task = async {
             let walker = |cell| {
                 let reader = self.resources.reader(request, self.others_have_tasks(nodes));
-                Walker::new(&self.resources, request, cell, reader, nodes, holders, counter.clone())
+                Walker::new(
+                    &self.resources,
+                    request,
+                    cell,
+                    reader,
+                    nodes,
+                    holders.clone(),
+                    counter.clone(),
+                )
             };
+            if let Some(task) = StrandedTask::of(&self.resources, request, nodes, &counter) {
+                return task.run(&walker).await;
+            }
             match &*request.task {
-                Task::Save(cell) => save::save(walker(cell), request).await,
-                Task::Load(cell) => load::load(walker(cell)).await,
-                Task::Check(cell) => save::check(walker(cell)).await,
+                Task::Save(cell) => save::save(walker(cell).into(), request, 0).await,
+                Task::Load(cell) => load::load(walker(cell).into()).await,
+                Task::Check(cell) => save::check(walker(cell).into()).await,
+                Task::Scatter(cell, pass, pages) => {
+                    self.scattering(request, nodes, *pass, &counter)?.scatter(cell, pages).await
+                }
+                Task::Clear(_, pass) => {
+                    self.scattering(request, nodes, *pass, &counter)?.clear(&holders).await
+                }
                 Task::Rebuild(segment, lost) => {
                     self.rebuild(request, nodes, segment, lost, counter).await
                 }
@@ -207,6 +236,26 @@ impl Aggregator {
         nodes.ok_or_else(not_introduced)
     }
 
+    fn scattering(
+        &self,
+        request: &RunTask,
+        nodes: &Arc<Nodes>,
+        pass: Pass,
+        counter: &ByteCounter,
+    ) -> Result<Arc<Scattering>, AggregatorError> {
+        let outside = || AggregatorError::Node("only an aggregator in the job can scatter".into());
+        Ok(Arc::new(Scattering {
+            resources: self.resources.clone(),
+            post: self.home.post.clone().ok_or_else(outside)?,
+            reader: self.resources.reader(request, self.others_have_tasks(nodes)),
+            attempt: request.attempt,
+            pass,
+            groups: Groups::of(nodes.count()),
+            counter: counter.clone(),
+            done: Mutex::default(),
+        }))
+    }
+
     async fn rebuild(
         &self,
         request: &RunTask,
@@ -224,6 +273,10 @@ impl Aggregator {
         counter.count(segment.bytes);
         let traffic = Traffic { exchange: 0, storage: reader.traffic() + writer.traffic() };
         Ok(Done { segments: vec![rebuilt], bytes: 0, traffic })
+    }
+
+    pub fn late_file(&self, request: &FindLateFile) -> Option<(ObjectId, Duration)> {
+        self.resources.storage().longest_call(request.attempt, request.epoch)
     }
 
     pub async fn probe(self: Arc<Self>, _: Incoming<ProbeAggregator>) -> Activity {

@@ -70,6 +70,7 @@ impl Leader {
         Answer {
             reply: Ok(()),
             permit: None,
+            checksum: None,
             bulk: vec![Bytes::from(vec![0; (end - start - 1) as usize])],
         }
     }
@@ -87,6 +88,7 @@ fn request_for(attempt: AttemptId, task: Task, goal: u64) -> RunTask {
         attempt,
         epoch: Epoch(1),
         avoid: Default::default(),
+        restarting: Default::default(),
         parity: 1,
         shared_domains: Default::default(),
         may_narrow: false,
@@ -136,7 +138,12 @@ impl Run {
     }
 
     async fn task(&self, call: u64, kind: fn(Cell) -> Task) -> Result<Done, AggregatorError> {
-        let cell = Cell { range: CELL, nodes: self.nodes.clone(), image: Default::default() };
+        let cell = Cell {
+            range: CELL,
+            nodes: self.nodes.clone(),
+            image: Default::default(),
+            in_strands: false,
+        };
         let attempt = AttemptId { run: self.id, call: Call(call) };
         self.link.call(&request_for(attempt, kind(cell), self.goal)).await.unwrap()
     }
@@ -269,7 +276,12 @@ async fn recalls_among_seven_calls(bytes: u64) -> usize {
     let (turns, meter) = (Turns::new(6), Meter::new(&host));
     let second = Duration::from_secs(1);
     let is_recalled = async |run| {
-        let cell = Cell { range: CELL, nodes: NodeSet::default(), image: Default::default() };
+        let cell = Cell {
+            range: CELL,
+            nodes: NodeSet::default(),
+            image: Default::default(),
+            in_strands: false,
+        };
         let attempt = AttemptId { run: RunId(run), call: Call(1) };
         let metered = meter.begin(&request_for(attempt, Task::Check(cell), 1 << 40));
         let least_pace = Pace { bytes: 100, time: second };

@@ -2,6 +2,7 @@
 
 mod assign;
 mod fencer;
+mod late_files;
 #[cfg(test)]
 mod tests;
 
@@ -14,12 +15,15 @@ use futures::StreamExt;
 use futures::future::{AbortHandle, abortable};
 use futures::stream::FuturesUnordered;
 use sheaf_core::durable::FIRST_RANK_EPOCH;
-use sheaf_core::message::aggregator::{AggregatorError, Done, RunTask, Task, TaskResult};
+use sheaf_core::message::aggregator::{
+    AggregatorError, Done, FindLateFile, RunTask, Task, TaskResult,
+};
 use sheaf_core::plan::{Domains, Grant, Schedule};
 use sheaf_core::retry::{TaskTries, may_pass};
 use sheaf_core::{Epoch, SheafError, Status};
 
 use self::fencer::Fencer;
+use self::late_files::LateFiles;
 use crate::attempt::Attempt;
 use crate::events;
 use crate::task::PlannedTask;
@@ -33,6 +37,7 @@ struct Dispatch<'d, 'a> {
     /// For each running grant, the handle that withdraws its request.
     withdrawals: BTreeMap<Epoch, AbortHandle>,
     fencer: Fencer,
+    late_files: Option<LateFiles>,
     tries: TaskTries,
     /// The tasks that the servers have failed, and that must still be done.
     failed_by_servers: BTreeSet<usize>,
@@ -61,6 +66,7 @@ impl Attempt<'_> {
             started: self.context.host.now(),
             goal: self.goal(tasks),
             fencer: Fencer::new(self.context, self.id),
+            late_files: LateFiles::of(self, tasks),
             attempt: self,
             tasks,
             results: vec![None; tasks.len()],
@@ -106,6 +112,7 @@ impl Dispatch<'_, '_> {
     async fn run(&mut self) -> Result<(), SheafError> {
         let (host, pool) = (&self.attempt.context.host, self.attempt.pool);
         let mut running = FuturesUnordered::new();
+        let mut questions = FuturesUnordered::new();
         while !self.schedule.is_done() && self.gave_up.is_none() {
             while let Some(grant) = self.next_grant() {
                 let request = self.request(grant);
@@ -114,7 +121,14 @@ impl Dispatch<'_, '_> {
                 running.push(async move { (grant, answer.await) });
             }
             let now = host.now();
-            let wake = self.schedule.next_wake(now).map_or(self.attempt.silence, |wake| wake - now);
+            for grant in self.grants_to_ask_about(now) {
+                let request = FindLateFile { attempt: self.attempt.id, epoch: grant.epoch };
+                let answer = pool.find_late_file(grant.aggregator, request);
+                questions.push(async move { (grant, answer.await) });
+            }
+            let next_check = self.late_files.as_ref().map(|files| files.next_check);
+            let wake = self.schedule.next_wake(now).into_iter().chain(next_check).min();
+            let wake = wake.map_or(self.attempt.silence, |wake| wake - now);
             tokio::select! {
                 biased;
                 fenced = self.fencer.fenced() => {
@@ -126,6 +140,7 @@ impl Dispatch<'_, '_> {
                         self.answered(grant, answer)?;
                     }
                 }
+                Some((grant, answer)) = questions.next() => self.restart_if_late(grant, answer),
                 () = host.sleep(wake) => {}
             }
         }
@@ -138,7 +153,10 @@ impl Dispatch<'_, '_> {
         let most = match self.attempt.yielding.map(|yielding| yielding.load(Relaxed)) {
             Some(true) => 1,
             Some(false) => self.attempt.pool.aggregators.len() + 1,
-            None => usize::MAX,
+            None => self
+                .attempt
+                .restarts
+                .most_tasks(&self.attempt.context.cluster, self.attempt.pool.aggregators.len()),
         };
         if self.schedule.running().len() >= most || self.attempt.cleanup.is_running() {
             return None;
@@ -153,6 +171,7 @@ impl Dispatch<'_, '_> {
             attempt: self.attempt.id,
             epoch: grant.epoch,
             avoid: self.attempt.servers_to_avoid(),
+            restarting: self.attempt.restarting_servers(),
             parity: self.attempt.policy.parity,
             shared_domains: self.attempt.policy.roster.shared_domains(),
             may_narrow: self.attempt.cleanup.has_run(),
@@ -196,6 +215,10 @@ impl Dispatch<'_, '_> {
             let node = self.tasks[grant.task].stats.sole_holder();
             events::task_done(self.attempt.id, grant, node, done.bytes, self.started..now);
             self.attempt.report.traffic += done.traffic;
+            self.attempt.seal_ahead(done);
+            if let Some(files) = &mut self.late_files {
+                files.finished(grant, &self.tasks[grant.task], now);
+            }
             let (bytes, last) = self.output.entry(grant.aggregator).or_default();
             (*bytes, *last) = (*bytes + done.bytes, now);
             self.tries.works(grant.aggregator);

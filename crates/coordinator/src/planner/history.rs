@@ -101,7 +101,7 @@ impl File {
     /// The tasks of a read, which must fit in frames.
     fn read(&self, ranges: &[ByteRange]) -> Vec<PlannedTask> {
         let tasks = Job(ranges.to_vec()).plan(async |planner, sketch| {
-            planner.load(sketch, self.size, self.image.clone()).await
+            planner.load(sketch, self.size, self.image.clone(), Pass(1)).await.remove(0).tasks
         });
         fit_in_frames(&tasks);
         tasks
@@ -164,4 +164,16 @@ fn tasks_that_were_joined_are_divided_again_and_still_cover_their_range() {
         (range.start == end).then_some(range.end)
     };
     assert_eq!(tasks.iter().try_fold(0, next), Some(range.end));
+}
+
+#[test]
+fn a_task_for_a_range_of_the_widest_band_fits_in_a_frame() {
+    let file = File::gathered(4096 + 1024, 4096 + 1024, 2);
+    let range = ByteRange::at(0, file.size);
+    let image = file.image.without_parts();
+    let task = PlannedTask::for_range(Task::Load, range, CellStats::default(), image);
+    for part in task.divided(&cluster(10, 16)) {
+        // The rest is for 1,024 segments that start within the range.
+        assert!(encode(&part.task).len() < MAX_HEAD * 5 / 6);
+    }
 }

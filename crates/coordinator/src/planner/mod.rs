@@ -1,13 +1,16 @@
 //! Turning a call into tasks for the aggregators: by gathering on each node, or by the exchange.
 
+mod scattering;
+
 use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
 use sheaf_core::image::Manifest;
 use sheaf_core::layers::{Compaction, plan_compactions};
-use sheaf_core::message::aggregator::Task;
+use sheaf_core::message::aggregator::{Cell, Task};
 use sheaf_core::message::job::TakeCensus;
+use sheaf_core::message::post::Pass;
 use sheaf_core::plan::gather::{self, Holdings};
 use sheaf_core::plan::{self, CellStats, Census, Domains, Sketch};
-use sheaf_core::{ByteRange, Cluster};
+use sheaf_core::{ByteRange, Cluster, scatter};
 
 use crate::task::PlannedTask;
 use crate::tree::JobTree;
@@ -33,6 +36,22 @@ pub struct SavePlan {
     pub fingerprint: Option<Fingerprint>,
 }
 
+/// Tasks of a read, which must all be done before those of the next pass begin.
+pub struct LoadPass {
+    pub tasks: Vec<PlannedTask>,
+    pub moves: Moves,
+}
+
+/// How many bytes some tasks must take from the ranks, or give to them.
+#[derive(Clone, Copy)]
+pub enum Moves {
+    /// All that the ranks have declared.
+    All,
+    Exactly(u64),
+    /// Those that one layer happens to hold.
+    Some,
+}
+
 impl Planner<'_> {
     /// Plans a save of a file of `size` bytes over the image `old`. `checked` is the fingerprint of
     /// an earlier save that had no overlaps.
@@ -47,16 +66,23 @@ impl Planner<'_> {
         let whole_file = self.key_for(&old).fingerprint([ByteRange::new(0, size)]);
         let fingerprint = gather::fingerprint(&holdings);
         let was_saved = fingerprint.is_some_and(|pieces| old.drop_layer_of(pieces));
+        let stranded = gather::in_strands(self.cluster, self.domains, &cells, &holdings);
+        let in_strands = stranded.is_some();
+        let by_node = || gather::gather(self.cluster, self.domains, &cells, &holdings);
         // Compaction merges old layers with the pieces of all nodes, which only the exchange does.
         if old.layers.is_empty()
-            && let Some(gathered) = gather::gather(self.cluster, self.domains, &cells, &holdings)
+            && let Some(gathered) = stranded.or_else(by_node)
         {
             let tiles_the_file = fingerprint == Some(whole_file);
             let checks = match tiles_the_file || was_saved || fingerprint == checked {
                 true => Vec::new(),
-                false => gather::checks(self.cluster, &cells),
+                false => gather::checks(self.cluster, &cells, in_strands),
             };
-            let save = |cell| PlannedTask::for_node(Task::Save, cell, Manifest::default());
+            let kind: fn(Cell) -> Task = match in_strands {
+                true => |cell| Task::Save(Cell { in_strands: true, ..cell }),
+                false => Task::Save,
+            };
+            let save = |cell| PlannedTask::for_node(kind, cell, Manifest::default());
             let check = |(range, stats)| {
                 PlannedTask::for_range(Task::Check, range, stats, Manifest::default())
             };
@@ -100,20 +126,34 @@ impl Planner<'_> {
         SavePlan { tasks, old, compactions, fingerprint: None }
     }
 
-    /// Plans a read of `image`, which has `size` bytes.
-    pub async fn load(&self, sketch: Sketch, size: u64, image: Manifest) -> Vec<PlannedTask> {
+    /// Plans a read of `image`, which has `size` bytes. No pass of the call may have had a number from
+    /// `first_pass` on.
+    pub async fn load(
+        &self,
+        sketch: Sketch,
+        size: u64,
+        image: Manifest,
+        first_pass: Pass,
+    ) -> Vec<LoadPass> {
         let image = image.without_parts();
+        let in_one_pass = |tasks| vec![LoadPass { tasks, moves: Moves::All }];
         if let Some(tasks) = self.load_node_by_node(size, &image).await {
-            return tasks;
+            return in_one_pass(tasks);
         }
         let (mut cells, _) = self.cut_and_count(sketch, &image, size).await;
+        if matches!(self.domains, Domains::Local | Domains::Gather)
+            && self.tree.has_memory_to_scatter()
+            && let Some(plan) = scatter::plan(self.cluster, &image, &cells)
+        {
+            return self.scattered(plan, first_pass);
+        }
         if image.is_interleaved() {
             cells = gather::coarsen(self.cluster, &cells);
         }
         let load =
             |(range, stats)| PlannedTask::for_range(Task::Load, range, stats, image.cut_to(range));
         cells.retain(|(_, stats)| stats.bytes > 0);
-        self.divided(cells.into_iter().map(load))
+        in_one_pass(self.divided(cells.into_iter().map(load)))
     }
 
     /// Plans a read in which each node asks for what one node saved, if this is such a read.
@@ -124,7 +164,8 @@ impl Planner<'_> {
         let bands = gather::bands_of(image, size)?;
         let request = TakeCensus { cells: bands.clone(), key: self.key_for(image) };
         let cells = gather::mirror(image, &bands, self.tree.census(request).await)?;
-        let load = |(cell, image)| PlannedTask::for_node(Task::Load, cell, image);
+        let kind = |cell| Task::Load(Cell { in_strands: true, ..cell });
+        let load = |(cell, image)| PlannedTask::for_node(kind, cell, image);
         Some(self.divided(cells.into_iter().map(load)))
     }
 

@@ -49,6 +49,10 @@ impl<T: Counted> JobTree for T {
         unreachable!("the planner only counts")
     }
 
+    fn has_memory_to_scatter(&self) -> bool {
+        true
+    }
+
     fn renewers(&self, _: AttemptId) -> Vec<Proxy<'_>> {
         unreachable!("the planner only counts")
     }
@@ -77,7 +81,7 @@ impl Job {
 
     fn load(&self, image: Manifest) -> Vec<PlannedTask> {
         self.plan(Domains::Local, async |planner, sketch| {
-            planner.load(sketch, self.bytes, image).await
+            planner.load(sketch, self.bytes, image, Pass(1)).await.remove(0).tasks
         })
     }
 }
@@ -117,6 +121,18 @@ fn a_small_save_is_exchanged_unless_the_user_asks_for_gathering() {
     assert!(!gathers(&small.first_save(Domains::Local).tasks));
     assert!(gathers(&small.first_save(Domains::Gather).tasks));
     assert!(!gathers(&LARGE.first_save(Domains::Exchange).tasks));
+}
+
+#[test]
+fn four_thousand_nodes_that_all_interleave_are_gathered_if_they_can_scatter() {
+    let job = Job { nodes: 4096, bytes: 64 * MIB, piece: 2048, key: KEY };
+    for aggregators_in_job in [true, false] {
+        let cluster = Cluster { aggregators_in_job, ..cluster(10, 4096) };
+        let planner = Planner { cluster: &cluster, tree: &job, domains: Domains::Gather, key: KEY };
+        let sketch = Sketch::of([ByteRange::new(0, job.bytes)].into_iter(), job.bytes, MIB, 0);
+        let plan = planner.save(sketch, job.bytes, Manifest::default(), None);
+        assert_eq!(gathers(&plan.now_or_never().unwrap().tasks), aggregators_in_job);
+    }
 }
 
 #[test]

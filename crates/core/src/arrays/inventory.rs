@@ -173,6 +173,22 @@ impl Inventory {
         &self.contents
     }
 
+    /// How many ranks it is of.
+    pub fn ranks(&self) -> u32 {
+        self.ranks
+    }
+
+    /// A digest of one rank's inventory, which leaves out where its blocks lie. That matters only in
+    /// an array that some rank omits, and ranks with the same likeness omit none.
+    pub(super) fn likeness(&self) -> Digest {
+        let value = |holders: &Holders| match holders.held {
+            Held::Whole { value, .. } => Some(value),
+            Held::InBlocks { .. } => None,
+        };
+        let values = Vec::from_iter(self.holders.iter().map(value));
+        Digest::of_items([(&self.contents, values, self.guess, &self.survey)])
+    }
+
     /// Whether the ranks' pieces may be saved, if this is the whole job's inventory.
     pub fn is_settled(&self) -> bool {
         self.guess == Some(Digest::of_items([Arrangement::of(self)]))

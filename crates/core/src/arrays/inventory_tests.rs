@@ -115,3 +115,33 @@ fn a_dissenter_differs_from_the_lowest_rank_in_whatever_order_they_merge() {
         assert_eq!([dissent.lowest, dissent.other], [Rank(0), Rank(2)]);
     }
 }
+
+#[test]
+fn rank_zero_speaks_only_for_ranks_that_differ_in_nothing_but_their_blocks() {
+    let sea = |start| field("sea", &[4]).part(&[start], &[1]);
+    let seed = field("seed", &[]);
+    let zero = Declaration::in_full(listed(0, &[sea(0), seed.clone()], 5));
+    let one = Declaration::abridged(&listed(1, &[seed.clone(), sea(1)], 5));
+    let speaks_for = |two: Inventory| {
+        let two = Declaration::abridged(&two);
+        let orders = [[&zero, &one, &two], [&two, &one, &zero], [&zero, &two, &one]];
+        let merged =
+            |all: [&Declaration; 3]| all.into_iter().cloned().reduce(|a, b| a.merge(b).unwrap());
+        orders.map(|all| merged(all).unwrap().speaks_for_all())
+    };
+    let alike = [sea(2), seed.clone()];
+    assert_eq!(speaks_for(listed(2, &alike, 5)), [true; 3]);
+
+    let guessing = listed(2, &alike, 5);
+    let bare = guessing.contents().layout();
+    for other in [
+        listed(2, &alike, 6),
+        listed(2, &alike[..1], 5),
+        listed(2, &[field("sea", &[4]), seed.clone()], 5),
+        listed(2, &[field("sea", &[5]).part(&[2], &[1]), seed], 5),
+        Inventory::new(Rank(2), bare, &alike, |_| 5),
+        guessing.clone().laid_out_by(&Arrangement::if_all_list(&guessing)),
+    ] {
+        assert_eq!(speaks_for(other), [false; 3]);
+    }
+}

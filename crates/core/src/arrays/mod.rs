@@ -7,6 +7,7 @@
 mod arrangement;
 mod block;
 mod cells;
+mod declaration;
 mod fill;
 mod gaps;
 mod inventory;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 pub use self::arrangement::Arrangement;
 pub use self::block::{Block, Rows};
 use self::cells::Cells;
+pub use self::declaration::Declaration;
 pub use self::gaps::{Gap, Survey};
 pub use self::inventory::{Dissent, Inventory, SurveyedBlock};
 pub use self::metadata::{ArrayMetadata, Attributes, Metadata, Value};

@@ -83,6 +83,11 @@ impl<'a> SealProgress<'a> {
         others.len() >= cluster.width_with(self.parity) + parity
     }
 
+    /// The servers that have yet to answer.
+    pub fn awaited_servers(&self) -> Vec<ServerId> {
+        self.awaited.keys().copied().collect()
+    }
+
     /// The parts on the servers that have yet to answer.
     pub fn awaited_parts(&self) -> LostParts {
         let awaited = self.parts.iter().filter(|part| self.awaited.contains_key(&part.server));

@@ -19,12 +19,13 @@
 //! 2. `Commit` comes only after a round in which the manifests were stored as they are now, every
 //!    new part was sealed, and every part was then confirmed. That includes inherited parts, since
 //!    a server may have lost its disk since the last checkpoint.
-//! 3. No answer counts beyond its round. What a rebuild wrote is not yet synced, and a server may
-//!    lose a disk while the rebuild runs.
+//! 3. No confirmation counts beyond its round. What a rebuild wrote is not yet synced, and a server
+//!    may lose a disk while the rebuild runs.
 //! 4. A rebuilt segment holds the same bytes as the segment that it replaces.
 //! 5. Only a repair commits with a part that is lacking, and never with one that it wrote itself.
 
 mod candidate;
+mod headway;
 mod late_seal;
 mod servers;
 #[cfg(test)]
@@ -34,6 +35,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use self::candidate::Candidate;
 pub use self::candidate::{Notes, Origin, SavedCell};
+pub use self::headway::Headway;
 pub use self::late_seal::SealProgress;
 use self::servers::ServerStates;
 use crate::image::{LostParts, Manifest, Part, Root};
@@ -86,7 +88,7 @@ pub enum Action<'a> {
 pub enum Event {
     /// Where each manifest is stored.
     Stored(Vec<Root>),
-    /// Every server has answered or been given up on, and these parts are not synced.
+    /// Every server has answered or been given up on, and these parts have never been synced.
     Sealed(UnconfirmedParts),
     /// The [`MakeDurable::rebuild_tasks`] for some parts all succeeded before those were sealed.
     RebuiltInstead {
@@ -99,7 +101,7 @@ pub enum Event {
     Confirmed {
         /// The parts that were not confirmed.
         lacking: UnconfirmedParts,
-        /// The servers that the caller has no link to.
+        /// The servers that the caller has had no link to, at some time in this round.
         down: BTreeSet<ServerId>,
     },
     /// Enough servers are up to copy a commit.

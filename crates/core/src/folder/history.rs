@@ -118,9 +118,14 @@ impl Expiry {
         Self { wanted: policy.keep.get() - 1, replaced_from: committed.first_number() }
     }
 
+    /// Whether enough are kept, so that all older ones expire unless they are [`Condition::Unknown`].
+    pub fn has_enough(&self) -> bool {
+        self.wanted == 0
+    }
+
     /// Whether the next older checkpoint, which has this `number`, expires.
     pub fn expires(&mut self, number: Checkpoint, condition: Condition) -> bool {
-        if self.wanted == 0 || number >= self.replaced_from {
+        if self.has_enough() || number >= self.replaced_from {
             return condition != Condition::Unknown;
         }
         if let Condition::Whole(first) = condition {

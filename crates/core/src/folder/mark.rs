@@ -219,6 +219,9 @@ impl GoneBack {
     const ENTRY: usize = 8 + size_of::<i128>();
     /// An attribute has little room.
     const MOST_ENTRIES: usize = 32;
+    const MOST_SPARED: usize = 4;
+    /// In place of a time, this says that the entry names a save which is [spared](Self::sparing).
+    const SPARED: i128 = i128::MIN;
 
     fn entries(&self) -> impl Iterator<Item = ([u8; 8], i128)> {
         self.0.as_chunks::<{ Self::ENTRY }>().0.iter().filter_map(|entry| {
@@ -230,16 +233,31 @@ impl GoneBack {
     #[must_use]
     pub fn and_to(&self, attempt: AttemptId, time: i128) -> Self {
         let follows = Fact::Follows(attempt).digest();
-        let (same, mut entries): (Vec<_>, Vec<_>) = self.entries().partition(|it| it.0 == follows);
+        // A save that was spared the last time may have committed since, and be removed now.
+        let earlier = self.entries().filter(|(_, time)| *time != Self::SPARED);
+        let (same, mut entries): (Vec<_>, Vec<_>) = earlier.partition(|it| it.0 == follows);
         entries.push((follows, same.iter().fold(time, |last, it| last.max(it.1))));
         let latest = entries.iter().skip(entries.len().saturating_sub(Self::MOST_ENTRIES));
         Self(latest.flat_map(|(fact, time)| [&fact[..], &time.to_be_bytes()].concat()).collect())
     }
 
+    /// This record, if the `saves` were under way as the file last went back. Their images may be older
+    /// than that, but can only be committed after it.
+    #[must_use]
+    pub fn sparing(mut self, saves: &[AttemptId]) -> Self {
+        for &save in saves.iter().take(Self::MOST_SPARED) {
+            self.0.extend(Fact::SavedBy(save).digest());
+            self.0.extend(Self::SPARED.to_be_bytes());
+        }
+        self
+    }
+
     /// Whether the file has gone back past the `image` that has this `mark`, since that was written.
     pub fn has_passed(&self, image: Stamp, mark: &Mark) -> bool {
         let facts = mark.0.as_chunks().0;
-        self.entries().any(|(follows, time)| image.modified < time && facts.contains(&follows))
+        let times =
+            || self.entries().filter(|(fact, _)| facts.contains(fact)).map(|(_, time)| time);
+        times().any(|time| image.modified < time) && times().all(|time| time != Self::SPARED)
     }
 }
 
@@ -311,6 +329,14 @@ mod tests {
         assert!(!mark().is_successor(Stamp { inode: 8, ..IMAGE }, HOME, saved(2)));
         assert!(!mark().as_removed().unwrap().is_successor(IMAGE, HOME, saved(2)));
         assert_eq!(Mark::default().as_removed(), None);
+    }
+
+    #[test]
+    fn going_back_does_not_pass_a_save_that_was_under_way_until_it_is_done_again() {
+        let beside = |save| GoneBack::default().and_to(attempt(2), 250).sparing(&[attempt(save)]);
+        assert!(!beside(3).has_passed(IMAGE, &mark()));
+        assert!(beside(4).has_passed(IMAGE, &mark()));
+        assert!(beside(3).and_to(attempt(2), 300).has_passed(IMAGE, &mark()));
     }
 
     #[test]

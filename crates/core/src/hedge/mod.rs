@@ -7,8 +7,10 @@
 
 mod last_resort;
 mod read;
+mod stuck_files;
 mod write;
 
 pub use self::last_resort::LastResort;
 pub use self::read::{FetchId, GroupRead, ReadAction, ReadEvent, StoreError, TimerId};
+pub use self::stuck_files::{Running, StuckFiles};
 pub use self::write::{GroupWrite, WriteAction};

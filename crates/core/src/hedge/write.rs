@@ -115,8 +115,13 @@ impl GroupWrite {
         (self.to_send, self.hedge_at) = (self.unstored().collect(), None);
     }
 
+    /// Whether the stripe at `index` has yet to be stored.
+    pub fn awaits(&self, index: usize) -> bool {
+        self.stored[index].is_none()
+    }
+
     fn unstored(&self) -> impl Iterator<Item = usize> {
-        (0..self.stored.len()).filter(|index| self.stored[*index].is_none())
+        (0..self.stored.len()).filter(|index| self.awaits(*index))
     }
 
     /// Whether some stripe is neither stored nor on its way to a server.

@@ -5,16 +5,19 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::job::Node;
+use super::post::Pass;
 use crate::codec::{at_most, checked};
 use crate::folder::Format;
 use crate::image::{LostParts, Manifest, Segment};
 use crate::memory::NoMemory;
 use crate::plan::NodeSet;
 use crate::roster::Roster;
+use crate::scatter::Pages;
 use crate::table::MAX_BUFFER;
 use crate::{
     AggregatorId, AttemptId, ByteRange, Epoch, NodeId, ObjectId, ServerId, SheafError, Status,
@@ -38,6 +41,8 @@ pub struct RunTask {
     pub epoch: Epoch,
     /// Servers that the task must not write to, because they are down or have failed to sync.
     pub avoid: BTreeSet<ServerId>,
+    /// Those of them that may only be restarting. They are tried if no group can do without them.
+    pub restarting: BTreeSet<ServerId>,
     /// Parity stripes in each group that it writes, whatever the aggregator's cluster file says.
     pub parity: u8,
     /// Servers that can fail together, whatever that file says.
@@ -70,6 +75,31 @@ impl RunTask {
     }
 }
 
+/// Makes a leader a deputy of the root, which gives this introduction to the nodes that it passes tasks on to.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Appoint(pub Introduce);
+
+/// Has a deputy tell the run's nodes to the aggregator of one of them. The reply is whether it could.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct IntroduceMember(pub NodeId);
+
+/// Has a deputy give a task to the aggregator of a node. Withdrawing the request stops the task.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PassOn(pub NodeId, pub RunTask);
+
+/// Has a deputy ask the aggregator of a node about a late file. The reply is `None` if that does not answer.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FindMembersLateFile(pub NodeId, pub FindLateFile);
+
+/// Why a deputy has no answer from an aggregator.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum NotPassedOn {
+    /// The deputy has not sent the task, and never will.
+    NotSent,
+    /// Its link failed for this reason after it had sent the task, which may still be running.
+    NotAnswered(String),
+}
+
 /// Something that any aggregator can do, any number of times.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Task {
@@ -81,14 +111,24 @@ pub enum Task {
     Check(Cell),
     /// Make a segment with the same bytes and full redundancy, that uses no lost part.
     Rebuild(Arc<Segment>, LostParts),
+    /// Send what the segments of a cell's image hold within some pages to the ranks that ask for it.
+    Scatter(Cell, Pass, Pages),
+    /// Have the ranks of a cell's nodes fill all their pieces with zeros.
+    Clear(Cell, Pass),
 }
 
 impl Task {
     /// Whether the task needs lists or bytes from `node`.
     pub fn needs(&self, node: NodeId) -> bool {
+        self.cell().is_some_and(|cell| cell.nodes.contains(node))
+    }
+
+    /// Its cell. A rebuild has none.
+    pub fn cell(&self) -> Option<&Cell> {
         match self {
-            Self::Save(cell) | Self::Load(cell) | Self::Check(cell) => cell.nodes.contains(node),
-            Self::Rebuild(..) => false,
+            Self::Save(cell) | Self::Load(cell) | Self::Check(cell) => Some(cell),
+            Self::Scatter(cell, ..) | Self::Clear(cell, _) => Some(cell),
+            Self::Rebuild(..) => None,
         }
     }
 }
@@ -102,6 +142,8 @@ pub struct Cell {
     pub nodes: NodeSet,
     /// The layers to read from.
     pub image: Manifest,
+    /// Whether its one node may move it in [strands](crate::strands), which look for no overlaps.
+    pub in_strands: bool,
 }
 
 /// What a task has done. Nothing that it wrote is durable yet.
@@ -182,7 +224,21 @@ impl AggregatorError {
     }
 }
 
+/// Asks which of a grant's files has waited longest for the file system, and how long, if any is waiting.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FindLateFile {
+    /// The attempt.
+    pub attempt: AttemptId,
+    /// The grant.
+    pub epoch: Epoch,
+}
+
 requests! {
     64: Introduce => ();
     65: RunTask => Result<Done, AggregatorError>;
+    75: FindLateFile => Option<(ObjectId, Duration)>;
+    94: Appoint => ();
+    95: IntroduceMember => bool;
+    96: PassOn => Result<Result<Done, AggregatorError>, NotPassedOn>;
+    97: FindMembersLateFile => <FindLateFile as super::Request>::Reply;
 }

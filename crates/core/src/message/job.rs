@@ -347,6 +347,12 @@ pub struct RollCall {
 #[error("it is no longer in the call")]
 pub struct Stale;
 
+impl From<Stale> for SheafError {
+    fn from(stale: Stale) -> Self {
+        crate::Status::PeerLost.because(stale.to_string())
+    }
+}
+
 /// Why a node or a rank did not give or take bytes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum NotMoved {

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 pub mod aggregator;
 pub mod job;
+pub mod post;
+pub mod rank;
 pub mod server;
 pub mod watch;
 

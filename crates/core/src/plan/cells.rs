@@ -16,10 +16,10 @@ const MAX_CELLS: u64 = 1 << 14;
 /// The most ranges of old bands that may start in one cell.
 const MAX_FRAGMENTS: u64 = 48;
 /// In the image of one task, a segment or a range may start for every so many bytes of a stripe:
-/// 2,048 of them with the largest stripe. At its first offset there are also up to 1,024 segments of
-/// a gathered band, and one of every other layer. A segment without its parts takes under 1.3 KB,
-/// so the message that grants a task has about 4 MB at most.
-const STRIPE_PER_START: u64 = 512;
+/// 1,024 of them with the largest stripe. At its first offset there are also up to 5,120 segments of
+/// a gathered band, from nodes and strands, and one of every other layer. A segment without its parts
+/// takes under 1.3 KB, so the message that grants a task has about 8 MB at most.
+const STRIPE_PER_START: u64 = 1024;
 const LEAST_STARTS: u64 = 4;
 
 enum CutPoint {

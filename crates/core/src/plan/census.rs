@@ -12,6 +12,7 @@ use super::cost::cost;
 use crate::codec::checked;
 use crate::fingerprint::{Fingerprint, FingerprintKey};
 use crate::range::scale;
+use crate::strands::StrandTotals;
 use crate::{ByteRange, NodeId};
 
 /// How many of a cell's largest holders are remembered by name.
@@ -128,6 +129,8 @@ pub struct Holding {
     pub bytes: u64,
     /// Which bytes, unless the pieces are too small to be gathered.
     pub fingerprint: Option<Fingerprint>,
+    /// What its ranks could save by themselves.
+    pub strands: StrandTotals,
 }
 
 /// What some nodes hold.
@@ -173,7 +176,8 @@ impl Census {
         let (bytes, pieces) = counts.iter().fold((0, 0), |all, one| (all.0 + one.0, all.1 + one.1));
         let fingerprint = (bytes / pieces.max(1) >= stripe / STRIPE_TO_LEAST_GATHERED)
             .then(|| key.fingerprint(ranks.flatten()));
-        let holdings = (bytes > 0).then_some((node, Holding { bytes, fingerprint }));
+        let holding = Holding { bytes, fingerprint, strands: StrandTotals::default() };
+        let holdings = (bytes > 0).then_some((node, holding));
         let held = (0..).zip(counts).filter(|(_, (bytes, _))| *bytes > 0);
         let stats = |(bytes, pieces)| CellStats {
             bytes,

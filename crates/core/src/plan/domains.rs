@@ -4,7 +4,7 @@
 //! [`super::Schedule`] may move any cell later.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::str::FromStr;
 
@@ -21,7 +21,7 @@ pub enum Domains {
     /// No gain was measured, and it is off because 32 GB took 6.9 s against 6.5 to 6.7. Turn it on
     /// only to compare with the classic method. See journal/domains.md.
     Contiguous,
-    /// Whichever of the next two suits the call.
+    /// Whichever of the next two suits the call. Ranks that have many bytes write those themselves.
     #[default]
     Local,
     /// Each cell is a range of the file, and goes to the node that holds most of it.
@@ -90,14 +90,18 @@ pub fn assign_domains(
     let mut rest: Vec<_> = unassigned.into_values().collect();
     rest.sort_by_key(holder_of);
     let mut last = None;
+    let weighed = |load: u64, aggregator: usize| (load, homes[aggregator].is_none(), aggregator);
+    let mut by_load: BTreeSet<_> = (0..homes.len()).map(|it| weighed(assigned[it].0, it)).collect();
     for run in rest {
         let (holder, cost) = (holder_of(&run), cost_of(&run));
-        let lightest = || (0..homes.len()).min_by_key(|it| (assigned[*it].0, homes[*it].is_none()));
+        let lightest = || by_load.first().map(|&(.., aggregator)| aggregator);
         let same = last.filter(|&(before, aggregator): &(_, usize)| {
             holder.is_some() && before == holder && has_room(assigned[aggregator].0, cost)
         });
         let Some(aggregator) = same.map(|(_, it)| it).or_else(lightest) else { break };
+        by_load.remove(&weighed(assigned[aggregator].0, aggregator));
         assigned[aggregator].0 += cost;
+        by_load.insert(weighed(assigned[aggregator].0, aggregator));
         assigned[aggregator].1.extend(run);
         last = Some((holder, aggregator));
     }

@@ -24,8 +24,11 @@ use crate::{ByteRange, Cluster, NodeId};
 const CELLS_PER_NODE: u64 = 8;
 /// The most gathering cells that are planned for, which bounds the coordinator's memory.
 const MAX_CELLS: u64 = 1 << 14;
-/// The most nodes that may interleave in a band. A reader on another grid opens an index for each.
-const MAX_INTERLEAVED: usize = 1024;
+/// The most nodes that may interleave in a band. A task that compacts a range of it, or reads a little,
+/// is sent a segment of each in one message.
+const MAX_INTERLEAVED: usize = 4096;
+/// The most with separate aggregators. They cannot scatter, so each opens an index for every node.
+const MAX_INTERLEAVED_WITHOUT_SCATTERING: usize = 1024;
 /// A restart mirrors the save only if that reads at most one byte in this many in vain.
 const MAX_WASTE: u64 = 4;
 /// Each node's task in a band lists all that updates have done there. A restart mirrors the save
@@ -77,15 +80,41 @@ pub fn gather(
     let least = (total / aggregators / 2).clamp(1, LEAST_GROUPS * cluster.group_bytes());
     let share = (total / (aggregators * CELLS_PER_NODE).min(MAX_CELLS)).max(least);
     let bands = join(cells, |band| band.bytes >= share * band.nodes.iter().count() as u64);
-    by_node(&bands, holdings)
+    are_readable(cluster, &bands).then(|| by_node(&bands, holdings))?
 }
 
-/// The ranges in which to look for overlaps between nodes, about one for each aggregator.
-pub fn checks(cluster: &Cluster, cells: &[(ByteRange, CellStats)]) -> Vec<(ByteRange, CellStats)> {
+/// As [`gather`], if ranks should write [strands](crate::strands). There is one band, since a rank has files
+/// of its own in each.
+pub fn in_strands(
+    cluster: &Cluster,
+    domains: Domains,
+    cells: &[(ByteRange, CellStats)],
+    holdings: &Holdings,
+) -> Option<Vec<NodeCell>> {
+    let is_suited = domains == Domains::Local && crate::strands::suit(cluster, holdings);
+    let bands = is_suited.then(|| join(cells, |_| false))?;
+    are_readable(cluster, &bands).then(|| by_node(&bands, holdings))?
+}
+
+fn are_readable(cluster: &Cluster, bands: &[(ByteRange, CellStats)]) -> bool {
+    let most = match cluster.aggregators_in_job {
+        true => MAX_INTERLEAVED,
+        false => MAX_INTERLEAVED_WITHOUT_SCATTERING,
+    };
+    bands.iter().all(|(_, band)| band.nodes.iter().nth(most).is_none())
+}
+
+/// The ranges in which to look for overlaps between nodes, about one for each aggregator. If the save is
+/// `in_strands`, nobody else looks for those within a node either.
+pub fn checks(
+    cluster: &Cluster,
+    cells: &[(ByteRange, CellStats)],
+    in_strands: bool,
+) -> Vec<(ByteRange, CellStats)> {
     let pieces: u64 = cells.iter().map(|(_, stats)| stats.pieces).sum();
     let share = pieces / cluster.aggregators.len().max(1) as u64;
     let mut checks = join(cells, |check| check.pieces >= share);
-    checks.retain(|(_, stats)| stats.nodes.iter().nth(1).is_some());
+    checks.retain(|(_, stats)| in_strands || stats.nodes.iter().nth(1).is_some());
     // No bytes are moved, and every node is asked, so any aggregator is as good as another.
     checks.iter_mut().for_each(|(_, stats)| (stats.bytes, stats.top) = (0, Vec::new()));
     checks
@@ -169,12 +198,8 @@ fn join(
 fn by_node(bands: &[(ByteRange, CellStats)], holdings: &Holdings) -> Option<Vec<NodeCell>> {
     let mut cells = Vec::new();
     for (range, band) in bands {
-        let holders = band.nodes.iter().take(MAX_INTERLEAVED + 1);
-        let holders: Vec<_> =
-            holders.map(|node| Some((node, holdings.get(&node)?))).collect::<Option<_>>()?;
-        if holders.len() > MAX_INTERLEAVED {
-            return None;
-        }
+        let holders = band.nodes.iter().map(|node| Some((node, holdings.get(&node)?)));
+        let holders: Vec<_> = holders.collect::<Option<_>>()?;
         let all = holders.iter().map(|(_, holding)| holding.bytes).fold(0, u64::saturating_add);
         let mut before = 0u64;
         for (node, holding) in holders {
@@ -245,7 +270,11 @@ mod tests {
     #[test]
     fn only_small_saves_are_left_to_the_exchange() {
         let worthwhile = |sizes: &[u64]| {
-            let holding = |bytes: &u64| Holding { bytes: bytes * MIB, fingerprint: None };
+            let holding = |bytes: &u64| Holding {
+                bytes: bytes * MIB,
+                fingerprint: None,
+                strands: Default::default(),
+            };
             let holdings = (0..).map(NodeId).zip(sizes.iter().map(holding)).collect();
             is_worthwhile(&cluster(10, 4), &holdings)
         };

@@ -32,12 +32,13 @@ impl UnreachableNodes {
         self.nodes.is_empty()
     }
 
-    /// Grants that fail together count as one failure.
-    pub fn add(&mut self, node: NodeId, now: Duration) {
+    /// Grants that fail together count as one failure. Gives the end of the rest from that node.
+    pub fn add(&mut self, node: NodeId, now: Duration) -> Duration {
         let rest = self.nodes.entry(node).or_default();
         if rest.until <= now {
             *rest = Rest { failures: rest.failures + 1, until: now + rest_after(rest.failures) };
         }
+        rest.until
     }
 
     /// Forgets the nodes that a task has `used` with success.
@@ -54,10 +55,5 @@ impl UnreachableNodes {
     pub fn allows(&self, needs: impl Fn(NodeId) -> bool, now: Duration) -> bool {
         let is_barred = |rest: &Rest| self.trial.is_some() || rest.until > now;
         !self.nodes.iter().any(|(node, rest)| is_barred(rest) && needs(*node))
-    }
-
-    /// When each rest ends.
-    pub fn rests(&self) -> impl Iterator<Item = Duration> {
-        self.nodes.values().map(|rest| rest.until)
     }
 }

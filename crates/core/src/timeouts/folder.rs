@@ -63,3 +63,13 @@ pub const FOLDER_VOUCHER_PAUSE: Duration = Duration::from_millis(500);
 pub fn voucher_silence(silence: Duration) -> Duration {
     silence * 5 / 4
 }
+
+/// A write or a sync gets at least this long before its file is given up for a new one. A busy file
+/// system has shorter hiccups all the time.
+pub const FOLDER_LATE_CALL: Duration = Duration::from_secs(1);
+
+/// The same while too few tasks have ended to compare it with.
+pub const FOLDER_FIRST_LATE_CALL: Duration = Duration::from_secs(10);
+
+/// How often a save looks for such calls.
+pub const FOLDER_LATE_CALL_CHECK: Duration = Duration::from_millis(200);

@@ -24,6 +24,15 @@ pub fn leader_redial(silence: Duration) -> Duration {
     (job_link_silence(silence) / 4).min(Duration::from_secs(3))
 }
 
+/// How often a rank is asked how far its strand has come, and the strand is compared with others.
+pub const STRAND_PROGRESS: Duration = Duration::from_millis(500);
+
+/// No strand is late sooner than this. A sync may take as long on a busy disk.
+pub const STRAND_GRACE: Duration = Duration::from_secs(2);
+
+/// A strand whose file has not answered for this long is left to the leader, which writes new files.
+pub const STRAND_STALL: Duration = Duration::from_secs(10);
+
 /// A leader counts its neighbours' silence in ticks of this length, so that its own pause counts
 /// as one tick at most.
 pub const NEIGHBOUR_TICK: Duration = Duration::from_millis(250);
@@ -93,3 +102,7 @@ pub fn late_leader_delay(cluster: &Cluster) -> Duration {
 pub fn memory_holder_answer(cluster: &Cluster) -> Duration {
     suspect_after(cluster)
 }
+
+/// A rank that enters a call this much later than the first is named in the log. The call's report counts
+/// only from the last rank's entry, so nothing else shows that wait.
+pub const NOTABLE_LATENESS: Duration = Duration::from_secs(1);

@@ -20,6 +20,9 @@ pub fn link_tick(limit: Duration) -> Duration {
     (limit / 8).min(Duration::from_millis(500))
 }
 
+/// How often the keeper of a page looks whether its call has ended, and the page's memory can be freed.
+pub const PAGE_EXPIRY: Duration = Duration::from_secs(1);
+
 /// The pause between tries to reach a peer that is down.
 pub const REDIAL_PAUSE: Duration = Duration::from_millis(100);
 

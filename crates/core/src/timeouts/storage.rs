@@ -65,6 +65,16 @@ pub fn server_reconnect(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 16
 }
 
+/// How long a confirmation waits for a server that may be restarting, once another has restarted.
+pub fn restart_patience(cluster: &Cluster) -> Duration {
+    suspect_after(cluster)
+}
+
+/// How often a server looks whether anybody can still want what its earlier boots left unsealed.
+pub fn leftover_check(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 4
+}
+
 /// How long a writer with too few servers waits for those that are down to be dialled again. One
 /// may seem down only because it has restarted since its link was made.
 pub fn too_few_servers(cluster: &Cluster) -> Duration {
@@ -114,6 +124,18 @@ pub fn lagging_answer(cluster: &Cluster) -> Duration {
 /// `elapsed`. Healthy servers differ by less, and a hedge adds load.
 pub fn straggler_hedge(elapsed: Duration) -> Duration {
     (elapsed * 2).max(Duration::from_millis(200))
+}
+
+/// How long a writer waits for one failure domain alone before hedging, in a group that has taken
+/// `elapsed`. It has nothing else on its way, so the wait is pure loss, and the hedge delays nothing.
+pub fn sole_straggler_hedge(elapsed: Duration) -> Duration {
+    (elapsed / 16).max(Duration::from_millis(200))
+}
+
+/// A server that has answered nothing for this long gets a stripe only if a group needs it. One that
+/// merely has a long queue has answered a probe by then.
+pub fn quiet_server(cluster: &Cluster) -> Duration {
+    request_tick(cluster) * (TICKS_BEFORE_PROBING + 1)
 }
 
 /// How long to wait before hedging, when no other stripe has arrived to compare with. Rebuilding a

@@ -43,6 +43,30 @@ impl Limits {
     }
 }
 
+/// What is left of the size that a segment's index may reach, which is what a reader should have to hold.
+#[derive(Debug, Clone, Copy)]
+pub struct IndexRoom(usize);
+
+impl IndexRoom {
+    /// About what an entry takes, without its extents.
+    const ENTRY_SIZE: usize = 256;
+
+    /// The room in an empty index.
+    pub fn of(cluster: &Cluster) -> Self {
+        Self((cluster.stripe as usize / 8).max(3 * Self::ENTRY_SIZE))
+    }
+
+    /// Whether the segment must end.
+    pub fn is_used_up(self) -> bool {
+        self.0 == 0
+    }
+
+    /// Counts an entry with these `extents`.
+    pub fn take(&mut self, extents: &Extents) {
+        self.0 = self.0.saturating_sub(Self::ENTRY_SIZE + extents.encoded_len());
+    }
+}
+
 /// At most a group's worth of a cell, and where each of its bytes comes from or goes to.
 #[derive(Debug)]
 pub struct Window {

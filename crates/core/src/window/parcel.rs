@@ -84,7 +84,7 @@ impl Iterator for Parcels<'_> {
 
 impl Parcel {
     /// Gives `copy` each piece's range of the parcel, and its range of the window.
-    fn for_each_piece(&self, mut copy: impl FnMut(Range<usize>, Range<usize>)) {
+    pub fn for_each_piece(&self, mut copy: impl FnMut(Range<usize>, Range<usize>)) {
         let mut packed = ByteRange::default();
         for (places, covered) in &self.places {
             places.within(*covered).for_each(|placed| {
@@ -92,11 +92,6 @@ impl Parcel {
                 copy(packed.indices(), placed.indices());
             });
         }
-    }
-
-    /// Copies the parcel's bytes to their places in the window.
-    pub fn scatter(&self, parcel: &[u8], window: &mut [u8]) {
-        self.for_each_piece(|packed, placed| window[placed].copy_from_slice(&parcel[packed]));
     }
 
     /// Copies the parcel's bytes from their places in the window.

@@ -126,7 +126,7 @@ impl Case {
                 packed.extend(held.copied().map(content));
             }
             assert!(packed.len() == parcel.bytes && parcel.bytes <= self.parcel);
-            parcel.scatter(&packed, &mut buffer);
+            parcel.for_each_piece(|from, to| buffer[to].copy_from_slice(&packed[from]));
             let mut gathered = vec![0; parcel.bytes];
             parcel.gather(&buffer, &mut gathered);
             assert_eq!(gathered, packed);

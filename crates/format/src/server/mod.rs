@@ -5,7 +5,8 @@
 //! | `stamp` | whose folder it is: the same [`Stamp`] twice |
 //! | `catalog.0`, `catalog.1` | its copy of the catalog: [`CopyRecord`]s, in the file with the higher serial |
 //! | `catalog.m` | one [`CopyRecord`] without changes, which says how far that copy has been durable |
-//! | `OBJECT.open` | stripes, each at its slot times the stripe size; removed at a restart |
+//! | `OBJECT.open` | stripes, each at its slot times the stripe size |
+//! | `OBJECT.open.BOOT.left` | such a file after a restart, until its attempt is over |
 //! | `OBJECT.sealed` | the same, and then a [`Trailer`] |
 //! | `OBJECT.damaged` | nothing: it marks the sealed file beside it |
 

@@ -12,7 +12,9 @@
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, IoSlice};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::Weak;
 
+use bytes::Bytes;
 use nix::errno::Errno;
 use nix::sys::statfs::{EXT4_SUPER_MAGIC, FsType, XFS_SUPER_MAGIC};
 use nix::sys::uio::pwritev;
@@ -141,6 +143,10 @@ impl FileIo {
         Ok(Self { cached, direct, block, read_back })
     }
 
+    pub fn bypasses_cache(&self) -> bool {
+        self.direct.is_some()
+    }
+
     /// The descriptor for the start of a transfer of `bytes` at `offset`, and how many it takes.
     fn choose(&self, bytes: &[u8], offset: u64) -> (&File, usize) {
         let is_aligned = (bytes.as_ptr().addr() | offset as usize).is_multiple_of(PAGE);
@@ -167,6 +173,30 @@ impl FileIo {
         })?;
         sys::start_writeback(&self.cached, places.hull());
         self.read_back.note(places, all);
+        Ok(())
+    }
+
+    /// Writes bytes that stay their owner's. It has no hold on them while it waits for the file system.
+    pub fn write_unheld(&self, offset: u64, source: &Weak<Bytes>) -> io::Result<()> {
+        let mut done = 0;
+        let place = loop {
+            let bytes = source.upgrade().ok_or(ErrorKind::Interrupted)?;
+            if done == bytes.len() {
+                let place = ByteRange::at(offset, done as u64);
+                self.read_back.note(&[place].into_iter().collect(), &bytes);
+                break place;
+            }
+            let at = offset + done as u64;
+            let (file, length) = self.choose(&bytes[done..], at);
+            let address = bytes[done..].as_ptr();
+            drop(bytes);
+            done += match sys::write_from(file, address, length, at) {
+                Ok(0) => return Err(ErrorKind::WriteZero.into()),
+                Err(Errno::EINTR) => 0,
+                written => written?,
+            };
+        };
+        sys::start_writeback(&self.cached, place);
         Ok(())
     }
 

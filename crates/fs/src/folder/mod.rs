@@ -157,7 +157,11 @@ async fn wait_for<T: Send + 'static>(
     path: &Path,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {
-    let (mut done, began, mut interval) = (pin!(host.blocking(work)), host.now(), LOG_AFTER);
+    log_while_waiting(host, path, host.blocking(work)).await
+}
+
+async fn log_while_waiting<T>(host: &Host, path: &Path, work: impl Future<Output = T>) -> T {
+    let (mut done, began, mut interval) = (pin!(work), host.now(), LOG_AFTER);
     loop {
         if let Some(output) = host.timeout(interval, &mut done).await {
             return output;
@@ -234,8 +238,20 @@ struct OsFile {
 
 impl OsFile {
     async fn with<T: Send + 'static>(&self, work: impl FnOnce(&FileIo) -> T + Send + 'static) -> T {
-        let file = self.file.lock().clone().expect("the file has not been closed");
+        let file = self.file();
         wait_for(&self.host, &self.path, move || work(&file)).await
+    }
+
+    async fn with_or_abandon<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&FileIo) -> T + Send + 'static,
+    ) -> T {
+        let file = self.file();
+        log_while_waiting(&self.host, &self.path, self.host.abandonable(move || work(&file))).await
+    }
+
+    fn file(&self) -> Arc<FileIo> {
+        self.file.lock().clone().expect("the file has not been closed")
     }
 }
 
@@ -245,8 +261,19 @@ impl OpenFile for OsFile {
         self.with(move |file| file.write(&places, &bytes)).await
     }
 
+    async fn write_or_abandon(&self, offset: u64, bytes: Bytes) -> io::Result<()> {
+        // This keeps the bytes as they are for as long as anybody waits for the write.
+        let owner = Arc::new(bytes);
+        let source = Arc::downgrade(&owner);
+        self.with_or_abandon(move |file| file.write_unheld(offset, &source)).await
+    }
+
     async fn read(&self, places: Extents, mut buffer: Buffer) -> io::Result<Buffer> {
         self.with(move |file| file.read(&places, &mut buffer).map(|()| buffer)).await
+    }
+
+    fn bypasses_cache(&self) -> bool {
+        self.file.lock().as_deref().is_some_and(FileIo::bypasses_cache)
     }
 
     async fn skip_holes(&self, from: u64) -> io::Result<u64> {
@@ -259,6 +286,10 @@ impl OpenFile for OsFile {
 
     async fn sync(&self) -> io::Result<()> {
         self.with(|file| file.sync()).await
+    }
+
+    async fn sync_or_abandon(&self) -> io::Result<()> {
+        self.with_or_abandon(FileIo::sync).await
     }
 
     async fn close(&self) -> io::Result<()> {

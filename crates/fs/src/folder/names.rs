@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use async_trait::async_trait;
 use rustix::fs::{AtFlags, FileType, StatxFlags};
+use sheaf_core::folder::parse_object;
 use sheaf_core::folder::{FromSight, Stamp};
 
 use super::{OsFolder, check_changeable, exchange, hard_link, rename, unlink, wait_for};
@@ -142,8 +143,13 @@ impl Names for OsFolder {
 
     async fn remove(&self, path: &str) -> io::Result<()> {
         let cache = self.cache.clone();
+        let host = self.host.clone();
         let remove = move |root: &Dir, path: &str| {
-            unlink(root, path, AtFlags::empty()).inspect(|()| sync_removal(&cache, root, path))
+            let remove = || unlink(root, path, AtFlags::empty());
+            // Dropping a checkpoint's pages takes one core longer than all of a node's took to write them.
+            let is_object = path.rsplit('/').next().and_then(parse_object).is_some();
+            let removed = if is_object { host.on_borrowed_core(&remove) } else { remove() };
+            removed.inspect(|()| sync_removal(&cache, root, path))
         };
         self.change(path, remove).await
     }

@@ -39,6 +39,7 @@ impl Link {
             let (mut head, length) = next?;
             let label = Label::detach(&mut head)?;
             let mut bulk = Bytes::new();
+            let mut unchecked = None;
             if length > 0 {
                 let _keep_alive = self.keep_alive();
                 let Ok(mut buffer) = self.admit(label, length, &service).await else {
@@ -46,10 +47,15 @@ impl Link {
                     self.fail_for_lack_of_memory(label, length);
                     continue;
                 };
-                receiver.bulk(&mut buffer).await?;
+                match label {
+                    Label::Request { kind, .. } if service.checks_itself == Some(kind) => {
+                        unchecked = receiver.unchecked_bulk(&mut buffer).await?;
+                    }
+                    _ => receiver.bulk(&mut buffer).await?,
+                }
                 bulk = buffer.freeze();
             }
-            self.act_on(label, head, bulk, &service)?;
+            self.act_on(label, head, bulk, unchecked, &service)?;
         }
     }
 
@@ -91,6 +97,8 @@ impl Link {
         let (Label::Request { kind, .. }, Some(budget)) = (label, &service.admission) else {
             return Buffer::new(length);
         };
+        let apart = service.admission_apart.as_ref().filter(|(wanted, _)| *wanted == kind);
+        let budget = apart.map_or(budget, |(_, budget)| budget);
         self.0.admitting.store(true, Relaxed);
         let arena = service.arena.as_ref().filter(|(wanted, _)| *wanted == kind);
         let shared = OptionFuture::from(arena.map(|(_, arena)| arena.buffer(length))).await;
@@ -120,11 +128,12 @@ impl Link {
         label: Label,
         head: Vec<u8>,
         bulk: Bytes,
+        unchecked: Option<u32>,
         service: &Service,
     ) -> Result<(), Malformed> {
         match label {
             Label::Request { id, kind } => {
-                let answer = service.answer(kind, &head, bulk, self.clone())?;
+                let answer = service.answer(kind, &head, bulk, unchecked, self.clone())?;
                 self.start_answer(id, head.len(), answer)?;
             }
             Label::Reply { id } => {

@@ -25,6 +25,8 @@ pub struct Incoming<R> {
     pub request: R,
     /// The bulk data that came with it.
     pub bulk: Bytes,
+    /// The CRC-32C that `bulk` must have, if that is [left to the handler](Router::checking) to check.
+    pub unchecked: Option<u32>,
     /// Who asks.
     pub link: Link,
 }
@@ -35,6 +37,8 @@ pub struct Answer<T> {
     pub reply: T,
     /// At most [`crate::MAX_BULK`] bytes.
     pub bulk: Vec<Bytes>,
+    /// See [`Frame::checksum`].
+    pub checksum: Option<u32>,
     /// Held until the answer has been sent.
     pub permit: Option<Permit>,
 }
@@ -42,18 +46,19 @@ pub struct Answer<T> {
 impl<T> Answer<T> {
     /// A reply with bulk data.
     pub fn with_bulk(reply: T, bulk: Bytes) -> Self {
-        Self { reply, bulk: vec![bulk], permit: None }
+        Self { reply, bulk: vec![bulk], checksum: None, permit: None }
     }
 }
 
 impl<T> From<T> for Answer<T> {
     fn from(reply: T) -> Self {
-        Self { reply, bulk: Vec::new(), permit: None }
+        Self { reply, bulk: Vec::new(), checksum: None, permit: None }
     }
 }
 
 pub(crate) type Answering = BoxFuture<'static, (Frame, Option<Permit>)>;
-type Handler = Arc<dyn Fn(&[u8], Bytes, Link) -> Result<Answering, Malformed> + Send + Sync>;
+type Handler =
+    Arc<dyn Fn(&[u8], Bytes, Option<u32>, Link) -> Result<Answering, Malformed> + Send + Sync>;
 
 /// The requests that a process answers. The default answers none.
 #[derive(Clone, Default)]
@@ -63,6 +68,10 @@ pub struct Service {
     pub(crate) admission: Option<Budget>,
     /// The bulk data of this kind of request goes into this arena instead, unless it is closed.
     pub(crate) arena: Option<(u8, Arena)>,
+    /// The bulk data of this kind of request waits for this budget instead.
+    pub(crate) admission_apart: Option<(u8, Budget)>,
+    /// The kind of request whose handler checks its bulk data.
+    pub(crate) checks_itself: Option<u8>,
 }
 
 impl Service {
@@ -71,9 +80,12 @@ impl Service {
         kind: u8,
         request: &[u8],
         bulk: Bytes,
+        unchecked: Option<u32>,
         link: Link,
     ) -> Result<Answering, Malformed> {
-        self.handlers.get(&kind).ok_or(Malformed("kind of request"))?(request, bulk, link)
+        self.handlers.get(&kind).ok_or(Malformed("kind of request"))?(
+            request, bulk, unchecked, link,
+        )
     }
 }
 
@@ -83,12 +95,21 @@ pub struct Router<S> {
     handlers: BTreeMap<u8, Handler>,
     admission: Option<Budget>,
     arena: Option<(u8, Arena)>,
+    admission_apart: Option<(u8, Budget)>,
+    checks_itself: Option<u8>,
 }
 
 impl<S: Send + Sync + 'static> Router<S> {
     /// Answers nothing yet.
     pub fn new(state: Arc<S>) -> Self {
-        Self { state, handlers: BTreeMap::new(), admission: None, arena: None }
+        Self {
+            state,
+            handlers: BTreeMap::new(),
+            admission: None,
+            arena: None,
+            admission_apart: None,
+            checks_itself: None,
+        }
     }
 
     /// Answers requests of one kind with `handler`.
@@ -102,11 +123,12 @@ impl<S: Send + Sync + 'static> Router<S> {
         A: Into<Answer<R::Reply>> + 'static,
     {
         let state = self.state.clone();
-        let handler = move |request: &[u8], bulk, link| {
-            let answer = handler(state.clone(), Incoming { request: decode(request)?, bulk, link });
+        let handler = move |request: &[u8], bulk, unchecked, link| {
+            let incoming = Incoming { request: decode(request)?, bulk, unchecked, link };
+            let answer = handler(state.clone(), incoming);
             let framed = answer.map(|answer| {
-                let Answer { reply, bulk, permit } = answer.into();
-                (Frame::new(encode(&reply), bulk), permit)
+                let Answer { reply, bulk, checksum, permit } = answer.into();
+                (Frame { head: encode(&reply), bulk, checksum }, permit)
             });
             Ok(framed.boxed())
         };
@@ -139,9 +161,22 @@ impl<S: Send + Sync + 'static> Router<S> {
         Self { arena: Some((R::KIND, arena)), ..self }
     }
 
+    /// As [`Self::admitting`], with a `budget` of its own for one kind of request. A request that is passed on
+    /// needs that: two processes could otherwise fill their budgets with requests that wait for each other.
+    pub fn admitting_apart<R: Request>(self, budget: Budget) -> Self {
+        Self { admission_apart: Some((R::KIND, budget)), ..self }
+    }
+
+    /// Leaves the bulk data of one kind of request to its handler to check, which sums it anyway.
+    /// If the data does not match [`Incoming::unchecked`], the handler must close the link.
+    pub fn checking<R: Request>(self) -> Self {
+        Self { checks_itself: Some(R::KIND), ..self }
+    }
+
     /// The service.
     pub fn build(self) -> Service {
-        Service { handlers: Arc::new(self.handlers), admission: self.admission, arena: self.arena }
+        let Self { handlers, admission, arena, admission_apart, checks_itself, .. } = self;
+        Service { handlers: Arc::new(handlers), admission, arena, admission_apart, checks_itself }
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod address;
 mod cluster_file;
+mod cores;
 mod credentials;
 mod descriptors;
 mod frame;

@@ -87,15 +87,6 @@ impl<S: AsyncRead + Unpin + Send, U: Decrypt> FrameReader<S, U> {
         self.intake.unread.start += 1;
         Ok(())
     }
-
-    async fn read_clear(&mut self, into: &mut [u8]) -> io::Result<()> {
-        self.pass_clear_mark().await?;
-        self.intake.read_exact(into).await?;
-        if self.protection == Protection::Checksummed && checksum(into) != self.preamble.checksum {
-            return Err(invalid("bulk data was damaged on the way"));
-        }
-        Ok(())
-    }
 }
 
 #[async_trait]
@@ -115,12 +106,22 @@ impl<S: AsyncRead + Unpin + Send, U: Decrypt> Receiver for FrameReader<S, U> {
     }
 
     async fn bulk(&mut self, into: &mut [u8]) -> io::Result<()> {
+        match self.unchecked_bulk(into).await? {
+            Some(sent) if sent != checksum(into) => {
+                Err(invalid("bulk data was damaged on the way"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn unchecked_bulk(&mut self, into: &mut [u8]) -> io::Result<Option<u32>> {
         debug_assert_eq!(into.len(), self.preamble.bulk_length);
         if into.is_empty() || self.protection == Protection::Encrypted {
-            self.read_encrypted(into).await
-        } else {
-            self.read_clear(into).await
+            return self.read_encrypted(into).await.map(|()| None);
         }
+        self.pass_clear_mark().await?;
+        self.intake.read_exact(into).await?;
+        Ok((self.protection == Protection::Checksummed).then_some(self.preamble.checksum))
     }
 
     async fn skip_bulk(&mut self) -> io::Result<()> {

@@ -2,6 +2,7 @@
 //!
 //! A rank starts with one thread. Only if it comes to lead its node does it start a wider set.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -16,11 +17,13 @@ use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use sheaf_core::message::Identity;
 use sheaf_core::message::job::SharedName;
+use sheaf_core::strands::Cores;
 use sheaf_core::{Cluster, timeouts};
 use tokio::runtime::{Builder, Handle, Runtime as Threads};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::cluster_file::{ClusterFile, Look};
+use super::cores::{BorrowedCores, own_cores};
 use super::credentials::Credentials;
 use super::frugal_threads::{FrugalThreads, Work};
 use super::listener::OsListener;
@@ -35,6 +38,13 @@ use crate::{Address, Host, Interface, Listener, Machine, Mount, Pipe, Secret, Sh
 const MAX_BLOCKING_THREADS: usize = 64;
 const BLOCKING_THREAD_LINGERS: Duration = Duration::from_secs(5);
 const WIDE_THREADS: usize = 4;
+/// Each call that is stuck for good keeps one of these, and a few pages of its stack.
+const MAX_ABANDONABLE_THREADS: usize = 4096;
+
+thread_local! {
+    /// Whether this thread is running one task alone, for [`Machine::spawn_thread`].
+    static BLOCKS_IN_PLACE: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Owns the threads. Dropping it stops every task, and waits for blocking work that has begun.
 ///
@@ -48,10 +58,13 @@ struct RuntimeState {
     site: Site,
     cluster_file: ClusterFile,
     mount: Option<Arc<Mount>>,
+    borrowed_cores: BorrowedCores,
     started: Instant,
     /// Held for reading while a timer is polled, since tokio panics if its threads are gone.
     stopped: RwLock<bool>,
     wide: Mutex<Option<Threads>>,
+    /// Threads for [`Machine::spawn_abandonable`], once it has been called.
+    abandonable: Mutex<Option<Threads>>,
     frugal: Arc<FrugalThreads>,
     /// Whether tokio has ever failed to start a thread for blocking work. It is not asked again.
     has_lacked_threads: AtomicBool,
@@ -67,9 +80,11 @@ impl Runtime {
                 .cluster
                 .folder
                 .map(|_| Mount::new(site.path.clone(), site.from.clone()).into()),
+            borrowed_cores: BorrowedCores::default(),
             started: Instant::now(),
             stopped: RwLock::new(false),
             wide: Mutex::new(None),
+            abandonable: Mutex::new(None),
             frugal: Arc::default(),
             has_lacked_threads: AtomicBool::new(false),
         };
@@ -103,6 +118,10 @@ impl Drop for Runtime {
         *self.shared.stopped.write() = true;
         let wide = self.shared.wide.lock().take();
         drop(wide);
+        let abandonable = self.shared.abandonable.lock().take();
+        if let Some(threads) = abandonable {
+            threads.shutdown_timeout(timeouts::FOLDER_LATE_CALL);
+        }
         self.shared.frugal.stop();
     }
 }
@@ -136,6 +155,10 @@ struct Os {
 impl Os {
     /// Gives `work` back if there is no thread for it.
     fn offer_to_tokio(&self, work: Work) -> Option<Work> {
+        self.offer_to(&self.handle, work)
+    }
+
+    fn offer_to(&self, threads: &Handle, work: Work) -> Option<Work> {
         // tokio then panics, and keeps what it was given in its queue.
         let offered = Arc::new(Mutex::new(Some(work)));
         let queued = offered.clone();
@@ -143,9 +166,29 @@ impl Os {
             let work = queued.lock().take();
             work.into_iter().for_each(|work| work());
         };
-        catch_unwind(AssertUnwindSafe(|| self.handle.spawn_blocking(run))).err()?;
+        catch_unwind(AssertUnwindSafe(|| threads.spawn_blocking(run))).err()?;
         self.shared.has_lacked_threads.store(true, Relaxed);
         offered.lock().take()
+    }
+
+    /// `None` if the process must be frugal with threads.
+    fn abandonable_handle(&self) -> Option<Handle> {
+        if has_limit() || self.shared.has_lacked_threads.load(Relaxed) {
+            return None;
+        }
+        let stopped = self.shared.stopped.read();
+        let mut threads = self.shared.abandonable.lock();
+        if threads.is_none() && !*stopped {
+            *threads = Builder::new_current_thread()
+                .max_blocking_threads(MAX_ABANDONABLE_THREADS)
+                .thread_keep_alive(BLOCKING_THREAD_LINGERS)
+                .thread_name("sheaf")
+                .thread_stack_size(stack_size())
+                .on_thread_start(block_signals)
+                .build()
+                .ok();
+        }
+        threads.as_ref().map(|threads| threads.handle().clone())
     }
 
     /// The wider set of threads, which is started when it is first asked for.
@@ -191,7 +234,27 @@ impl Machine for Os {
         self.handle.spawn(task);
     }
 
+    fn spawn_thread(&self, task: BoxFuture<'static, ()>) {
+        // There may be only one thread for all blocking work then, which must not be kept for long.
+        let Some(threads) = self.abandonable_handle() else { return self.spawn(task) };
+        let offered = Arc::new(Mutex::new(Some(task)));
+        let taken = offered.clone();
+        let handle = threads.clone();
+        let run = move || {
+            let task = taken.lock().take();
+            BLOCKS_IN_PLACE.set(true);
+            task.into_iter().for_each(|task| handle.block_on(task));
+            BLOCKS_IN_PLACE.set(false);
+        };
+        if self.offer_to(&threads, Box::new(run)).is_some() {
+            offered.lock().take().into_iter().for_each(|task| self.spawn(task));
+        }
+    }
+
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        if BLOCKS_IN_PLACE.get() {
+            return work();
+        }
         let left = match has_limit() || self.shared.has_lacked_threads.load(Relaxed) {
             true => self.shared.frugal.run(work, MAX_BLOCKING_THREADS).err(),
             false => self.offer_to_tokio(work),
@@ -199,6 +262,19 @@ impl Machine for Os {
         // The system will start no thread. This holds up the caller's other tasks, but ends no job.
         if let Some(work) = left {
             work();
+        }
+    }
+
+    fn spawn_abandonable(&self, work: Box<dyn FnOnce() + Send>) {
+        if BLOCKS_IN_PLACE.get() {
+            return work();
+        }
+        let left = match self.abandonable_handle() {
+            Some(threads) => self.offer_to(&threads, work),
+            None => Some(work),
+        };
+        if let Some(work) = left {
+            self.spawn_blocking(work);
         }
     }
 
@@ -283,6 +359,18 @@ impl Machine for Os {
     fn map_shared(&self, name: SharedName) -> Option<SharedMemory> {
         let note = |error: &_| tracing::debug!("cannot map shared memory: {error}");
         SharedMemory::open(name).inspect_err(note).ok()
+    }
+
+    fn cores(&self) -> Cores {
+        own_cores()
+    }
+
+    fn borrow_cores(&self, cores: Vec<u32>) {
+        self.shared.borrowed_cores.set(cores);
+    }
+
+    fn on_borrowed_core(&self, work: &dyn Fn() -> io::Result<()>) -> io::Result<()> {
+        self.shared.borrowed_cores.run(work)
     }
 
     fn identity(&self) -> Identity {

@@ -7,9 +7,11 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use sheaf_core::cluster::{CatalogConfig, CatalogMember};
+use sheaf_core::codec::checksum;
 use sheaf_core::message::Identify;
 use sheaf_core::message::server::{Confirm, Scrub, Seal, ServerError, Write};
 use sheaf_core::{Cluster, ServerId};
+use sheaf_net::Bulk;
 use sheaf_net::os::{Keys, Runtime, Site};
 use sheaf_server::OsDisk;
 use sheaf_server::format::Kind;
@@ -99,6 +101,22 @@ fn saves_and_restarts_on_a_disk() {
 #[test]
 fn saves_and_restarts_on_tmpfs() {
     saves_and_restarts(&Machine::under("/dev/shm"));
+}
+
+#[test]
+fn a_write_that_was_damaged_on_the_way_closes_its_link_and_is_not_stored() {
+    // A whole stripe, a part of one, and parts of two.
+    for (offset, length) in [(0, STRIPE), (7, 100), (STRIPE - 50, 100)] {
+        let machine = Machine::new();
+        machine.live(async |server| {
+            let bytes = content(0, 0, length);
+            let sent = Some(checksum(&bytes) ^ 1);
+            let bulk = Bulk { parts: vec![bytes], checksum: sent, ..Bulk::default() };
+            let write = Write { object: object(0), offset, client: 1 };
+            assert!(server.link.exchange(&write, bulk).await.is_err());
+        });
+        assert!(!machine.dir.join(Kind::Open.name(object(0))).exists());
+    }
 }
 
 #[test]

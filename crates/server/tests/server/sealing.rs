@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use sheaf_core::image::Part;
-use sheaf_core::message::server::{Confirm, Inventory, Seal, ServerError};
+use sheaf_core::message::server::{Confirm, Fence, Inventory, Seal, ServerError};
 use sheaf_core::{AttemptId, Call};
 use sheaf_server::format::Kind;
 
@@ -224,4 +224,56 @@ async fn a_later_life_does_not_finish_a_seal_whose_sync_may_have_failed() {
     assert_eq!(rig.ask(Seal(vec![part])).await.0, [(part.object, ServerError::Missing)]);
     rig.site.disk.crash(0);
     assert!(!rig.site.disk.names().contains(&sealed), "the name was durable after all");
+}
+
+#[tokio::test(start_paused = true)]
+async fn stripes_that_earlier_boots_left_unsealed_can_be_read_but_never_count() {
+    let mut rig = Rig::new().await;
+    let first = rig.part(0, STRIPE);
+    for slot in 0..2 {
+        rig.put(0, slot, STRIPE).await.unwrap();
+        rig = rig.restart().await;
+    }
+    for slot in 0..2 {
+        assert_eq!(rig.get(0, slot, STRIPE).await, Ok(()));
+    }
+    assert_eq!(rig.get(0, 2, STRIPE).await, Err(ServerError::Missing));
+    let missing = [(object(0), ServerError::Missing)];
+    assert_eq!(rig.ask(Seal(vec![first])).await.0, missing);
+    assert_eq!(rig.ask(Confirm(vec![first])).await.refused.0, missing);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stripe_that_a_power_cut_has_torn_is_missing() {
+    let mut missing = 0;
+    for seed in 0..40 {
+        let rig = Rig::new().await;
+        rig.put(0, 0, STRIPE).await.unwrap();
+        rig.files.sync_folder().unwrap();
+        rig.site.disk.crash(seed);
+        let read = rig.restart().await.get(0, 0, STRIPE).await;
+        assert!(matches!(read, Ok(()) | Err(ServerError::Missing)));
+        missing += u32::from(read.is_err());
+    }
+    assert!(missing > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_an_earlier_boot_left_goes_when_its_writer_is_fenced_or_its_room_is_needed() {
+    for is_fenced in [true, false] {
+        let rig = Rig::new().await;
+        rig.put(0, 0, STRIPE).await.unwrap();
+        let rig = rig.restart().await;
+        let is_kept = || rig.site.disk.names().iter().any(|name| name.ends_with(".left"));
+        rig.site.host.sleep(seconds(5.0)).await;
+        assert!(is_kept());
+        if is_fenced {
+            rig.ask(Fence { attempt: object(0).attempt, epochs: [object(0).epoch].into() }).await;
+            rig.site.host.sleep(seconds(1.1)).await;
+        } else {
+            rig.site.disk.limit(Some(rig.site.disk.used()));
+            assert_eq!(rig.put(1, 0, STRIPE).await, Err(ServerError::NoSpace));
+        }
+        assert!(!is_kept());
+    }
 }

@@ -107,7 +107,10 @@ impl Job {
         let member = self.member.clone();
         let runtime = self.runtime.clone();
         let spare = self.spare.clone();
-        let save = move || spare.free_during(|| block_on(&runtime, call(&mut member.lock())));
+        let save = move || {
+            member.lock().is_in_background = true;
+            spare.free_during(|| block_on(&runtime, call(&mut member.lock())))
+        };
         self.background.begin(self.rank(), save)
     }
 }

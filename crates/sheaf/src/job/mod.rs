@@ -163,6 +163,7 @@ impl Job {
     /// Has this rank do `work`, once any save in the background has ended.
     fn run<T>(&mut self, work: impl AsyncFnOnce(&mut Member) -> T) -> T {
         self.background.finish();
+        self.member.lock().is_in_background = false;
         self.spare.free_during(|| block_on(&self.runtime, work(&mut self.member.lock())))
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use sheaf_aggregator::FILLED_STRIPES;
 use sheaf_core::Cluster;
 use sheaf_net::{Arena, Host};
 
@@ -20,6 +21,8 @@ const REMOTE_WINDOWS: u64 = 4;
 pub struct Arenas {
     /// For the aggregator in this process.
     pub own: Arena,
+    /// For the same, while ranks are filling all of those.
+    pub filled: Arena,
     /// For all other aggregators.
     pub remote: Arena,
 }
@@ -30,8 +33,11 @@ impl Arenas {
         let arena =
             |stripes| Arena::new(host, (stripes * cluster.stripe / size) as usize, size as usize);
         let own = if settings.memory_group.is_some() { SMALL_OWN_STRIPES } else { OWN_STRIPES };
-        let arenas =
-            Self { own: arena(own), remote: arena(REMOTE_WINDOWS * cluster.width() as u64) };
+        let arenas = Self {
+            own: arena(own),
+            filled: arena(FILLED_STRIPES),
+            remote: arena(REMOTE_WINDOWS * cluster.width() as u64),
+        };
         if settings.memory_group.is_some() {
             // Several leaders then share the node's 128 MB, which leaves no stripes for other
             // aggregators' slots.
@@ -46,11 +52,13 @@ impl Arenas {
     /// Gives the memory of idle slots back to the kernel.
     pub fn release(&self) {
         self.own.release();
+        self.filled.release();
         self.remote.release();
     }
 
     pub fn close(&self) {
         self.own.close();
+        self.filled.close();
         self.remote.close();
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Fuse, join_all};
 use futures::lock::Mutex;
+use sheaf_aggregator::LocalNode;
 use sheaf_catalog::{Ledger, Recollection};
 use sheaf_coordinator::{Context, Coordinator};
 use sheaf_core::message::Request;
@@ -76,8 +77,7 @@ impl Leader {
         let Context { host, cluster, .. } = &self.context;
         if cluster.aggregators.is_empty() {
             host.sleep(KEEP_BUFFERS).await;
-            sheaf_net::release_buffers();
-            self.arenas.release();
+            self.release_idle_memory();
         }
     }
 
@@ -87,7 +87,9 @@ impl Leader {
         let (Context { host, cluster, .. }, lateness) = (&self.context, self.settings.lateness);
         let _pinging: Vec<_> =
             self.state.read(|state| state.ranks.values().map(Link::keep_alive).collect());
-        tokio::join!(biased; self.tell_neighbours(CallStarted(call)), host.sleep(lateness));
+        let logging = host.timeout(lateness, self.log_last_child(call));
+        let telling = self.tell_neighbours(CallStarted(call));
+        tokio::join!(biased; telling, host.sleep(lateness), logging);
         if self.state.read(|state| state.protocol.defers_lateness(call)) {
             host.sleep(timeouts::late_leader_delay(cluster)).await;
         }
@@ -100,6 +102,22 @@ impl Leader {
             None => LeaderEvent::LatenessExpired(call, lateness),
         });
         std::future::pending().await
+    }
+
+    /// Logs which child was the last to enter `call`, which has just started, if it was notably late.
+    async fn log_last_child(&self, call: Call) {
+        let host = &self.context.host;
+        let began = host.now();
+        host.sleep(timeouts::NOTABLE_LATENESS).await;
+        let mut last = None;
+        while let Some(name) = self.state.read(|state| state.protocol.late_names(call).pop()) {
+            self.state.wait_until(|state| !state.protocol.late_names(call).contains(&name)).await;
+            last = Some(name);
+        }
+        if let Some(late) = last {
+            let seconds = (host.now() - began).as_secs_f64();
+            tracing::info!(event = "late_entry", call = call.0, late, seconds, "a call has waited");
+        }
     }
 
     async fn enter_at_parent(&self, call: Call, summary: Option<SummaryResult>) {

@@ -13,7 +13,8 @@ use sheaf_coordinator::{JobTree, Proxy};
 use sheaf_core::message::Renew;
 use sheaf_core::message::job::{PingRanks, Stale, TakeCensus};
 use sheaf_core::plan::Census;
-use sheaf_core::{AttemptId, NodeId};
+use sheaf_core::strands::StrandTotals;
+use sheaf_core::{AttemptId, ByteRange, NodeId};
 use sheaf_net::{Incoming, JoinHandle, Link};
 
 use super::neighbour::{Neighbour, or_wait_forever};
@@ -26,6 +27,10 @@ impl JobTree for Leader {
 
     fn ping(&self) -> BoxFuture<'_, ()> {
         self.ping_children().then(or_wait_forever).boxed()
+    }
+
+    fn has_memory_to_scatter(&self) -> bool {
+        self.settings.memory_group.is_none()
     }
 
     fn renewers(&self, id: AttemptId) -> Vec<Proxy<'_>> {
@@ -78,20 +83,29 @@ impl Leader {
         try_join_all(below.iter().map(ask)).await?;
         let (own, mut total) = (own.await, total.into_inner());
         total.merge(own.census.clone());
-        self.state.update(|state| state.last_census = Some(own));
+        // Which ranks are waiting may change although their lists do not, so this is never kept.
+        if let Some(holding) = total.holdings.get_mut(&node) {
+            let crew = self.state.read(LeaderState::crew);
+            holding.strands =
+                StrandTotals::of(&crew.to_save(&self.context.cluster, ByteRange::ALL));
+        }
+        self.state.update(|state| {
+            state.censuses.retain(|old| old.version == own.version && old.request != own.request);
+            state.censuses.truncate(1);
+            state.censuses.insert(0, own);
+        });
         Ok(total)
     }
 
-    /// Starts to count this node's pieces, unless they and the cells are the same as last time.
+    /// Starts to count this node's pieces, unless they and the cells have lately been counted.
     fn count_own(&self, node: NodeId, request: Arc<TakeCensus>) -> JoinHandle<Arc<NodeCensus>> {
-        let (lists, last) =
-            self.state.read(|state| (state.lists.clone(), state.last_census.clone()));
+        let (lists, known) = self.state.read(|state| (state.lists.clone(), state.censuses.clone()));
         let stripe = self.context.cluster.stripe;
         self.context.host.task(async move {
             let version = lists.version();
-            match last {
-                Some(last) if last.version == version && last.request == request => last,
-                _ => Arc::new(NodeCensus {
+            match known.into_iter().find(|old| old.version == version && old.request == request) {
+                Some(known) => known,
+                None => Arc::new(NodeCensus {
                     version,
                     census: lists.census(node, &request.cells, stripe, request.key),
                     request,

@@ -12,13 +12,18 @@ use futures::future::try_join_all;
 use sheaf_aggregator::{LocalNode, Size};
 use sheaf_coordinator::Context;
 use sheaf_core::memory::NoMemory;
+use sheaf_core::message::aggregator::TaskResult;
 use sheaf_core::message::job::{
     CopyResult, Deliver, DeliverWindow, Describe, Direction, List, Listed, NotMoved, PingRanks,
     Pull, RankRanges, Stale, WindowMap,
 };
-use sheaf_core::timeouts;
+use sheaf_core::message::post::{ClearRank, PaintRank, Pass, Relay};
+use sheaf_core::message::rank::{FillWindow, RunStrand, StrandProgress};
+use sheaf_core::strands::Crew;
+use sheaf_core::{AttemptId, ObjectId, Rank, timeouts};
 use sheaf_net::{
-    Answer, Buffer, Incoming, Link, LinkError, Permit, Router, Service, SlotGuard, ensure_room,
+    Answer, Arena, Budget, Buffer, Incoming, Link, LinkError, Permit, Router, Service, SlotGuard,
+    ensure_room,
 };
 
 use super::arenas::ReleaseSlots;
@@ -28,6 +33,8 @@ use crate::permits::{PermitHolder, TransferPermits};
 
 /// The most pieces that one listing has, however many are asked for.
 const MAX_LISTED: u32 = 1 << 16;
+/// How many stripes' worth of other nodes' bytes a leader may be relaying at a time.
+const STRIPES_RELAYED: usize = 16;
 
 impl Leader {
     pub(super) fn exchange_service(self: &Arc<Self>) -> Service {
@@ -51,7 +58,9 @@ impl Leader {
             .on(Self::on_deliver_window)
             .sharing::<DeliverWindow>(self.arenas.remote.clone())
             .including(&aggregator)
+            .including(&sheaf_coordinator::deputy_service(&self.context))
             .admitting(self.budget.clone())
+            .admitting_apart::<Relay>(Budget::new(STRIPES_RELAYED * cluster.stripe as usize))
             .build()
     }
 
@@ -106,7 +115,9 @@ impl Leader {
         Incoming { request, .. }: Incoming<Pull>,
     ) -> Answer<Result<(), NotMoved>> {
         match self.pull_from_ranks(&request).await {
-            Ok((bulk, permit)) => Answer { reply: Ok(()), bulk, permit: Some(permit) },
+            Ok((bulk, permit)) => {
+                Answer { reply: Ok(()), bulk, checksum: None, permit: Some(permit) }
+            }
             Err(refusal) => Err(refusal).into(),
         }
     }
@@ -157,6 +168,32 @@ impl LocalNode for Leader {
         try_join_all(deliveries).await.map(drop)
     }
 
+    async fn paint(
+        &self,
+        rank: Rank,
+        request: PaintRank,
+        bytes: Vec<Bytes>,
+    ) -> Result<(), NotMoved> {
+        let link = self
+            .state
+            .read(|state| state.ranks.get(&rank).filter(|_| state.is_in(request.attempt)).cloned());
+        link.ok_or(Stale)?.exchange(&request, bytes).await.map_err(not_moved)?.0
+    }
+
+    async fn clear(&self, attempt: AttemptId, pass: Pass) -> Result<u64, Stale> {
+        let links = self.state.read(|state| state.is_in(attempt).then(|| state.rank_links()));
+        let clear = |link: Link| async move {
+            let mut request = ClearRank { attempt, pass, from: 0 };
+            let mut cleared = 0;
+            while let (bytes @ 1.., next) = link.call(&request).await.unwrap_or(Err(Stale))? {
+                cleared += bytes;
+                request.from = next;
+            }
+            Ok::<u64, Stale>(cleared)
+        };
+        Ok(try_join_all(links.ok_or(Stale)?.into_iter().map(clear)).await?.into_iter().sum())
+    }
+
     fn shared_buffer(&self, length: usize) -> Option<(Buffer, SlotGuard)> {
         // In a memory group a small task runs without a permit, so it must not take a slot, which
         // is much larger than the task needs.
@@ -164,8 +201,15 @@ impl LocalNode for Leader {
         if is_small && self.settings.memory_group.is_some() {
             return None;
         }
-        let buffer = self.arenas.own.try_buffer(length)?;
-        self.arenas.own.slot_guard(&buffer).map(|slot_guard| (buffer, slot_guard))
+        let take_from = |arena: &Arena| {
+            let buffer = arena.try_buffer(length)?;
+            arena.slot_guard(&buffer).map(|slot_guard| (buffer, slot_guard))
+        };
+        let are_ranks_filling = !self.fillers.lock().busy.is_empty();
+        take_from(&self.arenas.own).or_else(|| {
+            (are_ranks_filling && self.has_spare_fillers())
+                .then(|| take_from(&self.arenas.filled))?
+        })
     }
 
     async fn copy_shared(
@@ -175,6 +219,42 @@ impl LocalNode for Leader {
         slot_guard: SlotGuard,
     ) -> Result<CopyResult, Stale> {
         self.have_ranks_copy(map, direction, Some(slot_guard)).await
+    }
+
+    fn crew(&self, attempt: AttemptId) -> Result<Crew, Stale> {
+        self.state.read(|state| state.is_in(attempt).then(|| state.crew())).ok_or(Stale)
+    }
+
+    fn release_idle_memory(&self) {
+        sheaf_net::release_buffers();
+        self.arenas.release();
+    }
+
+    async fn run_strand(&self, rank: Rank, request: &RunStrand) -> TaskResult {
+        self.ask_rank(rank, request).await?
+    }
+
+    async fn strand_progress(&self, rank: Rank, id: ObjectId) -> u64 {
+        self.ask_rank(rank, &StrandProgress(id)).await.unwrap_or(0)
+    }
+
+    fn has_spare_fillers(&self) -> bool {
+        const USUAL_WINDOWS: usize = 9;
+        // With other nodes, the leader needs that memory for their parcels and slots.
+        let is_alone = self.state.read(|state| state.ranks.len() == self.settings.size as usize);
+        is_alone && self.fillers.lock().ranks.len() > USUAL_WINDOWS
+    }
+
+    fn has_idle_filler(&self) -> bool {
+        self.fillers.lock().idle().is_some()
+    }
+
+    async fn fill_shared(
+        &self,
+        request: FillWindow,
+        slot_guard: SlotGuard,
+    ) -> Result<Option<u64>, Stale> {
+        self.have_rank_fill(request, slot_guard).await
     }
 
     async fn wait_for_memory(&self) -> Box<dyn Send + Sync> {

@@ -3,15 +3,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use sheaf_coordinator::Context;
 use sheaf_core::listing::NodeLists;
 use sheaf_core::message::job::{EdgeId, ListVersion, Node, TakeCensus};
 use sheaf_core::plan::Census;
+use sheaf_core::strands::Cores;
 use sheaf_core::tree::{Arrivals, Attendance, ChildId, ChildKind, LeaderEvent, LeaderProtocol};
 use sheaf_core::{AttemptId, NodeId, Rank, RunId, SheafError};
 use sheaf_net::{Budget, Link, Watched};
 
 use super::arenas::Arenas;
+use super::crew::Fillers;
 use super::meeting::Meeting;
 use super::neighbour::Neighbour;
 use crate::settings::Settings;
@@ -29,6 +32,8 @@ pub struct Leader {
     /// Limits the bytes that are passing through the leader at a time.
     pub(super) budget: Budget,
     pub(super) arenas: Arc<Arenas>,
+    /// They change with every window, and a change of `state` wakes every request that waits.
+    pub(super) fillers: Arc<Mutex<Fillers>>,
     pub(super) state: Watched<LeaderState>,
 }
 
@@ -45,7 +50,10 @@ pub(super) struct LeaderState {
     pub ranks: BTreeMap<Rank, Link>,
     /// The pieces of those ranks.
     pub lists: NodeLists,
-    pub last_census: Option<Arc<NodeCensus>>,
+    /// The cores of those that can work in their calls.
+    pub offers: BTreeMap<Rank, Cores>,
+    /// The latest first. There are two, since a save and a load count different cells.
+    pub censuses: Vec<Arc<NodeCensus>>,
     /// Who has arrived, if this is the root.
     pub arrivals: Option<Arrivals>,
     /// Why joining must fail, if this leader has had to turn ranks or nodes away for good.

@@ -64,6 +64,7 @@ impl Leader {
             meeting: meeting::open(&host, context.cluster.stripe, &settings.job),
             budget: Budget::new(room),
             arenas: Arc::new(Arenas::new(&host, &context.cluster, settings)),
+            fillers: Arc::default(),
             state: Watched::default(),
         });
         Ok(host.task(leader.run(local, for_leaders, for_aggregators)))
@@ -97,6 +98,7 @@ impl Leader {
             .on(Self::on_attach)
             .on(Self::on_reattach)
             .on(Self::on_describe)
+            .on(Self::on_offer_cores)
             .on(Self::on_enter)
             .on(Self::on_call_started)
             .on(Self::on_run_lost)

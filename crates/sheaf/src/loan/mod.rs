@@ -3,15 +3,18 @@
 //! Only the rank's own process ever touches the buffer, and only under a lock that the call takes
 //! before it returns. So no pause, here or anywhere else, can make a copy land late.
 
+mod painting;
+
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use sheaf_core::message::job::{
     CopyResult, CopyShared, Deliver, Direction, NotMoved, PingRanks, Pull, RankPlaces, RankRanges,
     RollCall, SharedName, Stale,
 };
+use sheaf_core::message::post::Pass;
 use sheaf_core::table::Table;
 use sheaf_core::tree::Attendance;
 use sheaf_core::{AttemptId, ByteRange};
@@ -40,10 +43,13 @@ struct Loan {
 /// Answers the node leader's requests for this rank's bytes.
 pub struct Lender {
     host: Host,
-    loan: Mutex<Option<Loan>>,
+    /// Held for reading during each copy, so that a rank with many cores can make several at once.
+    loan: RwLock<Option<Loan>>,
     budget: Budget,
     /// The leader's slots that this rank has mapped so far.
     slots: Mutex<Vec<SharedMemory>>,
+    /// The latest pass of which the rank has taken bytes, and its call.
+    newest_pass: Mutex<Option<(AttemptId, Pass)>>,
     pub attendance: Mutex<Attendance>,
 }
 
@@ -52,7 +58,7 @@ pub struct LoanGuard<'a>(&'a Lender);
 
 impl Drop for LoanGuard<'_> {
     fn drop(&mut self) {
-        *self.0.loan.lock() = None;
+        *self.0.loan.write() = None;
     }
 }
 
@@ -62,20 +68,25 @@ impl Lender {
         sheaf_net::retain_buffers(room);
         Arc::new(Self {
             host: host.clone(),
-            loan: Mutex::default(),
+            loan: RwLock::default(),
             budget: Budget::new(room),
             slots: Mutex::default(),
+            newest_pass: Mutex::default(),
             attendance: Mutex::default(),
         })
     }
 
-    pub fn service(self: &Arc<Self>) -> Service {
+    /// Answers the requests for this rank's bytes, and whatever `other` does.
+    pub fn service(self: &Arc<Self>, other: &Service) -> Service {
         Router::new(self.clone())
             .on(Self::pull)
             .on(Self::deliver)
+            .on(Self::paint)
+            .on(Self::clear)
             .on(Self::copy_shared)
             .on(Self::ping)
             .on(Self::answer_roll_call)
+            .including(other)
             .admitting(self.budget.clone())
             .build()
     }
@@ -87,7 +98,7 @@ impl Lender {
         memory: Arc<dyn RankMemory>,
         access: LoanAccess,
     ) -> LoanGuard<'_> {
-        *self.loan.lock() = Some(Loan { attempt, table, memory, access });
+        *self.loan.write() = Some(Loan { attempt, table, memory, access });
         LoanGuard(self)
     }
 
@@ -104,9 +115,14 @@ impl Lender {
     async fn pack(&self, request: &Pull) -> Result<Bytes, NotMoved> {
         let mut bytes = self.budget.buffer(request.length()?).await?;
         self.host.step(Step::RankCopying).await;
-        self.copy(request.attempt, &request.ranks, LoanAccess::Read, |memory, position, range| {
-            memory.read(position, &mut bytes[range]);
-        })?;
+        self.copy(
+            request.attempt,
+            request.ranks.iter().map(range_and_length),
+            LoanAccess::Read,
+            |memory, position, range| {
+                memory.read(position, &mut bytes[range]);
+            },
+        )?;
         Ok(bytes.freeze())
     }
 
@@ -120,7 +136,7 @@ impl Lender {
         self.host.step(Step::RankCopying).await;
         self.copy(
             request.0.attempt,
-            &request.0.ranks,
+            request.0.ranks.iter().map(range_and_length),
             LoanAccess::Write,
             |memory, position, range| memory.write(position, &bulk[range]),
         )?;
@@ -141,7 +157,7 @@ impl Lender {
         let access =
             if direction == Direction::ToWindow { LoanAccess::Read } else { LoanAccess::Write };
         let (mut places, mut place) = (places.iter(), ByteRange::default());
-        self.copy(attempt, &[ranges], access, |memory, position, packed| {
+        self.copy(attempt, [range_and_length(&ranges)], access, |memory, position, packed| {
             // A piece may span several places, and a place several pieces.
             let mut rest = ByteRange::at(position, packed.len() as u64);
             while !rest.is_empty() {
@@ -149,9 +165,15 @@ impl Lender {
                     place = places.next().expect("the places have as many bytes as the ranges");
                 }
                 let now = ByteRange::at(place.start, place.len().min(rest.len()));
-                match access {
-                    LoanAccess::Read => memory.read(rest.start, window.bytes_mut(now.indices())),
-                    LoanAccess::Write => memory.write(rest.start, window.bytes(now.indices())),
+                #[allow(unsafe_code)]
+                // SAFETY: the leader has lent these places to this rank until it answers.
+                unsafe {
+                    match access {
+                        LoanAccess::Read => {
+                            memory.read(rest.start, window.bytes_mut(now.indices()))
+                        }
+                        LoanAccess::Write => memory.write(rest.start, window.bytes(now.indices())),
+                    }
                 }
                 (place.start, rest.start) = (now.end, rest.start + now.len());
             }
@@ -159,7 +181,37 @@ impl Lender {
         Ok(CopyResult::Copied)
     }
 
-    fn map(&self, name: SharedName) -> Option<SharedMemory> {
+    /// The rank's pieces, if it is in the call of `attempt`.
+    pub fn table(&self, attempt: AttemptId) -> Result<Arc<Table>, Stale> {
+        let loan = self.loan.read();
+        loan.as_ref()
+            .filter(|loan| loan.attempt == attempt)
+            .map(|loan| loan.table.clone())
+            .ok_or(Stale)
+    }
+
+    /// Fills `packed` with all that the rank holds of `range`, in a save.
+    pub fn take(
+        &self,
+        attempt: AttemptId,
+        range: ByteRange,
+        packed: &mut [u8],
+    ) -> Result<(), Stale> {
+        let wanted = [(range, packed.len())];
+        self.copy(attempt, wanted, LoanAccess::Read, |memory, position, range| {
+            memory.read(position, &mut packed[range]);
+        })
+    }
+
+    /// The reverse of [`Self::take`], in a load.
+    pub fn give(&self, attempt: AttemptId, range: ByteRange, packed: &[u8]) -> Result<(), Stale> {
+        self.copy(attempt, [(range, packed.len())], LoanAccess::Write, |memory, position, range| {
+            memory.write_past_cache(position, &packed[range]);
+        })
+    }
+
+    /// One of the leader's slots.
+    pub fn map(&self, name: SharedName) -> Option<SharedMemory> {
         let mut slots = self.slots.lock();
         let known = slots.iter().find(|slot| slot.name() == name).cloned();
         known.or_else(|| self.host.map_shared(name).inspect(|slot| slots.push(slot.clone())))
@@ -177,18 +229,18 @@ impl Lender {
     fn copy(
         &self,
         attempt: AttemptId,
-        wanted: &[RankRanges],
+        wanted: impl IntoIterator<Item = (ByteRange, usize)>,
         access: LoanAccess,
         mut copy: impl FnMut(&dyn RankMemory, u64, Range<usize>),
     ) -> Result<(), Stale> {
-        let loan = self.loan.lock();
+        let loan = self.loan.read();
         let is_for = |loan: &&Loan| loan.attempt == attempt && loan.access == access;
         let Loan { table, memory, .. } = loan.as_ref().filter(is_for).ok_or(Stale)?;
         let mut next = 0;
-        for RankRanges { range, bytes, .. } in wanted {
-            let end = next + *bytes as usize;
-            let mut ahead = table.within(*range).skip(AHEAD);
-            for placed in table.within(*range) {
+        for (range, bytes) in wanted {
+            let end = next + bytes;
+            let mut ahead = table.within(range).skip(AHEAD);
+            for placed in table.within(range) {
                 ahead.next().inspect(|soon| memory.anticipate(soon.position));
                 let length = placed.range.len() as usize;
                 if length > end - next {
@@ -203,6 +255,10 @@ impl Lender {
         }
         Ok(())
     }
+}
+
+fn range_and_length(ranges: &RankRanges) -> (ByteRange, usize) {
+    (ranges.range, ranges.bytes as usize)
 }
 
 /// Completes a read in which pieces overlap, by copying each such byte to its other places.

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use sheaf_core::message::post::{ClearRank, PaintRank, Stroke};
 use sheaf_core::table::Overlaps;
 use sheaf_core::{Call, Piece, Rank, RunId};
 use sheaf_net::testing::TestMachine;
@@ -35,7 +36,12 @@ impl Rig {
         let (host, address) = (Host::new(machine.clone()), Address::Local("rank".into()));
         let (lender, mut listener) = (Lender::new(&host, 1 << 20), host.listen(&address).unwrap());
         let link = Link::dial(&host, &address, Service::default(), silence).await.unwrap();
-        let served = Link::open(&host, listener.accept().await, lender.service(), silence);
+        let served = Link::open(
+            &host,
+            listener.accept().await,
+            lender.service(&Service::default()),
+            silence,
+        );
         host.task(served.hold()).detach();
         Self { machine, lender, memory: Arc::new(Mutex::new(b"klmnab".into())), link }
     }
@@ -105,4 +111,25 @@ fn bytes_that_a_read_asks_for_twice_are_copied_to_their_second_place() {
     let memory = Mutex::new(b"abcd..ef".to_vec());
     copy_overlaps(&table(&[(0, 4), (2, 4)]), &memory);
     assert_eq!(*memory.lock(), b"abcdcdef");
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_bytes_of_an_earlier_pass_do_not_cover_those_of_a_later_one() {
+    let rig = Rig::new().await;
+    let _loan = rig.lend(LoanAccess::Write);
+    let paint = async |attempt, pass, start, bytes: &'static str| {
+        let extents = [ByteRange::at(start, bytes.len() as u64)].into_iter().collect();
+        let request = PaintRank { attempt, strokes: vec![Stroke { pass: Pass(pass), extents }] };
+        rig.link.exchange(&request, vec![Bytes::from(bytes)]).await.unwrap().0
+    };
+    let clear = ClearRank { attempt: ATTEMPT, pass: Pass(1), from: 0 };
+    assert_eq!(rig.link.call(&clear).await.unwrap(), Ok((6, 14)));
+    assert_eq!(paint(ATTEMPT, 2, 10, "old").await, Ok(()));
+    assert_eq!(paint(ATTEMPT, 3, 11, "NEW").await, Ok(()));
+
+    let earlier_call = AttemptId { call: Call(0), ..ATTEMPT };
+    assert_eq!(paint(earlier_call, 9, 10, "bad").await, Err(Stale.into()));
+    assert_eq!(paint(ATTEMPT, 2, 10, "old").await, Ok(()));
+    rig.link.call(&clear).await.unwrap().unwrap();
+    assert_eq!(*rig.memory.lock(), b"oNEW\0\0");
 }

@@ -13,10 +13,14 @@
 //! `touch`, `cp -r` and `rsync -a` put every image in doubt, and a job script may do that before each
 //! job. So such an image is read once another could expire for its sake, and is marked if it is whole.
 
-use sheaf_core::folder::{Condition, DAMAGED_DIR, Description, Format, Found, OWN_DIR, Stamp};
+use std::collections::BTreeSet;
+
+use sheaf_core::folder::{
+    Condition, DAMAGED_DIR, Description, Format, Found, OWN_DIR, Stamp, group_of,
+};
 use sheaf_core::folder::{damage_note, parse_damage_note};
 use sheaf_core::records::KeptCheckpoint;
-use sheaf_core::{AttemptId, Checkpoint, SheafError, Status};
+use sheaf_core::{AttemptId, Checkpoint, ObjectId, SheafError, Status};
 
 use super::change::Change;
 use super::checkpoints::objects_named_in;
@@ -130,7 +134,28 @@ impl Change {
         number: Checkpoint,
         rotten: &Rotten,
     ) -> Result<Condition, SheafError> {
-        let Some(Found { description: Ok(description), .. }) = self.checkpoints.get(number).await?
+        self.condition_of_some(number, rotten, |_| true).await
+    }
+
+    /// As [`Self::condition_given`], for a caller that asks only whether it is [`Condition::Unknown`].
+    /// One file of each directory shows that, and a checkpoint may have one for each rank.
+    pub(super) async fn rough_condition(
+        &self,
+        number: Checkpoint,
+        rotten: &Rotten,
+    ) -> Result<Condition, SheafError> {
+        let mut seen = BTreeSet::new();
+        self.condition_of_some(number, rotten, |object| seen.insert(group_of(object))).await
+    }
+
+    async fn condition_of_some(
+        &self,
+        number: Checkpoint,
+        rotten: &Rotten,
+        mut is_inspected: impl FnMut(ObjectId) -> bool,
+    ) -> Result<Condition, SheafError> {
+        let Some(Found { description: Ok(mut description), .. }) =
+            self.checkpoints.get(number).await?
         else {
             return Ok(Condition::Unknown);
         };
@@ -139,6 +164,7 @@ impl Change {
         if is_noted || self.may_be_edited(&description).await? {
             return Ok(Condition::Incomplete);
         }
+        description.objects.retain(|object, _| is_inspected(*object));
         self.checkpoints.condition_of(&description).await
     }
 

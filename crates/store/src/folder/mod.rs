@@ -31,6 +31,7 @@ mod afresh;
 mod arrays;
 mod arrays_reader;
 mod bad_medium;
+mod calls;
 mod change;
 mod checkpoints;
 mod displace;
@@ -87,6 +88,7 @@ pub struct Folder {
     host: Host,
     files: Arc<dyn FileSystem>,
     stripe: u64,
+    calls: Arc<Mutex<Vec<calls::FileCall>>>,
     /// How many tasks are tidying up in the background.
     chores: Arc<Watched<usize>>,
     /// How many more files its readers may keep open for good.
@@ -112,6 +114,7 @@ impl Folder {
             host: host.clone(),
             files,
             stripe,
+            calls: Arc::default(),
             chores: Arc::default(),
             keepable,
             lone_runs: Arc::default(),

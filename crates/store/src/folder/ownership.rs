@@ -31,7 +31,7 @@ use sheaf_fs::{FileKind, OpenFile, OpenMode, parent_dir};
 use sheaf_net::{Budget, Buffer};
 
 use super::afresh::unless_absent;
-use super::change::Change;
+use super::change::{Change, prepared_tickets};
 use super::{Folder, Save};
 use crate::{Image, SegmentReader};
 
@@ -461,7 +461,10 @@ impl Change {
         time: i128,
     ) -> Result<(), SheafError> {
         let Self { folder, checkpoints, .. } = self;
-        let record = self.gone_back().await?.and_to(kept.attempt, time);
+        let work = folder.list(self.work()).await?;
+        let others = prepared_tickets(&work).filter(|ticket| *ticket != self.ticket);
+        let under_way = Vec::from_iter(others.map(|ticket| ticket.attempt));
+        let record = self.gone_back().await?.and_to(kept.attempt, time).sparing(&under_way);
         let note = async || {
             let noted = folder.files.set_dir_mark(&checkpoints.dir, record.0.clone()).await;
             noted.map_err(folder.cannot("mark", &checkpoints.dir))

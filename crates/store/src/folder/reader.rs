@@ -114,18 +114,19 @@ impl FolderReader {
         buffer: Buffer,
     ) -> Result<Bytes, SheafError> {
         let path = object_path(&self.dir, object);
-        let kept = self.kept.lock().get(&object).map(|kept| kept.file.clone());
-        let read = async {
-            let file = match kept {
-                Some(file) => file,
-                None if self.is_long_lived.load(Relaxed) => self.open_file(&path).await?,
-                None => self.open.get_or_open(object, || self.open_file(&path)).await?,
-            };
-            file.read(places, buffer).await
-        };
+        let read = async { self.file_of(object, &path).await?.read(places, buffer).await };
         let buffer = read.await.map_err(self.folder.files.error("read", &path))?;
         self.traffic.fetch_add(buffer.len() as u64, Relaxed);
         Ok(buffer.freeze())
+    }
+
+    async fn file_of(&self, object: ObjectId, path: &str) -> io::Result<Arc<dyn OpenFile>> {
+        let kept = self.kept.lock().get(&object).map(|kept| kept.file.clone());
+        match kept {
+            Some(file) => Ok(file),
+            None if self.is_long_lived.load(Relaxed) => self.open_file(path).await,
+            None => self.open.get_or_open(object, || self.open_file(path)).await,
+        }
     }
 
     async fn open_file(&self, path: &str) -> io::Result<Arc<dyn OpenFile>> {
@@ -194,6 +195,12 @@ impl SegmentReader for FolderReader {
         place: Option<Buffer>,
     ) -> Result<Vec<Bytes>, SheafError> {
         Ok(vec![self.read(&entry.data, Some(&entry.extents), span, place).await?])
+    }
+
+    async fn is_copied(&self, blob: &Blob) -> bool {
+        let Blob::File(FileSpan { object, .. }) = *blob else { return false };
+        let file = self.file_of(object, &object_path(&self.dir, object)).await;
+        file.is_ok_and(|file| !file.bypasses_cache())
     }
 
     async fn read_whole(&self, blob: &Blob) -> Result<Vec<u8>, SheafError> {

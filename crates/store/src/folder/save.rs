@@ -360,20 +360,27 @@ impl Save {
         }
         let rotten = checkpoints.rotten().await?;
         checkpoints.forget_rot(&rotten, &numbers).await;
-        let inspect = async |(age, &number): (usize, &Checkpoint)| match age {
-            age if older.len() < keep && age >= MOST_INSPECTED => {
-                Ok((number, Condition::Whole(number)))
-            }
-            _ => match self.change.condition_given(number, &rotten).await {
-                // What cannot be read neither expires, nor counts as one of those that are kept.
-                Err(why) => {
-                    self.warn_cannot_expire(number, &why);
-                    Ok((number, Condition::Unknown))
-                }
-                Ok(condition) => Ok((number, condition)),
-            },
+        let inspect = async |(age, number): (usize, Checkpoint), is_surplus: bool| {
+            let condition = if older.len() < keep && age >= MOST_INSPECTED {
+                Ok(Condition::Whole(number))
+            } else if is_surplus {
+                self.change.rough_condition(number, &rotten).await
+            } else {
+                self.change.condition_given(number, &rotten).await
+            };
+            // What cannot be read neither expires, nor counts as one of those that are kept.
+            let condition = condition.inspect_err(|why| self.warn_cannot_expire(number, why));
+            Ok((number, condition.unwrap_or(Condition::Unknown)))
         };
-        let conditions = for_all(older.iter().rev().enumerate(), inspect).await?;
+        let mut newer = Vec::from_iter(older.iter().rev().copied().enumerate());
+        let rest = newer.split_off(newer.len().min(keep - 1));
+        let mut conditions = for_all(newer, |checkpoint| inspect(checkpoint, false)).await?;
+        let mut trial = Expiry::new(description.policy, &description.checkpoint);
+        for &(number, condition) in &conditions {
+            trial.expires(number, condition);
+        }
+        conditions
+            .extend(for_all(rest, |checkpoint| inspect(checkpoint, trial.has_enough())).await?);
         let may_have_raised_keep = |(number, condition): &&(Checkpoint, Condition)| {
             let is_unheard = *condition == Condition::Unknown && !description.follows(*number);
             description.keep_lost_with == Some(*number) || is_unheard && self.options.keep.is_none()

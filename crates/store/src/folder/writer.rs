@@ -24,6 +24,8 @@ use crate::SegmentWriter;
 const BLOCKS_PER_STRIPE: u64 = 16;
 /// Pages in a stripe. Each blob starts on a page of its own, so that it can be written directly.
 const PAGES_PER_STRIPE: u64 = 256;
+/// A node runs six tasks, so this keeps all its windows busy.
+const WINDOWS_ON_TRUST: usize = 2;
 
 struct FolderWriter {
     folder: Folder,
@@ -34,6 +36,8 @@ struct FolderWriter {
     end: AtomicU64,
     /// The image that all writers share, if the format is flat.
     image: Option<LazyFile>,
+    /// See [`OpenFile::write_or_abandon`]. Never so if there is an image, which outlives its writers.
+    may_abandon: bool,
 }
 
 /// A file that is opened when it is first written to.
@@ -71,6 +75,16 @@ pub(super) fn as_write_error(error: SheafError) -> SheafError {
 impl Folder {
     /// A writer of `object`, in the directory of a save that has [begun](Self::begin_save).
     pub fn writer(&self, dir: &str, object: ObjectId, format: Format) -> Arc<dyn SegmentWriter> {
+        self.new_writer(dir, object, format, false)
+    }
+
+    pub(crate) fn new_writer(
+        &self,
+        dir: &str,
+        object: ObjectId,
+        format: Format,
+        may_abandon: bool,
+    ) -> Arc<dyn SegmentWriter> {
         let unsealed = unsealed_path(dir, object.attempt);
         let image = LazyFile::new(flat_image(object.attempt), unsealed, OpenMode::Write);
         Arc::new(FolderWriter {
@@ -79,6 +93,7 @@ impl Folder {
             own: LazyFile::new(object, object_path(dir, object), OpenMode::Create),
             end: AtomicU64::new(0),
             image: (format == Format::Flat).then_some(image),
+            may_abandon: may_abandon && format == Format::Segments,
         })
     }
 
@@ -110,11 +125,13 @@ impl FolderWriter {
     ) -> Result<Blob, SheafError> {
         let (files, path) = (&self.folder.files, &target.path);
         let blob = self.folder.blob(target.object, offset, &bytes);
+        let _waiting = self.folder.note_waiting(target.object);
         let file = target.file.get_or_try_init(|| self.open(target, path)).await?;
-        file.write(places, bytes)
-            .await
-            .map_err(files.error("write", path))
-            .map_err(as_write_error)?;
+        let written = match offset {
+            Some(offset) if self.may_abandon => file.write_or_abandon(offset, bytes).await,
+            _ => file.write(places, bytes).await,
+        };
+        written.map_err(files.error("write", path)).map_err(as_write_error)?;
         target.written.fetch_add(blob.length(), Relaxed);
         if let Some(offset) = offset {
             target.length.fetch_max(offset + blob.length(), Relaxed);
@@ -128,8 +145,9 @@ impl FolderWriter {
         };
         let path = &target.path;
         if !self.folder.host.has_bug(InjectedBug::UnsyncedFiles) {
-            let synced = file.sync().await.map_err(self.folder.files.error("sync", path));
-            synced.map_err(as_write_error)?;
+            let _waiting = self.folder.note_waiting(target.object);
+            let sync = if self.may_abandon { file.sync_or_abandon() } else { file.sync() };
+            sync.await.map_err(self.folder.files.error("sync", path)).map_err(as_write_error)?;
         }
         // A shorter file is taken to be cut short, so no part of a blob may lie beyond this.
         let least_length = target.length.load(Relaxed).max(target.written.load(Relaxed));
@@ -157,6 +175,11 @@ impl SegmentWriter for FolderWriter {
         }
     }
 
+    async fn is_copying(&self) -> Result<bool, SheafError> {
+        let file = self.own.file.get_or_try_init(|| self.open(&self.own, &self.own.path)).await?;
+        Ok(!file.bypasses_cache())
+    }
+
     async fn close(&self) -> Result<Vec<Part>, SheafError> {
         let (own, image) =
             try_join(self.sync(Some(&self.own)), self.sync(self.image.as_ref())).await?;
@@ -165,6 +188,10 @@ impl SegmentWriter for FolderWriter {
 
     fn stripe(&self) -> u64 {
         self.folder.stripe
+    }
+
+    fn windows_on_trust(&self) -> usize {
+        if self.may_abandon { WINDOWS_ON_TRUST } else { usize::MAX }
     }
 
     fn traffic(&self) -> u64 {

@@ -181,9 +181,7 @@ impl Indexes {
 fn cut(entries: impl IntoIterator<Item = EntryRange>, within: ByteRange) -> Vec<EntryRange> {
     let cut = |EntryRange { mut entry, range: before }| {
         let range = before.intersect(within)?;
-        // In a flat image the extents also say where the rest of a checksum's block is.
-        let is_flat = matches!(entry.data, Blob::File(FileSpan { offset: None, .. }));
-        if range != before && !is_flat {
+        if range != before && !is_flat(&entry.data) {
             Arc::make_mut(&mut entry).extents = entry.extents.abridged(range);
         }
         (entry.extents.count() > 0).then_some(EntryRange { entry, range })
@@ -192,6 +190,11 @@ fn cut(entries: impl IntoIterator<Item = EntryRange>, within: ByteRange) -> Vec<
     // Collecting may have kept the room of the whole index.
     entries.shrink_to_fit();
     entries
+}
+
+/// In a flat image the extents also say where the rest of a checksum's block is, so they cannot be abridged.
+pub fn is_flat(data: &Blob) -> bool {
+    matches!(data, Blob::File(FileSpan { offset: None, .. }))
 }
 
 fn footprint_of(entries: &[EntryRange]) -> usize {

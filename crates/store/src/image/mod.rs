@@ -3,8 +3,10 @@
 //! To fill a window, each layer in turn, the oldest first, copies its bytes over what is there.
 //! So nothing is built that grows with the number of pieces.
 
+mod filling;
 mod indexes;
 mod runs;
+mod stored_window;
 #[cfg(test)]
 mod tests;
 
@@ -21,7 +23,9 @@ use sheaf_core::image::{Manifest, Segment};
 use sheaf_core::{ByteRange, SheafError, Status};
 use sheaf_net::{Budget, Permit};
 
+pub use self::filling::{fill_window, filling_footprint};
 use self::indexes::{EntryRange, Indexes, Stretch};
+pub use self::stored_window::StoredWindow;
 use crate::SegmentReader;
 
 /// The stripes' worth of memory for the indexes of an image, unless its user has less to spare.

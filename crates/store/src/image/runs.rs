@@ -25,21 +25,18 @@ struct Run {
 impl Image {
     /// The `wanted` bytes in order, and the room that they take, unless they are not a few runs.
     ///
-    /// They are received into their places in `window` if that is possible. If any chunk lies
-    /// elsewhere, or this fails, a late answer may still be written to `window`.
+    /// They are received into their places in `window` if that is possible. Those are split off it, and
+    /// an answer that is late keeps its place.
     pub async fn read_runs(
         &self,
         wanted: &Extents,
-        window: Option<&Buffer>,
+        mut window: Option<&mut Buffer>,
         memory: &Budget,
     ) -> Result<Option<(Vec<Bytes>, Permit)>, SheafError> {
         let Some(runs) = self.runs(wanted).await? else { return Ok(None) };
         let room = |run: &Run| self.reader.footprint(&run.part.entry.data, run.span);
         let permit = memory.reserve(runs.iter().map(room).sum()).await;
-        let place_of = |run: &Run| {
-            let place = ByteRange::at(run.position, run.span.len());
-            window.and_then(|window| window.part(place.indices()))
-        };
+        let mut place_of = |run: &Run| window.as_mut()?.split_to(run.span.len() as usize);
         let reads =
             runs.iter().map(|run| self.reader.read_entry(&run.part.entry, run.span, place_of(run)));
         Ok(Some((try_join_all(reads).await?.concat(), permit)))

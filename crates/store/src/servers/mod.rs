@@ -35,7 +35,7 @@ use sheaf_core::{AttemptId, Cluster, Epoch, ServerId, SheafError, Status, timeou
 use sheaf_net::{Budget, Host, LinkError, Peer, Watched};
 
 pub use self::reader::{OthersWait, Reader};
-pub use self::rebuild::rebuild_segment;
+pub use self::rebuild::{rebuild_root, rebuild_segment};
 pub use self::remote::Remote;
 use self::stalls::Stalls;
 pub use self::writer::Writer;
@@ -98,6 +98,16 @@ impl Servers {
     /// See [`Remote::is_down`].
     pub fn is_down(&self, id: ServerId) -> bool {
         self.peer(id).map_or(true, Remote::is_down)
+    }
+
+    /// Whether its connection has broken or been refused. One that is silent or hung is not restarting.
+    pub fn may_be_restarting(&self, id: ServerId) -> bool {
+        self.peer(id).is_ok_and(Remote::has_broken_link)
+    }
+
+    /// Dials those that may be restarting, so that the ones which are back no longer seem down.
+    pub async fn reconnect(&self) {
+        join_all(self.peers.values().map(|peer| peer.reconnect())).await;
     }
 
     /// The servers that are down.
@@ -343,15 +353,15 @@ impl Servers {
         self.check(parts, Seal, |_, errors| errors, spent).await
     }
 
-    /// As [`Self::seal_after`], but gives each server's answer as it comes.
+    /// As [`Self::seal_after`], but gives each server's parts and its answer as that comes.
     pub fn seal_each(
         &self,
         parts: impl Iterator<Item = Part>,
         spent: Duration,
-    ) -> impl Stream<Item = (ServerId, UnconfirmedParts)> + Unpin {
-        let seal = |(server, parts)| {
-            self.check_on(server, parts, &Seal, &|_, errors| errors, spent)
-                .map(move |lacking| (server, lacking))
+    ) -> impl Stream<Item = (ServerId, Vec<Part>, UnconfirmedParts)> + Unpin {
+        let seal = |(server, parts): (ServerId, Vec<Part>)| {
+            self.check_on(server, parts.clone(), &Seal, &|_, errors| errors, spent)
+                .map(move |lacking| (server, parts, lacking))
         };
         by_server(parts).into_iter().map(seal).collect::<FuturesUnordered<_>>()
     }

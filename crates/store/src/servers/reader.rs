@@ -3,17 +3,19 @@
 //! Every read names the checksum that the index has for its stripe, and the server refuses if it
 //! holds anything else. So a server with an old or wrong disk can fail a read, but not falsify it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{Either, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
+use parking_lot::Mutex;
 use sheaf_core::hedge::{GroupRead, ReadAction, ReadEvent, StoreError};
-use sheaf_core::image::{Blob, Entry, Group};
+use sheaf_core::image::{Blob, Entry, Group, LostParts};
 use sheaf_core::memory::NoMemory;
 use sheaf_core::message::server::Read;
 use sheaf_core::{ByteRange, ObjectId, ServerId, SheafError, Status, timeouts};
@@ -22,6 +24,9 @@ use sheaf_net::{Buffer, Bulk, LinkError, Permit, ensure_room};
 use super::parity::Shape;
 use super::{Remote, Servers};
 use crate::SegmentReader;
+
+/// How often one read begins again because servers have restarted under it.
+const MOST_RESTARTS: usize = 8;
 
 /// A range of the stripe with some index in its group.
 type StripeRange = (usize, ByteRange);
@@ -42,6 +47,8 @@ pub type OthersWait = Arc<dyn Fn() -> bool + Send + Sync>;
 pub struct Reader {
     servers: Arc<Servers>,
     suspects: BTreeSet<ServerId>,
+    /// Parts that are read only as a last resort, although their servers are in order.
+    shunned: Mutex<LostParts>,
     others_wait: Option<OthersWait>,
     traffic: AtomicU64,
 }
@@ -49,7 +56,13 @@ pub struct Reader {
 impl Reader {
     /// A reader that asks `suspects`, like servers that are down, only as a last resort.
     pub fn new(servers: &Arc<Servers>, suspects: BTreeSet<ServerId>) -> Self {
-        Self { servers: servers.clone(), suspects, others_wait: None, traffic: AtomicU64::new(0) }
+        Self {
+            servers: servers.clone(),
+            suspects,
+            shunned: Mutex::default(),
+            others_wait: None,
+            traffic: AtomicU64::new(0),
+        }
     }
 
     /// The same reader, but it hardly waits for a server that is down while `others_wait`.
@@ -59,7 +72,36 @@ impl Reader {
 
     /// The bytes of `blob` in `range`, in order, in several chunks.
     pub async fn read(&self, blob: &Blob, range: ByteRange) -> Result<Vec<Bytes>, SheafError> {
-        self.read_into(blob, range, None).await
+        self.despite_restarts(|| self.read_into(blob, range, None)).await
+    }
+
+    /// From now on, reads these `parts` only if parity is not enough.
+    pub(super) fn shun(&self, parts: impl Iterator<Item = (ServerId, ObjectId)>) {
+        self.shunned.lock().extend(parts);
+    }
+
+    /// Repeats a `read` that has failed, if a server whose connection broke under it is back. In a quick
+    /// roll, one read can lose more servers than parity covers although only one is ever down.
+    pub(super) async fn despite_restarts<F: Future<Output = Result<Vec<Bytes>, SheafError>>>(
+        &self,
+        mut read: impl FnMut() -> F,
+    ) -> Result<Vec<Bytes>, SheafError> {
+        for _ in 0..MOST_RESTARTS {
+            let began = self.servers.host.now();
+            let result = read().await;
+            let lacks_servers = result.as_ref().is_err_and(|it| it.status == Status::Unavailable);
+            if !lacks_servers || !self.is_any_back(began).await {
+                return result;
+            }
+        }
+        read().await
+    }
+
+    /// Whether one of the servers whose connections have broken `since` then can be reached again.
+    async fn is_any_back(&self, since: Duration) -> bool {
+        let broken = Vec::from_iter(self.servers.peers.values().filter(|it| it.was_away(since)));
+        join_all(Vec::from_iter(broken.iter().map(|server| server.reconnect()))).await;
+        broken.iter().any(|server| server.last_error().is_none())
     }
 
     /// As [`Self::read`]. What comes straight from a server is received into its part of `place`.
@@ -76,8 +118,8 @@ impl Reader {
         for (group, range) in cut(groups.iter().map(|group| group.length.into()), range) {
             let (group, memory) = (&groups[group], RebuildMemory::OnDemand);
             let wanted = data_ranges(group, range);
-            chunks.extend(self.read_group(group, &wanted, place.as_ref(), memory).await?);
-            place = place.and_then(|place| place.part(range.len() as usize..place.len()));
+            let place = place.as_mut().and_then(|rest| rest.split_to(range.len() as usize));
+            chunks.extend(self.read_group(group, &wanted, place, memory).await?);
         }
         Ok(chunks)
     }
@@ -88,17 +130,18 @@ impl Reader {
         &self,
         group: &Group,
         wanted: &[StripeRange],
-        place: Option<&Buffer>,
+        place: Option<Buffer>,
         memory: RebuildMemory,
     ) -> Result<Vec<Bytes>, SheafError> {
         let Servers { host, cluster, .. } = &*self.servers;
         let (permit, mut pending) = (OnceLock::new(), FuturesUnordered::new());
         let mut read =
             GroupRead::new(group, wanted, timeouts::lone_stripe_hedge(cluster), host.now());
+        let mut places = split_among(place, wanted);
         loop {
             match read.next_action(host.now(), |stripe| self.is_suspect(group, stripe))? {
                 ReadAction::Fetch(id, stripe, range) => {
-                    let into = place.and_then(|place| part_for(place, wanted, (stripe, range)));
+                    let into = places.remove(&(stripe, range));
                     let fetch = self.fetch(group, stripe, range, into);
                     pending
                         .push(Either::Left(fetch.map_ok(move |got| ReadEvent::Fetched(id, got))));
@@ -167,8 +210,9 @@ impl Reader {
     }
 
     fn is_suspect(&self, group: &Group, index: usize) -> bool {
-        let server = group.stripes[index].server;
-        self.suspects.contains(&server) || self.servers.is_down(server)
+        let stripe = group.stripes[index];
+        let is_shunned = self.shunned.lock().contains(&(stripe.server, stripe.object));
+        is_shunned || self.suspects.contains(&stripe.server) || self.servers.is_down(stripe.server)
     }
 
     /// Whether others pay for a wait for `server`, if that is down.
@@ -211,11 +255,11 @@ impl Reader {
     }
 }
 
-/// Where in `place` a `fetch` belongs, if it is one of the `wanted` and not only for a rebuild.
-fn part_for(place: &Buffer, wanted: &[StripeRange], fetch: StripeRange) -> Option<Buffer> {
-    let before = &wanted[..wanted.iter().position(|it| *it == fetch)?];
-    let start = before.iter().map(|(_, range)| range.len()).sum();
-    place.part(ByteRange::at(start, fetch.1.len()).indices())
+/// The part of `place` for each of the `wanted` ranges. Only the first fetch of a range gets it.
+fn split_among(place: Option<Buffer>, wanted: &[StripeRange]) -> BTreeMap<StripeRange, Buffer> {
+    let Some(mut rest) = place else { return BTreeMap::new() };
+    let part = |fetch: &StripeRange| Some((*fetch, rest.split_to(fetch.1.len() as usize)?));
+    wanted.iter().map_while(part).collect()
 }
 
 fn data_lengths(group: &Group) -> impl Iterator<Item = u64> {
@@ -247,9 +291,9 @@ impl SegmentReader for Reader {
         &self,
         entry: &Entry,
         span: ByteRange,
-        place: Option<Buffer>,
+        mut place: Option<Buffer>,
     ) -> Result<Vec<Bytes>, SheafError> {
-        self.read_into(&entry.data, span, place).await
+        self.despite_restarts(|| self.read_into(&entry.data, span, place.take())).await
     }
 
     async fn read_whole(&self, blob: &Blob) -> Result<Vec<u8>, SheafError> {

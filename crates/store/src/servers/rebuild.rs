@@ -1,15 +1,17 @@
 //! Rebuilding the lost stripes of a segment on other servers, so that it has all its parity again.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{TryStreamExt, stream};
-use sheaf_core::image::{Blob, Group, LostParts, Segment, Stripe};
+use sheaf_core::image::{Blob, Group, LostParts, Root, Segment, Stripe};
 use sheaf_core::{ByteRange, SheafError};
 use sheaf_net::{Budget, Buffer};
 
 use super::parity::ChecksummedStripe;
 use super::reader::{Reader, RebuildMemory, data_ranges};
 use super::writer::Writer;
+use crate::backend::used_by;
 use crate::{SegmentReader, SegmentWriter};
 
 /// A segment with the same bytes as `segment`, that uses none of the `lost` parts.
@@ -24,6 +26,10 @@ pub async fn rebuild_segment(
 ) -> Result<Arc<Segment>, SheafError> {
     /// Entries at a time, if the memory allows.
     const AT_ONCE: usize = 8;
+    if is_parity_quicker(segment, lost, writer) {
+        let attempt = writer.object().attempt;
+        reader.shun(lost.iter().copied().filter(|(_, object)| object.attempt == attempt));
+    }
     let mut entries = reader.entries(segment).await?;
     let blobs = entries.iter_mut().map(|entry| &mut entry.data);
     let damaged = blobs.filter(|blob| blob.stripes().any(|stripe| is_lost(stripe, lost)));
@@ -34,6 +40,28 @@ pub async fn rebuild_segment(
         })
         .await?;
     writer.finish(&entries, &segment.parts).await
+}
+
+/// The manifest at `root`, stored so that it uses none of the `lost` parts. It takes one group's memory.
+pub async fn rebuild_root(
+    root: &Root,
+    lost: &LostParts,
+    reader: &Reader,
+    writer: &Writer,
+) -> Result<Root, SheafError> {
+    let mut root = root.clone();
+    rebuild_blob(&mut root.blob, lost, reader, writer, &Budget::new(usize::MAX), &drop).await?;
+    root.parts.extend(writer.close().await?);
+    root.parts = used_by([&root.blob], root.parts);
+    Ok(root)
+}
+
+/// A server that has restarted can still give the stripes that it had not sealed. That takes one read
+/// where parity takes a whole group's, but all of them from the few disks that have `lost` parts.
+fn is_parity_quicker(segment: &Segment, lost: &LostParts, writer: &Writer) -> bool {
+    let all_servers = BTreeSet::from_iter(segment.parts.iter().map(|part| part.server));
+    let lost_servers = BTreeSet::from_iter(lost.iter().map(|(server, _)| server));
+    lost_servers.len() * writer.full_width() < all_servers.len()
 }
 
 fn is_lost(stripe: &Stripe, lost: &LostParts) -> bool {
@@ -84,7 +112,8 @@ async fn replace_lost_stripes(
     }
     let wanted = gone.iter().map(|&index| (index, ByteRange::at(0, group.stored_length(index))));
     let wanted: Vec<_> = wanted.collect();
-    let stripes = reader.read_group(group, &wanted, None, RebuildMemory::Reserved).await?;
+    let read = || reader.read_group(group, &wanted, None, RebuildMemory::Reserved);
+    let stripes = reader.despite_restarts(read).await?;
     let stripes: Vec<_> = stripes.into_iter().map(ChecksummedStripe::new).collect();
     let Some(placed) = writer.place(&stripes, beside).await? else { return Ok(None) };
     let mut group = group.clone();
@@ -99,6 +128,7 @@ async fn regroup(
     writer: &Writer,
 ) -> Result<Vec<Group>, SheafError> {
     let all = data_ranges(group, ByteRange::at(0, group.length.into()));
-    let data = reader.read_group(group, &all, None, RebuildMemory::Reserved).await?.concat();
+    let read = || reader.read_group(group, &all, None, RebuildMemory::Reserved);
+    let data = reader.despite_restarts(read).await?.concat();
     writer.put_groups(data.into()).await
 }

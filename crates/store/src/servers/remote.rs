@@ -36,6 +36,10 @@ pub struct Remote {
     pace: Mutex<Pace>,
     /// When the timed probe began that is under way, if one is.
     timed_since: Mutex<Option<Duration>>,
+    /// When a request last failed because its connection broke or was refused.
+    broken_at: Mutex<Option<Duration>>,
+    /// When the first request was sent since it last answered any.
+    quiet_since: Mutex<Option<Duration>>,
     this: Weak<Self>,
 }
 
@@ -59,6 +63,8 @@ impl Remote {
             is_monitored: AtomicBool::new(false),
             pace: Mutex::default(),
             timed_since: Mutex::default(),
+            broken_at: Mutex::default(),
+            quiet_since: Mutex::default(),
             this: this.clone(),
         })
     }
@@ -94,10 +100,15 @@ impl Remote {
         deadline_ticks: u32,
     ) -> Result<(R::Reply, Bytes), LinkError> {
         let mut unanswered = MonitorOnDrop(Some(self));
+        self.quiet_since.lock().get_or_insert(self.host.now());
         tokio::select! {
             biased;
             answer = self.peer.exchange(request, bulk) => {
                 unanswered.0 = None;
+                *self.quiet_since.lock() = None;
+                if matches!(answer, Err(LinkError::Broken(_))) {
+                    self.note_broken();
+                }
                 answer.map_err(|error| self.hung_disk().unwrap_or(error))
             }
             error = self.give_up(deadline_ticks, timeouts::request_deadline_ticks::<R>()) => Err(error),
@@ -155,9 +166,29 @@ impl Remote {
 
     /// If it seems down only because a connection broke, gives a new one a moment to be made.
     pub(super) async fn reconnect(&self) {
-        if matches!(self.last_error(), Some(LinkError::Broken(_))) {
+        if self.has_broken_link() {
+            self.note_broken();
             self.host.timeout(timeouts::server_reconnect(&self.cluster), self.peer.link()).await;
         }
+    }
+
+    /// Whether it has fallen silent, although not yet for long enough to count as down.
+    pub(super) fn is_quiet(&self, now: Duration) -> bool {
+        let limit = timeouts::quiet_server(&self.cluster);
+        self.quiet_since.lock().is_some_and(|since| now > since + limit)
+    }
+
+    fn note_broken(&self) {
+        *self.broken_at.lock() = Some(self.host.now());
+    }
+
+    /// Whether a request has found its connection broken `since` then. It may be back by now.
+    pub fn was_away(&self, since: Duration) -> bool {
+        *self.broken_at.lock() >= Some(since)
+    }
+
+    pub(super) fn has_broken_link(&self) -> bool {
+        matches!(self.last_error(), Some(LinkError::Broken(_)))
     }
 
     /// Why it is down, if it is.
@@ -305,6 +336,8 @@ impl Remote {
             health = self.peer.call(&Probe) => health,
             health = bypass => health,
         };
+        // If the probe has failed, the server now counts as down.
+        *self.quiet_since.lock() = None;
         Some(health.ok()?.disk_stall)
     }
 

@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -54,6 +55,8 @@ pub struct Writer {
     servers: Arc<Servers>,
     object: ObjectId,
     avoid: BTreeSet<ServerId>,
+    fallback: BTreeSet<ServerId>,
+    needs_fallback: AtomicBool,
     parity: u8,
     shared_domains: Roster,
     may_narrow: bool,
@@ -69,6 +72,8 @@ impl Writer {
             servers: servers.clone(),
             object,
             avoid,
+            fallback: BTreeSet::new(),
+            needs_fallback: AtomicBool::new(false),
             parity: servers.cluster.parity,
             shared_domains: Roster::default(),
             may_narrow: true,
@@ -76,6 +81,12 @@ impl Writer {
             sent: Mutex::default(),
             traffic: AtomicU64::new(0),
         }
+    }
+
+    /// Lets it try these servers, although they are to be avoided, once too few others are left. In a
+    /// rolling restart, the server that was down when the task began is back by then.
+    pub fn falling_back_on(self, fallback: BTreeSet<ServerId>) -> Self {
+        Self { fallback, ..self }
     }
 
     /// Gives every group this many parity stripes, whatever the cluster file says.
@@ -147,6 +158,11 @@ impl Writer {
         count
     }
 
+    /// The data stripes of a group while all servers are up.
+    pub(super) fn full_width(&self) -> usize {
+        self.servers.cluster.width_with(self.parity)
+    }
+
     /// The most data stripes that a group can have just now. Before this gives zero, it waits
     /// a little for servers that are down to be dialled again.
     async fn width(&self) -> usize {
@@ -155,6 +171,7 @@ impl Writer {
         let (full, parity) = (cluster.width_with(self.parity), usize::from(self.parity));
         for _ in 0..CHECKS {
             match self.choose(full + parity, &[]).len().saturating_sub(parity) {
+                0 if !self.fallback.is_empty() && !self.needs_fallback.swap(true, Relaxed) => {}
                 0 if !self.servers.down().is_empty() => {
                     host.sleep(timeouts::too_few_servers(cluster) / CHECKS).await
                 }
@@ -190,18 +207,23 @@ impl Writer {
     ) -> Result<Option<Vec<Stripe>>, SheafError> {
         let Servers { host, cluster, .. } = &*self.servers;
         let lone_limit = timeouts::lone_stripe_hedge(cluster);
-        let mut group = GroupWrite::new(stripes.len(), beside, lone_limit, host.now());
+        let began = host.now();
+        let mut group = GroupWrite::new(stripes.len(), beside, lone_limit, began);
+        let mut awaited = Vec::new();
         let mut pending = FuturesUnordered::new();
         loop {
             match group.next_action(|count, used| self.choose(count, used))? {
                 WriteAction::Send(writes) => {
+                    awaited.extend(&writes);
                     for (index, server) in writes {
                         let write = self.write(server, stripes[index].clone());
                         pending.push(async move { (index, write.await) });
                     }
                 }
                 WriteAction::Wait(hedge_at) => {
-                    let timer = hedge_at.map(|at| host.sleep(at.saturating_sub(host.now())));
+                    // Beside fewer than two others, a stripe is too often the only one by chance.
+                    awaited.retain(|(index, _)| stripes.len() > 2 && group.awaits(*index));
+                    let timer = hedge_at.map(|at| self.until_late(&awaited, began, at));
                     tokio::select! {
                         biased;
                         Some((index, stored)) = pending.next() => group.finished(index, stored?, host.now())?,
@@ -214,16 +236,43 @@ impl Writer {
         }
     }
 
+    /// Ends at `hedge_at`, or once the placement finds all the `awaited` stripes of a group late. Behind
+    /// long queues that is much sooner.
+    async fn until_late(&self, awaited: &[(usize, ServerId)], began: Duration, hedge_at: Duration) {
+        const LOOKS: u32 = 4;
+        let Servers { host, placement, .. } = &*self.servers;
+        loop {
+            let now = host.now();
+            let is_late = |(_, server): &(_, _)| placement.lock().is_late(*server, began, now);
+            if now >= hedge_at || (!awaited.is_empty() && awaited.iter().all(is_late)) {
+                return;
+            }
+            let pause = timeouts::sole_straggler_hedge(now - began) / LOOKS;
+            host.sleep(pause.min(hedge_at - now)).await;
+        }
+    }
+
     /// Up to `count` servers that can take a stripe, in failure domains that none of `beside` is in.
     pub(super) fn choose(&self, count: usize, beside: &[ServerId]) -> Vec<ServerId> {
         let sent = self.sent.lock();
         let usable = |server| {
-            !self.avoid.contains(&server)
+            let is_fallback = self.needs_fallback.load(Relaxed) && self.fallback.contains(&server);
+            (is_fallback || !self.avoid.contains(&server))
                 && sent.get(&server).is_none_or(|sent| sent.error.is_none())
                 && !self.servers.is_down(server)
         };
         let now = self.servers.host.now();
-        self.servers.placement.lock().choose_by(&self.shared_domains, count, beside, usable, now)
+        let placement = self.servers.placement.lock();
+        // All that the object has on a server that has restarted under it must be moved later.
+        let has_restarted =
+            |server| sent.get(&server).is_some_and(|sent| sent.boot == Some(MIXED_BOOTS));
+        let is_quiet = |server| self.servers.peer(server).is_ok_and(|peer| peer.is_quiet(now));
+        let preferred = |server| usable(server) && !has_restarted(server) && !is_quiet(server);
+        let chosen = placement.choose_by(&self.shared_domains, count, beside, preferred, now);
+        if chosen.len() == count {
+            return chosen;
+        }
+        placement.choose_by(&self.shared_domains, count, beside, usable, now)
     }
 
     /// Writes one stripe. Gives `None` if it has to go to another server.

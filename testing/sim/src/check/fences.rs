@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use sheaf_catalog::Snapshot;
 use sheaf_core::codec::decode;
 use sheaf_core::message::Request;
-use sheaf_core::message::aggregator::{RunTask, Task};
+use sheaf_core::message::aggregator::{PassOn, RunTask, Task};
+use sheaf_core::message::post::Relay;
+use sheaf_core::message::rank::{FillWindow, RunStrand, StrandWork};
 use sheaf_core::plan::NodeSet;
 use sheaf_core::{AttemptId, ByteRange, Epoch, timeouts};
 use sheaf_net::Frame;
@@ -53,7 +55,27 @@ impl Fences {
     /// `first_grant` is when the frame's connection first carried one. Only from then on are
     /// grants sent at the moment at which they are made.
     pub fn overhear(&self, world: &World, frame: &Frame, first_grant: &mut Option<Duration>) {
-        let Some(RunTask { attempt, epoch, task, .. }) = request(frame) else { return };
+        match request(frame) {
+            Some(RunStrand { work: StrandWork::Save { .. }, .. }) => world.count("strands saved"),
+            Some(RunStrand { work: StrandWork::Load(_), .. }) => world.count("strands loaded"),
+            None if request::<FillWindow>(frame).is_some() => {
+                world.count("windows filled by ranks")
+            }
+            None => {}
+        }
+        if request::<Relay>(frame).is_some() {
+            world.count("letters relayed");
+        }
+        let to_deputy = request(frame).map(|PassOn(_, grant)| grant);
+        let to_deputy = to_deputy.inspect(|_| world.count("granted through deputies"));
+        let Some(RunTask { attempt, epoch, task, .. }) = to_deputy.or_else(|| request(frame))
+        else {
+            return;
+        };
+        // A deputy passes a grant on later than it was made.
+        if self.0.lock().get(&attempt).is_some_and(|epochs| epochs.granted.contains_key(&epoch)) {
+            return;
+        }
         let prompt_since = *first_grant.get_or_insert(world.now());
         if world.cluster.aggregators.is_empty() {
             let is_rebuild = matches!(*task, Task::Rebuild(..));
@@ -63,15 +85,21 @@ impl Fences {
                 "aggregated in the job"
             });
         }
-        if matches!(*task, Task::Check(_)) {
-            world.count("checks for overlaps");
+        match &*task {
+            Task::Check(_) => world.count("checks for overlaps"),
+            Task::Clear(..) => world.count("cleared before scattering"),
+            Task::Scatter(cell, ..) if cell.image.fingerprint_key().is_some() => {
+                world.count("scattered")
+            }
+            Task::Scatter(..) => world.count("updates scattered"),
+            _ => {}
         }
         let (range, nodes) = match &*task {
             Task::Save(cell) => {
                 (!cell.image.layers.is_empty()).then(|| world.count("compacted"));
                 (cell.range, cell.nodes.clone())
             }
-            Task::Rebuild(..) | Task::Load(_) | Task::Check(_) => Default::default(),
+            _ => Default::default(),
         };
         let mut attempts = self.0.lock();
         let Epochs { granted, fenced_at, replaced } = attempts.entry(attempt).or_default();

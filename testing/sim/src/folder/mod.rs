@@ -97,7 +97,7 @@ fn draw_files(world: &World) -> Vec<File> {
     let rng = &world.rng;
     let is_flat = world.cluster.folder.is_some_and(|options| options.format == Format::Flat);
     let draw = |name: &&str| {
-        let mut file = File::draw(rng, name, world.cluster.stripe);
+        let mut file = File::draw(rng, name, world.file_unit());
         world.watch_file(name);
         if is_flat {
             file.has_arrays = rng.one_in(3);

@@ -72,8 +72,47 @@ pub async fn play(world: &Arc<World>, host: &Host) {
     }
 }
 
+/// 24 servers with groups of 16+2, for [`behind_long_queues`].
+pub fn wide_cluster() -> Cluster {
+    plain_cluster(24, 12, 2, 4096)
+}
+
+/// As [`play`], with disks so slow that a stripe queues for most of the save: 1.2 GB in 3 s.
+pub async fn behind_long_queues(world: &Arc<World>, host: &Host) {
+    const STRIPE_TIME: Duration = Duration::from_millis(50);
+    const FOR_THE_FAULT: Duration = Duration::from_millis(2500);
+    const FOR_THE_NEXT_SAVE: Duration = Duration::from_secs(1);
+    let rng = &world.rng;
+    world.set_latency(Duration::from_micros(100));
+    world.servers().into_iter().for_each(|site| world.throttle(site, STRIPE_TIME));
+    let save = |name| timed_save_of(world, name, 12, 1152);
+    let healthy = save("healthy").await;
+
+    let fault = rng.pick(&[Fault::Restart, Fault::PowerLoss, Fault::Isolation, Fault::Crawl]);
+    let inject = async {
+        host.sleep(healthy * rng.within(20..=50) as u32 / 100).await;
+        inject(world, fault, rng.pick(&world.servers())).await
+    };
+    let (took, next) = tokio::select! {
+        biased;
+        times = async { (save("hit").await, save("next").await) } => times,
+        never = inject => match never {},
+    };
+    let description =
+        format!("{fault:?} made saves of {healthy:.2?} take {took:.2?} and {next:.2?}");
+    tracing::info!("TIMED: {description}");
+    world.count(format!("timed {fault:?}"));
+    if took > healthy + FOR_THE_FAULT || next > healthy + FOR_THE_NEXT_SAVE {
+        world.violate(Promise::Progress, description);
+    }
+}
+
 async fn timed_save(world: &Arc<World>, name: &str, nodes: u64) -> Duration {
-    let (file, began) = (File::dense(name, STRIPES * world.cluster.stripe), world.now());
+    timed_save_of(world, name, nodes, STRIPES).await
+}
+
+async fn timed_save_of(world: &Arc<World>, name: &str, nodes: u64, stripes: u64) -> Duration {
+    let (file, began) = (File::dense(name, stripes * world.cluster.stripe), world.now());
     run(world, in_blocks(world, &file, 2 * nodes)).await;
     world.now() - began
 }

@@ -15,6 +15,7 @@ pub mod no_quorum;
 pub mod outages;
 pub mod paused_rank;
 pub mod recovery;
+pub mod rolling_restart;
 pub mod silent_node;
 pub mod stalled_jobs;
 pub mod too_few;

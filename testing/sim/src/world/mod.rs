@@ -11,6 +11,7 @@ mod network;
 mod throttle;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -48,6 +49,10 @@ pub struct World {
     pub fault_log: FaultLog,
     pub fences: Fences,
     pub history: History,
+    /// Whether drawn jobs have few ranks and large files, and often repeat a layout.
+    pub has_large_shares: AtomicBool,
+    /// Whether drawn jobs have many nodes, always gather, and often read.
+    pub has_many_nodes: AtomicBool,
     copies: copies::Copies,
     bug: Option<InjectedBug>,
     network: network::Network,
@@ -74,6 +79,8 @@ impl World {
             folder: Default::default(),
             fences: Default::default(),
             history: Default::default(),
+            has_large_shares: Default::default(),
+            has_many_nodes: Default::default(),
             copies: Default::default(),
             network: Default::default(),
             shared: Default::default(),
@@ -83,6 +90,23 @@ impl World {
             cluster,
             bug,
         })
+    }
+
+    pub fn has_large_shares(&self) -> bool {
+        self.has_large_shares.load(Relaxed)
+    }
+
+    pub fn has_many_nodes(&self) -> bool {
+        self.has_many_nodes.load(Relaxed)
+    }
+
+    /// The bytes in which the size of a drawn file is counted.
+    pub fn file_unit(&self) -> u64 {
+        match self.has_large_shares() {
+            true => self.cluster.group_bytes() * self.cluster.traits.least_strand_groups,
+            false if self.has_many_nodes() => self.cluster.group_bytes(),
+            false => self.cluster.stripe,
+        }
     }
 
     /// Runs until the driver, which is the process that plays the scenario, has finished, or a

@@ -9,9 +9,12 @@
 //!
 //! Dead, paused, cut-off and slow aggregators therefore all cost time and nothing else.
 
-use std::collections::{BTreeMap, VecDeque};
+mod candidates;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use self::candidates::{Candidates, Giver, Standing, Taker};
 use super::census::CellStats;
 use super::unreachable::{UnreachableNodes, rest_after};
 use crate::{Cluster, Epoch, NodeId, timeouts};
@@ -25,6 +28,10 @@ const PINNED_OVERDUE: u32 = 4;
 const MAX_RUNNING: u64 = 6;
 /// How far an aggregator looks into a queue for a task that needs no node which it cannot reach.
 const LOOKAHEAD: usize = 256;
+/// With more running grants than this, their deadlines follow the usual pace only in steps.
+const FEW_GRANTS: usize = 64;
+/// Such a step is a change by this part.
+const PACE_STEP: f64 = 1.0 / 16.0;
 
 /// Permission for one aggregator to do one task.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -47,6 +54,7 @@ struct AggregatorState {
     recent_failures: u32,
     rests_until: Duration,
     unreachable: UnreachableNodes,
+    standing: Standing,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -57,6 +65,8 @@ struct TaskState {
     running: u32,
     /// Grants that have failed, and are not yet fenced.
     fencing: u32,
+    /// The aggregator that is to begin it again, if its last grant was [restarted](Schedule::restart).
+    returns_to: Option<usize>,
 }
 
 /// The grants of one list of tasks, until all are done.
@@ -71,6 +81,18 @@ pub struct Schedule {
     last_epoch: Epoch,
     /// The seconds that each finished grant took for a unit of cost, sorted.
     seconds_per_cost: Vec<f64>,
+    /// The median of those, as it was when `deadlines` were last worked out anew.
+    usual_pace: Option<f64>,
+    /// When each running grant is due to get a rival.
+    deadlines: BTreeSet<(Duration, Epoch)>,
+    /// The running grants by their tasks, each with its deadline.
+    by_task: BTreeMap<(usize, Epoch), Duration>,
+    /// Whoever changes an aggregator's state must then [`Self::relist`] it.
+    candidates: Candidates,
+    /// When an aggregator's rest ends, or its rest from some node.
+    rests: BTreeSet<(Duration, usize)>,
+    /// The time up to which rests have been ended.
+    rested_until: Duration,
     needs: Box<dyn Fn(usize, NodeId) -> bool + Send + Sync>,
 }
 
@@ -100,7 +122,7 @@ impl Schedule {
     ) -> Self {
         let aggregator =
             |queue: Vec<_>| AggregatorState { queue: queue.into(), ..AggregatorState::default() };
-        Self {
+        let mut schedule = Self {
             tasks: cost
                 .iter()
                 .map(|cost| TaskState { cost: (*cost).max(1), ..TaskState::default() })
@@ -111,8 +133,16 @@ impl Schedule {
             max_running,
             last_epoch,
             seconds_per_cost: Vec::new(),
+            usual_pace: None,
+            deadlines: BTreeSet::new(),
+            by_task: BTreeMap::new(),
+            candidates: Candidates::default(),
+            rests: BTreeSet::new(),
+            rested_until: Duration::ZERO,
             needs: Box::new(|_, _| true),
-        }
+        };
+        (0..schedule.aggregators.len()).for_each(|aggregator| schedule.relist(aggregator));
+        schedule
     }
 
     /// Tells the schedule whether a task `needs` a node. Otherwise every task is taken to need every node.
@@ -124,6 +154,7 @@ impl Schedule {
     pub fn pin(&mut self, task: usize, aggregator: usize) {
         self.tasks[task].is_pinned = true;
         self.aggregators[aggregator].queue.push_back(task);
+        self.relist(aggregator);
     }
 
     /// Whether every task is done.
@@ -148,58 +179,58 @@ impl Schedule {
         self.aggregators[aggregator].running += 1;
         self.tasks[task].running += 1;
         self.running.insert(grant.epoch, grant);
+        self.relist(aggregator);
+        self.set_deadline(grant.epoch);
+        self.grants_of(task).into_iter().for_each(|epoch| self.set_deadline(epoch));
         Some(grant)
     }
 
     fn choose(&mut self, now: Duration) -> Option<(usize, usize)> {
-        let ready: Vec<_> = self.ready(now).collect();
-        let first_for = |aggregator: usize, queue: &VecDeque<usize>| {
-            let may_take = |task: &usize| self.may_take(aggregator, *task, now);
-            Some((aggregator, queue.iter().take(LOOKAHEAD).position(may_take)?))
+        self.end_rests(now);
+        let first_for = |taker: &Taker, queue: &VecDeque<usize>| {
+            let may_take = |task: &usize| self.may_take(taker.aggregator, *task, now);
+            Some((taker.aggregator, queue.iter().take(LOOKAHEAD).position(may_take)?))
         };
-        if let Some((aggregator, at)) =
-            ready.iter().find_map(|w| first_for(*w, &self.to_grant_again))
+        let Candidates { takers, with_own_tasks, .. } = &self.candidates;
+        if !self.to_grant_again.is_empty()
+            && let Some((aggregator, at)) =
+                takers.iter().find_map(|taker| first_for(taker, &self.to_grant_again))
         {
             return Some((aggregator, self.to_grant_again.remove(at)?));
         }
-        if let Some((aggregator, at)) =
-            ready.iter().find_map(|w| first_for(*w, &self.aggregators[*w].queue))
-        {
+        let first_own = |taker: &Taker| first_for(taker, &self.aggregators[taker.aggregator].queue);
+        if let Some((aggregator, at)) = with_own_tasks.iter().find_map(first_own) {
             return Some((aggregator, self.aggregators[aggregator].queue.remove(at)?));
         }
-        if let Some((taker, giver, at)) = self.choose_to_steal(&ready, now) {
-            return Some((taker, self.aggregators[giver].queue.remove(at)?));
+        if let Some((taker, giver)) = self.choose_to_steal(now) {
+            let task = self.aggregators[giver].queue.pop_back()?;
+            self.relist(giver);
+            return Some((taker, task));
         }
-        let mut idle = ready
-            .into_iter()
-            .filter(|aggregator| self.aggregators[*aggregator].running == 0)
-            .peekable();
-        idle.peek()?;
-        let late: Vec<_> = self.running.values().filter(|grant| self.due(grant) <= now).collect();
-        idle.find_map(|aggregator| {
-            let grant = late
-                .iter()
-                .take(LOOKAHEAD)
-                .find(|grant| self.may_take(aggregator, grant.task, now))?;
-            Some((aggregator, grant.task))
+        self.choose_to_race(now)
+    }
+
+    /// An aggregator with room, and another whose queue ends with a task that the first can take.
+    fn choose_to_steal(&self, now: Duration) -> Option<(usize, usize)> {
+        let Candidates { takers, givers, .. } = &self.candidates;
+        givers.first()?;
+        takers.iter().find_map(|&Taker { aggregator: taker, .. }| {
+            givers.iter().rev().take(LOOKAHEAD).find_map(|&Giver { aggregator: giver, .. }| {
+                let tail = self.aggregators[giver].queue.back()?;
+                self.may_take(taker, *tail, now).then_some((taker, giver))
+            })
         })
     }
 
-    /// One of the `ready` aggregators, another whose queue it can take from, and the place in that queue.
-    fn choose_to_steal(&self, ready: &[usize], now: Duration) -> Option<(usize, usize, usize)> {
-        ready.first()?;
-        let can_give = |(_, aggregator): &(usize, &AggregatorState)| {
-            let tail = aggregator.queue.back();
-            tail.is_some_and(|task| aggregator.recent_failures > 0 || !self.tasks[*task].is_pinned)
-        };
-        let mut givers: Vec<_> = self.aggregators.iter().enumerate().filter(can_give).collect();
-        givers.sort_by_key(|(_, aggregator)| (aggregator.recent_failures, aggregator.queue.len()));
-        ready.iter().find_map(|&taker| {
-            let mut givers = givers.iter().rev().take(LOOKAHEAD);
-            givers.find_map(|(giver, AggregatorState { queue, .. })| {
-                let tail = queue.len() - 1;
-                self.may_take(taker, queue[tail], now).then_some((taker, *giver, tail))
-            })
+    /// An idle aggregator, and a task of which a grant is overdue.
+    fn choose_to_race(&self, now: Duration) -> Option<(usize, usize)> {
+        self.candidates.idle.first()?;
+        let late = self.deadlines.iter().take_while(|(due, _)| *due <= now).take(LOOKAHEAD);
+        let late: BTreeSet<_> = late.map(|(_, epoch)| epoch).collect();
+        late.first()?;
+        self.candidates.idle.iter().find_map(|&Taker { aggregator, .. }| {
+            let mut tasks = late.iter().map(|epoch| self.running[epoch].task);
+            Some((aggregator, tasks.find(|task| self.may_take(aggregator, *task, now))?))
         })
     }
 
@@ -207,43 +238,77 @@ impl Schedule {
         self.aggregators[aggregator].unreachable.allows(|node| (self.needs)(task, node), now)
     }
 
-    /// The aggregators that can take a task, the most trusted and least busy first. One that has
-    /// failed gets one task at a time, until it has finished one. A trial of an unreachable node is extra.
-    fn ready(&self, now: Duration) -> impl Iterator<Item = usize> + use<> {
-        let has_room = |aggregator: &AggregatorState| match aggregator.recent_failures {
-            0 => {
-                aggregator.running
-                    < self.max_running + usize::from(aggregator.unreachable.trial.is_some())
-            }
-            _ => aggregator.running == 0,
+    fn end_rests(&mut self, now: Duration) {
+        self.rested_until = now;
+        while let Some(&(until, aggregator)) = self.rests.first()
+            && until <= now
+        {
+            self.rests.pop_first();
+            self.relist(aggregator);
+        }
+    }
+
+    /// Brings the place of `aggregator` among the candidates up to date. One that has failed gets one task
+    /// at a time, until it has finished one. A trial of an unreachable node is extra.
+    fn relist(&mut self, aggregator: usize) {
+        let state = &mut self.aggregators[aggregator];
+        let AggregatorState { recent_failures, running, .. } = *state;
+        let room = match recent_failures {
+            0 => self.max_running + usize::from(state.unreachable.trial.is_some()),
+            _ => 1,
         };
-        let mut ready: Vec<_> = (self.aggregators.iter().enumerate())
-            .filter(|(_, aggregator)| aggregator.rests_until <= now && has_room(aggregator))
-            .map(|(index, aggregator)| {
-                (
-                    aggregator.recent_failures,
-                    !aggregator.unreachable.is_empty(),
-                    aggregator.running,
-                    index,
-                )
-            })
-            .collect();
-        ready.sort_unstable();
-        ready.into_iter().map(|(.., index)| index)
+        let can_take = state.rests_until <= self.rested_until && running < room;
+        let may_move = |task: &usize| recent_failures > 0 || !self.tasks[*task].is_pinned;
+        let can_give = state.queue.back().is_some_and(may_move);
+        let has_unreachable_nodes = !state.unreachable.is_empty();
+        let taker = Taker { recent_failures, has_unreachable_nodes, running, aggregator };
+        let giver = Giver { recent_failures, queued: state.queue.len(), aggregator };
+        let standing = Standing {
+            taker: can_take.then_some(taker),
+            giver: can_give.then_some(giver),
+            has_queued_tasks: !state.queue.is_empty(),
+        };
+        self.candidates.replace(std::mem::replace(&mut state.standing, standing), standing);
     }
 
     /// When a grant should get a rival. Each further rival takes four times as long to come.
     fn due(&self, grant: &Grant) -> Duration {
         let TaskState { cost, running, is_pinned, .. } = self.tasks[grant.task];
-        let usual = self
-            .seconds_per_cost
-            .get(self.seconds_per_cost.len() / 2)
-            .map(|pace| pace * cost as f64);
+        let usual = self.usual_pace.map(|pace| pace * cost as f64);
         let wait = usual.map_or(timeouts::FIRST_TASK_OVERDUE, |usual| {
             Duration::from_secs_f64(usual * OVERDUE) + timeouts::TASK_GRACE
         });
         let wait = if is_pinned { wait * PINNED_OVERDUE } else { wait };
         grant.since + wait * 4u32.pow((running - 1).min(8))
+    }
+
+    fn set_deadline(&mut self, epoch: Epoch) {
+        let grant = self.running[&epoch];
+        let due = self.due(&grant);
+        if let Some(old) = self.by_task.insert((grant.task, epoch), due) {
+            self.deadlines.remove(&(old, epoch));
+        }
+        self.deadlines.insert((due, epoch));
+    }
+
+    /// The running grants of `task`, the oldest first.
+    fn grants_of(&self, task: usize) -> Vec<Epoch> {
+        let own = self.by_task.range((task, Epoch(0))..(task + 1, Epoch(0)));
+        own.map(|((_, epoch), _)| *epoch).collect()
+    }
+
+    /// Counts a grant that took `pace` seconds for a unit of cost.
+    fn note_pace(&mut self, pace: f64) {
+        let place = self.seconds_per_cost.partition_point(|other| *other < pace);
+        self.seconds_per_cost.insert(place, pace);
+        let median = self.seconds_per_cost[self.seconds_per_cost.len() / 2];
+        let is_near = |usual: f64| (median - usual).abs() <= usual * PACE_STEP;
+        if self.running.len() > FEW_GRANTS && self.usual_pace.is_some_and(is_near) {
+            return;
+        }
+        self.usual_pace = Some(median);
+        let epochs: Vec<_> = self.running.keys().copied().collect();
+        epochs.into_iter().for_each(|epoch| self.set_deadline(epoch));
     }
 
     /// The grants that are running, the oldest first.
@@ -253,12 +318,10 @@ impl Schedule {
 
     /// When [`Self::grant`] might have something new to give, if nothing else happens first.
     pub fn next_wake(&self, now: Duration) -> Option<Duration> {
-        let rested = self
-            .aggregators
-            .iter()
-            .flat_map(|aggregator| aggregator.unreachable.rests().chain([aggregator.rests_until]));
-        let due = self.running.values().map(|grant| self.due(grant));
-        rested.chain(due).filter(|time| *time > now).min()
+        let soon = now + Duration::from_nanos(1);
+        let rested = self.rests.range((soon, 0)..).next().map(|(until, _)| *until);
+        let due = self.deadlines.range((soon, Epoch(0))..).next().map(|(due, _)| *due);
+        rested.into_iter().chain(due).min()
     }
 
     fn end(&mut self, epoch: Epoch) -> Option<Grant> {
@@ -266,6 +329,11 @@ impl Schedule {
         self.aggregators[grant.aggregator].running -= 1;
         self.aggregators[grant.aggregator].unreachable.trial.take_if(|trial| *trial == epoch);
         self.tasks[grant.task].running -= 1;
+        self.relist(grant.aggregator);
+        if let Some(due) = self.by_task.remove(&(grant.task, epoch)) {
+            self.deadlines.remove(&(due, epoch));
+        }
+        self.grants_of(grant.task).into_iter().for_each(|rival| self.set_deadline(rival));
         Some(grant)
     }
 
@@ -285,11 +353,12 @@ impl Schedule {
             .unreachable
             .remove(|node| (self.needs)(grant.task, node));
         let pace = (now - grant.since).as_secs_f64() / self.tasks[grant.task].cost as f64;
-        self.seconds_per_cost
-            .insert(self.seconds_per_cost.partition_point(|other| *other < pace), pace);
-        let rivals = self.revoke_all(|other| other.task == grant.task);
+        self.note_pace(pace);
+        self.relist(grant.aggregator);
+        let rivals = self.revoke_all(self.grants_of(grant.task));
         for overtaken in rivals.iter().filter(|rival| rival.epoch < epoch) {
             self.aggregators[overtaken.aggregator].recent_failures += 1;
+            self.relist(overtaken.aggregator);
         }
         Some(rivals)
     }
@@ -298,7 +367,8 @@ impl Schedule {
     pub fn failed(&mut self, epoch: Epoch, now: Duration) -> Vec<Grant> {
         let Some(&Grant { aggregator, .. }) = self.running.get(&epoch) else { return Vec::new() };
         self.back_off(aggregator, now);
-        self.revoke_all(|grant| grant.aggregator == aggregator)
+        let own = self.running.values().filter(|grant| grant.aggregator == aggregator);
+        self.revoke_all(own.map(|grant| grant.epoch).collect())
     }
 
     /// A grant has failed because its aggregator could not reach `node`. Gives only that grant, which
@@ -306,7 +376,8 @@ impl Schedule {
     pub fn could_not_reach(&mut self, epoch: Epoch, node: NodeId, now: Duration) -> Vec<Grant> {
         match self.running.get(&epoch) {
             Some(&Grant { aggregator, task, .. }) if (self.needs)(task, node) => {
-                self.aggregators[aggregator].unreachable.add(node, now);
+                let until = self.aggregators[aggregator].unreachable.add(node, now);
+                self.rests.insert((until, aggregator));
                 self.revoke(epoch).into_iter().collect()
             }
             _ => self.failed(epoch, now),
@@ -324,15 +395,24 @@ impl Schedule {
         vec![grant]
     }
 
-    /// Gives an aggregator no task for a while, and then one at a time until it has finished one.
-    pub fn back_off(&mut self, aggregator: usize, now: Duration) {
-        let aggregator = &mut self.aggregators[aggregator];
-        aggregator.rests_until = now + rest_after(aggregator.recent_failures);
-        aggregator.recent_failures += 1;
+    /// A grant is to begin again, through no fault of its aggregator, which is first in line for the
+    /// task. Gives that grant, which the caller must withdraw and fence.
+    pub fn restart(&mut self, epoch: Epoch) -> Option<Grant> {
+        let grant = self.revoke(epoch)?;
+        self.tasks[grant.task].returns_to = Some(grant.aggregator);
+        Some(grant)
     }
 
-    fn revoke_all(&mut self, which: impl Fn(&Grant) -> bool) -> Vec<Grant> {
-        let epochs: Vec<_> = self.running.values().filter(|g| which(g)).map(|g| g.epoch).collect();
+    /// Gives an aggregator no task for a while, and then one at a time until it has finished one.
+    pub fn back_off(&mut self, aggregator: usize, now: Duration) {
+        let state = &mut self.aggregators[aggregator];
+        state.rests_until = now + rest_after(state.recent_failures);
+        state.recent_failures += 1;
+        self.rests.insert((state.rests_until, aggregator));
+        self.relist(aggregator);
+    }
+
+    fn revoke_all(&mut self, epochs: Vec<Epoch>) -> Vec<Grant> {
         epochs.into_iter().filter_map(|epoch| self.revoke(epoch)).collect()
     }
 
@@ -341,7 +421,13 @@ impl Schedule {
         let task = &mut self.tasks[grant.task];
         task.fencing -= 1;
         if !task.done && task.running == 0 && task.fencing == 0 {
-            self.to_grant_again.push_back(grant.task);
+            match task.returns_to.take() {
+                Some(aggregator) => {
+                    self.aggregators[aggregator].queue.push_front(grant.task);
+                    self.relist(aggregator);
+                }
+                None => self.to_grant_again.push_back(grant.task),
+            }
         }
     }
 }

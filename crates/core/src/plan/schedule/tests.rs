@@ -96,3 +96,31 @@ fn a_busy_aggregator_keeps_its_other_grants() {
     assert_eq!(grants(&mut schedule, at(20)), []);
     assert_eq!(grants(&mut schedule, at(110)), [(0, 1, 4), (0, 2, 5)]);
 }
+
+#[test]
+fn a_restarted_task_returns_to_an_aggregator_that_has_nothing_else() {
+    let mut schedule = Schedule::new(&[1], vec![vec![], vec![]], 1, Epoch(0));
+    schedule.pin(0, 1);
+    assert_eq!(grants(&mut schedule, at(0)), [(1, 0, 1)]);
+    let restarted = schedule.restart(Epoch(1)).unwrap();
+    schedule.fenced(restarted);
+    assert_eq!(grants(&mut schedule, at(10)), [(1, 0, 2)]);
+}
+
+/// With a pass over all aggregators or grants at each event, this would take hours.
+#[test]
+fn the_most_nodes_that_a_run_may_have_each_do_their_own_task_and_only_the_late_one_is_raced() {
+    const NODES: usize = crate::message::aggregator::MAX_NODES;
+    let mut schedule = Schedule::new(&vec![1; NODES], vec![Vec::new(); NODES], 2, Epoch(0));
+    (0..NODES).for_each(|node| schedule.pin(node, node));
+    let granted = grants(&mut schedule, at(0));
+    assert!(granted.iter().map(|(node, task, _)| (*node, *task)).eq((0..NODES).zip(0..)));
+    for (node, _, epoch) in &granted[1..] {
+        let now = at(100) + Duration::from_micros(*node as u64);
+        assert_eq!(schedule.finished(Epoch(*epoch), now), Some(vec![]));
+        assert_eq!(schedule.grant(now), None);
+        assert!(schedule.next_wake(now) >= Some(at(1400)));
+    }
+    let due = schedule.next_wake(at(300)).unwrap();
+    assert_eq!(grants(&mut schedule, due), [(1, 0, NODES as u32 + 1)]);
+}

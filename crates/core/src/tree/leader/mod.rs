@@ -98,6 +98,11 @@ impl<S: Merge> LeaderProtocol<S> {
         self.is_joining().then(|| self.children.add(kind, name))
     }
 
+    /// The names of the children that have yet to enter `call`.
+    pub fn late_names(&self, call: Call) -> Vec<String> {
+        self.children.late_names(call)
+    }
+
     /// Takes an event.
     ///
     /// # Errors

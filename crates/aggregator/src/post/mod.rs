@@ -1,0 +1,205 @@
+//! Carrying [letters](sheaf_core::message::post) between the nodes of a run.
+//!
+//! A letter goes through a relay, which puts it in one message with other nodes' letters to the same
+//! node. If that way fails, it goes straight. A keeper that cannot reach some node is replaced too.
+//! So a cut link fails only the tasks that run at its two ends, as it does in any other call.
+
+mod keeper;
+mod outbox;
+mod receiving;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use sheaf_core::message::aggregator::AggregatorError;
+use sheaf_core::message::post::{Delivery, Letter};
+use sheaf_core::scatter::{Groups, straight_peers};
+use sheaf_core::{AttemptId, Cluster, NodeId};
+use sheaf_net::Host;
+
+use self::keeper::KeptPages;
+use self::outbox::{Leg, Outbox};
+use crate::local::LocalNode;
+use crate::nodes::Nodes;
+
+/// How many nodes are tried as the keeper of one page. A cut link spoils two.
+pub const KEEPERS: usize = 3;
+
+/// One node's part in carrying letters.
+pub struct Post {
+    host: Host,
+    /// The node's name.
+    name: String,
+    stripe: u64,
+    straight_peers: usize,
+    leader: Arc<dyn LocalNode>,
+    /// The run's nodes and this one's number, once a coordinator has introduced them.
+    run: Mutex<Option<(Arc<Nodes>, NodeId)>>,
+    outbox: Outbox,
+    pages: KeptPages,
+    /// The nodes to which large letters go straight. They stay the same, since each costs a link.
+    partners: Mutex<BTreeSet<NodeId>>,
+    detours: Mutex<Detours>,
+}
+
+/// What has failed in one call, so that no later letter waits for it again.
+#[derive(Default)]
+struct Detours {
+    attempt: Option<AttemptId>,
+    /// The nodes that could not be reached through their relays.
+    straight: BTreeSet<NodeId>,
+    /// How often each keeper has failed.
+    keeper_failures: BTreeMap<NodeId, u32>,
+}
+
+/// A letter with its bulk.
+#[derive(Clone)]
+pub struct Mail {
+    pub letter: Letter,
+    pub bulk: Bytes,
+}
+
+impl Mail {
+    /// Gives each of the `letters` its part of `bulk`, which must be as long as they say.
+    pub fn of_all(letters: Vec<Letter>, mut bulk: Bytes) -> Vec<Self> {
+        let mail =
+            |letter: Letter| Self { bulk: bulk.split_to(letter.content.bulk() as usize), letter };
+        letters.into_iter().map(mail).collect()
+    }
+}
+
+impl From<Letter> for Mail {
+    fn from(letter: Letter) -> Self {
+        Self { letter, bulk: Bytes::new() }
+    }
+}
+
+/// What has become of some letters.
+pub struct Sent {
+    /// In the order of the letters.
+    pub deliveries: Vec<Delivery>,
+    /// Their bulk, counted each time that it went from one node to another.
+    pub exchanged: u64,
+}
+
+/// The error for a reply that is not of its letter's kind, or does not fit it.
+pub fn wrong_reply(node: NodeId) -> AggregatorError {
+    AggregatorError::Node(format!("node {node} answered something that it was not asked"))
+}
+
+impl Post {
+    pub fn new(
+        host: &Host,
+        cluster: &Cluster,
+        name: &str,
+        leader: Arc<dyn LocalNode>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            host: host.clone(),
+            name: name.into(),
+            stripe: cluster.stripe,
+            straight_peers: straight_peers(cluster),
+            leader,
+            run: Mutex::default(),
+            outbox: Outbox::default(),
+            pages: KeptPages::default(),
+            partners: Mutex::default(),
+            detours: Mutex::default(),
+        })
+    }
+
+    /// From now on letters go to `nodes`, of which this is number `own`.
+    pub fn introduce(&self, nodes: Arc<Nodes>, own: NodeId) {
+        *self.run.lock() = Some((nodes, own));
+    }
+
+    fn run(&self) -> Result<(Arc<Nodes>, NodeId), AggregatorError> {
+        // To those that have sent it letters, this node is then like one with a cut link. They go round it.
+        let cut_off = || format!("node {} has not heard from the root", self.name);
+        self.run.lock().clone().ok_or_else(|| AggregatorError::Unreachable(NodeId(0), cut_off()))
+    }
+
+    /// The most bulk in one message, and so in one letter. A rank has room for two.
+    pub fn most_bulk(&self) -> u64 {
+        self.stripe / 2
+    }
+
+    /// Notes that one window has so many `bytes` for `node`. A relay would add nothing to a message that
+    /// is large already, so they go straight if there is a link to spare.
+    pub fn note_share(&self, node: NodeId, bytes: u64) {
+        if bytes >= self.most_bulk() / 4 {
+            let mut partners = self.partners.lock();
+            if partners.len() < self.straight_peers {
+                partners.insert(node);
+            }
+        }
+    }
+
+    /// Sends all the `mail`, and waits for every reply.
+    pub async fn send(
+        self: &Arc<Self>,
+        attempt: AttemptId,
+        mail: Vec<Mail>,
+    ) -> Result<Sent, AggregatorError> {
+        let (nodes, own) = self.run()?;
+        let route = |mail: &Mail| self.route(attempt, nodes.count(), own, mail.letter.to);
+        let routes: Vec<_> = mail.iter().map(route).collect();
+        let routed = routes.iter().copied().zip(mail.iter().cloned()).collect();
+        let mut deliveries = self.dispatch(attempt, routed).await;
+
+        let mut exchanged = 0;
+        let mut failed_places = Vec::new();
+        let mut again = Vec::new();
+        for (place, ((leg, next), mail)) in routes.into_iter().zip(mail).enumerate() {
+            let to = mail.letter.to;
+            exchanged += mail.bulk.len() as u64 * (u64::from(own != next) + u64::from(next != to));
+            let is_unreached = matches!(deliveries[place], Err(AggregatorError::Unreachable(..)));
+            if is_unreached && leg == Leg::ToRelay {
+                self.with_detours(attempt, |detours| detours.straight.insert(to));
+                failed_places.push(place);
+                again.push(((Leg::Straight, to), mail));
+            }
+        }
+        for (place, delivery) in failed_places.into_iter().zip(self.dispatch(attempt, again).await)
+        {
+            deliveries[place] = delivery;
+        }
+        Ok(Sent { deliveries, exchanged })
+    }
+
+    /// The first leg of the way `to` a node, and the node at the end of that leg.
+    fn route(&self, attempt: AttemptId, nodes: usize, own: NodeId, to: NodeId) -> (Leg, NodeId) {
+        let relay = Groups::of(nodes).relay(own, to);
+        if relay == own {
+            return (Leg::InGroup, to);
+        }
+        let goes_straight = nodes <= self.straight_peers + 1
+            || self.partners.lock().contains(&to)
+            || self.with_detours(attempt, |detours| detours.straight.contains(&to));
+        if goes_straight { (Leg::Straight, to) } else { (Leg::ToRelay, relay) }
+    }
+
+    /// The node to ask about the page with this `number`: the first of those that have failed least.
+    pub fn keeper(&self, attempt: AttemptId, groups: Groups, number: u32) -> NodeId {
+        self.with_detours(attempt, |Detours { keeper_failures, .. }| {
+            let keepers = groups.keepers(number).take(KEEPERS);
+            keepers.min_by_key(|keeper| keeper_failures.get(keeper)).unwrap_or(NodeId(0))
+        })
+    }
+
+    pub fn note_failed_keeper(&self, attempt: AttemptId, keeper: NodeId) {
+        self.with_detours(attempt, |detours| {
+            *detours.keeper_failures.entry(keeper).or_default() += 1
+        });
+    }
+
+    fn with_detours<T>(&self, attempt: AttemptId, use_them: impl FnOnce(&mut Detours) -> T) -> T {
+        let mut detours = self.detours.lock();
+        if detours.attempt != Some(attempt) {
+            *detours = Detours { attempt: Some(attempt), ..Detours::default() };
+        }
+        use_them(&mut detours)
+    }
+}

@@ -1,0 +1,71 @@
+//! A leader that passes the root's tasks on to the nodes of its [group](sheaf_core::scatter::Groups), so that
+//! the root of N nodes has links to about √N.
+//!
+//! A deputy decides nothing, and sends each task at most once. When the root withdraws a task, or its link
+//! closes, the deputy withdraws the task too.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sheaf_core::message::aggregator::{
+    AggregatorError, Appoint, Done, FindMembersLateFile, IntroduceMember, NotPassedOn, PassOn,
+};
+use sheaf_core::{NodeId, ObjectId};
+use sheaf_net::{Incoming, Router, Service};
+
+use crate::context::Context;
+use crate::pool::AggregatorPool;
+
+/// What a leader answers if the root makes it a deputy.
+pub fn deputy_service(context: &Context) -> Service {
+    Router::new(Arc::new(Deputy { context: context.clone(), pool: Mutex::default() }))
+        .on(Deputy::appoint)
+        .on(Deputy::introduce_member)
+        .on(Deputy::pass_on)
+        .on(Deputy::find_late_file)
+        .build()
+}
+
+struct Deputy {
+    context: Context,
+    pool: Mutex<Option<Arc<AggregatorPool>>>,
+}
+
+impl Deputy {
+    /// The members are introduced anew after this, which is when they reread the cluster file.
+    async fn appoint(self: Arc<Self>, Incoming { request, .. }: Incoming<Appoint>) {
+        let pool = AggregatorPool::of_deputy(&self.context, request.0);
+        *self.pool.lock() = Some(Arc::new(pool));
+    }
+
+    async fn introduce_member(self: Arc<Self>, asked: Incoming<IntroduceMember>) -> bool {
+        let IntroduceMember(node) = asked.request;
+        let Ok(pool) = self.pool_with(node) else { return false };
+        pool.introduce(node.0 as usize).await
+    }
+
+    async fn pass_on(
+        self: Arc<Self>,
+        Incoming { request: PassOn(node, task), .. }: Incoming<PassOn>,
+    ) -> Result<Result<Done, AggregatorError>, NotPassedOn> {
+        match self.pool_with(node)?.run_task(node.0 as usize, task).await {
+            Err(AggregatorError::NotSent(..)) => Err(NotPassedOn::NotSent),
+            Err(AggregatorError::NotAnswered(_, why)) => Err(NotPassedOn::NotAnswered(why)),
+            answer => Ok(answer),
+        }
+    }
+
+    async fn find_late_file(
+        self: Arc<Self>,
+        asked: Incoming<FindMembersLateFile>,
+    ) -> Option<(ObjectId, Duration)> {
+        let FindMembersLateFile(node, request) = asked.request;
+        self.pool_with(node).ok()?.find_late_file(node.0 as usize, request).await
+    }
+
+    fn pool_with(&self, node: NodeId) -> Result<Arc<AggregatorPool>, NotPassedOn> {
+        let pool = self.pool.lock().clone();
+        pool.filter(|pool| (node.0 as usize) < pool.aggregators.len()).ok_or(NotPassedOn::NotSent)
+    }
+}

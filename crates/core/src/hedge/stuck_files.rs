@@ -1,0 +1,134 @@
+//! When a save gives up a file in a folder, and has its task begin again.
+//!
+//! A file lives on the storage targets that it was made on, so a new file is the only way round one that
+//! is stuck or slow. Only the coordinator can tell that from a file system that is slow throughout, by
+//! comparing the tasks of all nodes. It goes by a task's longest *call* to the file system, and not by
+//! the task's age, because a node that is only slow would be slower still if it began again.
+//!
+//! - Nothing here fails a save.
+//! - Beyond a few, each restart that has not yet helped doubles every limit. So a file system that has
+//!   stopped altogether gets few more files, and one that crawls is in time in the end.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::{Cluster, timeouts};
+
+/// A call may take this many times as long as a whole task usually does, once half are done.
+const USUAL_TASKS: f64 = 1.5;
+/// The same while fewer are done. Those are the quickest.
+const EARLY_TASKS: f64 = 4.0;
+/// The rate, in stripes a second, that is expected of a file system until tasks have shown its own.
+const LEAST_STRIPES: f64 = 20.0;
+/// So many finished tasks allow one more restart that doubles nothing.
+const TASKS_PER_RESTART: usize = 8;
+const MOST_DOUBLINGS: usize = 16;
+
+/// What the tasks of one save have shown of the file system.
+#[derive(Debug)]
+pub struct StuckFiles {
+    stripe: u64,
+    /// A smaller task takes no less time.
+    least_bytes: u64,
+    /// The seconds that each finished task took for a byte, sorted.
+    paces: Vec<f64>,
+    /// How often each unfinished task has begun again.
+    restarts: BTreeMap<usize, usize>,
+}
+
+/// The tasks that are running.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Running {
+    /// How many there are.
+    pub tasks: usize,
+    /// What they write in all.
+    pub bytes: u64,
+}
+
+impl StuckFiles {
+    /// The state before any task has ended.
+    pub fn new(cluster: &Cluster) -> Self {
+        Self {
+            stripe: cluster.stripe,
+            least_bytes: cluster.group_bytes() / 2,
+            paces: Vec::new(),
+            restarts: BTreeMap::new(),
+        }
+    }
+
+    /// Takes note that a grant of `task` `took` so long to write `bytes`.
+    pub fn finished(&mut self, task: usize, bytes: u64, took: Duration) {
+        let pace = took.as_secs_f64() / bytes.max(self.least_bytes) as f64;
+        self.paces.insert(self.paces.partition_point(|other| *other < pace), pace);
+        self.restarts.remove(&task);
+    }
+
+    /// Takes note that `task` begins again.
+    pub fn restarted(&mut self, task: usize) {
+        *self.restarts.entry(task).or_default() += 1;
+    }
+
+    /// How long one call may take, in a task of so many `bytes`, before its file is given up.
+    pub fn limit(&self, bytes: u64, running: Running) -> Duration {
+        let finished = self.paces.len();
+        let pace = self.paces.get(finished / 2).copied().unwrap_or(0.0);
+        let usual = Duration::from_secs_f64(pace * bytes.max(self.least_bytes) as f64);
+        let limit = if finished >= running.tasks {
+            usual.mul_f64(USUAL_TASKS).max(timeouts::FOLDER_LATE_CALL)
+        } else if 3 * finished >= running.tasks {
+            usual.mul_f64(EARLY_TASKS).max(timeouts::FOLDER_LATE_CALL * 2)
+        } else {
+            let seconds = running.bytes as f64 / self.stripe as f64 / LEAST_STRIPES;
+            let unmeasured = timeouts::FOLDER_FIRST_LATE_CALL + Duration::from_secs_f64(seconds);
+            usual.mul_f64(EARLY_TASKS).max(unmeasured)
+        };
+        let free_restarts = finished.min(2) + finished / TASKS_PER_RESTART;
+        let doublings = self.restarts.values().sum::<usize>().saturating_sub(free_restarts);
+        limit.saturating_mul(1 << doublings.min(MOST_DOUBLINGS))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::cluster;
+
+    const SECOND: Duration = Duration::from_secs(1);
+    const TASK: u64 = 20 << 20;
+
+    fn after(finished: usize, took: Duration) -> StuckFiles {
+        let mut files = StuckFiles::new(&Cluster { stripe: 1 << 20, ..cluster(10, 1) });
+        (0..finished).for_each(|task| files.finished(task, TASK, took));
+        files
+    }
+
+    fn seconds(files: &StuckFiles, tasks: usize) -> f64 {
+        files.limit(TASK, Running { tasks, bytes: TASK * tasks as u64 }).as_secs_f64().round()
+    }
+
+    #[test]
+    fn the_limit_follows_the_file_systems_own_pace() {
+        assert_eq!(seconds(&after(60, SECOND / 100), 4), 1.0);
+        assert_eq!(seconds(&after(60, 2 * SECOND), 4), 3.0);
+        assert_eq!(seconds(&after(60, 20 * SECOND), 4), 30.0);
+    }
+
+    #[test]
+    fn a_few_quick_tasks_say_nothing_about_the_rest() {
+        assert_eq!(seconds(&after(4, SECOND / 100), 60), 70.0);
+    }
+
+    #[test]
+    fn the_only_task_of_a_save_is_restarted_too() {
+        assert_eq!(seconds(&after(0, SECOND), 1), 11.0);
+    }
+
+    #[test]
+    fn restarts_become_rarer_until_they_have_helped() {
+        let mut files = after(8, 2 * SECOND);
+        (8..14).for_each(|task| files.restarted(task));
+        assert_eq!(seconds(&files, 6), 24.0);
+        (8..11).for_each(|task| files.finished(task, TASK, 2 * SECOND));
+        assert_eq!(seconds(&files, 3), 3.0);
+    }
+}

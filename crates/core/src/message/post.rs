@@ -1,0 +1,168 @@
+//! What the nodes of a run send each other while a restart is [scattered](crate::scatter).
+//!
+//! A *letter* is one small request from one node to another. Letters that go the same way share a
+//! message. Any letter may arrive late, or more than once.
+
+use serde::{Deserialize, Serialize};
+
+use super::aggregator::AggregatorError;
+use super::job::{Listing, NotMoved, Stale};
+use crate::codec::at_most;
+use crate::extents::Extents;
+use crate::{AttemptId, ByteRange, NodeId, Rank, requests};
+
+/// The most letters in one message.
+pub const MAX_LETTERS: usize = 1 << 10;
+/// The most pieces in the reply to one letter.
+pub const MAX_REPLY_PIECES: u32 = 1 << 14;
+/// The most [pieces](Content::pieces) in one message, unless it has only one letter.
+pub const MAX_MESSAGE_PIECES: usize = 1 << 14;
+
+/// Orders the passes of one call. A rank takes no bytes of a pass once it has taken any of a later one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Pass(pub u32);
+
+/// One request to one node.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Letter {
+    /// The node.
+    pub to: NodeId,
+    /// The request.
+    pub content: Content,
+}
+
+/// What a letter asks.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Content {
+    /// For about so many pieces from the start of the node's lists in a range.
+    List(ByteRange, u32),
+    /// Who wants some bytes.
+    Offer(Offer),
+    /// That a rank take some bytes, which come as bulk.
+    Paint(Rank, Stroke),
+    /// That every rank fill its pieces with zeros.
+    Clear(Pass),
+}
+
+impl Content {
+    /// How many bytes come with it as bulk.
+    pub fn bulk(&self) -> u64 {
+        match self {
+            Self::Paint(_, stroke) => stroke.extents.bytes(),
+            Self::List(..) | Self::Offer(_) | Self::Clear(_) => 0,
+        }
+    }
+
+    /// About how many pieces it and its reply may list together.
+    pub fn pieces(&self) -> usize {
+        match self {
+            Self::List(_, limit) => *limit as usize,
+            Self::Offer(offer) => offer.extents.count() + offer.limit as usize,
+            Self::Paint(_, stroke) => stroke.extents.count(),
+            Self::Clear(_) => 0,
+        }
+    }
+}
+
+/// Asks the keeper of a page who wants some of its bytes.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Offer {
+    /// The page.
+    pub page: ByteRange,
+    /// The bytes.
+    pub extents: Extents,
+    /// How many wants of the first extent have been given in earlier replies.
+    pub skip: u32,
+    /// The most wants to give.
+    pub limit: u32,
+}
+
+/// Bytes that one rank has asked for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Want {
+    /// The bytes.
+    pub range: ByteRange,
+    /// The rank's node.
+    pub node: NodeId,
+    /// The rank.
+    pub rank: Rank,
+}
+
+/// The answer to an [`Offer`].
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Wanted {
+    /// Each lies within one of the offered extents.
+    pub wants: Vec<Want>,
+    /// If there are more: the start of the extent with which to go on, and its `skip`.
+    pub resume: Option<(u64, u32)>,
+}
+
+/// Some of a rank's bytes, as one layer has them.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Stroke {
+    /// The pass in which that layer is read.
+    pub pass: Pass,
+    /// Which bytes.
+    pub extents: Extents,
+}
+
+/// A node's answer to a letter.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Reply {
+    /// To [`Content::List`].
+    Listed(Listing),
+    /// To [`Content::Offer`]. It is an error if the keeper could not get every node's lists.
+    Wanted(Result<Wanted, AggregatorError>),
+    /// To [`Content::Paint`] or [`Content::Clear`]: the ranks have taken so many bytes.
+    Taken(u64),
+}
+
+/// The reply to one letter, or why there is none.
+pub type Delivery = Result<Reply, AggregatorError>;
+
+/// Letters that go the same way. Their bulk comes in the same order.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Bundle {
+    /// The call that they are for.
+    pub attempt: AttemptId,
+    /// The letters.
+    #[serde(deserialize_with = "at_most::<MAX_LETTERS, _, _>")]
+    pub letters: Vec<Letter>,
+}
+
+/// Gives a node letters that are addressed to it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct HandOver(pub Bundle);
+
+/// Gives a node letters for the nodes of its group.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Relay(pub Bundle);
+
+/// A leader gives a rank the bytes of some strokes, which come as bulk.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PaintRank {
+    /// The call that they are for.
+    pub attempt: AttemptId,
+    /// The strokes.
+    #[serde(deserialize_with = "at_most::<MAX_LETTERS, _, _>")]
+    pub strokes: Vec<Stroke>,
+}
+
+/// A leader has a rank fill some of its pieces with zeros. The reply is how many bytes that was, and
+/// the offset from which to go on.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ClearRank {
+    /// The call that it is for.
+    pub attempt: AttemptId,
+    /// The pass.
+    pub pass: Pass,
+    /// The rank clears a few megabytes from this offset on.
+    pub from: u64,
+}
+
+requests! {
+    90: HandOver => Result<Vec<Delivery>, AggregatorError>;
+    91: Relay => Result<Vec<Delivery>, AggregatorError>;
+    92: PaintRank => Result<(), NotMoved>;
+    93: ClearRank => Result<(u64, u64), Stale>;
+}

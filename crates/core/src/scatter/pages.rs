@@ -1,0 +1,63 @@
+//! The ranges of the file by which the ranks' lists are shared out among the nodes.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ByteRange;
+use crate::codec::Malformed;
+
+/// Consecutive pages, in file order. Every cut shares one list in memory, and is sent without the rest.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(try_from = "SentPages", into = "SentPages")]
+pub struct Pages {
+    list: Arc<[ByteRange]>,
+    /// The number of the first page in `list`.
+    first: u32,
+    /// Which of the list these are.
+    part: Range<usize>,
+}
+
+/// The number of the first page, and the pages.
+#[derive(Serialize, Deserialize)]
+struct SentPages(u32, Vec<ByteRange>);
+
+impl Pages {
+    pub(super) fn new(list: Vec<ByteRange>) -> Self {
+        Self { first: 0, part: 0..list.len(), list: list.into() }
+    }
+
+    /// Those that meet `range`.
+    pub fn meeting(&self, range: ByteRange) -> Self {
+        let own = &self.list[self.part.clone()];
+        let start = own.partition_point(|page| page.end <= range.start);
+        let end = own.partition_point(|page| page.start < range.end).max(start);
+        Self { part: self.part.start + start..self.part.start + end, ..self.clone() }
+    }
+
+    /// Each page with its number.
+    pub fn iter(&self) -> impl Iterator<Item = (u32, ByteRange)> + '_ {
+        self.part.clone().map(|index| (self.first.wrapping_add(index as u32), self.list[index]))
+    }
+
+    /// From the start of the first to the end of the last.
+    pub fn hull(&self) -> ByteRange {
+        self.iter().map(|(_, page)| page).reduce(ByteRange::cover).unwrap_or_default()
+    }
+}
+
+impl From<Pages> for SentPages {
+    fn from(Pages { list, first, part }: Pages) -> Self {
+        Self(first.wrapping_add(part.start as u32), list[part].to_vec())
+    }
+}
+
+impl TryFrom<SentPages> for Pages {
+    type Error = Malformed;
+
+    fn try_from(SentPages(first, list): SentPages) -> Result<Self, Malformed> {
+        let is_sorted = list.is_sorted_by(|a, b| a.end <= b.start);
+        is_sorted.then(|| Self { first, ..Self::new(list) }).ok_or(Malformed("list of pages"))
+    }
+}

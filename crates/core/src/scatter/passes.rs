@@ -1,0 +1,180 @@
+//! Whether a restart is scattered, and into which passes and tasks it is then cut.
+//!
+//! Every byte that a layer holds in a page is in exactly one task. Where two layers hold the same byte,
+//! the newer one's pass comes later.
+
+use std::collections::BTreeSet;
+
+use super::{Pages, straight_peers};
+use crate::band::{Band, Member, bands_within};
+use crate::image::Manifest;
+use crate::plan::CellStats;
+use crate::range::scale;
+use crate::{ByteRange, Cluster};
+
+/// Reading by ranges fetches less than a block of checksums from each segment, if there are this many
+/// times more at one offset than a node has straight peers.
+const SEGMENTS_PER_PEER: u64 = 8;
+/// A page has at most one piece for every so many bytes of a stripe, and then takes 13 MB.
+const STRIPE_PER_PIECE_AT_MOST: u64 = 2;
+/// And at least one for every so many, since each page costs every node a letter or two.
+const STRIPE_PER_PIECE_AT_LEAST: u64 = 64;
+/// Tasks for each node in a large pass. More balance better, and less is lost with each.
+const TASKS_PER_NODE: u64 = 4;
+/// No segment is cut into parts of fewer groups than this.
+const LEAST_GROUPS: u64 = 4;
+/// The most segments in a task, so that it fits in a message.
+const MAX_SEGMENTS: usize = 1 << 10;
+/// Each layer takes a pass, and so a few round trips, however little it holds.
+const MAX_LAYERS: usize = 1 << 10;
+/// Each task of a band lists the holes that updates have cut in it. This many in all bound the
+/// coordinator's memory.
+const MAX_REPEATED: usize = 1 << 20;
+
+/// A restart by segments.
+#[derive(Debug)]
+pub struct ScatterPlan {
+    /// Whether the ranks must first fill their pieces with zeros, because no layer may hold some of them.
+    pub needs_clearing: bool,
+    /// The passes after that, in order.
+    pub paintings: Vec<Painting>,
+}
+
+/// The pass in which one layer is read within some pages.
+#[derive(Debug)]
+pub struct Painting {
+    /// The pages. There are no more than nodes.
+    pub pages: Pages,
+    /// What each task reads.
+    pub tasks: Vec<Band>,
+    /// How many bytes the ranks must get, if the layer holds all that they want in the pages.
+    pub bytes: Option<u64>,
+}
+
+/// The plan for reading the `cells` of `image`. There is none if they had better be read by ranges.
+pub fn plan(
+    cluster: &Cluster,
+    image: &Manifest,
+    cells: &[(ByteRange, CellStats)],
+) -> Option<ScatterPlan> {
+    let wanted: u64 = cells.iter().map(|(_, stats)| stats.bytes).sum();
+    let repeated = |band: &Band| band.ranges().len().saturating_sub(1) * band.members().count();
+    let is_suited = cluster.aggregators_in_job
+        && wanted > cluster.group_bytes()
+        && image.layers.len() <= MAX_LAYERS
+        && is_finely_interleaved(cluster, image)
+        && image.bands().map(repeated).sum::<usize>() <= MAX_REPEATED;
+    if !is_suited {
+        return None;
+    }
+    let pages = paginate(cluster, cells)?;
+    let oldest = image.layers.last()?;
+    let needs_clearing = !is_dense(oldest, pages.first()?.range.cover(pages.last()?.range));
+    let mut paintings = Vec::new();
+    // A node has memory for few pages, so all layers are read within some before the next are merged.
+    for round in pages.chunks(cluster.aggregators.len().max(1)) {
+        let pages = Pages::new(round.iter().map(|page| page.range).collect());
+        let mut bytes = (!needs_clearing).then(|| round.iter().map(|page| page.bytes).sum());
+        for layer in image.layers.iter().rev() {
+            let tasks = share_out(cluster, layer, &pages);
+            paintings.push(Painting { pages: pages.clone(), tasks, bytes: bytes.take() });
+        }
+    }
+    paintings.retain(|painting| !painting.tasks.is_empty());
+    Some(ScatterPlan { needs_clearing, paintings })
+}
+
+fn is_finely_interleaved(cluster: &Cluster, image: &Manifest) -> bool {
+    let few = straight_peers(cluster).max(1);
+    image.bands().filter(|band| band.is_gathered()).any(|band| {
+        let owners = BTreeSet::from_iter(band.members().map(|member| member.owner)).len();
+        let most = if owners > few { few as u64 } else { few as u64 * SEGMENTS_PER_PEER };
+        // A band may have many owners whose segments lie side by side, and are then read whole by ranges.
+        Manifest::of([vec![band.clone()]]).most_at_one_offset(|_| 1) > most
+    })
+}
+
+/// Whether `layer` is known to hold every byte of `range`. No two of a band's segments have the same byte,
+/// so they fill a range that contains them all, and is no longer than their sum.
+fn is_dense(layer: &[Band], range: ByteRange) -> bool {
+    let is_full = |band: &&Band| {
+        let [only] = band.ranges() else { return false };
+        let mut segments = band.members().map(|member| &member.segment);
+        segments.clone().map(|segment| segment.bytes).sum::<u64>() == only.len()
+            && segments.all(|segment| only.contains(segment.hull))
+    };
+    let full: Vec<_> = layer.iter().filter(is_full).map(Band::hull).collect();
+    range.without(&full).next().is_none()
+}
+
+struct Page {
+    range: ByteRange,
+    bytes: u64,
+    pieces: u64,
+}
+
+/// Joins `cells` into pages, unless one has more pieces than a page may.
+fn paginate(cluster: &Cluster, cells: &[(ByteRange, CellStats)]) -> Option<Vec<Page>> {
+    let most = cluster.stripe / STRIPE_PER_PIECE_AT_MOST;
+    let total: u64 = cells.iter().map(|(_, stats)| stats.pieces).sum();
+    let share = total.div_ceil(cluster.aggregators.len().max(1) as u64);
+    let enough = share.max(cluster.stripe / STRIPE_PER_PIECE_AT_LEAST);
+    let mut pages = Vec::<Page>::new();
+    for &(range, CellStats { bytes, pieces, .. }) in cells.iter().filter(|(_, it)| it.bytes > 0) {
+        // A page spans no cell in which nothing is read, so no index is opened for such a cell.
+        let has_room = |page: &&mut Page| {
+            page.range.end == range.start && page.pieces < enough && page.pieces + pieces <= most
+        };
+        match pages.last_mut().filter(has_room) {
+            Some(page) => {
+                page.range.end = range.end;
+                page.bytes += bytes;
+                page.pieces += pieces;
+            }
+            None if pieces > most => return None,
+            None => pages.push(Page { range, bytes, pieces }),
+        }
+    }
+    Some(pages)
+}
+
+/// The tasks that read `layer` within `pages`.
+fn share_out(cluster: &Cluster, layer: &[Band], pages: &Pages) -> Vec<Band> {
+    let is_needed = |member: &Member| pages.meeting(member.segment.hull).iter().next().is_some();
+    let bands: Vec<_> =
+        bands_within(layer, pages.hull()).filter_map(|band| band.select(is_needed)).collect();
+    let total: u64 = bands.iter().map(Band::estimated_bytes).sum();
+    let node_share = total / cluster.aggregators.len().max(1) as u64;
+    let longest = node_share.max(LEAST_GROUPS * cluster.group_bytes());
+    let bundles = bands.iter().flat_map(|band| bundle(band, node_share / TASKS_PER_NODE));
+    bundles.flat_map(|band| split(&band, longest)).collect()
+}
+
+/// Divides the segments of `band` into bands of `enough` bytes each.
+fn bundle(band: &Band, enough: u64) -> Vec<Band> {
+    let mut bundles = Vec::<(u64, Vec<Member>)>::new();
+    for member in band.members() {
+        let segment = &member.segment;
+        let bytes = scale(segment.bytes, band.length_within(segment), segment.hull.len());
+        match bundles.last_mut().filter(|(sum, all)| *sum < enough && all.len() < MAX_SEGMENTS) {
+            Some((sum, members)) => {
+                *sum += bytes;
+                members.push(member.clone());
+            }
+            None => bundles.push((bytes, vec![member.clone()])),
+        }
+    }
+    let to_band = |(_, members): (u64, Vec<Member>)| {
+        let hull = members.iter().map(|member| member.segment.hull).reduce(ByteRange::cover)?;
+        Some(Band::new(band.ranges_within(hull).collect(), members))
+    };
+    bundles.into_iter().filter_map(to_band).collect()
+}
+
+/// Cuts `band` by ranges if it has several times `longest` bytes, as when few nodes saved what many read.
+fn split(band: &Band, longest: u64) -> Vec<Band> {
+    let hull = band.hull();
+    let count = (band.estimated_bytes() / longest).max(1);
+    let cut = |index| hull.start + scale(hull.len(), index, count);
+    (0..count).filter_map(|index| band.cut_to(ByteRange::new(cut(index), cut(index + 1)))).collect()
+}

@@ -1,0 +1,96 @@
+//! The files of objects that an earlier boot had not sealed.
+//!
+//! Nothing vouches for such a file, so it is never sealed, confirmed or listed. But its stripes are
+//! probably intact, and a reader that knows a stripe's checksum can tell. So a save can copy them, and
+//! does not run out of parity however many servers restart under it.
+//!
+//! A leftover goes once its writer is fenced or its attempt is over, or when the disk is full.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+
+use sheaf_core::message::server::ServerError;
+use sheaf_core::{Boot, ObjectId, timeouts};
+
+use crate::disk::Disk;
+use crate::format::Kind;
+use crate::server::Server;
+
+/// As many objects as one boot can have open.
+const MAX_LEFTOVERS: usize = 1 << 16;
+const SUFFIX: &str = ".left";
+
+/// The names of each object's files. It has one for each boot that took some of its writes.
+pub type Leftovers = BTreeMap<ObjectId, Vec<String>>;
+
+fn object_of(name: &str) -> Option<ObjectId> {
+    let (open_name, _boot) = name.strip_suffix(SUFFIX)?.rsplit_once('.')?;
+    Some(Kind::parse(open_name)?.0)
+}
+
+/// Renames the files of open objects, out of the way of this `boot`'s writes to the same objects.
+pub fn collect(disk: &dyn Disk, boot: Boot) -> io::Result<Leftovers> {
+    let mut leftovers = Leftovers::new();
+    let mut open = Vec::new();
+    disk.list(&mut |name| {
+        if let Some((object, Kind::Open)) = Kind::parse(name) {
+            open.push(object);
+        } else if let Some(object) = object_of(name) {
+            leftovers.entry(object).or_default().push(name.into());
+        }
+    })?;
+    open.truncate(MAX_LEFTOVERS.saturating_sub(leftovers.len()));
+    for object in open {
+        let open_name = Kind::Open.name(object);
+        let name = format!("{open_name}.{:016x}{SUFFIX}", boot.0);
+        // A full disk may refuse. The file is then removed like any other open one.
+        if disk.rename(&open_name, &name).is_ok() {
+            leftovers.entry(object).or_default().push(name);
+        }
+    }
+    Ok(leftovers)
+}
+
+impl Server {
+    /// Removes each leftover once no save can want it.
+    pub(crate) async fn expire_leftovers(self: &Arc<Self>) -> Infallible {
+        while !self.leftovers.lock().is_empty() {
+            let mut unwanted = Vec::new();
+            for object in self.objects_left_over() {
+                match self.fences.admit(object).await {
+                    Ok(()) => {}
+                    Err(ServerError::Fenced) => unwanted.push(object),
+                    // Each of the others would wait as long for the catalog.
+                    Err(_) => break,
+                }
+            }
+            self.remove_leftovers(unwanted).await;
+            self.host.sleep(timeouts::leftover_check(&self.cluster)).await;
+        }
+        std::future::pending().await
+    }
+
+    pub(crate) fn objects_left_over(&self) -> Vec<ObjectId> {
+        self.leftovers.lock().keys().copied().collect()
+    }
+
+    pub(crate) fn leftovers_of(&self, object: ObjectId) -> Vec<String> {
+        self.leftovers.lock().get(&object).cloned().unwrap_or_default()
+    }
+
+    pub(crate) async fn remove_leftovers(self: &Arc<Self>, objects: Vec<ObjectId>) {
+        let removals = self.each(objects, |server, object| async move {
+            server.on_disk(move |server| server.remove_leftovers_of(object)).await
+        });
+        removals.await;
+    }
+
+    fn remove_leftovers_of(&self, object: ObjectId) {
+        // Files that are still there must stay on the list, or they would leak.
+        if self.leftovers_of(object).iter().all(|name| self.disk.remove(name).is_ok()) {
+            self.leftovers.lock().remove(&object);
+        }
+    }
+}

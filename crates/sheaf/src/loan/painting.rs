@@ -1,0 +1,83 @@
+//! A rank's part in a [scattered](sheaf_core::scatter) restart: taking bytes layer by layer.
+//!
+//! A pass starts only when every task of the one before is done. So bytes of an earlier pass than the
+//! newest come from a revoked task, have been taken already, and would cover those of a newer layer.
+
+use std::sync::Arc;
+
+use sheaf_core::message::job::{NotMoved, Stale};
+use sheaf_core::message::post::{ClearRank, PaintRank, Pass};
+use sheaf_core::{AttemptId, ByteRange, MAX_FILE_SIZE};
+use sheaf_net::{Incoming, Step};
+
+use super::{Lender, LoanAccess};
+
+/// The most that one request clears, in units of the lender's budget. The rank answers no ping meanwhile.
+const BUDGETS_CLEARED: u64 = 16;
+const MAX_CLEARED_PIECES: usize = 1 << 14;
+static ZEROS: [u8; 16 << 10] = [0; _];
+
+impl Lender {
+    pub(super) async fn paint(
+        self: Arc<Self>,
+        Incoming { request: PaintRank { attempt, strokes }, mut bulk, .. }: Incoming<PaintRank>,
+    ) -> Result<(), NotMoved> {
+        let lengths = strokes.iter().map(|stroke| stroke.extents.bytes());
+        if lengths.fold(0, u64::saturating_add) != bulk.len() as u64 {
+            return Err(Stale.into());
+        }
+        self.host.step(Step::RankCopying).await;
+        for stroke in strokes {
+            let bytes = bulk.split_to(stroke.extents.bytes() as usize);
+            let wanted = stroke.extents.iter().map(with_length);
+            self.in_pass(attempt, stroke.pass, || {
+                self.copy(attempt, wanted, LoanAccess::Write, |memory, position, range| {
+                    memory.write(position, &bytes[range]);
+                })
+            })?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn clear(
+        self: Arc<Self>,
+        Incoming { request: ClearRank { attempt, pass, from }, .. }: Incoming<ClearRank>,
+    ) -> Result<(u64, u64), Stale> {
+        self.host.step(Step::RankCopying).await;
+        let rest = ByteRange::new(from, MAX_FILE_SIZE);
+        let most = BUDGETS_CLEARED * self.budget.total() as u64;
+        let extents = self.table(attempt)?.first_extents(rest, most, MAX_CLEARED_PIECES);
+        let wanted = extents.iter().map(with_length);
+        self.in_pass(attempt, pass, || {
+            self.copy(attempt, wanted, LoanAccess::Write, |memory, position, range| {
+                for done in (0..range.len()).step_by(ZEROS.len()) {
+                    let length = ZEROS.len().min(range.len() - done);
+                    memory.write(position + done as u64, &ZEROS[..length]);
+                }
+            })
+        })?;
+        Ok((extents.bytes(), extents.hull().end))
+    }
+
+    /// Runs `write`, unless the rank has taken bytes of a later pass.
+    fn in_pass(
+        &self,
+        attempt: AttemptId,
+        pass: Pass,
+        write: impl FnOnce() -> Result<(), Stale>,
+    ) -> Result<(), Stale> {
+        // The lock is held while writing, or a paused thread could still write after a later pass.
+        let mut newest = self.newest_pass.lock();
+        // A request of another call must not make the rank forget this one's pass.
+        self.table(attempt)?;
+        if newest.is_some_and(|(of, newest)| of == attempt && newest > pass) {
+            return Ok(());
+        }
+        *newest = Some((attempt, pass));
+        write()
+    }
+}
+
+fn with_length(range: ByteRange) -> (ByteRange, usize) {
+    (range, range.len() as usize)
+}

@@ -1,0 +1,162 @@
+//! What a rank does for its leader while it waits in a call: it moves [strands](sheaf_core::strands)
+//! of its own bytes, and fills windows for its node.
+//!
+//! The application's buffer is reached only through the [`Lender`], and storage is given only copies. So a
+//! call can return while one of its writes or reads is stuck.
+
+mod load;
+mod save;
+mod strand;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use sheaf_core::message::aggregator::TaskResult;
+use sheaf_core::message::job::Stale;
+use sheaf_core::message::rank::{FillWindow, RunStrand, StrandProgress, StrandWork};
+use sheaf_core::strands::servers_checksum;
+use sheaf_core::{AttemptId, Cluster, ObjectId, SheafError};
+use sheaf_net::{ExtraBuffers, Host, Incoming, Router, Service};
+use sheaf_store::{Folder, SegmentReader, Servers, WriteOptions, open_storage};
+
+use self::strand::RunningStrand;
+use crate::Format;
+use crate::loan::Lender;
+
+pub struct Worker {
+    host: Host,
+    cluster: Arc<Cluster>,
+    lender: Arc<Lender>,
+    strands: Mutex<BTreeMap<ObjectId, Weak<RunningStrand>>>,
+    filling: Mutex<Option<Arc<Filling>>>,
+}
+
+/// What is kept from one window that the rank fills to the next, until the call ends.
+struct Filling {
+    attempt: AttemptId,
+    dir: String,
+    reader: Arc<dyn SegmentReader>,
+    _buffers: ExtraBuffers,
+}
+
+impl Worker {
+    pub fn new(host: &Host, cluster: Arc<Cluster>, lender: Arc<Lender>) -> Arc<Self> {
+        let host = host.clone();
+        Arc::new(Self {
+            host,
+            cluster,
+            lender,
+            strands: Mutex::default(),
+            filling: Mutex::default(),
+        })
+    }
+
+    pub fn service(self: &Arc<Self>) -> Service {
+        Router::new(self.clone())
+            .on(Self::on_run_strand)
+            .on(Self::on_progress)
+            .on(Self::on_fill_window)
+            .build()
+    }
+
+    /// Closes the files, and frees the buffers, of a call whose loan has ended.
+    pub fn end_call(&self) {
+        *self.filling.lock() = None;
+    }
+
+    async fn on_run_strand(self: Arc<Self>, asked: Incoming<RunStrand>) -> TaskResult {
+        // A rank that has several strands may have as many cores.
+        let host =
+            if asked.request.is_one_of_several { self.host.widened() } else { self.host.clone() };
+        host.task(self.run_strand(host.clone(), asked.request)).await
+    }
+
+    async fn run_strand(self: Arc<Self>, host: Host, request: RunStrand) -> TaskResult {
+        let RunStrand { id, range, work, dir, avoid, writer: (place, writers), room, .. } = request;
+        let cluster = self.cluster_with(request.servers_checksum).await;
+        // The links close with the strand, so that servers keep none for ranks that are computing.
+        let servers = Servers::new(&host, &cluster, place as usize, writers as usize);
+        let storage = open_storage(&host, &servers);
+        let strand = Arc::new(RunningStrand {
+            host,
+            lender: self.lender.clone(),
+            table: self.lender.table(id.attempt)?,
+            id,
+            range,
+            room,
+            moved: AtomicU64::new(0),
+            _buffers: ExtraBuffers::of(room.bytes() + room.bytes() / cluster.width() * 2),
+            cluster,
+        });
+        self.strands.lock().retain(|_, other| other.strong_count() > 0);
+        self.strands.lock().insert(id, Arc::downgrade(&strand));
+        match work {
+            StrandWork::Save { parity, shared_domains, may_narrow, restarting } => {
+                let format = Format::Segments;
+                let options = WriteOptions {
+                    dir,
+                    format,
+                    avoid,
+                    parity,
+                    shared_domains,
+                    may_narrow,
+                    restarting,
+                    may_abandon: true,
+                };
+                strand.save(&*storage, options).await
+            }
+            StrandWork::Load(segments) => {
+                strand.load(storage.task_reader(&dir, avoid, Arc::new(|| false)), &segments).await
+            }
+        }
+    }
+
+    /// The cluster, whose file is read again only if the aggregator has other servers.
+    async fn cluster_with(&self, checksum: u32) -> Arc<Cluster> {
+        if servers_checksum(&self.cluster) == checksum {
+            return self.cluster.clone();
+        }
+        self.host.latest_cluster().await.unwrap_or_else(|| self.cluster.clone())
+    }
+
+    async fn on_progress(self: Arc<Self>, asked: Incoming<StrandProgress>) -> u64 {
+        let strand = self.strands.lock().get(&asked.request.0).and_then(Weak::upgrade);
+        strand.map_or(0, |strand| strand.moved.load(Relaxed))
+    }
+
+    async fn on_fill_window(
+        self: Arc<Self>,
+        Incoming { request, .. }: Incoming<FillWindow>,
+    ) -> Result<u64, SheafError> {
+        let filling = self.filling_for(&request)?;
+        let mut slot = self.lender.map(request.memory).ok_or(Stale)?;
+        #[allow(unsafe_code)]
+        // SAFETY: the leader has lent the whole window to this rank until it answers.
+        let window = unsafe { slot.bytes_mut(0..request.wanted.bytes() as usize) };
+        let before = filling.reader.traffic();
+        sheaf_store::fill_window(&*filling.reader, request, window).await?;
+        Ok(filling.reader.traffic() - before)
+    }
+
+    fn filling_for(
+        &self,
+        FillWindow { attempt, dir, .. }: &FillWindow,
+    ) -> Result<Arc<Filling>, Stale> {
+        let mut kept = self.filling.lock();
+        // Under the lock, or a late request could leave files open after the end of its call.
+        self.lender.table(*attempt)?;
+        if let Some(filling) = kept.as_ref().filter(|it| it.attempt == *attempt && it.dir == *dir) {
+            return Ok(filling.clone());
+        }
+        let stripe = self.cluster.stripe;
+        let filling = Filling {
+            attempt: *attempt,
+            dir: dir.clone(),
+            reader: Folder::of(&self.host, stripe).ok_or(Stale)?.reader(dir),
+            _buffers: ExtraBuffers::of(sheaf_store::filling_footprint(stripe)),
+        };
+        Ok(kept.insert(Arc::new(filling)).clone())
+    }
+}

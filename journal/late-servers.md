@@ -1,0 +1,45 @@
+# Working round a silent or slow server sooner
+
+## The problem
+
+Behind long queues, a server that was cut off, paused or hung added 5 to 7 s to a save of 3.1 s. The waits were multiples of
+the queue. A stripe was hedged after three times what half its group had taken, which is most of the save. The seal then waited half the time of a
+rebuild for a server that answered nothing at all.
+
+## The rules
+
+None of them gives anything up. They only start other work sooner, so every limit on refusing is unchanged.
+
+- **A writer that waits for one failure domain alone** hedges after 0.2 s, or a sixteenth of the group's time. All its other
+  writes are done, so the hedge delays nothing of its own. It needs no probe, and finds a slow disk too. The writer ranks that domain last for 15 s.
+  Without that, the earlier hedge would hide from the smoothed pace how slow the server is.
+- **A late seal is probed.** If the server is silent, or its disk had stalled before the seal, the rebuild begins at once.
+- **A server that has answered nothing for 1.5 s** gets a stripe only if a group needs it.
+
+A smaller factor for every group was rejected without a trial: healthy queues differ by that much, and hedges would lengthen them.
+
+## What the simulator showed
+
+`long-queues` has 24 servers and a save of 3.0 s. In six seeds, before the third rule and with an eighth in place of the
+sixteenth, a restart added 1.2 and 1.4 s, a cut 1.4, a loss of power 1.3 and 2.4, and a disk that is four times slower 1.3.
+The next save, by a new job, took 0.3 to 1.0 s more.
+
+As the rules are now, 43 of 48 seeds add at most 2.5 s, and 1 s to the next save. The other five all have the slow disk, which
+added up to 2.6 and 1.7 s. Each writer finds a slow disk by itself, and a new job knows nothing.
+
+## With real processes
+
+Three runs of each build in turn, on 32 cores, with disks played by a shim. The later build also has strands. Seconds added to a save of 3.1 s, on 24 servers.
+
+| fault | before | after | to the next save, before | after |
+| --- | --- | --- | ---: | ---: |
+| none | -0.3, -0.1, -0.1 | 0.0, 0.0, 0.0 | up to 0.0 | up to 0.3 |
+| killed | 1.1, 1.4, 1.5 | 1.4, 1.4, 1.3 | up to 0.2 | up to 0.2 |
+| paused | 5.7, 5.2, 5.4 | 2.0, 2.1, 1.9 | up to 0.0 | up to 0.3 |
+| disk hung | 3.7, 4.4, 5.2 | 1.9, 2.0, 2.0 | up to 0.1 | up to 0.2 |
+| disk ten times slower | 5.7, 7.7, 5.5 | 2.3, 2.5, 2.2 | up to 4.7 | up to 0.2 |
+
+## What is left
+
+The rebuild itself, which reads 16 stripes for each that is lost, is about 1 s of what a fault adds. Writing those stripes from
+the ranks' memory would remove that. It was not begun.

@@ -1,0 +1,79 @@
+# A restart on another grid goes by segments
+
+## The problem
+
+A gathered save is stored by writer, and a restart on another grid went by ranges of the file. So every window took a sliver from
+every writer's segment, and every task opened every index. With 1,024 interleaved nodes read by 768, that was 11.2 bytes read for each
+restored, and 149,000 opens a GB. Gathering was turned off above 1,024 nodes for that reason.
+
+Reading each segment once, on one node, ends that. It raises three questions: who wants a segment's bytes, how they get there, and what
+becomes of layers and holes. Only the chosen answers were built. The others were set aside on arithmetic, for N nodes with P pieces each.
+
+## Who wants which bytes
+
+| option | cost | |
+| --- | --- | --- |
+| the reader of a segment fetches all lists in its hull | N × P pieces a node: a segment's hull is the whole band | no |
+| a relay holds the lists of its group, and is offered every extent | √N × P pieces a node. Cirrus-9 on 512 nodes: 23 million, 550 MB. A cache of them thrashes unless all readers keep in step | no |
+| bytes go to the owner of their range, which passes them on | no lists move twice, but bytes cross the network four times once relays are needed | no |
+| **each node keeps the merged lists of one page, and is asked** | P pieces a node, and one more round trip a window | yes |
+
+A page has at least 16,384 pieces, because each page costs every node a letter or two: the 1,024-node case has about a dozen pages and not 768.
+It has at most 524,288, and a file with more is read in rounds. Pages are built when first asked for, so they are no state that a fault can lose.
+
+## How bytes travel
+
+Going straight, a node has N links, and 8 MiB shared among 1,024 nodes makes messages of 8 KB.
+
+| option | |
+| --- | --- |
+| rounds in lockstep, as in a classic all-to-all | one slow node holds up all, and a task cannot be redone alone |
+| tasks for a column of writers and a group of readers, which pull from caches | the √N tasks of a column must run at once, and redoing one reads 1/√N of the file |
+| **relays that put whatever is waiting into one message** | tasks stay independent, so the schedule treats them as any other |
+
+Bytes then cross the network twice. So a node sends straight to up to 16 nodes for which one window has 128 KiB or more.
+
+Three deadlocks were found on paper. A relay holds bytes while it waits for another node's memory, so relayed bytes have a budget of their own.
+An offer waits for lists that pass through the same relays, so each kind of letter has its own turns. And a straight letter can wait on its link
+behind one that is to be relayed, so it must not take a turn of the last leg.
+
+## Layers and holes
+
+Letting each task subtract the newer layers would have every task open every index of those, which is quadratic again. Layers are painted in the
+ranks' memory instead, the oldest first, after a pass of zeros unless the oldest layer is known to be dense. A barrier between passes is not enough:
+a revoked task may still be sending old bytes. So a rank refuses any pass earlier than the newest that it has taken.
+
+## What still goes by ranges
+
+- Up to 16 writers. Slivers are then half a megabyte, and ranks can fill shared windows on their own cores.
+- A read of one window or less, and one whose pieces are so small that a single cell exceeds a page.
+- Separate aggregators and MPI-IO, whose leaders have no memory between tasks.
+
+## Measured
+
+One idle 32-core machine played all nodes, with one rank each and storage in memory. Three quarters as many nodes read, with other cuts, and every
+byte was checked. The old and the new code ran alternately. The first pair has the range of three runs, and the others are single runs.
+
+| nodes that saved | | s | bytes read for each | opens a GB | mean read, KB | processor s a GB | the same, on the same grid | between nodes | new connections |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 1,024, all in turn at 8,138 bytes, read at 10,851 | by ranges | 11.8-12.4 | 9.3-9.7 | 121,000-127,000 | 73 | 149-151 | 5.5-5.8 | 1.00 | 127,000-135,000 |
+| | scattered | 1.7-1.8 | 1.00 | 1,015 | 1,000 | 24-25 | 5.1-5.5 | 1.06 | 22,300 |
+| the same, read at 9,973 | by ranges | 10.9 | 9.3 | 121,000 | 73 | 145 | 5.8 | 1.00 | 133,000 |
+| | scattered | 3.7 | 1.00 | 1,015 | 1,000 | 55 | 5.5 | 1.93 | 41,800 |
+| 1,056, 32 across | saved by exchange | 3.0 | 1.00 | 137 | 8,316 | 51 | 23 | 1.00 | 27,200 |
+| | scattered | 1.3 | 1.00 | 2,028 | 500 | 33 | 5.2 | 1.16 | 16,300 |
+| 256, on 24 servers | by ranges | 0.76 | 1.95 | | | 21 | 5.6 | 0.99 | 4,500 |
+| | scattered | 0.66 | 1.01 | | | 20 | 5.4 | 1.02 | 6,700 |
+
+The save on 1,056 nodes took 0.30 s instead of 5.1, and no byte left its node.
+
+The aim was three times the processor time of a restart on the same grid. It is 4.5 to 4.7 times in the first case, and 10 in the second. Across these
+runs the time follows the new connections, at about 2 ms each, and a node has only 2.7 MB to set against them. The restart on the same grid
+is also a job's second call, and dials nothing. No profile was taken. Using one link for both directions, or three legs, would be the next things to try.
+
+## Wrong guesses
+
+- That the first case is an all-to-all. 1,024 × 8,138 is nearly 768 × 10,851, so each writer has bytes for few readers, and most go straight.
+  The second case was added for that reason.
+- That a band with many owners is interleaved. With 4,096 nodes whose bytes lay side by side, scattering took 63 processor s a GB against 26 by ranges,
+  and gained nothing. What counts now is how many segments meet one offset.

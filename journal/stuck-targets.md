@@ -1,0 +1,46 @@
+# A stuck storage target does not stop a save in `segments`
+
+## The problem
+
+With one target of 16 stuck, each save took 12 s more, until a task was raced from another node. The write that lost kept its
+window for good, so after five to nine saves a node had none left, and the save hung. The job could not exit either, since
+it waited for those threads. `folder/stuck_target_hangs_saves` hangs in its second save without the fix.
+
+## The rule
+
+The coordinator gives a file up when **one call** on it has taken longer than whole tasks do, and the same node begins that task
+again under a new epoch. `core/hedge/stuck_files.rs` has the limits. An abandoned call keeps only its thread and its file:
+
+- It has no hold on its window. Only the kernel has the address, so the window is used again at once. If the target wakes,
+  the file gets whatever is there by then. No manifest names that file, and it was unlinked before the commit.
+- It runs on threads of their own, for which no other work waits, and the end of the job only a second.
+- A file gets two windows until it has stored one, so that the node's other tasks go on and show what is usual.
+
+## Measured
+
+Three runs of each build in turn, on 32 cores, with disks played by a shim. The later build also has strands.
+
+| one target of 16 | before, s | after, s |
+| --- | ---: | ---: |
+| healthy, 16 nodes, 40 MB/s a target | 3.4 to 4.9 | 3.4 to 3.7 |
+| ten times slower | 14.8 to 16.8 | 4.3 to 4.5 |
+| stuck | not reached in time | 4.1 to 4.5, and once in each run 6.8 to 8.0 |
+| stuck, 4 nodes, in memory, where a save takes 0.2 s | the eighth save does not end | 58 saves, the worst 2.1 |
+
+## The options, weighed and not built
+
+| option | why not |
+| --- | --- |
+| write the late window to a new file, and keep the rest | through the page cache it is the sync that sticks, when the windows are gone. So the task must be able to begin again anyway |
+| let the node decide, by its own writes or by a probe | it has about four files. With queues, healthy writes take from 0.2 to 3 s, and a probe on an idle target says nothing of a long sync |
+| race the task by its age | a node that is only slow would get twice the work, and a rival on the same node needs the windows that are stuck |
+| a budget for abandoned windows, or a small first write | the first runs out. The second does not help when a target stops in mid-file |
+
+## Limits
+
+- Each stuck file keeps one or two descriptors and about two threads. A process has room for 4,096 such threads.
+- Under `ulimit -v` the ordinary threads are used, so a stuck call keeps the job from exiting.
+- A save with too few tasks to compare waits 10 s, and a second for each 20 MiB.
+- A partial save reads what it inherits, and so waits for a target that holds any of that.
+- The manifest, the description and the records of a run are not watched, nor are the old checkpoints that a commit looks at.
+- Only shims have played the target. A file system that makes an unlink wait for a stuck write would hold up the commit.

@@ -1,0 +1,126 @@
+//! Restarts on another grid, from checkpoints that many nodes have gathered.
+
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+use sheaf_core::Report;
+use sheaf_core::folder::Format;
+use sheaf_local::{ClusterShape, NodeRanks, Role};
+
+use crate::c_program::link;
+use crate::image::{Image, Layout, dealt, piece, scattered};
+use crate::rig::*;
+
+/// One more than are read by ranges.
+const WRITERS: usize = 17;
+/// So many that they relay for each other.
+const READERS: usize = 19;
+/// Just enough to be gathered.
+const SIZE: u64 = WRITERS as u64 * 9 * MIB + 11;
+const RECORD: u64 = 8138;
+
+fn folder() -> Rig {
+    Rig::folder_keeping(Format::Segments, 2)
+}
+
+fn one_rank_a_node(rig: &Rig, layout: &Layout) -> NodeRanks {
+    NodeRanks::whole(rig.location(), layout.len() as u32, layout.len() as u32)
+}
+
+fn gather(rig: &Rig, layout: &Layout) -> Image {
+    let nodes = one_rank_a_node(rig, layout);
+    agreed(play(&nodes, |job, rank| write(job, "f", 1, SIZE, &layout[rank]))).unwrap();
+    Image::default().updated(1, SIZE, layout)
+}
+
+/// Restarts, and checks every byte, and that storage was asked for at most `most` of them.
+#[track_caller]
+fn restart(rig: &Rig, image: &Image, layout: &Layout, most: u64) -> Report {
+    let nodes = one_rank_a_node(rig, layout);
+    let outcomes = play(&nodes, |job, rank| image.check(job, "f", None, &layout[rank]));
+    let report = agreed(outcomes).unwrap();
+    assert!(report.traffic.storage <= most, "more than {most} bytes were read: {report:?}");
+    report
+}
+
+/// All of the checkpoint, with its indexes. Reading by ranges fetches about a tenth more.
+const ONCE: u64 = SIZE + SIZE / 500;
+
+#[test]
+fn columns_a_transposed_grid_and_a_shared_header_each_cost_one_read() {
+    let rig = folder();
+    let image = gather(&rig, &dealt(SIZE, WRITERS, RECORD));
+
+    let mut columns = dealt(SIZE, READERS, 1000);
+    columns.iter_mut().for_each(|pieces| pieces.push(piece(0, 300_000)));
+    let report = restart(&rig, &image, &columns, ONCE);
+    assert!(report.traffic.exchange <= 2 * report.bytes, "{report:?}");
+
+    let transposed = dealt(SIZE, READERS, SIZE.div_ceil(READERS as u64));
+    restart(&rig, &image, &transposed, ONCE);
+    restart(&rig, &image, &dealt(SIZE, 1, SIZE), ONCE);
+}
+
+#[test]
+fn a_reader_of_two_variables_does_not_read_what_lies_between() {
+    let rig = folder();
+    let image = gather(&rig, &dealt(SIZE, WRITERS, RECORD));
+    for length in [MIB / 2, 6 * MIB] {
+        let variables = vec![vec![piece(3 * MIB, length)], vec![piece(100 * MIB, length)]];
+        // Each end of each variable is in a block of checksums of each writer.
+        let blocks = 4 * WRITERS as u64 * (64 << 10);
+        restart(&rig, &image, &variables, 2 * length + blocks);
+    }
+}
+
+#[test]
+fn holes_are_zero_and_updates_show_and_each_layer_is_read_once() {
+    let rig = folder();
+    let mut layout = dealt(SIZE, WRITERS, RECORD);
+    layout[3].iter_mut().for_each(|piece| piece.length /= 2);
+    let mut image = gather(&rig, &layout);
+    let mut rng = Rng::with_seed(1);
+    for number in 2..=4 {
+        let update = scattered(&mut rng, SIZE, 3, 100_000, 0.01);
+        rig.save("f", number, SIZE, &update).unwrap();
+        image = image.updated(number, SIZE, &update);
+    }
+    restart(&rig, &image, &dealt(SIZE, READERS, 10_851), SIZE + SIZE / 25);
+}
+
+#[test]
+fn servers_are_read_once_and_around_one_that_is_lost() {
+    let rig = Rig::shaped(ClusterShape { aggregators: 0, ..ClusterShape::default() });
+    let image = gather(&rig, &dealt(SIZE, WRITERS, RECORD));
+    let readers = dealt(SIZE, READERS, 10_851);
+    restart(&rig, &image, &readers, SIZE + SIZE / 10);
+    rig.destroy(Role::Server.number(3));
+    restart(&rig, &image, &readers, SIZE + SIZE / 10);
+}
+
+/// Runs `regrid.c` with one rank on each of `nodes`, and gives how many descriptors its call added to each.
+fn descriptors_added(rig: &Rig, nodes: usize, arguments: &str) -> BTreeMap<usize, i64> {
+    let mut job = rig.sheaf(&format!("run -n {nodes} --nodes {nodes} -- ./program {arguments}"));
+    let printed = succeeds(job.env("SHEAF_DOMAINS", "gather"));
+    let parse = |line: &str| {
+        let (rank, count) = line.split_once(' ').unwrap();
+        (rank.parse().unwrap(), count.parse().unwrap())
+    };
+    let added: BTreeMap<_, _> = printed.lines().map(parse).collect();
+    assert_eq!(added.len(), nodes);
+    added
+}
+
+#[test]
+fn no_node_has_links_to_most_others_and_neither_has_the_root() {
+    let rig = folder();
+    link(&rig, "testing/e2e/regrid.c");
+    let most_peers = |nodes: i64| 2 * nodes.isqrt() + 16;
+
+    let added = descriptors_added(&rig, 121, "save 1000");
+    assert!(added.values().all(|count| *count <= most_peers(121)), "{added:?}");
+
+    // Every writer has bytes for every reader. Two peers have a link in each direction.
+    let added = descriptors_added(&rig, 100, "read 1237");
+    assert!(added.values().all(|count| *count <= 2 * most_peers(100)), "{added:?}");
+}
