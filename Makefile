@@ -2,8 +2,9 @@ CARGO ?= cargo
 # The fault tests run ip and nft, which are not on every user's path.
 export PATH := $(PATH):/usr/sbin:/sbin
 
-# Always built together: another choice of packages has other features, and compiles again.
-PRODUCTS = -p sheaf -p sheaf-cli -p sheaf-mpiio
+TARGET_DIR = $(abspath $(or $(CARGO_TARGET_DIR),target))
+# The packages to build, if not the workspace's default ones.
+PRODUCTS =
 E2E = $(CARGO) test --workspace --exclude sheaf-python --test e2e
 
 .PHONY: build check fuzz test test-with-ceph test-ceph test-gluster lint lint-rust lint-python tools clean
@@ -52,6 +53,7 @@ clean:
 
 include bindings/bindings.mk
 include bindings/mpiio/mpiio.mk
+include bindings/install/install.mk
 
 # Runs each fuzz target for FUZZ_SECONDS, with overflow checks. Needs nightly Rust and cargo-fuzz.
 FUZZ_DIR = testing/fuzz/libfuzzer

@@ -4,8 +4,8 @@ get_filename_component(_sheaf_prefix "${CMAKE_CURRENT_LIST_DIR}/../../.." ABSOLU
 if(NOT TARGET Sheaf::Sheaf)
   add_library(Sheaf::Sheaf SHARED IMPORTED)
   set_target_properties(Sheaf::Sheaf PROPERTIES
-    IMPORTED_LOCATION "${_sheaf_prefix}/lib/libsheaf.so"
-    IMPORTED_NO_SONAME TRUE
+    IMPORTED_LOCATION "${_sheaf_prefix}/lib/libsheaf.so.0"
+    IMPORTED_SONAME libsheaf.so.0
     INTERFACE_INCLUDE_DIRECTORIES "${_sheaf_prefix}/include")
 endif()
 

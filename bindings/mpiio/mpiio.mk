@@ -11,10 +11,10 @@ MPIIO_LINKING := -Wl,--wrap=malloc,--wrap=calloc,--wrap=realloc,--wrap=posix_mem
 # wrapper, so Rust takes the function for missing, and keeps its own list. The code must then stay loaded.
 MPIIO_LINKING += -Wl,--wrap=__cxa_thread_atexit_impl,-z,nodelete
 
-# Links the libraries in the folder $(1), where the crate has been built.
+# Links the libraries from the crate in the folder $(1), into the folder $(2), with the flags $(3).
 link_mpiio = for mpi in $(MPIS); do \
 	$${MPICC:-mpicc.$$mpi} -std=gnu11 -O2 -g -Wall -Wextra -Werror -fPIC -shared $(MPIIO_SHIM) \
-		$(1)/libsheaf_mpiio.a -lpthread -ldl -lm $(MPIIO_LINKING) -o $(1)/libsheaf_mpiio_$$mpi.so \
+		$(1)/libsheaf_mpiio.a -lpthread -ldl -lm $(MPIIO_LINKING) $(3) -o $(2)/libsheaf_mpiio_$$mpi.so \
 		-Wl,--version-script=bindings/mpiio/shim/exports.map,--gc-sections,--no-undefined || exit; \
 	done
 
@@ -25,12 +25,12 @@ mpiio:
 	$(if $(strip $(MPIS)),,$(error Found neither mpicc.openmpi nor mpicc.mpich. \
 		Install one, or name yours: make mpiio MPIS=name MPICC=/path/to/mpicc))
 	$(MAKE) build
-	$(call link_mpiio,$(TARGET_DIR)/release)
+	$(call link_mpiio,$(TARGET_DIR)/release,$(TARGET_DIR)/release)
 
 debug-mpiio: MPIS = openmpi mpich
 debug-mpiio: tools
 	$(CARGO) build $(PRODUCTS)
-	$(call link_mpiio,$(TARGET_DIR)/debug)
+	$(call link_mpiio,$(TARGET_DIR)/debug,$(TARGET_DIR)/debug)
 
 test-mpiio: debug-mpiio
 	classes=$$($(MPIIO_PYTHON) -m list_classes) && \
