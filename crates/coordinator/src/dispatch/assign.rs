@@ -1,8 +1,10 @@
 //! Which aggregator is first in line for each task.
 
 use sheaf_core::codec::scramble;
+use sheaf_core::folder::Format;
 use sheaf_core::message::aggregator::Task;
 use sheaf_core::plan::{Domains, Schedule, assign_domains};
+use sheaf_core::timeouts;
 
 use crate::attempt::Attempt;
 use crate::task::PlannedTask;
@@ -29,6 +31,11 @@ impl Attempt<'_> {
         }
         let now = self.context.host.now();
         down.into_iter().for_each(|aggregator| schedule.back_off(aggregator, now));
+        if self.format() == Format::Flat && tasks.iter().any(PlannedTask::writes) {
+            // The loser of a race may write on, so one process then copies the whole image.
+            let bytes = stats.iter().map(|stats| stats.bytes).fold(0, u64::saturating_add);
+            schedule = schedule.with_race_cost(timeouts::folder_copy(bytes));
+        }
         let all: Vec<_> = tasks.iter().map(|planned| planned.task.clone()).collect();
         schedule.with_needs(move |task, node| all[task].needs(node))
     }

@@ -79,6 +79,8 @@ pub struct Schedule {
     /// How many tasks an aggregator runs at once.
     max_running: usize,
     last_epoch: Epoch,
+    /// What a race costs beyond its own work. A grant is overdue so much later.
+    race_cost: Duration,
     /// The seconds that each finished grant took for a unit of cost, sorted.
     seconds_per_cost: Vec<f64>,
     /// The median of those, as it was when `deadlines` were last worked out anew.
@@ -132,6 +134,7 @@ impl Schedule {
             to_grant_again: VecDeque::new(),
             max_running,
             last_epoch,
+            race_cost: Duration::ZERO,
             seconds_per_cost: Vec::new(),
             usual_pace: None,
             deadlines: BTreeSet::new(),
@@ -148,6 +151,11 @@ impl Schedule {
     /// Tells the schedule whether a task `needs` a node. Otherwise every task is taken to need every node.
     pub fn with_needs(self, needs: impl Fn(usize, NodeId) -> bool + Send + Sync + 'static) -> Self {
         Self { needs: Box::new(needs), ..self }
+    }
+
+    /// Tells the schedule that any race adds `cost` to the call. None begins until so much has been lost anyway.
+    pub fn with_race_cost(self, cost: Duration) -> Self {
+        Self { race_cost: cost, ..self }
     }
 
     /// Gives `task` to `aggregator`, and to no other unless that one fails or loses a race.
@@ -279,7 +287,7 @@ impl Schedule {
             Duration::from_secs_f64(usual * OVERDUE) + timeouts::TASK_GRACE
         });
         let wait = if is_pinned { wait * PINNED_OVERDUE } else { wait };
-        grant.since + wait * 4u32.pow((running - 1).min(8))
+        grant.since + self.race_cost + wait * 4u32.pow((running - 1).min(8))
     }
 
     fn set_deadline(&mut self, epoch: Epoch) {

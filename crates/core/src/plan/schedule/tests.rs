@@ -84,6 +84,16 @@ fn a_slow_aggregator_is_raced_and_then_fenced() {
 }
 
 #[test]
+fn a_costly_race_begins_only_once_as_much_has_been_lost() {
+    let schedule = Schedule::new(&[1; 2], vec![vec![0], vec![1]], 1, Epoch(0));
+    let mut schedule = schedule.with_race_cost(at(10_000));
+    assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1), (1, 1, 2)]);
+    schedule.finished(Epoch(2), at(100));
+    assert_eq!(grants(&mut schedule, at(10_349)), []);
+    assert_eq!(grants(&mut schedule, at(10_350)), [(1, 0, 3)]);
+}
+
+#[test]
 fn a_busy_aggregator_keeps_its_other_grants() {
     let mut schedule = Schedule::new(&[1; 3], vec![vec![0, 1, 2]], 3, Epoch(0));
     assert_eq!(grants(&mut schedule, at(0)).len(), 3);
