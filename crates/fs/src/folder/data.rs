@@ -4,10 +4,11 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use rustix::fs::{self, Advice, OFlags, StatxFlags};
+use rustix::fs::{self, Advice, OFlags};
 use sheaf_net::os::descriptor_limit;
 
 use super::{OsFolder, check_changeable, fill_new, read_whole};
+use crate::data::layout::stripe_of;
 use crate::data::readers::OsReaders;
 use crate::names::beneath::{Dir, FILE_MODE};
 use crate::{Data, OpenFile, OpenMode, Readers};
@@ -64,8 +65,8 @@ impl Data for OsFolder {
     }
 
     async fn stripe(&self, path: &str) -> io::Result<u64> {
-        let stat = |root: &Dir, path: &str| root.stat(path, StatxFlags::BASIC_STATS);
-        Ok(self.look(path, stat).await?.stx_blksize.into())
+        let cache = self.cache.clone();
+        self.look(path, move |root: &Dir, path: &str| stripe_of(&cache, root, path)).await
     }
 
     async fn watch_readers(&self, dir: &str) -> Option<Box<dyn Readers>> {
