@@ -32,6 +32,8 @@ pub struct Attempt<'a> {
     pub is_open: bool,
     /// Whether it is a load that only finds its checkpoint, for a later call to read.
     pub only_finds: bool,
+    /// Whether it may need any bytes of the checkpoint that it follows.
+    pub may_inherit: bool,
     /// The policy in the catalog or, until the attempt is opened, that in the cluster file.
     pub policy: Policy,
     /// Whether the list of servers in that policy has changed since the attempt began to write.
@@ -84,6 +86,7 @@ impl<'a> Attempt<'a> {
             silence,
             is_open,
             only_finds: false,
+            may_inherit: true,
             policy,
             has_new_roster: false,
             retired: BTreeSet::new(),

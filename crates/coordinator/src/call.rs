@@ -163,6 +163,9 @@ impl<'a> RunningCall<'a> {
         let NewCheckpoint { file, number, size, inherit, arrays } = new;
         let lease = self.attempt.lease();
         let file = self.attempt.stored_name(&file).await?;
+        // Pieces that add up to the whole file leave nothing to inherit, or else overlap.
+        let inherits = inherit && summary.bytes < size;
+        self.attempt.may_inherit = inherits;
         let base = self.attempt.open(&file, Purpose::Save(number)).await?.pop();
         arrays.check_room(self.attempt.keep())?;
         if self.attempt.format() == Format::Flat && self.domains != Domains::Exchange {
@@ -170,8 +173,6 @@ impl<'a> RunningCall<'a> {
         }
         (self.attempt.report.checkpoint, self.attempt.report.file_size) = (number, size);
         self.attempt.report.saved_by = Some(self.attempt.id);
-        // Pieces that add up to the whole file leave nothing to inherit, or else overlap.
-        let inherits = inherit && summary.bytes < size;
         let inherited = base.as_ref().filter(|_| inherits);
         let inherited =
             inherited.filter(|base| arrays.is_empty() || base.arrays.layout() == arrays.layout());

@@ -5,6 +5,7 @@ mod history;
 mod links;
 mod mark;
 mod names;
+mod outline;
 
 use std::fmt;
 use std::num::NonZero;
@@ -12,10 +13,13 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::history::{Condition, Description, Expiry, Found, error_for_absent, record_of};
+pub use self::history::{
+    Condition, Description, Expiry, FEW_FILES, Found, error_for_absent, record_of,
+};
 pub use self::links::{is_link_on_the_way, link_on_the_way};
 pub use self::mark::{GoneBack, Mark, Stamp};
 pub use self::names::*;
+pub use self::outline::{DirMark, Outline};
 use crate::FileName;
 
 /// How many checkpoints of a new file are kept, unless `SHEAF_KEEP` is set.

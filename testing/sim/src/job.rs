@@ -305,7 +305,7 @@ impl Job {
             && !world.is_interrupted(call.attempt)
             && is_newest()
         {
-            crate::folder::check_kept(world, file);
+            crate::folder::check_kept_at_outcome(world, file);
         }
     }
 

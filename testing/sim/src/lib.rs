@@ -142,6 +142,8 @@ pub enum Scenario {
     Flat,
     /// As `Segments` or `Flat`, on Lustre.
     Lustre,
+    /// A storage target of a folder with segments stops, and saves go on.
+    StuckTarget,
     /// Two jobs save over one checkpoint in a folder, and one is paused when it gets the turn.
     Rivals,
     /// Jobs open a file several times at once, as MPI-IO does, and are killed, on servers.
@@ -289,6 +291,7 @@ pub fn simulate(
         | Scenario::Rivals
         | Scenario::SegmentsCloses
         | Scenario::FailingTwice
+        | Scenario::StuckTarget
         | Scenario::PurgedClose
         | Scenario::PurgedSave
         | Scenario::PurgedBase => cluster = folder::draw_cluster(&rng, Format::Segments),

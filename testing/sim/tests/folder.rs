@@ -118,6 +118,11 @@ fn a_save_outlasts_two_spells_of_errors_that_are_each_too_short_for_a_refusal() 
 }
 
 #[test]
+fn saves_go_on_whichever_files_a_stuck_target_holds() {
+    common::holds(Scenario::StuckTarget, 300, "stuck calls on old files, revoked");
+}
+
+#[test]
 fn going_back_that_has_lost_its_turn_disowns_no_later_image() {
     common::holds(Scenario::LateGoingBack, 50, "overtaken changes, checkpoints removed by hand");
 }

@@ -8,10 +8,14 @@
 
 use std::collections::BTreeMap;
 
-use super::FilePolicy;
+use super::{FilePolicy, Outline};
 use crate::draft::DraftOrigin;
 use crate::records::{ExpiredSeries, File, KeptCheckpoint};
 use crate::{AttemptId, Checkpoint, FileName, ObjectId, SheafError, Status};
+
+/// A checkpoint of so many files is looked at in the time that a commit's own syncs take. Under a larger one,
+/// the old ones expire after the outcome.
+pub const FEW_FILES: usize = 128;
 
 /// What a checkpoint's directory says of itself.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -38,12 +42,32 @@ pub struct Found {
     pub number: Checkpoint,
     /// Its description, or the damage that keeps that from being read.
     pub description: Result<Description, SheafError>,
+    /// What stands in for a description that has not answered in time. Only a save accepts that.
+    pub outline: Option<Outline>,
 }
 
 impl Found {
+    /// The directory `number`, whose description has been asked for and has answered.
+    pub fn new(number: Checkpoint, description: Result<Description, SheafError>) -> Self {
+        Self { number, description, outline: None }
+    }
+
+    /// The directory `number`, of which only the `outline` is known.
+    pub fn outlined(number: Checkpoint, outline: Outline) -> Self {
+        let why = format!("the description of checkpoint {number} does not answer");
+        Self { number, description: Err(Status::Unavailable.because(why)), outline: Some(outline) }
+    }
+
+    /// The policy under which it was saved, as far as damage allows.
+    pub fn policy(&self) -> Option<FilePolicy> {
+        let outlined = self.outline.as_ref().map(Outline::policy);
+        self.description.as_ref().ok().map(|it| it.policy).or(outlined)
+    }
+
     /// Tells it from a later checkpoint of the same number, as far as damage allows.
     pub fn identity(&self) -> (Checkpoint, Option<AttemptId>) {
-        (self.number, self.description.as_ref().ok().map(|it| it.checkpoint.attempt))
+        let outlined = self.outline.as_ref().map(|outline| outline.manifest.attempt);
+        (self.number, self.description.as_ref().ok().map(|it| it.checkpoint.attempt).or(outlined))
     }
 
     /// Whether this may be the directory that had this `identity`, and has been damaged since.
@@ -53,16 +77,22 @@ impl Found {
 
     /// [`Description::keep_lost_with`] for the next checkpoint, if its job does not say what to keep.
     pub fn keep_lost_with(&self) -> Option<Checkpoint> {
-        self.description.as_ref().map_or(Some(self.number), |it| it.keep_lost_with)
+        match (&self.description, &self.outline) {
+            (Ok(description), _) => description.keep_lost_with,
+            (_, Some(outline)) => outline.keep_lost_with,
+            _ => Some(self.number),
+        }
     }
 
     /// The numbers that were committed before a checkpoint that follows this one.
     pub fn numbers_so_far(&self) -> Vec<ExpiredSeries> {
-        let Ok(description) = &self.description else {
+        let earlier = match (&self.description, &self.outline) {
+            (Ok(description), _) => &description.earlier,
+            (_, Some(outline)) => &outline.earlier,
             // Nobody knows any more, so each may have been.
-            return vec![ExpiredSeries { first: 1, last: self.number.0, step: 1 }];
+            _ => return vec![ExpiredSeries { first: 1, last: self.number.0, step: 1 }],
         };
-        let mut file = File { expired: description.earlier.clone(), ..File::default() };
+        let mut file = File { expired: earlier.clone(), ..File::default() };
         file.expire(self.number.0);
         file.expired
     }
@@ -79,7 +109,7 @@ pub fn record_of(directories: Vec<Found>) -> File {
     // These include the numbers that are still kept, which is harmless: those are looked up first.
     let expired = directories.last().map(Found::numbers_so_far).unwrap_or_default();
     let mut file = File { expired, ..File::default() };
-    for Found { number, description } in directories {
+    for Found { number, description, .. } in directories {
         match description {
             Ok(description) => {
                 file.checkpoints.push(description.checkpoint);
@@ -175,11 +205,11 @@ mod tests {
             origin: None,
             keep_lost_with: None,
         };
-        Found { number: Checkpoint(number), description: Ok(description) }
+        Found::new(Checkpoint(number), Ok(description))
     }
 
     fn damaged(number: u64) -> Found {
-        Found { number: Checkpoint(number), description: Err(Status::Corrupt.because("")) }
+        Found::new(Checkpoint(number), Err(Status::Corrupt.because("")))
     }
 
     fn status(number: u64, newest: &Found) -> Status {

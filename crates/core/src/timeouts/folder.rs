@@ -73,3 +73,19 @@ pub const FOLDER_FIRST_LATE_CALL: Duration = Duration::from_secs(10);
 
 /// How often a save looks for such calls.
 pub const FOLDER_LATE_CALL_CHECK: Duration = Duration::from_millis(200);
+
+/// A small file of Sheaf's own that is not written by then gets a rival. That costs only a few requests.
+pub const FOLDER_LATE_SMALL_FILE: Duration = Duration::from_millis(400);
+
+/// How long the old files that an expiry looks at may all be silent, if so many expiries have been `missed`.
+/// It grows, or a file system that is slow throughout would never see a checkpoint expire.
+pub fn folder_expiry_patience(missed: usize) -> Duration {
+    FOLDER_LATE_CALL * (1 << missed.min(4))
+}
+
+/// How long one process may take to copy so many `bytes` and sync them. Whatever is got round by such a
+/// copy is first waited for as long. On ZFS even a sync that has nothing to write can take seconds.
+pub fn folder_copy(bytes: u64) -> Duration {
+    const LEAST_BYTES_A_SECOND: u64 = 100_000_000;
+    FOLDER_FIRST_LATE_CALL + Duration::from_secs(bytes / LEAST_BYTES_A_SECOND)
+}

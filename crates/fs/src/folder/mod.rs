@@ -1,4 +1,7 @@
 //! A real folder. Every system call runs on a blocking thread, closing a file included.
+//!
+//! Any file may be stuck for good. So only reads, and writes whose files cannot be given up, run on the
+//! few threads that other work shares and that the end of the process waits for.
 
 mod data;
 mod names;
@@ -157,7 +160,7 @@ async fn wait_for<T: Send + 'static>(
     path: &Path,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {
-    log_while_waiting(host, path, host.blocking(work)).await
+    log_while_waiting(host, path, host.abandonable(work)).await
 }
 
 async fn log_while_waiting<T>(host: &Host, path: &Path, work: impl Future<Output = T>) -> T {
@@ -239,7 +242,7 @@ struct OsFile {
 impl OsFile {
     async fn with<T: Send + 'static>(&self, work: impl FnOnce(&FileIo) -> T + Send + 'static) -> T {
         let file = self.file();
-        wait_for(&self.host, &self.path, move || work(&file)).await
+        log_while_waiting(&self.host, &self.path, self.host.blocking(move || work(&file))).await
     }
 
     async fn with_or_abandon<T: Send + 'static>(
@@ -247,7 +250,7 @@ impl OsFile {
         work: impl FnOnce(&FileIo) -> T + Send + 'static,
     ) -> T {
         let file = self.file();
-        log_while_waiting(&self.host, &self.path, self.host.abandonable(move || work(&file))).await
+        wait_for(&self.host, &self.path, move || work(&file)).await
     }
 
     fn file(&self) -> Arc<FileIo> {
@@ -303,7 +306,7 @@ impl Drop for OsFile {
     fn drop(&mut self) {
         // On a network file system, closing waits for the server.
         if let Some(file) = self.file.get_mut().take() {
-            self.host.spawn_blocking(Box::new(move || drop(file)));
+            self.host.spawn_abandonable(Box::new(move || drop(file)));
         }
     }
 }

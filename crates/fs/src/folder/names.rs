@@ -35,6 +35,11 @@ impl Names for OsFolder {
         self.look(path, kind).await
     }
 
+    async fn find_name(&self, path: &str) -> io::Result<()> {
+        self.look(path, |root: &Dir, path: &str| root.stat(path, StatxFlags::empty()).map(drop))
+            .await
+    }
+
     async fn is_data_file(&self, path: &str) -> io::Result<bool> {
         self.look(path, is_data_file).await
     }

@@ -33,6 +33,8 @@ pub trait Names: Send + Sync {
     fn show(&self, path: &str) -> String;
     /// What is at `path`.
     async fn kind(&self, path: &str) -> io::Result<FileKind>;
+    /// Succeeds if anything has the name `path`. Unlike [`Self::kind`], this asks no storage target.
+    async fn find_name(&self, path: &str) -> io::Result<()>;
     /// Whether `path` is a file that is not executable, or a symbolic link to one.
     async fn is_data_file(&self, path: &str) -> io::Result<bool>;
     /// The path from the folder to the absolute path `whole`, if that is under it.

@@ -25,6 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::cluster_file::{ClusterFile, Look};
 use super::cores::{BorrowedCores, own_cores};
 use super::credentials::Credentials;
+use super::descriptors::descriptor_limit;
 use super::frugal_threads::{FrugalThreads, Work};
 use super::listener::OsListener;
 use super::socket::Priority;
@@ -38,8 +39,9 @@ use crate::{Address, Host, Interface, Listener, Machine, Mount, Pipe, Secret, Sh
 const MAX_BLOCKING_THREADS: usize = 64;
 const BLOCKING_THREAD_LINGERS: Duration = Duration::from_secs(5);
 const WIDE_THREADS: usize = 4;
-/// Each call that is stuck for good keeps one of these, and a few pages of its stack.
-const MAX_ABANDONABLE_THREADS: usize = 4096;
+/// Each call that is stuck for good keeps one of these, a few pages of its stack, and up to two descriptors.
+/// Once all are taken, further calls wait for one to end, and so open nothing more.
+const MAX_ABANDONABLE_THREADS: usize = 1024;
 
 thread_local! {
     /// Whether this thread is running one task alone, for [`Machine::spawn_thread`].
@@ -126,6 +128,12 @@ impl Drop for Runtime {
     }
 }
 
+/// Stuck calls must leave half of the descriptors to the program and to the job's links.
+fn most_abandonable_threads() -> usize {
+    let affordable = usize::try_from(descriptor_limit() / 4).unwrap_or(usize::MAX);
+    affordable.clamp(MAX_BLOCKING_THREADS, MAX_ABANDONABLE_THREADS)
+}
+
 fn start_threads(workers: usize) -> io::Result<Threads> {
     // A thread that gets its stack, and nothing more, aborts the process as it starts.
     leaves_headroom(workers * stack_size())?;
@@ -180,7 +188,7 @@ impl Os {
         let mut threads = self.shared.abandonable.lock();
         if threads.is_none() && !*stopped {
             *threads = Builder::new_current_thread()
-                .max_blocking_threads(MAX_ABANDONABLE_THREADS)
+                .max_blocking_threads(most_abandonable_threads())
                 .thread_keep_alive(BLOCKING_THREAD_LINGERS)
                 .thread_name("sheaf")
                 .thread_stack_size(stack_size())

@@ -67,10 +67,10 @@ impl Folder {
 
     pub(super) async fn exists(&self, path: &str) -> Result<bool, SheafError> {
         self.refresh(parent_dir(path)).await?;
-        match unless_absent(self.files.kind(path).await) {
-            // It is a symbolic link, or something else that is no file.
+        match unless_absent(self.files.find_name(path).await) {
+            // A symbolic link is in the way, or something else that is no directory.
             Err(error) if error.kind() == ErrorKind::InvalidData => Ok(true),
-            kind => Ok(kind.map_err(self.files.error("look at", path))?.is_some()),
+            found => Ok(found.map_err(self.files.error("look at", path))?.is_some()),
         }
     }
 

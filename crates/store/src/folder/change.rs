@@ -26,7 +26,7 @@ use std::sync::{Arc, OnceLock};
 
 use futures::future::try_join;
 use parking_lot::Mutex;
-use sheaf_core::folder::{Format, Stamp, Ticket, run_dir, work_dir};
+use sheaf_core::folder::{Format, Found, Stamp, Ticket, run_dir, work_dir};
 use sheaf_core::{AttemptId, Call, Checkpoint, FileName, RunId, SheafError, Status, timeouts};
 use sheaf_net::{Backoff, InjectedBug, Step};
 
@@ -316,7 +316,7 @@ impl Change {
         files.ensure_dir(&format!("{}/{TURN}", self.dir())).await?;
         files.ensure_dir(&inner).await?;
         let name = self.checkpoints.file.as_str().into();
-        files.write_unsynced(&format!("{inner}/{MARKER}"), name).await
+        self.folder.write_token(&format!("{inner}/{MARKER}"), name).await
     }
 
     /// Keeps the directory of a change that prepares nothing from being empty once it has the turn.
@@ -400,6 +400,11 @@ impl Change {
 
     /// As [`Self::settle`] and [`Self::end_turn`], for a caller that need not know the outcome.
     async fn end(&self, failure: Verdict) -> Result<(), SheafError> {
+        // Its commit is complete then, and nothing need be read to find out.
+        if self.is_settled().await? {
+            self.abort().await?;
+            return self.end_turn().await;
+        }
         let success = self.abort_or_complete().await?;
         if !self.ticket.is_of_same_store(&self.checkpoints.file) {
             if success.is_some() {
@@ -417,6 +422,12 @@ impl Change {
             self.record(verdict).await?;
         }
         self.end_turn().await
+    }
+
+    /// Whether its outcome has been recorded in this store. All that is left of it then is tidying.
+    pub(super) async fn is_settled(&self) -> Result<bool, SheafError> {
+        let is_original = Work::of(&self.checkpoints.file).is_original(self.ticket);
+        Ok(is_original && self.folder.has_result(self.ticket).await?)
     }
 
     /// Moves the record of its success out of the turn. Once another change has committed, its ranks
@@ -458,7 +469,14 @@ impl Change {
     /// Its success and its format, if it has committed and that is still the newest. It is for as
     /// long as the change has the turn, and before the turn ends the outcome is recorded.
     pub(super) async fn committed(&self) -> Result<Option<(Verdict, Format)>, SheafError> {
-        let Some(newest) = self.checkpoints.newest().await? else { return Ok(None) };
+        let mut newest = self.checkpoints.newest_or_outline().await?;
+        if let Some(Found { outline: Some(outline), .. }) = &newest {
+            if outline.manifest.attempt != self.ticket.attempt {
+                return Ok(None);
+            }
+            newest = self.checkpoints.newest().await?;
+        }
+        let Some(newest) = newest else { return Ok(None) };
         if let Ok(description) = newest.description {
             let is_own = description.checkpoint.attempt == self.ticket.attempt;
             let success = Verdict::Decided(Ok(description.checkpoint.report));

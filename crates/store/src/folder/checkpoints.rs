@@ -1,19 +1,22 @@
 //! Finding a file's checkpoints. Nothing here writes to the folder.
 
+use std::time::Duration;
+
 use futures::future::try_join;
 use sheaf_core::folder::{
-    CHECKPOINTS_SUFFIX, Condition, DESCRIPTION, Description, FROM_DIR, FilePolicy, FolderOptions,
-    Format, Found, error_for_absent, file_path, flat_image, object_path, parse_checkpoint,
-    parse_keep_note, parse_object, record_of, work_dir,
+    CHECKPOINTS_SUFFIX, Condition, DESCRIPTION, Description, DirMark, FROM_DIR, FilePolicy,
+    FolderOptions, Format, Found, Outline, error_for_absent, file_path, flat_image, object_path,
+    parse_checkpoint, parse_keep_note, parse_object, record_of, work_dir,
 };
 use sheaf_core::records::{File, KeptCheckpoint};
-use sheaf_core::{AttemptId, Checkpoint, FileName, ObjectId, SheafError, Status};
+use sheaf_core::{AttemptId, Checkpoint, FileName, ObjectId, SheafError, Status, timeouts};
 use sheaf_format::folder::from_file;
 use sheaf_fs::{parent_dir, within_from};
 
 use super::Folder;
 use super::afresh::{may_be_stale, unless_absent};
 use super::objects::{AT_ONCE, for_all};
+use super::ownership::unless_unreadable;
 
 /// The directory `FILE.sheaf`, which need not exist.
 #[derive(Clone)]
@@ -40,7 +43,7 @@ pub(super) fn numbers_in(names: &[String]) -> Vec<Checkpoint> {
 }
 
 /// Whether `error`, met in a checkpoint's directory, is due to what that directory holds.
-fn is_damage(error: &SheafError) -> bool {
+pub(super) fn is_damage(error: &SheafError) -> bool {
     matches!(error.status, Status::Corrupt | Status::Invalid)
 }
 
@@ -168,7 +171,7 @@ impl Checkpoints {
             Err(error) if is_damage(&error) => Err(self.damaged(number, &error)),
             other => Ok(other?),
         };
-        Ok(Some(Found { number, description }))
+        Ok(Some(Found::new(number, description)))
     }
 
     async fn description(&self, number: Checkpoint) -> Result<Description, SheafError> {
@@ -177,6 +180,7 @@ impl Checkpoints {
         let shown = self.folder.files.show(&path);
         let missing = || Status::Corrupt.because(format!("{shown} is missing"));
         let bytes = self.folder.read_stored(&path).await?.ok_or_else(missing)?;
+        self.folder.stuck.note_answer();
         let unusable = |why: String| Status::Corrupt.because(format!("{shown}: {why}"));
         let decoded = from_file::<Description>(&bytes).map_err(|why| unusable(why.to_string()))?;
         let mut description = decoded.check_number(number).map_err(|why| unusable(why.message))?;
@@ -194,11 +198,72 @@ impl Checkpoints {
 
     /// The directory that has the highest number, if there is any.
     pub async fn newest(&self) -> Result<Option<Found>, SheafError> {
+        self.newest_by(|number| self.get(number)).await
+    }
+
+    /// As [`Self::newest`], for a save that inherits nothing. It takes an outline if the description is stuck.
+    pub async fn newest_or_outline(&self) -> Result<Option<Found>, SheafError> {
+        let get = async |number| {
+            if let Some(found) = self.get_unless_stuck(number, timeouts::FOLDER_LATE_CALL).await {
+                return found;
+            }
+            match self.outline(number).await? {
+                Some(outline) => Ok(Some(Found::outlined(number, outline))),
+                None => self.get(number).await,
+            }
+        };
+        self.newest_by(&get).await
+    }
+
+    /// As [`Self::get`], unless the description is silent for as long as `patience`.
+    pub(super) async fn get_unless_stuck(
+        &self,
+        number: Checkpoint,
+        patience: Duration,
+    ) -> Option<Result<Option<Found>, SheafError>> {
+        let path = format!("{}/{DESCRIPTION}", self.dir_of(number));
+        let own = self.clone();
+        self.folder.unless_stuck(path, patience, async move { own.get(number).await }).await
+    }
+
+    /// The outline of checkpoint `number`, if this process remembers it or its directory is marked with it.
+    async fn outline(&self, number: Checkpoint) -> Result<Option<Outline>, SheafError> {
+        let dir = self.dir_of(number);
+        let remembered = self.folder.stuck.outlines.lock().get(&self.dir).cloned();
+        let marked = unless_unreadable(self.mark_of(number).await)?.outline;
+        for outline in marked.into_iter().chain(remembered) {
+            // No other checkpoint has this file. Another may have the number by now, or the directory.
+            if self.folder.exists(&object_path(&dir, outline.manifest)).await? {
+                return Ok(Some(outline));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Remembers the outline of the checkpoint that has this `description`, and is the newest.
+    pub(super) fn remember(&self, description: &Description) {
+        let entry = Outline::of(description).map(|outline| (self.dir.clone(), outline));
+        self.folder.stuck.outlines.lock().extend(entry);
+    }
+
+    pub(super) async fn mark_of(&self, number: Checkpoint) -> Result<DirMark, SheafError> {
+        let dir = self.dir_of(number);
+        let mark = self.folder.files.dir_mark(&dir).await;
+        Ok(DirMark::decode(&mark.map_err(self.folder.cannot("look at", &dir))?, number))
+    }
+
+    async fn newest_by<F: Future<Output = Result<Option<Found>, SheafError>>>(
+        &self,
+        get: impl Fn(Checkpoint) -> F,
+    ) -> Result<Option<Found>, SheafError> {
         // One that has gone since the listing has expired under a newer one, or has been removed.
         // Each further round therefore needs another process to have got on.
         let mut gone = None;
         while let Some(&number) = self.numbers().await?.last() {
-            if let Some(found) = self.get(number).await? {
+            if let Some(found) = get(number).await? {
+                if let Ok(description) = &found.description {
+                    self.remember(description);
+                }
                 return Ok(Some(found));
             }
             if gone.replace(number) == Some(number) {
@@ -215,9 +280,7 @@ impl Checkpoints {
     /// so that it does not hide the others. No commit may be judged by this: it is not damaged.
     async fn get_even_if_closed(&self, number: Checkpoint) -> Result<Option<Found>, SheafError> {
         match twice_if_denied(|| self.get(number)).await {
-            Err(why) if why.status == Status::Denied => {
-                Ok(Some(Found { number, description: Err(why) }))
-            }
+            Err(why) if why.status == Status::Denied => Ok(Some(Found::new(number, Err(why)))),
             found => found,
         }
     }
@@ -264,10 +327,9 @@ impl Checkpoints {
         const CONSULTED: usize = AT_ONCE;
         let mut names = self.folder.list(&self.dir).await?;
         let numbers = numbers_in(&names);
-        let read = async |number: Checkpoint| match self.description(number).await {
-            Ok(description) => Ok(Some(description.policy)),
+        let read = async |number: Checkpoint| match self.policy_of(number).await {
             Err(error) if is_damage(&error) || error.status == Status::Denied => Ok(None),
-            Err(error) => Err(error),
+            policy => policy,
         };
         let mut policy: Option<FilePolicy> = None;
         for batch in numbers.rchunks(CONSULTED) {
@@ -287,6 +349,19 @@ impl Checkpoints {
         }
         let noted = names.iter().filter_map(|name| parse_keep_note(name));
         Ok(policy.map(|policy| FilePolicy { keep: noted.fold(policy.keep, Ord::max), ..policy }))
+    }
+
+    /// The policy under which checkpoint `number` was saved, unless that cannot be learned.
+    async fn policy_of(&self, number: Checkpoint) -> Result<Option<FilePolicy>, SheafError> {
+        let found = match self.get_unless_stuck(number, timeouts::FOLDER_LATE_CALL).await {
+            Some(found) => found?,
+            // It could only ask to keep more, and an expiry looks out for that itself.
+            None if self.folder.images_in(&self.dir_of(number)).await?.is_empty() => {
+                return Ok(self.outline(number).await?.as_ref().map(Outline::policy));
+            }
+            None => self.get(number).await?,
+        };
+        Ok(found.as_ref().and_then(Found::policy))
     }
 
     /// Whether the file is flat. If no description says, an image in one of its directories does.

@@ -5,6 +5,7 @@
 //! | | which a commit sees by |
 //! | --- | --- |
 //! | a file of it is missing or cut short | the lengths |
+//! | a file of it is on a stuck storage target | its silence |
 //! | its flat image may have been edited | the time of the last write, which is no longer that in its mark |
 //! | a job or `sheaf verify` has met rot in it | the empty file `.sheaf/damaged/HASH@NUMBER@ATTEMPT` |
 //!
@@ -13,14 +14,12 @@
 //! `touch`, `cp -r` and `rsync -a` put every image in doubt, and a job script may do that before each
 //! job. So such an image is read once another could expire for its sake, and is marked if it is whole.
 
-use std::collections::BTreeSet;
+use std::time::Duration;
 
-use sheaf_core::folder::{
-    Condition, DAMAGED_DIR, Description, Format, Found, OWN_DIR, Stamp, group_of,
-};
+use sheaf_core::folder::{Condition, DAMAGED_DIR, Description, Format, Found, OWN_DIR, Stamp};
 use sheaf_core::folder::{damage_note, parse_damage_note};
 use sheaf_core::records::KeptCheckpoint;
-use sheaf_core::{AttemptId, Checkpoint, ObjectId, SheafError, Status};
+use sheaf_core::{AttemptId, Checkpoint, SheafError, Status};
 
 use super::change::Change;
 use super::checkpoints::objects_named_in;
@@ -128,44 +127,24 @@ impl Checkpoints {
 }
 
 impl Change {
-    /// As [`Checkpoints::condition`], but one that is in doubt is not whole.
+    /// As [`Checkpoints::condition_of`], but one that is in doubt is not whole. That includes one whose
+    /// files are silent for as long as `patience`.
     pub(super) async fn condition_given(
         &self,
-        number: Checkpoint,
+        description: &Description,
         rotten: &Rotten,
+        patience: Duration,
     ) -> Result<Condition, SheafError> {
-        self.condition_of_some(number, rotten, |_| true).await
-    }
-
-    /// As [`Self::condition_given`], for a caller that asks only whether it is [`Condition::Unknown`].
-    /// One file of each directory shows that, and a checkpoint may have one for each rank.
-    pub(super) async fn rough_condition(
-        &self,
-        number: Checkpoint,
-        rotten: &Rotten,
-    ) -> Result<Condition, SheafError> {
-        let mut seen = BTreeSet::new();
-        self.condition_of_some(number, rotten, |object| seen.insert(group_of(object))).await
-    }
-
-    async fn condition_of_some(
-        &self,
-        number: Checkpoint,
-        rotten: &Rotten,
-        mut is_inspected: impl FnMut(ObjectId) -> bool,
-    ) -> Result<Condition, SheafError> {
-        let Some(Found { description: Ok(mut description), .. }) =
-            self.checkpoints.get(number).await?
-        else {
-            return Ok(Condition::Unknown);
-        };
+        let kept = &description.checkpoint;
         // Its number may have been used again since a note was left.
-        let is_noted = rotten.contains(&(number, description.checkpoint.attempt));
-        if is_noted || self.may_be_edited(&description).await? {
+        if rotten.contains(&(kept.number, kept.attempt)) || self.may_be_edited(description).await? {
             return Ok(Condition::Incomplete);
         }
-        description.objects.retain(|object, _| is_inspected(*object));
-        self.checkpoints.condition_of(&description).await
+        let checkpoints = self.checkpoints.clone();
+        let owned = description.clone();
+        let look = async move { checkpoints.condition_of(&owned).await };
+        let condition = self.folder.unless_stuck(kept.root.dir.clone(), patience, look).await;
+        condition.unwrap_or(Ok(Condition::Incomplete))
     }
 
     /// Whether a checkpoint has a flat image, and nothing shows that to be as it was saved.

@@ -3,6 +3,9 @@
 //! Success promises those too, and lets an older checkpoint expire. But their files may have rotted
 //! since they were written, and a checkpoint that has just been copied in is not synced. So each
 //! is read against its checksums, and then synced.
+//!
+//! A sync that has failed cannot be tried again, and one that is stuck may never end. Such a file is
+//! copied to a new one. Only the save's coordinator does that, since a copy takes the place of a name.
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
@@ -10,12 +13,12 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use sheaf_core::folder::object_path;
-use sheaf_core::image::{Entry, Segment};
-use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
+use sheaf_core::image::{Entry, Part, Segment};
+use sheaf_core::{ByteRange, ObjectId, SheafError, Status, timeouts};
 use sheaf_fs::{FileKind, OpenMode};
 use sheaf_net::Buffer;
 
-use super::Save;
+use super::{Folder, Save};
 use crate::SegmentReader;
 
 /// Each takes a stripe of memory, and its index.
@@ -26,75 +29,97 @@ const SEGMENTS_AT_ONCE: usize = 8;
 pub(super) struct Inherited {
     /// The segments that are whole and durable.
     checked: BTreeSet<ObjectId>,
-    /// The objects whose sync has failed. Another would succeed, although their bytes may be lost.
+    /// The segments whose sync has failed or been late. Another may succeed, although their bytes are lost.
     unsynced: BTreeSet<ObjectId>,
+}
+
+impl Folder {
+    /// Fails unless `segment` is whole in the directory `dir`, which `reader` reads.
+    async fn read_inherited(
+        &self,
+        dir: &str,
+        reader: &dyn SegmentReader,
+        segment: &Segment,
+    ) -> Result<(), SheafError> {
+        let Err(error) = read_through(reader, segment).await else { return Ok(()) };
+        // If only this save's link has gone, no checkpoint is damaged, and it can be made again.
+        let objects = segment.parts.iter().map(|part| part.object).collect();
+        let linked = self.check_objects(dir, &objects).await;
+        linked.map_err(|gone| Status::Unavailable.because(gone.message))?;
+        Err(error)
+    }
+
+    /// As [`Self::read_inherited`], and says whether the segment could then be synced.
+    async fn read_and_sync(
+        &self,
+        dir: &str,
+        reader: &dyn SegmentReader,
+        segment: &Segment,
+    ) -> Result<bool, SheafError> {
+        // This comes first, since it takes a read to make another client send what it has cached.
+        self.read_inherited(dir, reader, segment).await?;
+        for part in &segment.parts {
+            let path = object_path(dir, part.object);
+            let opened = self.files.open(&path, OpenMode::Read).await;
+            let file = opened.map_err(self.cannot("sync", &path))?;
+            let patience = timeouts::folder_copy(part.bytes);
+            if !matches!(self.host.timeout(patience, file.sync_or_abandon()).await, Some(Ok(()))) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
 }
 
 impl Save {
     /// Fails unless the `segments`, which it has [gathered](Self::gather), are whole and durable.
     pub async fn check_inherited(&self, segments: &[Arc<Segment>]) -> Result<(), SheafError> {
-        let reader = self.change.folder.uncached_reader(&self.dir());
-        let checks = Vec::from_iter(segments.iter().map(|it| self.check_segment(&*reader, it)));
+        let checks = Vec::from_iter(segments.iter().map(|segment| self.check_segment(segment)));
         // All run to their end, or one error would hide the failure of another's sync.
         let results: Vec<_> =
             stream::iter(checks).buffer_unordered(SEGMENTS_AT_ONCE).collect().await;
         results.into_iter().collect()
     }
 
-    async fn check_segment(
-        &self,
-        reader: &dyn SegmentReader,
-        segment: &Segment,
-    ) -> Result<(), SheafError> {
+    async fn check_segment(&self, segment: &Segment) -> Result<(), SheafError> {
         if self.inherited.lock().checked.contains(&segment.id) {
             return Ok(());
         }
-        let objects = BTreeSet::from_iter(segment.parts.iter().map(|part| part.object));
-        for &object in &objects {
-            self.copy_if_unsynced(object).await?;
-        }
-        if let Err(error) = read_through(reader, segment).await {
-            // If only this save's link has gone, no checkpoint is damaged, and it can be made again.
-            let linked = self.change.folder.check_objects(&self.dir(), &objects).await;
-            linked.map_err(|gone| Status::Unavailable.because(gone.message))?;
-            return Err(error);
-        }
-        // This comes second, since it takes a read to make another client send what it has cached.
-        for &object in &objects {
-            self.sync_inherited(object).await?;
+        let folder = &self.change.folder;
+        let dir = self.dir();
+        // A reader keeps its files open, so the copy needs a new one.
+        let reader = || folder.uncached_reader(&dir);
+        let was_unsynced = self.inherited.lock().unsynced.contains(&segment.id);
+        if was_unsynced || !folder.read_and_sync(&dir, &*reader(), segment).await? {
+            self.inherited.lock().unsynced.insert(segment.id);
+            for part in &segment.parts {
+                self.replace_by_copy(part).await?;
+            }
+            folder.read_inherited(&dir, &*reader(), segment).await?;
         }
         self.inherited.lock().checked.insert(segment.id);
         Ok(())
     }
 
-    async fn sync_inherited(&self, object: ObjectId) -> Result<(), SheafError> {
+    /// Puts a synced copy in the place of the link to `part`.
+    async fn replace_by_copy(&self, part: &Part) -> Result<(), SheafError> {
         let folder = &self.change.folder;
-        let path = object_path(&self.dir(), object);
-        let opened = folder.files.open(&path, OpenMode::Read).await;
-        let synced = opened.map_err(folder.cannot("sync", &path))?.sync().await;
-        if synced.is_err() {
-            self.inherited.lock().unsynced.insert(object);
-        }
-        synced.map_err(folder.cannot("sync", &path))
-    }
-
-    /// Puts a synced copy in the place of the link to `object`, if the sync of that has failed.
-    async fn copy_if_unsynced(&self, object: ObjectId) -> Result<(), SheafError> {
-        if !self.inherited.lock().unsynced.contains(&object) {
-            return Ok(());
-        }
-        let folder = &self.change.folder;
-        let path = object_path(&self.dir(), object);
-        let private = format!("{}/{:016x}", self.change.dir_before_turn(), folder.host.random());
-        let replace = async {
-            self.copy(&path, &private).await?;
-            folder.files.rename(&private, &path).await
+        let path = object_path(&self.dir(), part.object);
+        let copy = async |_| {
+            let private =
+                format!("{}/{:016x}", self.change.dir_before_turn(), folder.host.random());
+            let copied = self.copy(&path, &private).await;
+            (private, copied)
         };
-        let replaced = replace.await;
+        let patience = timeouts::folder_copy(part.bytes);
+        let (private, copied) = folder.first_to_end_within(patience, &copy).await;
+        let replaced = match copied {
+            Ok(()) => folder.files.rename(&private, &path).await,
+            failed => failed,
+        };
         if replaced.is_err() {
             folder.files.remove(&private).await.ok();
         }
-        // It stays on the list: if the copy is purged, the next try links the old file again.
         replaced.map_err(folder.cannot("copy", &path))
     }
 
@@ -109,9 +134,9 @@ impl Save {
             let range = ByteRange::new(start, length.min(start + folder.stripe));
             let buffer = Buffer::new(range.len() as usize)?;
             let bytes = source.read([range].into_iter().collect(), buffer).await?;
-            copy.write([range].into_iter().collect(), bytes.freeze()).await?;
+            copy.write_or_abandon(start, bytes.freeze()).await?;
         }
-        copy.sync().await
+        copy.sync_or_abandon().await
     }
 }
 

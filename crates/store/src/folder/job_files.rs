@@ -14,7 +14,7 @@ use sheaf_core::codec::{decode, encode};
 use sheaf_core::digest::Digest;
 use sheaf_core::file_errors::file_error;
 use sheaf_core::folder::{FromSight, JOBS_DIR, OWN_DIR, run_dir};
-use sheaf_core::{RunId, SheafError, Status};
+use sheaf_core::{RunId, SheafError, Status, timeouts};
 use sheaf_fs::{if_present, is_full};
 use sheaf_net::{Host, Secret};
 
@@ -105,7 +105,7 @@ impl JobFiles {
 
     /// Whether a file that was published is known to have been removed.
     pub async fn is_gone(&self, name: &str) -> bool {
-        matches!(if_present(self.folder.files.kind(&path_of(name)).await), Ok(None))
+        matches!(if_present(self.folder.files.find_name(&path_of(name)).await), Ok(None))
     }
 
     /// Removes a file. One that stays behind costs later runs of the job a dial.
@@ -125,6 +125,11 @@ impl JobFiles {
 
     /// The files that this user has published and this node can see, the newest first.
     pub async fn read(&self) -> Vec<JobFile> {
+        // A file of an earlier run may be stuck. The root removes that, so a later look gets past it.
+        self.folder.first_to_end_within(timeouts::FOLDER_TURN, |_| self.read_once()).await
+    }
+
+    async fn read_once(&self) -> Vec<JobFile> {
         let mut names = self.folder.files.list(JOBS_DIR).await.unwrap_or_default();
         names.sort();
         let mut found = Vec::new();
@@ -145,22 +150,34 @@ impl JobFiles {
         let fresh = |prefix| {
             format!("{prefix}-{}-{:016x}", self.folder.host.date(), self.folder.host.random())
         };
-        let (private, name) = (path_of(&fresh(TEMPORARY)), fresh(prefix));
-        let link = async {
-            if if_present(self.folder.files.write_private(&private, contents.clone()).await)?
-                .is_none()
-            {
-                despite_tidying(|| async {
-                    self.folder.files.make_dirs(JOBS_DIR).await?;
-                    self.folder.files.write_private(&private, contents.clone()).await
-                })
-                .await?;
-            }
-            self.folder.files.link(&private, &path_of(&name)).await
+        let name = fresh(prefix);
+        let mut privates = Vec::new();
+        let write = |_| {
+            let private = path_of(&fresh(TEMPORARY));
+            privates.push(private.clone());
+            self.write_private(private, &contents)
         };
-        let linked = link.await;
-        self.folder.files.remove(&private).await.ok();
+        let linked = match self.folder.first_to_end(write).await {
+            Ok(private) => self.folder.files.link(&private, &path_of(&name)).await,
+            Err(error) => Err(error),
+        };
+        for private in privates {
+            self.folder.files.remove(&private).await.ok();
+        }
         linked.map(|()| name)
+    }
+
+    /// Gives `path` back once it has the `contents`.
+    async fn write_private(&self, path: String, contents: &[u8]) -> io::Result<String> {
+        let files = &self.folder.files;
+        if if_present(files.write_private(&path, contents.to_vec()).await)?.is_none() {
+            despite_tidying(|| async {
+                files.make_dirs(JOBS_DIR).await?;
+                files.write_private(&path, contents.to_vec()).await
+            })
+            .await?;
+        }
+        Ok(path)
     }
 
     /// The message names no single file, so that it is the same on every node.

@@ -8,7 +8,8 @@
 //! | checkpoints are found, without writing | [`checkpoints`] |
 //! | a checkpoint is built, and committed by one rename | [`save`] |
 //! | what it inherits is checked | [`inherited`] |
-//! | one that is in doubt does not count towards `keep` | [`doubt`] |
+//! | old ones expire, and one that is in doubt does not count towards `keep` | [`expiry`], [`doubt`] |
+//! | a save gets past a storage target that is stuck | [`stuck`] |
 //! | one process at a time changes a file, although any may die or pause | [`change`] |
 //! | all ranks get one outcome | [`runs`], [`messages`], [`spare`], [`refusal`] |
 //! | a flat image is written, and then never again | [`image`] |
@@ -37,6 +38,7 @@ mod checkpoints;
 mod displace;
 mod doubt;
 mod draft;
+mod expiry;
 mod flat;
 mod image;
 mod inherited;
@@ -54,6 +56,7 @@ mod reserve;
 mod runs;
 mod save;
 mod spare;
+mod stuck;
 mod sweep;
 #[cfg(test)]
 mod tests;
@@ -89,6 +92,7 @@ pub struct Folder {
     files: Arc<dyn FileSystem>,
     stripe: u64,
     calls: Arc<Mutex<Vec<calls::FileCall>>>,
+    stuck: Arc<stuck::Stuck>,
     /// How many tasks are tidying up in the background.
     chores: Arc<Watched<usize>>,
     /// How many more files its readers may keep open for good.
@@ -115,6 +119,7 @@ impl Folder {
             files,
             stripe,
             calls: Arc::default(),
+            stuck: Arc::default(),
             chores: Arc::default(),
             keepable,
             lone_runs: Arc::default(),

@@ -97,6 +97,7 @@ impl Folder {
 
     async fn check_length(&self, path: &str, least: u64) -> Result<(), SheafError> {
         let kind = self.files.kind(path).await;
+        self.stuck.note_answer();
         if matches!(kind, Ok(FileKind::File(length)) if length >= least) {
             return Ok(());
         }

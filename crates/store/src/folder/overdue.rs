@@ -6,15 +6,17 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use sheaf_core::folder::{
-    Condition, DESCRIPTION, Description, FolderOptions, Format, flat_image, object_path,
+    Condition, DESCRIPTION, Description, DirMark, FolderOptions, Format, Outline, flat_image,
+    object_path,
 };
+use sheaf_core::timeouts::FOLDER_LASTING_ERROR;
 use sheaf_core::{Checkpoint, FileName, SheafError, Status};
 
+use super::Folder;
 use super::change::Change;
 use super::objects::for_all;
 use super::ownership::unless_unreadable;
 use super::work::Work;
-use super::{Folder, Save};
 
 /// Another user's file, or a damaged one, would fail every search in the same way.
 fn is_worth_repeating(error: &SheafError) -> bool {
@@ -83,7 +85,7 @@ impl Folder {
             // A power cut must not take the newest back, and leave the others removed.
             self.sync_dir(&change.checkpoints.dir).await?;
             change.checkpoints.sync_old_names().await?;
-            Save::of(change, None, options).expire(Ok(overdue)).await
+            change.expire(overdue).await
         };
         self.change_alone(file, expire).await
     }
@@ -112,7 +114,7 @@ impl Change {
         // This job may be saving another file, so its setting cannot stand in for a lost description's.
         let options = FolderOptions { keep: None, ..options };
         let numbers = self.checkpoints.numbers().await?;
-        let mut overdue = Save::of(self.clone(), None, options).expiring(&newest, numbers).await?;
+        let mut overdue = self.expiring(&newest, numbers, options).await?;
         // The others were copied in, and a save that may yet fail must not take them.
         overdue.retain(|number| newest.follows(*number));
         if let Some(put_back) = self.last_put_back(&overdue, &newest).await? {
@@ -132,19 +134,13 @@ impl Change {
         committed: &Description,
         numbers: &[Checkpoint],
     ) {
-        let Some(&Checkpoint(lowest)) = numbers.first() else { return };
+        let Some(&lowest) = numbers.first() else { return };
         let has_too_few = numbers.len() <= committed.policy.keep.get() as usize;
-        if has_too_few && committed.earlier.iter().any(|series| series.first < lowest) {
+        if has_too_few && committed.earlier.iter().any(|series| series.first < lowest.0) {
             let dir = self.checkpoints.dir_of(committed.checkpoint.number);
-            self.folder.files.set_dir_mark(&dir, lowest.to_be_bytes().into()).await.ok();
+            let mark = DirMark { lowest, outline: Outline::of(committed) };
+            self.folder.files.set_dir_mark(&dir, mark.encode()).await.ok();
         }
-    }
-
-    /// The number below which no checkpoint was there when the `newest` was committed, or else zero.
-    async fn lowest_at_commit(&self, newest: Checkpoint) -> Result<Checkpoint, SheafError> {
-        let (files, dir) = (&self.folder.files, self.checkpoints.dir_of(newest));
-        let mark = files.dir_mark(&dir).await.map_err(self.folder.cannot("look at", &dir))?;
-        Ok(Checkpoint(mark.try_into().map_or(0, u64::from_be_bytes)))
     }
 
     /// The highest of the `overdue` that had expired, and that somebody has put back.
@@ -159,7 +155,7 @@ impl Change {
             Ok::<_, SheafError>(stamp.unwrap_or_default())
         };
         let of_newest = stamp(newest.checkpoint.number).await?;
-        let lowest_at_commit = self.lowest_at_commit(newest.checkpoint.number).await?;
+        let lowest_at_commit = self.checkpoints.mark_of(newest.checkpoint.number).await?.lowest;
         let mut numbers = self.checkpoints.numbers().await?;
         numbers.retain(|number| *number >= lowest);
         for pair in numbers.windows(2).rev().filter(|pair| overdue.contains(&pair[0])) {
@@ -190,7 +186,7 @@ impl Change {
     async fn is_in_order(&self, newest: &Description) -> Result<bool, SheafError> {
         let kept = &newest.checkpoint;
         let rotten = self.checkpoints.rotten().await?;
-        let condition = self.condition_given(kept.number, &rotten).await?;
+        let condition = self.condition_given(newest, &rotten, FOLDER_LASTING_ERROR).await?;
         if !matches!(condition, Condition::Whole(_)) {
             return Ok(false);
         }

@@ -124,7 +124,7 @@ impl Folder {
                 return Ok(());
             }
             let path = format!("{RESERVE_DIR}/{name}");
-            let written = self.files.write_unsynced(&path, noise.clone()).await;
+            let written = self.write_token(&path, noise.clone()).await;
             if written.as_ref().is_err_and(sheaf_fs::is_full) {
                 is_full.store(true, Relaxed);
                 self.files.remove(&path).await.ok();

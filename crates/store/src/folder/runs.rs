@@ -165,7 +165,7 @@ impl Folder {
             // The first sign of life is linked, so that a file system without links is refused now.
             let private = format!("{dir}/0-{:016x}", self.host.random());
             let link = async {
-                let write = || self.files.write_unsynced(&private, b"\n".into());
+                let write = || self.write_token(&private, b"\n".into());
                 match self.write_first(&dir, write).await {
                     // The request was sent twice, and the run must still get its sign of life.
                     Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
@@ -236,7 +236,7 @@ impl Folder {
         // A rename takes no room. The file also keeps the directory from being empty.
         let shown = match signs.next() {
             Some(old) => self.files.rename(&old, &new).await,
-            None => self.files.write_unsynced(&new, b"\n".into()).await,
+            None => self.write_token(&new, b"\n".into()).await,
         };
         for old in signs {
             self.files.remove(&old).await.ok();
@@ -249,7 +249,7 @@ impl Folder {
 
     /// Why a run is lost, if someone has said so. An outcome must come from [`Self::give_up`].
     pub async fn peek_loss(&self, run: RunId) -> Result<Option<String>, SheafError> {
-        let bytes = self.read(&format!("{}/{LOST}", run_dir(run))).await?;
+        let bytes = self.read_hint(format!("{}/{LOST}", run_dir(run))).await?;
         Ok(bytes.and_then(|bytes| decode(&bytes).ok()))
     }
 
@@ -307,7 +307,7 @@ impl Folder {
             id.call.0 += 1;
         }
         let hint = format!("{}/{LOST}", run_dir(id.run));
-        self.files.write_unsynced(&hint, encode(&reason)).await.ok();
+        self.write_for_name(&hint, self.files.write_unsynced(&hint, encode(&reason))).await.ok();
         outcomes
     }
 
@@ -557,7 +557,7 @@ impl Folder {
             }
             Err(self.write_error("write", slot, &error))
         };
-        let private = self.with_room(&write).await?;
+        let private = self.with_room(|| self.first_to_end(|_| write())).await?;
         Ok(private.map(|private| Proposal { record, private }))
     }
 

@@ -5,17 +5,18 @@
 //!    [`Save::check_inherited`] reads and syncs that.
 //! 3. [`Save::describe`] adds the description, and makes all of it durable.
 //! 4. [`Save::rename`] takes the file's turn, checks the base, and gives the directory its number.
-//! 5. [`Save::finish`] makes that durable, lets old checkpoints expire, and records the outcome.
+//! 5. [`Save::finish`] makes that durable, records the outcome, and lets old checkpoints [expire](super::expiry).
 //!
 //! Each step may be repeated after an error. Until the fourth nothing can be seen of the save, and
 //! after it anybody can finish it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::{join, try_join, try_join3};
+use futures::FutureExt;
+use futures::future::{join, try_join, try_join4};
 use parking_lot::Mutex;
 use sheaf_core::folder::{
-    Condition, DESCRIPTION, Description, Expiry, FolderOptions, Format, Found, Ticket, turn_dir,
+    DESCRIPTION, Description, DirMark, FolderOptions, Format, Found, Outline, Ticket, turn_dir,
 };
 use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, ObjectId, Outcome, SheafError, Status};
 use sheaf_format::folder::to_file;
@@ -24,15 +25,12 @@ use sheaf_net::{InjectedBug, Step};
 
 use super::Folder;
 use super::change::{Change, prepared_tickets};
+use super::expiry::Due;
 use super::flat::Commit;
 use super::image::Sealing;
 use super::inherited::Inherited;
 use super::objects::{dirs_of, for_all};
 use super::runs::{Proposal, Verdict};
-
-/// While a file has fewer checkpoints than it keeps, so many are looked at. The rest are taken to be
-/// whole, since none can expire for their sake.
-const MOST_INSPECTED: usize = 8;
 
 /// A checkpoint that this process is building.
 pub struct Save {
@@ -114,7 +112,7 @@ impl Folder {
         let holders = self.list(&turn_dir(file)).await?;
         let mut holders = holders.iter().filter_map(|name| Ticket::parse(name));
         match holders.find(|ticket| ticket.attempt == newest) {
-            Some(ticket) => self.change(file, ticket)?.overtake().await,
+            Some(ticket) => self.change(file, ticket)?.overtake_unless_settled().await,
             None => Ok(()),
         }
     }
@@ -195,7 +193,8 @@ impl Save {
         let write = self.write_description(description);
         let mark = self.mark_image(description);
         let propose = folder.propose_result(*ticket, success);
-        let ((), success, ()) = try_join3(write, propose, mark).await?;
+        let outline = self.mark_dir(description).map(Ok);
+        let ((), success, (), ()) = try_join4(write, propose, mark, outline).await?;
         self.sync_way().await?;
         self.progress.lock().success = success;
         if !folder.host.has_bug(InjectedBug::UnsyncedNames) {
@@ -205,6 +204,14 @@ impl Save {
                 .await?;
         }
         Ok(())
+    }
+
+    /// Without this mark, another job's save may have to wait for the description.
+    async fn mark_dir(&self, description: &Description) {
+        let mark = DirMark { outline: Outline::of(description), ..DirMark::default() };
+        if mark.outline.is_some() {
+            self.change.folder.files.set_dir_mark(&self.dir(), mark.encode()).await.ok();
+        }
     }
 
     /// The folder may just have been made, or the base copied in, and a power cut could then take the
@@ -222,14 +229,19 @@ impl Save {
     async fn write_description(&self, description: &Description) -> Result<(), SheafError> {
         let folder = &self.change.folder;
         let path = format!("{}/{DESCRIPTION}", self.dir());
-        // On CephFS, the first other client to open a file that has been renamed waits up to 5 s.
-        if folder.files.write_new(&path, to_file(description)).await.is_ok() {
-            return Ok(());
-        }
-        // A sync that has failed cannot be tried again, so a new file replaces whatever is there.
-        let private = format!("{}/{:016x}", self.change.dir_before_turn(), folder.host.random());
-        let written = folder.files.write_new(&private, to_file(description)).await;
-        written.map_err(folder.cannot("write", &path))?;
+        let bytes = to_file(description);
+        let write = async |is_first: bool| {
+            // On CephFS, the first other client to open a file that has been renamed waits up to 5 s.
+            if is_first && folder.files.write_new(&path, bytes.clone()).await.is_ok() {
+                return Ok(None);
+            }
+            // A sync that has failed cannot be tried again, so a new file replaces whatever is there.
+            let private =
+                format!("{}/{:016x}", self.change.dir_before_turn(), folder.host.random());
+            folder.files.write_new(&private, bytes.clone()).await.map(|()| Some(private))
+        };
+        let written = folder.first_to_end(|earlier| write(earlier == 0)).await;
+        let Some(private) = written.map_err(folder.cannot("write", &path))? else { return Ok(()) };
         folder.files.rename(&private, &path).await.map_err(folder.cannot("write", &path))
     }
 
@@ -271,7 +283,12 @@ impl Save {
     /// Fails if the save can no longer commit, because its base is not the newest checkpoint.
     pub async fn check_base(&self) -> Result<(), SheafError> {
         let checkpoints = &self.change.checkpoints;
-        let is_newest = match (checkpoints.newest().await?, self.base) {
+        let newest = match self.base {
+            Some((_, Some(_))) => checkpoints.newest_or_outline().await?,
+            // An outline would make a base that has lost its description look like another checkpoint.
+            _ => checkpoints.newest().await?,
+        };
+        let is_newest = match (newest, self.base) {
             (Some(newest), Some(base)) => newest.may_be(base),
             (newest, base) => newest.is_none() && base.is_none(),
         };
@@ -301,19 +318,17 @@ impl Save {
             Err(undone) if folder.exists(&self.dir()).await? => Ok(Err(undone)),
             completed => completed.map(Ok),
         };
-        let expiring = async {
-            let numbers = self.change.checkpoints.numbers().await?;
-            self.change.note_missing_ancestors(description, &numbers).await;
-            self.expiring(description, numbers).await
-        };
-        let (completed, expiring) = join(folder.persist(&complete), expiring).await;
+        self.change.checkpoints.remember(description);
+        let plan = self.change.plan_expiry(description, self.options);
+        let (completed, expiry) = join(folder.persist(&complete), plan).await;
         if let Err(undone) = completed {
             return self.give_up(undone).await;
         }
         // Only now is the new checkpoint durable, and a flat file no longer one of the old.
-        if let Err(why) = self.expire(expiring).await {
-            tracing::info!("old checkpoints are left to the next save: {why}");
-        }
+        let late_expiry = match expiry {
+            Due::Now(numbers) => self.change.expire_or_leave(numbers).map(|()| None).await,
+            Due::AfterOutcome(numbers) => Some((description.clone(), numbers)),
+        };
         let success = Verdict::Decided(Ok(description.checkpoint.report.clone()));
         let proposal = self.progress.lock().success.take();
         let verdict = match proposal {
@@ -326,7 +341,11 @@ impl Save {
         };
         let rivals = std::mem::take(&mut self.progress.lock().rivals);
         let change = self.change.clone();
+        let options = self.options;
         folder.in_background(async move {
+            if let Some((description, numbers)) = late_expiry {
+                change.expire_or_leave(change.expiring(&description, numbers, options).await).await;
+            }
             change.end_turn().await?;
             change.end_rivals(rivals).await;
             change.clear_up().await?;
@@ -345,88 +364,6 @@ impl Save {
         verdict.into_outcome()
     }
 
-    /// Those of the file's `numbers` that expire under the checkpoint that has this `description`.
-    pub(super) async fn expiring(
-        &self,
-        description: &Description,
-        numbers: Vec<Checkpoint>,
-    ) -> Result<Vec<Checkpoint>, SheafError> {
-        let checkpoints = &self.change.checkpoints;
-        let mut older = numbers.clone();
-        older.retain(|number| *number < description.checkpoint.number);
-        let keep = description.policy.keep.get() as usize;
-        if older.len() < keep && description.checkpoint.replaces == 0 {
-            return Ok(Vec::new());
-        }
-        let rotten = checkpoints.rotten().await?;
-        checkpoints.forget_rot(&rotten, &numbers).await;
-        let inspect = async |(age, number): (usize, Checkpoint), is_surplus: bool| {
-            let condition = if older.len() < keep && age >= MOST_INSPECTED {
-                Ok(Condition::Whole(number))
-            } else if is_surplus {
-                self.change.rough_condition(number, &rotten).await
-            } else {
-                self.change.condition_given(number, &rotten).await
-            };
-            // What cannot be read neither expires, nor counts as one of those that are kept.
-            let condition = condition.inspect_err(|why| self.warn_cannot_expire(number, why));
-            Ok((number, condition.unwrap_or(Condition::Unknown)))
-        };
-        let mut newer = Vec::from_iter(older.iter().rev().copied().enumerate());
-        let rest = newer.split_off(newer.len().min(keep - 1));
-        let mut conditions = for_all(newer, |checkpoint| inspect(checkpoint, false)).await?;
-        let mut trial = Expiry::new(description.policy, &description.checkpoint);
-        for &(number, condition) in &conditions {
-            trial.expires(number, condition);
-        }
-        conditions
-            .extend(for_all(rest, |checkpoint| inspect(checkpoint, trial.has_enough())).await?);
-        let may_have_raised_keep = |(number, condition): &&(Checkpoint, Condition)| {
-            let is_unheard = *condition == Condition::Unknown && !description.follows(*number);
-            description.keep_lost_with == Some(*number) || is_unheard && self.options.keep.is_none()
-        };
-        if let Some((lost, _)) = conditions.iter().find(may_have_raised_keep) {
-            let dir = self.change.folder.files.show(&checkpoints.dir_of(*lost));
-            tracing::warn!(
-                "no checkpoint of {} expires, since a damaged description may have asked to keep \
-                 more than {keep}. Set SHEAF_KEEP, or remove {dir}",
-                checkpoints.file
-            );
-            return Ok(Vec::new());
-        }
-        let mut expiry = Expiry::new(description.policy, &description.checkpoint);
-        let expiring =
-            conditions.into_iter().filter(|&(number, condition)| expiry.expires(number, condition));
-        Ok(expiring.map(|(number, _)| number).collect())
-    }
-
-    pub(super) async fn expire(
-        &self,
-        numbers: Result<Vec<Checkpoint>, SheafError>,
-    ) -> Result<(), SheafError> {
-        for number in numbers?.into_iter().rev() {
-            self.change.folder.host.step(Step::Expiring).await;
-            match self.change.remove_checkpoint(number).await {
-                // This does not pass by itself, so stopping here would keep all later ones for good.
-                Err(why) if why.status == Status::Denied => self.warn_cannot_expire(number, &why),
-                removed => removed?,
-            }
-        }
-        Ok(())
-    }
-
-    fn warn_cannot_expire(&self, number: Checkpoint, why: &SheafError) {
-        let Change { folder, checkpoints, .. } = &self.change;
-        let file = &checkpoints.file;
-        if why.status != Status::Denied {
-            return tracing::warn!("checkpoint {number} of {file} cannot expire now: {why}");
-        }
-        let dir = folder.files.show(&checkpoints.dir_of(number));
-        tracing::warn!(
-            "checkpoint {number} of {file} cannot expire until this user may read and write {dir}: {why}"
-        );
-    }
-
     /// Frees the space of a save that has not been [finished](Self::finish), in the background.
     pub fn abandon(&self, why: SheafError) {
         let change = self.change.clone();
@@ -440,6 +377,11 @@ impl Save {
 }
 
 impl Change {
+    /// One that is settled may still be letting old checkpoints expire, and needs its turn for that.
+    async fn overtake_unless_settled(&self) -> Result<(), SheafError> {
+        if self.is_settled().await? { Ok(()) } else { self.overtake().await }
+    }
+
     /// Aborts the saves that had their bases before this change, and so can no longer commit. The
     /// usual one is that of the job which crashed before this one began.
     pub(super) async fn end_rivals(&self, rivals: Vec<Ticket>) {

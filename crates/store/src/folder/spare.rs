@@ -61,11 +61,15 @@ impl Spare {
 impl Folder {
     pub(super) async fn write_spare(&self, run: RunId, spare: Spare) -> Result<(), SheafError> {
         // It gets its name only when it is whole, since any file of that name may come to be linked.
-        let private = format!("{}/0-{:016x}", run_dir(run), self.host.random());
-        if let Err(error) = self.files.write_new(&private, spare.name().into()).await {
-            self.files.remove(&private).await.ok();
-            return Err(self.write_error("write to", &run_dir(run), &error));
-        }
+        let write = async |_| {
+            let private = format!("{}/0-{:016x}", run_dir(run), self.host.random());
+            if let Err(error) = self.files.write_new(&private, spare.name().into()).await {
+                self.files.remove(&private).await.ok();
+                return Err(self.write_error("write to", &run_dir(run), &error));
+            }
+            Ok(private)
+        };
+        let private = self.first_to_end(&write).await?;
         self.rename_once(&private, &spare.path(run)).await
     }
 }

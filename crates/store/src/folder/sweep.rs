@@ -215,7 +215,7 @@ impl Folder {
         if signs.is_empty() {
             // The run has only just begun, or its date has been purged. If it counted as having the
             // earliest, one wrong clock could end it.
-            self.files.write_unsynced(&self.new_sign_of_life(run), b"\n".into()).await.ok();
+            self.write_token(&self.new_sign_of_life(run), b"\n".into()).await.ok();
             return Ok(Some(Liveness::Suspect));
         }
         let mut liveliest = Liveness::Dead;
@@ -223,7 +223,7 @@ impl Folder {
             let liveness = seen.liveness(today, slack);
             if liveness == Liveness::Suspect {
                 let path = format!("{dir}/{SUSPECTED}{}-{today}", seen.date);
-                self.files.write_unsynced(&path, b"\n".into()).await.ok();
+                self.write_token(&path, b"\n".into()).await.ok();
             }
             liveliest = liveliest.min(liveness);
         }

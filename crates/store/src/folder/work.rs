@@ -53,7 +53,9 @@ impl Checkpoints {
         if folder.exists(&path).await == Ok(true) {
             return;
         }
-        let write = || folder.files.write_closed_like(&path, dir, file.as_str().into());
+        let name = || file.as_str().into();
+        let write =
+            || folder.write_for_name(&path, folder.files.write_closed_like(&path, dir, name()));
         let written = folder.write_first(CHANGING_DIR, write).await;
         if written.is_err_and(|error| error.kind() != ErrorKind::AlreadyExists) {
             // An empty one would keep the next change from trying.
@@ -102,7 +104,7 @@ impl Folder {
     /// The file that the hint of this `name` stands for. A hint that is damaged is removed.
     async fn hinted_file(&self, name: &str) -> Result<Option<FileName>, SheafError> {
         let path = format!("{CHANGING_DIR}/{name}");
-        let bytes = match self.read(&path).await {
+        let bytes = match self.read_hint(path.clone()).await {
             // Its file is closed to this user too.
             Err(error) if error.status == Status::Denied => return Ok(None),
             Err(error) if matches!(error.status, Status::Corrupt | Status::Invalid) => Vec::new(),

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use sheaf_core::folder::{
     ARRAYS_SUFFIX, CHANGING_DIR, CHECKPOINTS_SUFFIX, DAMAGED_DIR, DESCRIPTION, DRAFTS_DIR,
-    JOBS_DIR, OWN_DIR, RESERVE_DIR, RUNS_DIR, damage_note, flat_image, object_path, parse_object,
+    FEW_FILES, JOBS_DIR, OWN_DIR, RESERVE_DIR, RUNS_DIR, damage_note, flat_image, object_path,
+    parse_object,
 };
 use sheaf_core::{Checkpoint, ObjectId};
 use sheaf_fs::parent_dir;
@@ -105,7 +106,26 @@ pub async fn check_next_save(world: &Arc<World>, file: &File) {
 }
 
 /// A file keeps no more whole checkpoints than it should.
-pub fn check_kept(world: &World, file: &File) {
+fn check_kept(world: &World, file: &File) {
+    check_at_most(world, file, world.cluster.keep as usize);
+}
+
+/// The same as a save succeeds. If that has many files, one checkpoint has yet to expire.
+pub fn check_kept_at_outcome(world: &World, file: &File) {
+    let files = {
+        let tree = world.folder.tree.lock();
+        let newest = tree.checkpoints_of(&file.name).pop();
+        let names = newest.map(|(_, dir)| tree.walk(dir)).unwrap_or_default();
+        names.iter().filter_map(|(path, _)| parse_object(path.rsplit('/').next()?)).count()
+    };
+    let is_large = files > FEW_FILES;
+    if is_large {
+        world.count("expiries after the outcome");
+    }
+    check_at_most(world, file, world.cluster.keep as usize + usize::from(is_large));
+}
+
+fn check_at_most(world: &World, file: &File, most: usize) {
     let history = &world.history;
     let kept = history.kept(&file.name);
     let whole = kept.iter().filter(|image| history.damage(image.attempt) < Damage::Object);
@@ -121,7 +141,7 @@ pub fn check_kept(world: &World, file: &File) {
         flat.is_some_and(|flat| tree.nodes[flat].is_touched)
     };
     let counted = whole.filter(|image| !is_known_rotten(image) && !is_changed(image));
-    if counted.count() > world.cluster.keep as usize {
+    if counted.count() > most {
         world.violate(Promise::Healing, format!("{} keeps too many checkpoints", file.name));
     }
 }

@@ -17,6 +17,7 @@ pub mod privacy;
 mod removals;
 pub mod rivals;
 pub mod rotten_restart;
+pub mod stuck_target;
 pub mod surroundings;
 pub mod troubled_closes;
 pub mod unrecorded;
@@ -30,7 +31,7 @@ use sheaf_core::folder::{FolderOptions, Format};
 use sheaf_net::Host;
 
 use self::after_faults::check_after_faults;
-pub use self::after_faults::check_kept;
+pub use self::after_faults::check_kept_at_outcome;
 pub use self::faults::FaultInjector;
 pub use self::people::tidy;
 use crate::fault_log::Effect;

@@ -27,7 +27,7 @@ pub use self::conditions::{Condition, Trigger};
 pub use self::executor::{Death, Process};
 pub use self::folder::{
     Actor, Caching, ClientFault, Copying, Damage, Directory, Inode, LONGEST_DELAY, Lustre, Mishap,
-    Node, ROOT, Removal, Room, Tree, User, has_whole_block,
+    Node, ROOT, Removal, Room, STUCK, StuckTarget, Tree, User, has_whole_block,
 };
 use crate::check::{Fences, History};
 use crate::fault_log::FaultLog;

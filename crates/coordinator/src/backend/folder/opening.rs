@@ -97,14 +97,15 @@ impl InFolder {
         let own = self.folder.checkpoints(file)?;
         self.record_run(attempt).await?;
         let options = context.cluster.folder.unwrap_or_default();
-        let look = || try_join(own.newest(), own.policy(options));
+        let newest = async || match attempt.may_inherit {
+            true => own.newest().await,
+            false => own.newest_or_outline().await,
+        };
+        let look = || try_join(newest(), own.policy(options));
         let (base, others) = attempt.retrying(look).await?;
         let (followed, remembered) = match &base {
             // The other look may have come before its commit.
-            Some(Found { description: Ok(newest), .. }) => {
-                (base.clone(), Some(newest.policy.after(others)))
-            }
-            Some(_) => (base.clone(), others),
+            Some(newest) => (base.clone(), newest.policy().map(|it| it.after(others)).or(others)),
             None => (self.parent_elsewhere(attempt, file).await?, None),
         };
         let newest = followed.as_ref().map(|followed| followed.number);

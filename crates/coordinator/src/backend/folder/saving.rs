@@ -186,11 +186,12 @@ impl InFolder {
             let writer = self.folder.writer(&attempt.target, object, Format::Segments);
             unless_overtaken(save, writer.root(manifest)).await
         };
+        let store_in_time = || self.folder.first_to_end(|_| store());
         let announce = async {
             let Some(save) = save else { return Ok(()) };
             attempt.retrying(|| save.announce()).await
         };
-        let (root, ()) = try_join(attempt.retrying(&store), announce).await?;
+        let (root, ()) = try_join(attempt.retrying(&store_in_time), announce).await?;
         Ok(root)
     }
 

@@ -33,7 +33,7 @@ pub const LONGEST_DELAY: Duration = Duration::from_secs(40);
 #[derive(Clone)]
 pub struct Client {
     pub(super) world: Arc<World>,
-    process: Arc<Process>,
+    pub(super) process: Arc<Process>,
     /// How often the client's machine and the server had booted when the process got this handle.
     boots: (u32, u32),
 }
@@ -315,7 +315,9 @@ impl Client {
             client.edit(inode, &Edit::Write(0, contents.clone()), syncs && written.is_ok());
             written
         };
-        self.make(path, write).await
+        let written = self.make(path, write).await;
+        self.reach_path(path).await;
+        written
     }
 
     async fn unlink(&self, path: &str, is_dir: bool) -> io::Result<()> {
@@ -378,6 +380,7 @@ impl Client {
     }
 
     async fn find_stamp(&self, path: &str) -> io::Result<Stamp> {
+        self.reach_path(path).await;
         let path = path.to_owned();
         let stamp = move |client: &Self| {
             let inode = client.look_up(&path)?;
@@ -478,6 +481,7 @@ impl Data for Client {
     }
 
     async fn read_whole(&self, path: &str) -> io::Result<Vec<u8>> {
+        self.reach_path(path).await;
         let path = path.to_owned();
         let read = move |client: &Self| {
             let inode = client.find_file(&path, OpenMode::Read)?;
@@ -529,6 +533,7 @@ impl Names for Client {
     }
 
     async fn kind(&self, path: &str) -> io::Result<FileKind> {
+        self.reach_path(path).await;
         let path = path.to_owned();
         let find = move |client: &Self| {
             let inode = client.look_up(&path)?;
@@ -536,6 +541,11 @@ impl Names for Client {
             Ok(if node.is_dir { FileKind::Directory } else { FileKind::File(node.contents.length) })
         };
         self.call(false, find).await
+    }
+
+    async fn find_name(&self, path: &str) -> io::Result<()> {
+        let path = path.to_owned();
+        self.call(false, move |client: &Self| client.look_up(&path).map(drop)).await
     }
 
     async fn list(&self, dir: &str) -> io::Result<Vec<String>> {
@@ -852,6 +862,7 @@ impl Drop for Descriptor {
 #[async_trait]
 impl OpenFile for Handle {
     async fn write(&self, places: Extents, bytes: Bytes) -> io::Result<()> {
+        self.0.client.reach(self.0.inode).await;
         let file = self.0.clone();
         // The bytes are looked at only when the call is carried out, as a blocked thread would.
         let write = move |client: &Client| {
@@ -877,6 +888,7 @@ impl OpenFile for Handle {
     }
 
     async fn read(&self, places: Extents, buffer: Buffer) -> io::Result<Buffer> {
+        self.0.client.reach(self.0.inode).await;
         let (inode, buffer) = (self.0.inode, Mutex::new(Some(buffer)));
         let read = move |client: &Client| {
             if client.has(ClientFault::FailingData) {
@@ -913,6 +925,7 @@ impl OpenFile for Handle {
     }
 
     async fn sync(&self) -> io::Result<()> {
+        self.0.client.reach(self.0.inode).await;
         let file = self.0.clone();
         let sync = move |_: &Client| {
             file.read_back.sync(|| file.sync(), |places, buffer| file.read_synced(places, buffer))

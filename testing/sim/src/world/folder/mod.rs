@@ -4,7 +4,7 @@
 //! - `access` says who may do what, and `people` is what they do to a folder behind Sheaf's back.
 //! - `client` makes calls. Each runs in the server's process, and so outlives its caller.
 //!   `rights` has those that keep other users out.
-//! - `lustre` is what that file system does otherwise.
+//! - `lustre` is what that file system does otherwise, and `stuck` a storage target that has stopped.
 //! - `watch` shows each change to the checks.
 
 mod access;
@@ -13,6 +13,7 @@ mod client;
 mod lustre;
 mod people;
 mod rights;
+mod stuck;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -30,6 +31,7 @@ use self::client::Dirty;
 pub use self::client::{Client, LONGEST_DELAY};
 pub use self::lustre::Lustre;
 pub use self::people::Copying;
+pub use self::stuck::{STUCK, StuckTarget};
 pub use self::tree::{Inode, Node, ROOT, Tree, has_whole_block};
 use self::watch::Watch;
 pub use self::watch::{Actor, Damage, Directory, Removal};
@@ -56,6 +58,8 @@ pub enum ClientFault {
     FailingSyncs,
     /// Open files can be neither read nor written, while names and small files work.
     FailingData,
+    /// The files on the folder's [`StuckTarget`] do not answer.
+    StuckTarget,
 }
 
 /// What goes wrong with one call.
@@ -100,6 +104,8 @@ pub struct Folder {
     pub has_exchange: Mutex<bool>,
     /// Set if the file system is Lustre.
     pub lustre: OnceLock<Lustre>,
+    /// Set once a storage target has stopped.
+    pub stuck_target: OnceLock<StuckTarget>,
     /// The sites whose processes must not even try to write.
     pub onlookers: Mutex<BTreeSet<Site>>,
     /// The node on which the folder that `SHEAF_FROM` names is not mounted.

@@ -1,0 +1,152 @@
+//! Getting past a storage target that is stuck.
+//!
+//! A file's bytes and its length are on the targets that it was made on. Only its names are on the
+//! metadata server. So between its opening and its outcome, a save in `segments` waits for no one file:
+//!
+//! | a file that | is got round by |
+//! | --- | --- |
+//! | is new, and is wanted for its bytes | making another under a new name: [`Folder::first_to_end`] |
+//! | is new, and is wanted for its name | going on once it has that: [`Folder::write_for_name`] |
+//! | is old | doing without what it says: [`Folder::unless_stuck`] |
+//!
+//! The exception is what the save inherits, since its success promises those bytes. The files of tasks are
+//! watched by the coordinator, which can compare them (`core/hedge/stuck_files.rs`).
+//!
+//! No call can be taken back, so each that is stuck keeps a thread. An old file is therefore not asked again
+//! until it has answered, and new ones are made less and less often.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use sheaf_core::folder::Outline;
+use sheaf_core::{SheafError, timeouts};
+
+use super::Folder;
+
+/// So many files are begun at even intervals. From then on each interval is twice the last.
+const PROMPT_TRIES: u32 = 4;
+
+/// What one process knows that helps it past a stuck target.
+#[derive(Default)]
+pub(super) struct Stuck {
+    /// What the looks that were given up, and have yet to end, are looking at.
+    silent: Mutex<BTreeSet<String>>,
+    /// How often an old file has answered. This tells a long look from one that is stuck.
+    answers: AtomicU64,
+    /// For each `FILE.sheaf`, the outline of the checkpoint that was last found or made to be its newest.
+    /// Lustre keeps no marks unless it is mounted with `user_xattr`.
+    pub outlines: Mutex<BTreeMap<String, Outline>>,
+}
+
+impl Stuck {
+    pub fn note_answer(&self) {
+        self.answers.fetch_add(1, Relaxed);
+    }
+}
+
+impl Folder {
+    /// Has `write` make a small file, and another whenever all so far are late. Gives the result of the
+    /// first to end. `write` is told how many came before, and must give each a name of its own.
+    pub async fn first_to_end<T, F: Future<Output = T>>(&self, write: impl FnMut(u32) -> F) -> T {
+        self.first_to_end_within(timeouts::FOLDER_LATE_SMALL_FILE, write).await
+    }
+
+    /// As [`Self::first_to_end`], for a file that is late after `patience`.
+    pub(super) async fn first_to_end_within<T, F: Future<Output = T>>(
+        &self,
+        mut patience: Duration,
+        mut write: impl FnMut(u32) -> F,
+    ) -> T {
+        let mut writes = FuturesUnordered::new();
+        let mut begun = 0;
+        loop {
+            writes.push(write(begun));
+            begun += 1;
+            if begun >= PROMPT_TRIES {
+                patience = patience.saturating_mul(2);
+            }
+            if let Some(Some(result)) = self.host.timeout(patience, writes.next()).await {
+                return result;
+            }
+        }
+    }
+
+    /// Waits for a `write` that makes the file at `path`. If that is late, the name is enough.
+    pub(super) async fn write_for_name(
+        &self,
+        path: &str,
+        write: impl Future<Output = io::Result<()>>,
+    ) -> io::Result<()> {
+        let named = async {
+            loop {
+                self.host.sleep(timeouts::FOLDER_LATE_SMALL_FILE).await;
+                if self.exists(path).await == Ok(true) {
+                    return Ok(());
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            written = write => written,
+            named = named => named,
+        }
+    }
+
+    /// Makes an unsynced file whose name says all. Its `contents` only take room, or keep it from being
+    /// tidied away as empty.
+    pub(super) async fn write_token(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
+        self.write_for_name(path, self.files.write_unsynced(path, contents)).await
+    }
+
+    /// Gives what a `look` at old files finds, unless none of them answers for as long as `patience`.
+    /// `subject` names those files. While an earlier look at them is stuck, this gives up at once.
+    pub(super) async fn unless_stuck<T: 'static>(
+        &self,
+        subject: String,
+        patience: Duration,
+        look: impl Future<Output = T> + Send + 'static,
+    ) -> Option<T> {
+        if self.stuck.silent.lock().contains(&subject) {
+            return None;
+        }
+        let mut look = look.boxed();
+        tokio::select! {
+            biased;
+            found = &mut look => return Some(found),
+            () = self.until_silent(patience) => {}
+        }
+        if self.stuck.silent.lock().insert(subject.clone()) {
+            let shown = self.files.show(&subject);
+            tracing::warn!("going on without {shown}, whose storage target may be stuck");
+            let stuck = self.stuck.clone();
+            let wait = look.map(move |_| _ = stuck.silent.lock().remove(&subject));
+            self.host.spawn(wait.boxed());
+        }
+        None
+    }
+
+    /// As [`Self::read`], for a file on which only room or time rests. One that is stuck counts as absent.
+    pub(super) async fn read_hint(&self, path: String) -> Result<Option<Vec<u8>>, SheafError> {
+        let folder = self.clone();
+        let subject = path.clone();
+        let read = async move { folder.read(&path).await };
+        self.unless_stuck(subject, timeouts::FOLDER_LATE_CALL, read).await.unwrap_or(Ok(None))
+    }
+
+    /// Ends once no old file has answered for `patience`.
+    async fn until_silent(&self, patience: Duration) {
+        // Counted in ticks, so that a pause of this process is not blamed on a file.
+        const TICKS: u32 = 4;
+        let mut quiet = 0;
+        while quiet < TICKS {
+            let before = self.stuck.answers.load(Relaxed);
+            self.host.sleep(patience / TICKS).await;
+            quiet = if self.stuck.answers.load(Relaxed) == before { quiet + 1 } else { 0 };
+        }
+    }
+}

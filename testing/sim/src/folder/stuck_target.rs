@@ -1,0 +1,61 @@
+//! A storage target stops between two saves, with any of the folder's files on it, and gets some of all new ones.
+//! Saves that inherit nothing must go on succeeding, and checkpoints must go on expiring.
+
+use std::sync::Arc;
+
+use sheaf_core::{ByteRange, Checkpoint};
+use sheaf_net::Host;
+
+use super::after_faults::check_after_faults;
+use crate::Promise;
+use crate::fault_log::Effect;
+use crate::job::{Job, Script};
+use crate::pattern::{File, Plan, Verb};
+use crate::times::{FOR_EVER, SECOND};
+use crate::world::{Caching, STUCK, Site, StuckTarget, Trigger, World};
+
+const HEALTHY_SAVES: u64 = 3;
+const SAVES: u64 = 10;
+
+pub async fn play(world: &Arc<World>, host: &Host) {
+    let rng = &world.rng;
+    world.start_folder(Caching::default());
+    let is_large = rng.one_in(8);
+    let ranks = if is_large { 12 } else { rng.within(1..=6) };
+    let share = world.cluster.stripe * if is_large { 512 } else { rng.pick(&[1, 8, 64]) };
+    let file = File::dense("climate", ranks * share);
+    world.watch_file(&file.name);
+    let save = |number| {
+        let verb = Verb::Save { number: Checkpoint(number), inherit: false };
+        let layout = (0..ranks).map(|rank| vec![ByteRange::at(rank * share, share)]).collect();
+        Plan { layout, ..Plan::whole(rng, &file, verb, file.limit) }
+    };
+    // A job that has not saved the checkpoint before goes by the mark of its directory.
+    let first = if rng.one_in(2) { 1 } else { HEALTHY_SAVES + 1 };
+    if first > 1 {
+        Job::start(world, 0, Script::Fixed((1..first).map(save).collect())).ended().await;
+    }
+    let job = Job::start(world, 1, Script::Fixed((first..=SAVES).map(save).collect()));
+    if first == 1 {
+        world.triggers.wait_for(Trigger::Success, HEALTHY_SAVES - 1).await;
+        // This job needs no mark, and its file system may keep none.
+        world.folder.tree.lock().nodes.iter_mut().for_each(|node| node.mark.clear());
+    }
+    world.folder.stuck_target.get_or_init(|| StuckTarget::draw(world));
+    let stuck = world.impose(&[STUCK]);
+    world.fault_log.add(Site::Catalog, Effect::Waiting, world.now(), FOR_EVER);
+    if host.timeout(FOR_EVER, job.ended()).await.is_none() {
+        return world.report_hang();
+    }
+
+    // Those with a stuck description stay, and a large job may leave before its last expiry has ended.
+    let most = 2 * world.cluster.keep as usize + usize::from(is_large);
+    let kept = Vec::from_iter(world.history.kept(&file.name).iter().map(|image| image.number.0));
+    if kept.last() != Some(&SAVES) || kept.len() > most {
+        return world.violate(Promise::Progress, format!("the checkpoints are {kept:?}"));
+    }
+    drop(stuck);
+    world.sleep(SECOND).await;
+    world.fault_log.forget();
+    check_after_faults(world, host, &[file]).await;
+}
