@@ -2,8 +2,8 @@
 //!
 //! A task reserves from the budgets in the order of their fields, so tasks cannot deadlock.
 
-use sheaf_core::Cluster;
 use sheaf_core::cluster::AggregatorConfig;
+use sheaf_core::{Cluster, RunId};
 use sheaf_net::{Budget, Permit};
 
 use crate::overhead::Overhead;
@@ -75,6 +75,18 @@ impl MemoryBudgets {
             transit,
             listings: Budget::new(listings),
         }
+    }
+
+    /// The same budgets, as `run` borrows from them. If it `is_confined`, it gets one turn's share.
+    pub fn for_run(&self, run: RunId, is_confined: bool) -> Self {
+        let shares = if is_confined { self.tasks.total() } else { 1 };
+        let lent = |budget: &Budget| budget.lent_to(run.0).confined_to(budget.total() / shares);
+        Self { windows: lent(&self.windows), transit: lent(&self.transit), ..self.clone() }
+    }
+
+    /// Whether the run that borrows through this keeps another from its share.
+    pub fn crowds_out_another(&self) -> bool {
+        self.windows.crowds_out_another() || self.transit.crowds_out_another()
     }
 
     /// All that there is for the bytes of a checkpoint.

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use sheaf_core::Cluster;
 use sheaf_core::message::aggregator::RunTask;
+use sheaf_core::{Cluster, RunId};
 use sheaf_net::Host;
 use sheaf_store::{
     OthersWait, Reader, SegmentReader, SegmentWriter, Servers, Storage, WriteOptions, Writer,
@@ -43,6 +43,11 @@ impl Resources {
         let servers = Servers::new(&self.host, &cluster, self.writer.0, self.writer.1);
         let storage = open_storage(&self.host, &servers);
         Some(Self { cluster, servers, storage, ..self.clone() })
+    }
+
+    /// The same resources for the tasks of one run. See [`MemoryBudgets::for_run`].
+    pub fn for_run(&self, run: RunId, is_confined: bool) -> Self {
+        Self { memory: self.memory.for_run(run, is_confined), ..self.clone() }
     }
 
     pub fn reader(&self, request: &RunTask, others_wait: OthersWait) -> Arc<dyn SegmentReader> {

@@ -9,6 +9,10 @@
 //! - A run whose answers have lately been slow gets longer, and each preemption quadruples its time
 //!   until one of its tasks succeeds. So a run on a slow network still finishes.
 //!
+//! A run whose nodes are only slow gives its memory back too slowly for others to get their share. If it
+//! keeps one of them waiting, its tasks end once, and the rest of its call is *confined* to a small share.
+//! That is all that slow nodes can use, and so the call is never ended for this again.
+//!
 //! A job that has the aggregator to itself is never preempted, and so loses no work to a pause.
 //! A task that waits for a *server* makes way by [`sheaf_core::hedge::LastResort`].
 
@@ -16,8 +20,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sheaf_core::{Cluster, NodeId, timeouts};
-use sheaf_net::Host;
+use sheaf_core::{AttemptId, Cluster, NodeId, timeouts};
+use sheaf_net::{Host, Watched};
 use tokio::sync::Notify;
 
 /// A run gets this many times as long as its slowest recent answer, up to `suspect_after`.
@@ -28,6 +32,8 @@ const HEADROOM: u32 = 4;
 pub struct StallDetector {
     state: Mutex<State>,
     preempted: Notify,
+    /// The last of the run's calls that has been confined.
+    confined: Watched<Option<AttemptId>>,
 }
 
 #[derive(Default)]
@@ -115,6 +121,37 @@ impl StallDetector {
             biased;
             () = self.preempted.notified() => Vec::new(),
             suspects = detect => suspects,
+        }
+    }
+
+    pub fn is_confined(&self, attempt: AttemptId) -> bool {
+        self.confined.read(|confined| *confined == Some(attempt))
+    }
+
+    /// Returns when the calling task must end, because its `attempt` has been confined.
+    pub async fn until_confined(
+        &self,
+        host: &Host,
+        cluster: &Cluster,
+        attempt: AttemptId,
+        crowds_out_another: impl Fn() -> bool,
+    ) {
+        let detect = async {
+            let tick = timeouts::job_stall_tick(cluster);
+            let mut crowding_for = Duration::ZERO;
+            while crowding_for < timeouts::turn_wait(cluster) {
+                host.sleep(tick).await;
+                // If it waits for the servers instead, the other run would be no quicker.
+                let waits_for_nodes = !self.state.lock().unanswered.is_empty();
+                let is_crowding = waits_for_nodes && crowds_out_another();
+                crowding_for = if is_crowding { crowding_for + tick } else { Duration::ZERO };
+            }
+            self.confined.update(|confined| *confined = Some(attempt));
+        };
+        tokio::select! {
+            biased;
+            () = self.confined.wait_until(|confined| *confined == Some(attempt)) => {}
+            () = detect => {}
         }
     }
 

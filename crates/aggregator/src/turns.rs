@@ -129,6 +129,11 @@ impl Turns {
         Turn { turns: self.clone(), host: host.clone(), ticket, signals }
     }
 
+    /// How many tasks can run at once.
+    pub fn total(&self) -> usize {
+        self.0.lock().total
+    }
+
     /// Whether no turn is free.
     pub fn is_exhausted(&self) -> bool {
         let state = self.0.lock();

@@ -1,18 +1,16 @@
-//! Memory for bulk data: budgets that bound it, and buffers that are used again.
+//! Memory for bulk data: buffers that are used again.
 //!
 //! The first touch of fresh memory is slower than the network, and an allocator may keep what it
 //! is given back. So large buffers come straight from the kernel, and are recycled here.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Deref, DerefMut, Range};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sheaf_core::memory::{NoMemory, try_vec};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::Permit;
 use crate::pages::{HUGE_PAGE, Pages};
 use crate::slot_bytes::SlotBytes;
 
@@ -60,6 +58,14 @@ pub fn release_buffers() {
     drop((pool, idle));
 }
 
+/// Keeps fewer idle buffers, because a budget withholds `now` what it withheld `before`.
+pub(crate) fn withhold(before: usize, now: usize) {
+    let mut pool = POOL.lock();
+    pool.withheld = pool.withheld - before + now;
+    let evicted = pool.evict();
+    drop((pool, evicted));
+}
+
 struct Pool {
     /// By size, and then the longest idle first.
     idle: BTreeMap<usize, VecDeque<Pages>>,
@@ -69,7 +75,7 @@ struct Pool {
     retained: usize,
     /// See [`ExtraBuffers`].
     extra: usize,
-    /// What all budgets together [withhold](Budget::withhold).
+    /// What all budgets together [withhold](crate::Budget::withhold).
     withheld: usize,
 }
 
@@ -239,86 +245,5 @@ impl Drop for Buffer {
         {
             Pool::give_back(pages);
         }
-    }
-}
-
-/// A number of bytes, lent first come, first served.
-///
-/// Whoever holds a permit must not wait for another from the same budget.
-#[derive(Clone)]
-pub struct Budget {
-    free: Arc<Semaphore>,
-    total: usize,
-    withheld: Arc<AtomicUsize>,
-}
-
-/// Bytes borrowed from a [`Budget`], and returned when this is dropped.
-pub struct Permit {
-    _bytes: OwnedSemaphorePermit,
-}
-
-impl Permit {
-    /// The same `bytes`, which keep this permit until every share of them is gone.
-    pub fn cover(self, bytes: Bytes) -> Bytes {
-        struct Covered(Bytes, #[expect(dead_code)] Permit);
-        impl AsRef<[u8]> for Covered {
-            fn as_ref(&self) -> &[u8] {
-                &self.0
-            }
-        }
-        Bytes::from_owner(Covered(bytes, self))
-    }
-}
-
-impl Budget {
-    /// A budget of `total` bytes.
-    pub fn new(total: usize) -> Self {
-        let total = total.min(u32::MAX as usize);
-        Self { free: Arc::new(Semaphore::new(total)), total, withheld: Arc::default() }
-    }
-
-    /// How many bytes it was made with.
-    pub fn total(&self) -> usize {
-        self.total
-    }
-
-    /// From now on lends `bytes` fewer than its total, and has the process keep that much less in
-    /// idle buffers. What has been lent stays so. Set it back to zero before the budget is dropped.
-    pub fn withhold(&self, bytes: usize) {
-        let mut pool = POOL.lock();
-        pool.withheld = pool.withheld - self.withheld.swap(bytes, Relaxed) + bytes;
-        let evicted = pool.evict();
-        drop((pool, evicted));
-    }
-
-    /// What is withheld raises the price of the rest. If it were taken out of the semaphore, somebody
-    /// who is already waiting for more than the rest would wait for ever.
-    fn price(&self, bytes: usize) -> usize {
-        let rest = self.total.saturating_sub(self.withheld.load(Relaxed));
-        if rest == self.total { bytes } else { bytes.saturating_mul(self.total) / rest.max(1) }
-    }
-
-    /// Waits for `bytes`. Asking for more than there is waits for all of it.
-    pub async fn reserve(&self, bytes: usize) -> Permit {
-        let price = self.price(bytes).min(self.total);
-        let permit = self.free.clone().acquire_many_owned(price as u32).await;
-        Permit { _bytes: permit.expect("a budget is never closed") }
-    }
-
-    /// Takes `bytes` if they are free now.
-    pub fn try_reserve(&self, bytes: usize) -> Option<Permit> {
-        let permit = self.free.clone().try_acquire_many_owned(self.price(bytes).try_into().ok()?);
-        Some(Permit { _bytes: permit.ok()? })
-    }
-
-    /// Whether nothing is free. That is so whenever somebody is waiting.
-    pub fn is_exhausted(&self) -> bool {
-        self.free.available_permits() == 0
-    }
-
-    /// Waits for room, and gives a buffer that is charged to this budget for as long as it lives.
-    pub async fn buffer(&self, length: usize) -> Result<Buffer, NoMemory> {
-        let permit = self.reserve(Buffer::footprint(length)).await;
-        Ok(Buffer::new(length)?.holding(permit))
     }
 }

@@ -6,6 +6,7 @@
 //! always `biased`, nothing iterates over a hash map, and all randomness comes from the host.
 
 mod arena;
+mod budget;
 mod buffer;
 mod fault;
 mod headroom;
@@ -25,7 +26,8 @@ pub mod testing;
 mod watched;
 
 pub use arena::Arena;
-pub use buffer::{Budget, Buffer, ExtraBuffers, Permit, release_buffers, retain_buffers};
+pub use budget::{Budget, Permit};
+pub use buffer::{Buffer, ExtraBuffers, release_buffers, retain_buffers};
 pub use fault::{DiskAccess, InjectedBug, Step};
 pub use headroom::{SpareMemory, ensure_room};
 pub use host::{Backoff, Host, JoinHandle, Machine, Secret};

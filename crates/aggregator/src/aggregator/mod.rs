@@ -14,7 +14,7 @@ use sheaf_core::message::post::Pass;
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
 use sheaf_core::scatter::Groups;
 use sheaf_core::{NodeId, ObjectId, SheafError, Status, Traffic, timeouts};
-use sheaf_net::{Incoming, Link, Step};
+use sheaf_net::{Budget, Incoming, Link, Step};
 use sheaf_store::{OthersWait, SegmentReader, SegmentWriter};
 
 use crate::local::HomeNode;
@@ -130,11 +130,13 @@ impl Aggregator {
         let holders = nodes.holders(&request.task);
         let (_counted, turn) = self.admit(request, nodes, &holders, &counter).await?;
         self.make_room_for_links();
+        let is_confined = nodes.stalls.is_confined(request.attempt);
+        let resources = Arc::new(self.resources.for_run(request.attempt.run, is_confined));
         let task = async {
             let walker = |cell| {
                 let reader = self.resources.reader(request, self.others_have_tasks(nodes));
                 Walker::new(
-                    &self.resources,
+                    &resources,
                     request,
                     cell,
                     reader,
@@ -143,7 +145,7 @@ impl Aggregator {
                     counter.clone(),
                 )
             };
-            if let Some(task) = StrandedTask::of(&self.resources, request, nodes, &counter) {
+            if let Some(task) = StrandedTask::of(&resources, request, nodes, &counter) {
                 return task.run(&walker).await;
             }
             match &*request.task {
@@ -157,7 +159,8 @@ impl Aggregator {
                     self.scattering(request, nodes, *pass, &counter)?.clear(&holders).await
                 }
                 Task::Rebuild(segment, lost) => {
-                    self.rebuild(request, nodes, segment, lost, counter).await
+                    let room = &resources.memory.windows;
+                    self.rebuild(request, nodes, segment, lost, room, counter).await
                 }
             }
         };
@@ -165,6 +168,9 @@ impl Aggregator {
         let others_have_tasks = self.others_have_tasks(nodes);
         let others_wait = || self.resources.memory.is_exhausted() && others_have_tasks();
         let preempted = nodes.stalls.until_preempted(host, cluster, others_wait);
+        let crowds_out_another = || resources.memory.crowds_out_another();
+        let confined =
+            nodes.stalls.until_confined(host, cluster, request.attempt, crowds_out_another);
         tokio::select! {
             biased;
             suspects = preempted => {
@@ -173,6 +179,7 @@ impl Aggregator {
             }
             done = task => done.inspect(|_| nodes.stalls.task_succeeded()),
             () = turn.until_recalled() => Err(AggregatorError::Busy),
+            () = confined, if !is_confined => Err(AggregatorError::Busy),
         }
     }
 
@@ -262,11 +269,11 @@ impl Aggregator {
         nodes: &Arc<Nodes>,
         segment: &Arc<Segment>,
         lost: &LostParts,
+        room: &Budget,
         counter: ByteCounter,
     ) -> Result<Done, AggregatorError> {
         let reader = self.resources.server_reader(request, self.others_have_tasks(nodes));
         let writer = self.resources.server_writer(request, 0);
-        let room = &self.resources.memory.windows;
         let progress = |bytes| counter.note_progress(bytes);
         let rebuilt =
             sheaf_store::rebuild_segment(segment, lost, &reader, &writer, room, progress).await?;

@@ -9,7 +9,10 @@ use sheaf_core::band::Band;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Blob, Group, Index, Manifest, Stripe};
 use sheaf_core::message::aggregator::Cell;
-use sheaf_core::message::job::{List, ListVersion, Listed, Listing, Node, NotMoved, Pull, Stale};
+use sheaf_core::message::job::{
+    CopyResult, Deliver, DeliverWindow, List, ListVersion, Listed, Listing, Node, NotMoved, Pull,
+    Stale,
+};
 use sheaf_core::message::watch::TaskKind;
 use sheaf_core::plan::NodeSet;
 use sheaf_core::testing::{attempt, cluster, object, segment};
@@ -35,6 +38,8 @@ enum Leader {
     Crawls,
     /// As slow to answer, but it lists 64 MiB at a time.
     Strides,
+    /// Its one rank has every byte, and takes parcels one at a time, so many milliseconds apart.
+    Takes(u64),
     Paused,
     HasLeftTheCall,
     Dead,
@@ -51,6 +56,13 @@ impl Leader {
                 let mut extents = Extents::default();
                 extents.push(ByteRange::new(start, until));
                 let listing = Listing { until, ranks: vec![(Rank(0), extents)] };
+                return Ok(Listed::Changed(ListVersion(1), listing));
+            }
+            Self::Takes(_) => {
+                let mut extents = Extents::default();
+                extents.push(incoming.request.range);
+                let ranks = vec![(Rank(0), extents)];
+                let listing = Listing { until: incoming.request.range.end, ranks };
                 return Ok(Listed::Changed(ListVersion(1), listing));
             }
             Self::Paused => pending().await,
@@ -74,6 +86,21 @@ impl Leader {
             bulk: vec![Bytes::from(vec![0; (end - start - 1) as usize])],
         }
     }
+}
+
+/// Lets `router` take parcels, if its leader does.
+fn taking_parcels(router: Router<Leader>) -> Router<Leader> {
+    let wire = Arc::new(tokio::sync::Mutex::new(()));
+    let take = move |leader: Arc<Leader>, _: Incoming<Deliver>| {
+        let wire = wire.clone();
+        async move {
+            let Leader::Takes(milliseconds) = *leader else { return Err(NotMoved::from(Stale)) };
+            let _wire = wire.lock().await;
+            tokio::time::sleep(Duration::from_millis(milliseconds)).await;
+            Ok(())
+        }
+    };
+    router.on(take).on(async |_, _: Incoming<DeliverWindow>| Ok(CopyResult::Unavailable))
 }
 
 fn start_aggregator() -> Host {
@@ -125,7 +152,7 @@ impl Run {
             if !matches!(leader, Leader::Dead) {
                 let listener = host.listen(&Address::Network(address.clone())).unwrap();
                 let router = Router::new(Arc::new(*leader)).on(Leader::list).on(Leader::pull);
-                let (service, host) = (router.build(), host.clone());
+                let (service, host) = (taking_parcels(router).build(), host.clone());
                 tokio::spawn(
                     async move { sheaf_net::serve(&host, listener, service, MINUTE).await },
                 );
@@ -255,6 +282,29 @@ async fn a_crawling_job_gives_its_only_turn_to_a_small_call() {
 async fn six_crawling_jobs_hold_up_no_large_call() {
     let (done_at, ended) = beside_crawling_jobs(6, 1 << 40).await;
     assert!(done_at < Duration::from_secs(2) && ended == 1, "{done_at:?}, {ended}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_with_a_slow_node_gives_up_its_windows_once_and_then_holds_up_no_other() {
+    let host = start_aggregator();
+    let load = |cell| Task::Load(Cell { range: ByteRange::new(0, 128 << 20), ..cell });
+    let slow = Run { goal: 1 << 40, ..Run::on(&host, &[Leader::Takes(400)]).await };
+    let quick = Run { goal: 1 << 40, ..Run::on(&host, &[Leader::Takes(8)]).await };
+    let slow_call = async {
+        assert_eq!(slow.task(1, load).await.unwrap_err(), AggregatorError::Busy);
+        slow.task(1, load).await.unwrap();
+    };
+    let quick_calls = async {
+        for call in 1..=3 {
+            host.sleep(Duration::from_secs(5)).await;
+            let began = host.now();
+            quick.task(call, load).await.unwrap();
+            let took = host.now() - began;
+            // Its 256 parcels alone take over 2 s.
+            assert!(took < Duration::from_secs(4), "call {call} took {took:?}");
+        }
+    };
+    tokio::join!(slow_call, quick_calls);
 }
 
 #[tokio::test(start_paused = true)]
