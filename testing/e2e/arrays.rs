@@ -131,12 +131,13 @@ pub fn cells_that_nobody_holds_are_inherited_only_from_the_same_arrays() {
 pub fn a_list_near_the_limit_is_saved_and_one_past_it_is_refused() {
     let rig = Rig::new();
     let blocks: Vec<_> =
-        (0..2049).map(|index| vector(&format!("tracer number {index:04}"), 1)).collect();
+        (0..65_537).map(|index| vector(&format!("tracer number {index:05}"), 1)).collect();
     rig.job(2, |job, _| {
         let views: Vec<_> = blocks.iter().map(|block| View::new(block, &[5i32])).collect();
-        refused(job.save("f", Checkpoint(1), &views), Status::Invalid);
+        let error = refused(job.save("f", Checkpoint(1), &views), Status::Invalid);
+        mentions(&error, &["65537 arrays, and the limit is 65536"]);
         (1..=3).for_each(|number| _ = job.save("f", Checkpoint(number), &views[1..]).unwrap());
-        assert_eq!(job.pin("f", None).unwrap().arrays.iter().count(), 2048);
+        assert_eq!(job.pin("f", None).unwrap().arrays.iter().count(), 65_536);
     });
     succeeds(&mut rig.sheaf("verify f"));
 }

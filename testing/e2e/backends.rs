@@ -78,6 +78,9 @@ in_both_formats! {
         checkpoints_that_were_gone_back_over_were_never_committed,
         a_number_that_is_used_again_is_another_checkpoint,
         going_back_needs_a_checkpoint_that_is_kept;
+    long_lists:
+        a_long_list_is_kept_with_each_of_many_checkpoints,
+        ranks_that_give_different_long_attributes_save_them_all;
     metadata:
         each_checkpoint_has_its_own_metadata_and_still_inherits_cells,
         metadata_that_is_wrong_or_differs_on_one_rank_is_refused_on_all;

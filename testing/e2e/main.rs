@@ -38,6 +38,7 @@ mod in_job;
 mod interfaces;
 mod joining;
 mod launcher;
+mod long_lists;
 mod looking;
 mod metadata;
 mod mount;

@@ -75,7 +75,7 @@ pub fn metadata_that_is_wrong_or_differs_on_one_rank_is_refused_on_all() {
         (|it| _ = it.array_mut("b").attribute("units", "K"), "no such array"),
         (|it| _ = it.attributes.set("b", "a\0b"), "null character"),
         (|it| _ = it.attributes.set("b", Value::Reals(Vec::new())), "has no numbers"),
-        (|it| _ = it.attributes.set("b", Value::Reals(vec![0.0; 20_000])), "the limit is"),
+        (|it| _ = it.attributes.set("b", Value::Reals(vec![0.0; 1 << 21])), "the limit is"),
     ];
     let rig = Rig::new();
     let outcomes = agreed(rig.job(3, |job, rank| {
@@ -94,7 +94,7 @@ pub fn metadata_that_is_wrong_or_differs_on_one_rank_is_refused_on_all() {
 #[test]
 fn metadata_near_the_limit_outlives_the_catalog() {
     let (rig, mut metadata) = (Rig::new(), metadata(1.0));
-    metadata.attributes.set("history", "x".repeat(130_000).as_str());
+    metadata.attributes.set("history", "x".repeat((16 << 20) - 100).as_str());
     rig.job(2, |job, _| (1..=3).for_each(|number| _ = save(job, number, &metadata).unwrap()));
     rig.destroy(sheaf_local::Role::Catalog.number(0));
     succeeds(&mut rig.sheaf("up ."));

@@ -20,8 +20,8 @@ use crate::export_turn::Turn;
 use crate::replacement::Replacement;
 
 const UNFINISHED: &[u8] = b"{ \"unfinished\": \"sheaf export has not ended. Run it again\" }\n";
-/// Far more than the longest list takes.
-const MAX_LENGTH: u64 = 16 << 20;
+/// More than the longest list takes.
+const MAX_LENGTH: u64 = 256 << 20;
 const STICKY: u32 = 0o1000;
 
 fn beside(image: &Path) -> PathBuf {

@@ -104,11 +104,12 @@ impl Args {
         let too_large = || format!("its file system cannot have a file of {}", Size(kept.size));
         let out = CheckedFile::new(image.file())?;
         out.set_length(kept.size).with_context(too_large)?;
+        let arrays = client.runtime.block_on(client.store.arrays(&self.file, kept))?;
         let bytes = self.copy(client, kept, out)?;
         // A number is used again if its file is removed and written anew. An attempt never is.
         let now = self.find(client, Some(kept.number))?;
         ensure!(now.attempt == kept.attempt, "{} was replaced while it was read", self.file);
-        array_list::publish(image, &kept.arrays)?;
+        array_list::publish(image, &arrays)?;
         Ok(bytes)
     }
 

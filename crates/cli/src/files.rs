@@ -1,13 +1,15 @@
 //! `sheaf ls`, `sheaf rm` and `sheaf verify`.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures::{StreamExt, stream};
 use serde::{Serialize, Serializer};
 use serde_json::json;
-use sheaf_coordinator::VerifyReport;
-use sheaf_core::arrays::{Array, ArrayMetadata, Attributes};
+use sheaf_coordinator::{StoreClient, VerifyReport};
+use sheaf_core::arrays::{Array, ArrayMetadata, Attributes, Contents};
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{Checkpoint, FileName, Report, SheafError, Status};
 use sheaf_local::CommandClient;
@@ -45,7 +47,7 @@ impl ListArgs {
             }
             None => client.runtime.block_on(client.store.files())?,
         };
-        let listing = Listing { files: files.into_iter().map(ListedFile::from).collect() };
+        let listing = client.runtime.block_on(Listing::of(&client.store, files));
         match &listing.files[..] {
             [file] if self.file.is_some() => {
                 self.output.print(&listing, format_args!("{listing}\n\n{}", file.reports()))
@@ -82,51 +84,83 @@ struct ListedCheckpoint {
     declared: u64,
     committed: String,
     report: Report,
-    arrays: Vec<ListedArray>,
-    #[serde(serialize_with = "as_map", skip_serializing_if = "Attributes::is_empty")]
-    attributes: Attributes,
+    #[serde(flatten, serialize_with = "as_arrays_and_attributes")]
+    contents: Contents,
+    /// Why the `contents` are not known.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    arrays_unreadable: Option<String>,
 }
 
 #[derive(Serialize, PartialEq)]
-struct ListedArray {
+struct ListedArray<'a> {
     #[serde(flatten)]
-    array: Array,
+    array: &'a Array,
     offset: u64,
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    dimensions: Vec<String>,
+    dimensions: &'a Vec<String>,
     #[serde(serialize_with = "as_map", skip_serializing_if = "Attributes::is_empty")]
-    attributes: Attributes,
+    attributes: &'a Attributes,
 }
 
 fn as_map<S: Serializer>(attributes: &Attributes, serializer: S) -> Result<S::Ok, S::Error> {
     attributes.for_json().serialize(serializer)
 }
 
-impl From<(FileName, File)> for ListedFile {
-    fn from((name, file): (FileName, File)) -> Self {
-        let list = |KeptCheckpoint { number, size, declared, time, report, arrays, .. }| {
-            let time = show::date(time);
-            let committed = humantime::format_rfc3339_seconds(time).to_string();
-            let attributes = arrays.metadata().attributes.clone();
-            let arrays = arrays.iter().map(|(array, offset)| {
-                let ArrayMetadata { dimensions, attributes } =
-                    arrays.metadata().array(&array.name).clone();
-                ListedArray { array: array.clone(), offset, dimensions, attributes }
+fn listed_arrays(contents: &Contents) -> impl Iterator<Item = ListedArray<'_>> {
+    contents.iter().map(|(array, offset)| {
+        let ArrayMetadata { dimensions, attributes } = contents.metadata().array(&array.name);
+        ListedArray { array, offset, dimensions, attributes }
+    })
+}
+
+fn as_arrays_and_attributes<S: Serializer>(
+    contents: &Contents,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    #[derive(Serialize)]
+    struct Listed<'a> {
+        arrays: Vec<ListedArray<'a>>,
+        #[serde(serialize_with = "as_map", skip_serializing_if = "Attributes::is_empty")]
+        attributes: &'a Attributes,
+    }
+    let attributes = &contents.metadata().attributes;
+    Listed { arrays: listed_arrays(contents).collect(), attributes }.serialize(serializer)
+}
+
+impl Listing {
+    async fn of(store: &StoreClient, files: BTreeMap<FileName, File>) -> Self {
+        /// Lists of arrays that are read at a time.
+        const AT_ONCE: usize = 16;
+        let kept = files.values().flat_map(|file| &file.checkpoints);
+        let listed = stream::iter(kept).map(|kept| ListedCheckpoint::of(store, kept));
+        let mut listed = listed.buffered(AT_ONCE);
+        let mut listing = Self { files: Vec::new() };
+        for (name, file) in &files {
+            let checkpoints = listed.by_ref().take(file.checkpoints.len()).collect().await;
+            let damaged = file.damaged.iter().map(|(number, why)| DamagedCheckpoint {
+                number: *number,
+                reason: why.message.clone(),
             });
-            ListedCheckpoint {
-                number,
-                size,
-                declared,
-                committed,
-                report,
-                arrays: arrays.collect(),
-                attributes,
-            }
-        };
-        let damaged =
-            |(number, why): (_, SheafError)| DamagedCheckpoint { number, reason: why.message };
-        let damaged = file.damaged.into_iter().map(damaged).collect();
-        Self { name, checkpoints: file.checkpoints.into_iter().map(list).collect(), damaged }
+            let damaged = damaged.collect();
+            listing.files.push(ListedFile { name: name.clone(), checkpoints, damaged });
+        }
+        listing
+    }
+}
+
+impl ListedCheckpoint {
+    async fn of(store: &StoreClient, kept: &KeptCheckpoint) -> Self {
+        // A checkpoint is listed even while its servers are down, or if it is damaged.
+        let contents = store.peek_arrays(kept).await;
+        Self {
+            number: kept.number,
+            size: kept.size,
+            declared: kept.declared,
+            committed: humantime::format_rfc3339_seconds(show::date(kept.time)).to_string(),
+            report: kept.report.clone(),
+            arrays_unreadable: contents.as_ref().err().map(|why| why.message.clone()),
+            contents: contents.unwrap_or_default(),
+        }
     }
 }
 
@@ -176,11 +210,16 @@ impl fmt::Display for Listing {
 impl ListedFile {
     /// Shows each list of arrays once, under the checkpoints that have it, and then their attributes.
     fn show_arrays(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let alike = self.checkpoints.chunk_by(|one, next| one.arrays == next.arrays);
-        for checkpoints in alike.filter(|checkpoints| !checkpoints[0].arrays.is_empty()) {
+        let are_alike = |one: &ListedCheckpoint, next: &ListedCheckpoint| {
+            listed_arrays(&one.contents).eq(listed_arrays(&next.contents))
+        };
+        let alike = self.checkpoints.chunk_by(are_alike);
+        for checkpoints in alike.filter(|checkpoints| !checkpoints[0].contents.is_empty()) {
             let numbers: Vec<_> = checkpoints.iter().map(|one| one.number.to_string()).collect();
             write!(formatter, "\n\nArrays in {} {}", self.name, numbers.join(", "))?;
-            for ListedArray { array, dimensions, attributes, .. } in &checkpoints[0].arrays {
+            for ListedArray { array, dimensions, attributes, .. } in
+                listed_arrays(&checkpoints[0].contents)
+            {
                 write!(formatter, "\n  {array}")?;
                 if !dimensions.is_empty() {
                     write!(formatter, " along {}", dimensions.join(", "))?;
@@ -188,9 +227,19 @@ impl ListedFile {
                 show_attributes(formatter, "    ", attributes)?;
             }
         }
-        for checkpoint in self.checkpoints.iter().filter(|it| !it.attributes.is_empty()) {
-            write!(formatter, "\n\nAttributes of {} {}", self.name, checkpoint.number)?;
-            show_attributes(formatter, "  ", &checkpoint.attributes)?;
+        for ListedCheckpoint { number, contents, arrays_unreadable, .. } in &self.checkpoints {
+            let attributes = &contents.metadata().attributes;
+            if !attributes.is_empty() {
+                write!(formatter, "\n\nAttributes of {} {number}", self.name)?;
+                show_attributes(formatter, "  ", attributes)?;
+            }
+            if let Some(why) = arrays_unreadable {
+                let name = &self.name;
+                write!(
+                    formatter,
+                    "\n\nWarning: the arrays of {name} {number} cannot be read: {why}"
+                )?;
+            }
         }
         Ok(())
     }

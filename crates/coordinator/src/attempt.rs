@@ -4,10 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use bytes::Bytes;
+use sheaf_core::arrays::Contents;
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::folder::{FilePolicy, Format};
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::numbers::Confirmers;
+use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{
     AttemptId, Checkpoint, Epoch, ObjectId, Report, ServerId, SheafError, Status, timeouts,
 };
@@ -57,6 +60,8 @@ pub struct Attempt<'a> {
     /// Set if its checkpoint must have a copy of all that it inherits. Writers share no stripe of
     /// this size.
     pub copies_inherited: Option<u64>,
+    /// The encoded list of arrays that goes with each manifest that it stores. None, unless they are set.
+    pub lists: Vec<Bytes>,
     /// The highest epoch that has been granted or written under.
     pub last_epoch: Epoch,
     /// Servers that answer, but get no more writes because their syncs have failed or been late.
@@ -96,6 +101,7 @@ impl<'a> Attempt<'a> {
             last_read: None,
             target: String::new(),
             copies_inherited: None,
+            lists: Vec::new(),
             yielding,
             last_epoch,
             avoided,
@@ -144,11 +150,44 @@ impl<'a> Attempt<'a> {
 
     /// Reads a manifest, and retries while the servers that hold it may yet come back.
     pub async fn manifest(&self, root: &Root) -> Result<Manifest, SheafError> {
-        let (reader, mut retries) = (self.context.reader(root), self.retry.start("manifest"));
+        let reader = self.context.reader(root);
+        self.read_patiently(|| reader.manifest(root)).await
+    }
+
+    /// Reads the arrays and attributes of `checkpoint`, in the manner of [`Self::manifest`].
+    pub async fn arrays(&self, checkpoint: &KeptCheckpoint) -> Result<Contents, SheafError> {
+        if checkpoint.root.list.is_none() {
+            // This needs no server, and must not be refused for a lack of them.
+            return Ok(checkpoint.arrays.0.clone());
+        }
+        let reader = self.context.reader(&checkpoint.root);
+        self.read_patiently(|| reader.arrays(checkpoint)).await
+    }
+
+    /// Has the next manifest that it stores take the list of arrays that is at `root`, if any is.
+    pub async fn carry_list(&mut self, root: &Root) -> Result<(), SheafError> {
+        self.lists.clear();
+        if root.list.is_some() {
+            let reader = self.context.reader(root);
+            self.lists = vec![self.read_patiently(|| reader.list(root)).await?];
+        }
+        Ok(())
+    }
+
+    /// The list that goes with the manifest at `index` of those that it stores together.
+    pub fn list(&self, index: usize) -> Bytes {
+        self.lists.get(index).cloned().unwrap_or_default()
+    }
+
+    async fn read_patiently<T, F: Future<Output = Result<T, SheafError>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<T, SheafError> {
+        let mut retries = self.retry.start("manifest");
         let read = async {
             loop {
-                match reader.manifest(root).await {
-                    Ok(manifest) => return Ok(manifest),
+                match read().await {
+                    Ok(found) => return Ok(found),
                     Err(error) => retries.wait_or_fail(error).await?,
                 }
             }

@@ -141,10 +141,14 @@ impl<'a> RunningCall<'a> {
                 let mut hold = self.hold(&file, number, saved_by).await?;
                 let load = hold
                     .with_checkpoint(self, |call, kept| call.load(summary.clone(), kept).boxed());
-                lease.during(load).await?;
+                let arrays = lease.during(load).await?;
                 let outcome = self.attempt.decide(Ok(self.attempt.report.clone())).await;
-                Ok(outcome.inspect(|report| events::loaded(self.attempt.id, &file, report)))
+                let outcome =
+                    outcome.inspect(|report| events::loaded(self.attempt.id, &file, report));
+                // Only the tree carries the list.
+                Ok(outcome.map(|recorded| Report { arrays, ..recorded }))
             }
+            Intent::Barrier => Ok(self.attempt.decide(Ok(Report::default())).await),
         }
     }
 
@@ -164,7 +168,7 @@ impl<'a> RunningCall<'a> {
         let lease = self.attempt.lease();
         let file = self.attempt.stored_name(&file).await?;
         let base = self.attempt.open(&file, Purpose::Save(number)).await?.pop();
-        arrays.check_room(self.attempt.keep())?;
+        self.attempt.lists = vec![sheaf_store::encode_list(&arrays)];
         if self.attempt.format() == Format::Flat && self.domains != Domains::Exchange {
             self.domains = Domains::Contiguous;
         }
@@ -173,17 +177,15 @@ impl<'a> RunningCall<'a> {
         // Pieces that add up to the whole file leave nothing to inherit, or else overlap.
         let inherits = inherit && summary.bytes < size;
         let inherited = base.as_ref().filter(|_| inherits);
-        let inherited =
-            inherited.filter(|base| arrays.is_empty() || base.arrays.layout() == arrays.layout());
         let save = async {
             let intent = SaveIntent { file: &file, size, arrays: &arrays, inherits };
             self.attempt.context.backend.begin_save(&mut self.attempt, intent).await?;
-            self.save_over(&file, summary, size, inherited).await
+            self.save_over(&file, summary, size, &arrays, inherited).await
         };
         let mut root = lease.during(save).await?;
         let base = base.map(|base| base.attempt);
         loop {
-            match self.attempt.commit_checkpoint(&file, base, root.clone(), arrays.clone()).await {
+            match self.attempt.commit_checkpoint(&file, base, root.clone()).await {
                 Err(refusal) if is_out_of_service(&refusal) => {
                     root = lease.during(self.attempt.confirm_anew(&root, refusal)).await?;
                 }
@@ -197,12 +199,20 @@ impl<'a> RunningCall<'a> {
         file: &FileName,
         summary: CallSummary,
         size: u64,
+        arrays: &Contents,
         base: Option<&KeptCheckpoint>,
     ) -> Result<Root, SheafError> {
         let Some(base) = base else { return self.save(summary, size, None).await };
         let mut hold = Hold::new(&self.attempt, file, base.clone());
         hold.with_checkpoint(self, |call, base| {
-            call.save(summary.clone(), size, Some(base)).boxed()
+            let summary = summary.clone();
+            let layout = arrays.layout();
+            async move {
+                // In another layout, inherited bytes would land in the wrong array.
+                let fits = layout.is_empty() || call.attempt.arrays(base).await?.layout() == layout;
+                call.save(summary, size, fits.then_some(base)).await
+            }
+            .boxed()
         })
         .await
     }
@@ -225,6 +235,8 @@ impl<'a> RunningCall<'a> {
         let ahead = self.attempt.context.backend.while_writing(self.attempt.id, &old);
         let (done, ()) = try_join(self.transfer(&tasks, Moves::All), ahead.map(Ok)).await?;
         self.fingerprints.checked = fingerprint;
+        let segments = done.iter().flat_map(|done| &done.segments);
+        self.attempt.report.shrinkage = segments.map(|segment| segment.shrinkage).sum();
         self.attempt.context.host.step(Step::Written).await;
 
         let saved = tasks.iter().zip(done).filter_map(|(task, done)| Some((task.cell()?, done)));
@@ -260,17 +272,22 @@ impl<'a> RunningCall<'a> {
         Ok(Hold::new(&self.attempt, file, found))
     }
 
+    /// Gives the checkpoint's arrays, if the call is one that asks for those.
     async fn load(
         &mut self,
         summary: CallSummary,
         kept: &KeptCheckpoint,
-    ) -> Result<(), SheafError> {
+    ) -> Result<Contents, SheafError> {
         (self.attempt.report.checkpoint, self.attempt.report.file_size) = (kept.number, kept.size);
         self.attempt.report.saved_by = Some(kept.attempt);
         summary.check_size(kept.size)?;
         if summary.bytes == 0 {
-            self.attempt.report.arrays = kept.arrays.clone();
-            return Ok(());
+            // Ranks that name the attempt have found the checkpoint before, and have its arrays.
+            if matches!(summary.intent, Intent::Load { saved_by: Some(_), .. }) {
+                return Ok(Contents::default());
+            }
+            self.attempt.report.has_list = kept.has_list();
+            return self.attempt.arrays(kept).await;
         }
         let image = self.attempt.manifest(&kept.root).await?;
         // The read may be running again after a repair. Each earlier pass has used up an epoch.
@@ -288,7 +305,7 @@ impl<'a> RunningCall<'a> {
             phases.transfer += self.attempt.report.phases.transfer;
         }
         self.attempt.report.phases = phases;
-        Ok(())
+        Ok(Contents::default())
     }
 
     fn planner(&self) -> Planner<'_> {

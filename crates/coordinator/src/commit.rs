@@ -1,7 +1,6 @@
 //! Recording an attempt's outcome in the catalog. The catalog's answer is the outcome, whatever was
 //! proposed: a rank that gave up may have recorded another one first.
 
-use sheaf_core::arrays::Contents;
 use sheaf_core::image::Root;
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{AttemptId, FileName, Outcome, Report, SheafError};
@@ -32,7 +31,6 @@ impl Attempt<'_> {
         file: &FileName,
         base: Option<AttemptId>,
         root: Root,
-        arrays: Contents,
     ) -> Outcome {
         let Report { checkpoint: number, file_size: size, bytes: declared, .. } = self.report;
         let (time, report) = (self.context.host.date(), self.report.clone());
@@ -44,7 +42,7 @@ impl Attempt<'_> {
             time,
             report,
             root,
-            arrays,
+            arrays: Default::default(),
             replaces: 0,
         };
         let report = self.context.backend.commit(self, file, base, new).await?;

@@ -152,7 +152,10 @@ impl Attempt<'_> {
         let (first, mut roots) = (self.new_object(), Vec::new());
         for (serial, manifest) in (0..).zip(manifests) {
             let object = ObjectId { serial, ..first };
-            let root = self.manifest_writer(object).root(manifest).await?;
+            let root = self
+                .manifest_writer(object)
+                .root_with(manifest, self.list(serial as usize))
+                .await?;
             roots.push(self.seal_root_ahead(root).await);
         }
         Ok(roots)

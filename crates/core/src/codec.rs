@@ -20,6 +20,12 @@ pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
     postcard::to_stdvec(value).expect("every sequence in Sheaf's types knows its length")
 }
 
+/// How many bytes [`encode`] gives.
+pub fn encoded_length<T: Serialize>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("every sequence in Sheaf's types knows its length")
+}
+
 /// Decodes exactly one `T`, allocating no more than a constant multiple of `bytes.len()`.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     match postcard::take_from_bytes(bytes) {

@@ -52,10 +52,13 @@ struct Blake3 {
 
 impl Hasher for Blake3 {
     fn write(&mut self, bytes: &[u8]) {
-        self.pending.extend_from_slice(bytes);
-        if self.pending.len() >= BATCH {
-            self.state.update(&self.pending);
-            self.pending.clear();
+        // In batches, or an attribute of megabytes would be copied whole.
+        for batch in bytes.chunks(BATCH) {
+            self.pending.extend_from_slice(batch);
+            if self.pending.len() >= BATCH {
+                self.state.update(&self.pending);
+                self.pending.clear();
+            }
         }
     }
 

@@ -13,7 +13,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::arrays::Contents;
 use crate::codec::at_most;
 use crate::image::{Blob, FileSpan, Root};
 use crate::records::{File, KeptCheckpoint};
@@ -302,7 +301,7 @@ impl KeptCheckpoint {
             time: 0,
             report: Report::default(),
             root,
-            arrays: Contents::default(),
+            arrays: Default::default(),
             replaces: 0,
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! catalog ─► manifest ─► bands of segments ─► index ─► entries ─► blobs
+//!         └► list of arrays
 //! ```
 //!
 //! Only declared bytes are stored, packed back to back; an entry's extents say where they belong.
@@ -14,14 +15,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::arrays::MAX_LIST_BYTES;
 use crate::band::{Band, Member, bands_within};
 use crate::codec::{at_most, checked};
+use crate::encoded::Encoded;
 use crate::extents::Extents;
 use crate::fingerprint::{Fingerprint, FingerprintKey};
 use crate::{AttemptId, Boot, ByteRange, Cluster, MAX_FILE_SIZE, ObjectId, ServerId};
 
 /// The most bytes that a window has, in any cluster.
-const MAX_WINDOW: u64 = Cluster::MAX_STRIPE * Cluster::MAX_WIDTH as u64;
+pub(crate) const MAX_WINDOW: u64 = Cluster::MAX_STRIPE * Cluster::MAX_WIDTH as u64;
 /// Several times the longest index, and hundreds of times the largest segment, that are written.
 const MAX_INDEX: u64 = 8 << 20;
 const MAX_SEGMENT: u64 = 1 << 40;
@@ -115,6 +118,8 @@ pub enum Blob {
     Groups(Vec<Group>),
     /// In a folder.
     File(FileSpan),
+    /// In either place, as blocks that are compressed. Only an entry's data can be so.
+    Encoded(Box<Encoded>),
 }
 
 checked! {
@@ -132,19 +137,55 @@ impl Default for Blob {
 }
 
 impl Blob {
-    /// How many bytes it has.
+    /// How many bytes a reader gets from it.
     pub fn length(&self) -> u64 {
         match self {
             Self::Groups(groups) => groups.iter().map(|group| u64::from(group.length)).sum(),
             Self::File(span) => span.length,
+            Self::Encoded(encoded) => encoded.plain_length(),
         }
+    }
+
+    /// The bytes that storage has of it, which are its own unless it is encoded.
+    pub fn stored(&self) -> &Self {
+        match self {
+            Self::Encoded(encoded) => &encoded.stored,
+            plain => plain,
+        }
+    }
+
+    /// As [`Self::stored`], for moving those bytes.
+    pub fn stored_mut(&mut self) -> &mut Self {
+        match self {
+            Self::Encoded(encoded) => &mut encoded.stored,
+            plain => plain,
+        }
+    }
+
+    /// About how much memory it takes beyond its own size.
+    pub fn footprint(&self) -> usize {
+        match self {
+            Self::Groups(groups) => {
+                let stripes = groups.iter().map(|group| size_of_val(&group.stripes[..]));
+                size_of_val(&groups[..]) + stripes.sum::<usize>()
+            }
+            Self::File(span) => size_of_val(&span.checksums[..]),
+            Self::Encoded(encoded) => {
+                let table = size_of::<Encoded>() + size_of_val(&encoded.blocks[..]);
+                table + encoded.stored.footprint()
+            }
+        }
+    }
+
+    fn is_plain_within(&self, most: u64) -> bool {
+        !matches!(self, Self::Encoded(_)) && self.length() <= most
     }
 
     /// Its groups. It has none if it is in a folder.
     pub fn groups(&self) -> &[Group] {
-        match self {
+        match self.stored() {
             Self::Groups(groups) => groups,
-            Self::File(_) => &[],
+            _ => &[],
         }
     }
 
@@ -155,9 +196,9 @@ impl Blob {
 
     /// The server and the object of each [`Part`] that it is in, perhaps more than once.
     pub fn places(&self) -> impl Iterator<Item = (ServerId, ObjectId)> {
-        let file = match self {
+        let file = match self.stored() {
             Self::File(span) => Some((Part::IN_FOLDER, span.object)),
-            Self::Groups(_) => None,
+            _ => None,
         };
         self.stripes().map(|stripe| (stripe.server, stripe.object)).chain(file)
     }
@@ -239,6 +280,8 @@ pub struct Segment {
     pub hull: ByteRange,
     /// How many bytes of the file it holds.
     pub bytes: u64,
+    /// How many fewer its entries take, by being [encoded](crate::encoded).
+    pub shrinkage: u64,
     /// Its entries.
     pub index: Index,
     /// Every part that its data or its index is in.
@@ -248,7 +291,8 @@ pub struct Segment {
 checked! {
     /// Its bytes fit in its hull, and its index in memory.
     segment: Segment => segment.bytes <= segment.hull.len().min(MAX_SEGMENT)
-        && !matches!(&segment.index, Index::Stored(blob) if blob.length() > MAX_INDEX)
+        && segment.shrinkage <= segment.bytes
+        && !matches!(&segment.index, Index::Stored(blob) if !blob.is_plain_within(MAX_INDEX))
 }
 
 impl Segment {
@@ -256,11 +300,7 @@ impl Segment {
     pub fn footprint(&self) -> usize {
         let index = match &self.index {
             Index::Inline(encoded) => encoded.len(),
-            Index::Stored(Blob::File(span)) => size_of_val(&span.checksums[..]),
-            Index::Stored(Blob::Groups(groups)) => {
-                let stripes = groups.iter().map(|group| size_of_val(&group.stripes[..]));
-                size_of_val(&groups[..]) + stripes.sum::<usize>()
-            }
+            Index::Stored(blob) => blob.footprint(),
         };
         size_of::<Self>() + index + size_of_val(&self.parts[..])
     }
@@ -288,6 +328,11 @@ impl Manifest {
         self.layers.len() <= MAX_LAYERS
             && self.layers.iter().all(is_sorted)
             && self.bands().all(Band::is_sound)
+    }
+
+    /// Whether any of its entries is encoded.
+    pub fn has_encoded_entries(&self) -> bool {
+        self.named().any(|segment| segment.shrinkage > 0)
     }
 
     /// Every band of every layer.
@@ -418,12 +463,18 @@ pub fn distinct_parts<'a>(manifests: &'a [Manifest], roots: &'a [Root]) -> Vec<&
     parts
 }
 
-/// Where a manifest is stored. This is all that the catalog knows of a checkpoint's bytes.
+/// Where a manifest is stored. This is all that the catalog knows of a checkpoint's contents.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Root {
     /// The encoded manifest.
     pub blob: Blob,
-    /// The parts that the blob is in.
+    /// The encoded list of the checkpoint's arrays and attributes, if it has any. It is apart from
+    /// the manifest, which maintenance and every read need, and which is often far shorter.
+    pub list: Option<Box<Blob>>,
+    /// See [`Manifest::has_encoded_entries`]. An earlier version must know without reading it.
+    pub has_encoded_entries: bool,
+    /// The parts that its blobs are in.
     pub parts: Vec<Part>,
     /// Every attempt whose objects the manifest names: what to spare while it cannot be read.
     pub attempts: BTreeSet<AttemptId>,
@@ -431,7 +482,18 @@ pub struct Root {
     pub dir: String,
 }
 
+checked! {
+    /// Neither of its blobs is encoded, and its list fits in memory.
+    root: Root => root.blob.is_plain_within(u64::MAX)
+        && root.list.as_ref().is_none_or(|list| list.is_plain_within(MAX_LIST_BYTES as u64))
+}
+
 impl Root {
+    /// The blob of the manifest, and then that of any list.
+    pub fn blobs(&self) -> impl Iterator<Item = &Blob> {
+        std::iter::once(&self.blob).chain(self.list.as_deref())
+    }
+
     /// Whether the two are one stored manifest, wherever each was found.
     pub fn is_same_manifest(&self, other: &Self) -> bool {
         self.blob == other.blob && self.parts == other.parts && self.attempts == other.attempts

@@ -12,6 +12,7 @@ pub mod digest;
 pub mod disk_health;
 pub mod draft;
 pub mod durable;
+pub mod encoded;
 mod error;
 pub mod etcd_start;
 pub mod extents;
@@ -57,4 +58,4 @@ pub use ids::{
     RunId, ServerId,
 };
 pub use range::{ByteRange, MAX_FILE_SIZE, Piece};
-pub use report::{Outcome, Phases, Report, Traffic};
+pub use report::{Outcome, Phases, Report, ReportLists, Traffic};

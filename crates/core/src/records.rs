@@ -207,16 +207,26 @@ pub struct KeptCheckpoint {
     pub time: u64,
     /// Where the time of its save went. No decision rests on it.
     pub report: Report,
-    /// Its manifest. Repair replaces this with one that describes the same bytes.
+    /// Its manifest and its list of arrays. Repair replaces this with one that describes the same.
     pub root: Root,
-    /// The arrays that it was saved as.
-    pub arrays: Contents,
+    /// Its arrays, if an earlier version saved it.
+    pub arrays: RecordedArrays,
     /// How many of the numbers just below its own were earlier closes of the same draft. It takes
     /// their place, so that all the closes of a draft count once for `keep`.
     pub replaces: u64,
 }
 
+/// A list of arrays in a checkpoint's record, where earlier versions kept it. It is empty if the list is at
+/// the [root](Root::list). `SegmentReader::arrays` finds either.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordedArrays(pub Contents);
+
 impl KeptCheckpoint {
+    /// Whether it has a list of arrays or attributes, in either place.
+    pub fn has_list(&self) -> bool {
+        self.root.list.is_some() || self.arrays != RecordedArrays::default()
+    }
+
     /// The lowest number that it [replaces](Self::replaces), or else its own.
     pub fn first_number(&self) -> Checkpoint {
         Checkpoint(self.number.0.saturating_sub(self.replaces))

@@ -20,10 +20,16 @@ pub struct Report {
     pub file_size: u64,
     /// The attempt that saved it. Unlike its number, this never recurs.
     pub saved_by: Option<AttemptId>,
-    /// Its arrays, if the call was a read of no bytes.
+    /// Its arrays, if the call was a read of no bytes. They are never stored with the report.
     pub arrays: Contents,
+    /// Whether the call has found any [`Self::arrays`] or attributes. A rank that learns the outcome from
+    /// the catalog has only this.
+    #[doc(hidden)]
+    pub has_list: bool,
     /// Bytes moved from or to the ranks.
     pub bytes: u64,
+    /// How many fewer bytes a save has stored than it was given, by compressing them.
+    pub shrinkage: u64,
     /// In how many pieces, once each rank had merged its own.
     pub pieces: u64,
     /// Time by phase, from the last rank's entry until just before the outcome was recorded.
@@ -41,6 +47,23 @@ pub struct Report {
     /// no application sees this. It is never stored.
     #[doc(hidden)]
     pub inventory: Option<Arc<Inventory>>,
+}
+
+/// The parts of a report that may be too long for one message.
+pub type ReportLists = (Contents, Option<Arc<Inventory>>);
+
+impl Report {
+    /// Leaves it without its lists.
+    #[doc(hidden)]
+    pub fn take_lists(&mut self) -> ReportLists {
+        (std::mem::take(&mut self.arrays), self.inventory.take())
+    }
+
+    /// Whether the call has found arrays which have not reached this process.
+    #[doc(hidden)]
+    pub fn lacks_list(&self) -> bool {
+        self.has_list && self.arrays == Contents::default()
+    }
 }
 
 /// Time by phase, as the coordinator saw it.

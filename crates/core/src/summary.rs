@@ -50,6 +50,8 @@ pub enum Intent {
         /// as a read in `SHEAF_FROM`, since the later call may fail or never come.
         only_finds: bool,
     },
+    /// Do nothing. It succeeds only if no rank has refused, so all learn that all have what they need.
+    Barrier,
 }
 
 checked! {
@@ -76,6 +78,7 @@ impl fmt::Display for Intent {
             Self::Load { file, number: None, .. } => {
                 write!(formatter, "reads the newest checkpoint of {file}")
             }
+            Self::Barrier => write!(formatter, "has only looked for a checkpoint"),
         }
     }
 }

@@ -46,6 +46,7 @@ pub fn segment(serial: u32, hull: ByteRange, bytes: u64) -> Arc<Segment> {
         id,
         hull,
         bytes,
+        shrinkage: 0,
         index: Index::Inline(Default::default()),
         parts: Vec::new(),
     })

@@ -27,7 +27,14 @@ fn band(number: u64) -> Band {
     let groups = vec![Group { length: 1 << 17, stripe_length: 1 << 16, stripes }];
     let (hull, index) =
         (ByteRange::at(number * SEGMENT_BYTES, SEGMENT_BYTES), Index::Stored(Blob::Groups(groups)));
-    Band::whole(Arc::new(Segment { id: object, hull, bytes: SEGMENT_BYTES, index, parts }))
+    Band::whole(Arc::new(Segment {
+        id: object,
+        hull,
+        bytes: SEGMENT_BYTES,
+        shrinkage: 0,
+        index,
+        parts,
+    }))
 }
 
 fn measure<T>(name: &str, work: impl Fn() -> T) {

@@ -4,8 +4,32 @@ use prost::Message;
 use sheaf_core::arrays::{Array, Contents, Element, MAX_ARRAYS, Order};
 use sheaf_core::codec::Malformed;
 
+use crate::Stored;
 use crate::fields::{decode_list, encode_list};
-use crate::metadata::{MetadataSchema, decode_metadata};
+use crate::metadata::{MetadataSchema, decode_metadata, encode_metadata};
+
+#[derive(Message)]
+pub struct ContentsSchema {
+    /// A list of [`ArraySchema`], in the order of their names.
+    #[prost(bytes = "vec", tag = 1)]
+    arrays: Vec<u8>,
+    #[prost(message, optional, tag = 2)]
+    metadata: Option<MetadataSchema>,
+}
+
+impl Stored for Contents {
+    const NAME: &str = "list of arrays";
+    const KIND: u8 = b'V';
+    type Schema = ContentsSchema;
+
+    fn to_schema(&self) -> ContentsSchema {
+        ContentsSchema { arrays: encode_arrays(self), metadata: encode_metadata(self.metadata()) }
+    }
+
+    fn from_schema(list: ContentsSchema) -> Result<Self, Malformed> {
+        decode_arrays(&list.arrays, list.metadata)
+    }
+}
 
 #[derive(Message)]
 struct ArraySchema {

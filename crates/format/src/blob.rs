@@ -158,14 +158,28 @@ pub struct RootSchema {
     /// A list of [`AttemptSchema`].
     #[prost(bytes = "vec", tag = 4)]
     attempts: Vec<u8>,
+    /// A list of [`GroupSchema`], which hold the list of arrays.
+    #[prost(bytes = "vec", optional, tag = 5)]
+    list: Option<Vec<u8>>,
+    #[prost(bool, tag = 6)]
+    has_encoded_entries: bool,
+}
+
+/// The least version of a record that has these `roots`. An earlier reader must refuse the whole record. It
+/// would otherwise drop a list that it does not know, or let a checkpoint expire that it cannot read.
+pub fn version_with<'a>(roots: impl IntoIterator<Item = &'a Root>) -> u8 {
+    let needs_second = |root: &Root| root.list.is_some() || root.has_encoded_entries;
+    if roots.into_iter().any(needs_second) { 2 } else { 1 }
 }
 
 impl From<&Root> for RootSchema {
-    fn from(Root { blob, parts, attempts, dir: _ }: &Root) -> Self {
+    fn from(Root { blob, list, has_encoded_entries, parts, attempts, dir: _ }: &Root) -> Self {
         let default = DefaultObject(parts.first().map(|part| part.object));
         Self {
             default_object: default.0.map(Into::into),
             blob: encode_blob(blob, default),
+            list: list.as_ref().map(|list| encode_blob(list, default)),
+            has_encoded_entries: *has_encoded_entries,
             parts: encode_parts(parts, default),
             attempts: encode_list(attempts.iter().copied().map(AttemptSchema::from)),
         }
@@ -178,8 +192,11 @@ impl TryFrom<RootSchema> for Root {
     fn try_from(root: RootSchema) -> Result<Self, Malformed> {
         let default = DefaultObject(root.default_object.map(Into::into));
         let attempt = |attempt: AttemptSchema| AttemptId::try_from(attempt);
-        Ok(Self {
+        let list = root.list.map(|list| decode_blob(&list, default)).transpose()?;
+        checked(Self {
             blob: decode_blob(&root.blob, default)?,
+            list: list.map(Box::new),
+            has_encoded_entries: root.has_encoded_entries,
             parts: decode_parts(&root.parts, default)?,
             attempts: decode_list(&root.attempts, UNLIMITED, attempt)?.into_iter().collect(),
             dir: String::new(),

@@ -7,6 +7,7 @@ use sheaf_core::draft::DraftOrigin;
 use sheaf_core::folder::Description;
 use sheaf_core::records::File;
 
+use crate::blob::version_with;
 use crate::catalog::FileSchema;
 use crate::fields::{UNLIMITED, decode_list, encode_list};
 use crate::ids::ObjectSchema;
@@ -42,7 +43,12 @@ struct OriginSchema {
 impl Stored for Description {
     const NAME: &str = "description of a checkpoint";
     const KIND: u8 = b'N';
+    const VERSION: u8 = 2;
     type Schema = DescriptionSchema;
+
+    fn least_version(&self) -> u8 {
+        version_with([&self.checkpoint.root])
+    }
 
     fn to_schema(&self) -> DescriptionSchema {
         let file = File {

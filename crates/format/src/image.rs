@@ -9,9 +9,10 @@ use sheaf_core::band::{Band, Member};
 use sheaf_core::codec::Malformed;
 use sheaf_core::extents::Extents;
 use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
-use sheaf_core::image::{Entry, Index, MAX_LAYERS, Manifest, Segment};
+use sheaf_core::image::{Blob, Entry, Index, MAX_LAYERS, Manifest, Segment};
 
 use crate::blob::{DefaultObject, decode_blob, decode_parts, encode_blob, encode_parts};
+use crate::encoded::{BlocksSchema, decode_blocks, encode_blocks};
 use crate::fields::{
     UNLIMITED, checked, decode_list, decode_list_from, encode_list, optional, required,
 };
@@ -35,7 +36,12 @@ struct LayerSchema {
 impl Stored for Manifest {
     const NAME: &str = "manifest";
     const KIND: u8 = b'M';
+    const VERSION: u8 = 2;
     type Schema = ManifestSchema;
+
+    fn least_version(&self) -> u8 {
+        if self.has_encoded_entries() { 2 } else { 1 }
+    }
 
     fn to_schema(&self) -> ManifestSchema {
         let layer = |bands: &Vec<Band>| LayerSchema {
@@ -153,6 +159,8 @@ struct SegmentSchema {
     /// A list of parts.
     #[prost(bytes = "vec", tag = 6)]
     parts: Vec<u8>,
+    #[prost(uint64, tag = 7)]
+    shrinkage: u64,
 }
 
 #[derive(Oneof)]
@@ -166,12 +174,13 @@ enum IndexPlace {
 }
 
 impl From<&Segment> for SegmentSchema {
-    fn from(Segment { id, hull, bytes, index, parts }: &Segment) -> Self {
+    fn from(Segment { id, hull, bytes, shrinkage, index, parts }: &Segment) -> Self {
         let default = DefaultObject(Some(*id));
         Self {
             id: Some((*id).into()),
             hull: Some((*hull).into()),
             bytes: *bytes,
+            shrinkage: *shrinkage,
             index: Some(match index {
                 Index::Inline(encoded) => IndexPlace::Inline(encoded.to_vec()),
                 Index::Stored(blob) => IndexPlace::Stored(encode_blob(blob, default)),
@@ -191,6 +200,7 @@ impl TryFrom<SegmentSchema> for Segment {
             id,
             hull: required(segment.hull, "hull")?,
             bytes: segment.bytes,
+            shrinkage: segment.shrinkage,
             index: match required(segment.index, "index")? {
                 IndexPlace::Inline(encoded) => Index::Inline(encoded.into()),
                 IndexPlace::Stored(groups) => Index::Stored(decode_blob(&groups, default)?),
@@ -237,9 +247,12 @@ struct EntrySchema {
     /// [`Extents`] has the same bytes in memory. If that changes, convert here.
     #[prost(bytes = "vec", tag = 1)]
     extents: Vec<u8>,
-    /// A list of the groups that hold those ranges, back to back.
+    /// A list of the groups that hold those ranges back to back, or else the blocks.
     #[prost(bytes = "vec", tag = 2)]
     data: Vec<u8>,
+    /// Absent if the entry is plain.
+    #[prost(message, optional, tag = 3)]
+    blocks: Option<BlocksSchema>,
 }
 
 impl From<&[Entry]> for IndexSchema {
@@ -248,7 +261,8 @@ impl From<&[Entry]> for IndexSchema {
         let default = DefaultObject(first.map(|(_, object)| object));
         let entries = entries.iter().map(|Entry { extents, data }| EntrySchema {
             extents: extents.encoded().to_vec(),
-            data: encode_blob(data, default),
+            data: encode_blob(data.stored(), default),
+            blocks: encode_blocks(data),
         });
         Self { default_object: default.0.map(Into::into), entries: encode_list(entries) }
     }
@@ -256,13 +270,22 @@ impl From<&[Entry]> for IndexSchema {
 
 /// Encodes a segment's index from borrowed entries. `Vec<Entry>` decodes it.
 pub fn encode_index(entries: &[Entry]) -> Vec<u8> {
-    with_header::<Vec<Entry>>(&entries.into())
+    with_header::<Vec<Entry>>(version_of_index(entries), &entries.into())
+}
+
+fn version_of_index(entries: &[Entry]) -> u8 {
+    if entries.iter().any(|entry| matches!(entry.data, Blob::Encoded(_))) { 2 } else { 1 }
 }
 
 impl Stored for Vec<Entry> {
     const NAME: &str = "index";
     const KIND: u8 = b'I';
+    const VERSION: u8 = 2;
     type Schema = IndexSchema;
+
+    fn least_version(&self) -> u8 {
+        version_of_index(self)
+    }
 
     fn to_schema(&self) -> IndexSchema {
         self.as_slice().into()
@@ -272,8 +295,8 @@ impl Stored for Vec<Entry> {
     fn from_schema(index: IndexSchema) -> Result<Self, Malformed> {
         let default = DefaultObject(index.default_object.map(Into::into));
         let entries = decode_list(&index.entries, UNLIMITED, |entry: EntrySchema| {
-            let (extents, data) = (entry.extents, decode_blob(&entry.data, default)?);
-            checked(Entry { extents: Extents::decode(extents)?, data })
+            let data = decode_blocks(entry.blocks, decode_blob(&entry.data, default)?)?;
+            checked(Entry { extents: Extents::decode(entry.extents)?, data })
         })?;
         let precedes = |a: &Entry, b: &Entry| a.extents.hull().end <= b.extents.hull().start;
         let is_sound = !entries.is_empty() && entries.is_sorted_by(precedes);

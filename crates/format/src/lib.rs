@@ -14,6 +14,7 @@
 //! | kind | value | module |
 //! | --- | --- | --- |
 //! | `M`, `I` | a manifest, and a segment's index | `image` |
+//! | `V` | a checkpoint's list of arrays and attributes | `arrays` |
 //! | `F`, `O`, `R`, `J`, `D`, `H`, `L` | the catalog's records | `catalog` |
 //! | `Y` | one of those, with a checksum | [`checked`] |
 //! | `N` | the description of a checkpoint in a folder | [`folder`] |
@@ -23,6 +24,7 @@ mod arrays;
 mod blob;
 mod catalog;
 pub mod checked;
+mod encoded;
 mod fields;
 pub mod folder;
 mod ids;
@@ -72,10 +74,16 @@ pub trait Stored: Sized {
     const NAME: &'static str;
     /// Tells it from every other stored value. A letter is never reused.
     const KIND: u8;
-    /// Raised only when an older reader, which skips unknown fields, would misread the value.
+    /// The latest version. It is raised only when an older reader, which skips unknown fields, would misread
+    /// some values.
     const VERSION: u8 = 1;
     /// Its stored form.
     type Schema: Message + Default;
+
+    /// The earliest version whose readers get this value right, which is the one that it is stored with.
+    fn least_version(&self) -> u8 {
+        1
+    }
 
     /// Converts it to its stored form.
     fn to_schema(&self) -> Self::Schema;
@@ -88,7 +96,7 @@ pub trait Stored: Sized {
 
     /// The bytes to store. Equal values give equal bytes.
     fn encode(&self) -> Vec<u8> {
-        with_header::<Self>(&self.to_schema())
+        with_header::<Self>(self.least_version(), &self.to_schema())
     }
 
     /// Reads what this version of Sheaf, or any since 0.3, has stored.
@@ -124,8 +132,8 @@ fn decode_from<T: Stored>(mut bytes: impl Buf) -> Result<T, FormatError> {
     }
 }
 
-fn with_header<T: Stored>(schema: &T::Schema) -> Vec<u8> {
-    let header = [MAGIC, T::KIND, T::VERSION];
+fn with_header<T: Stored>(version: u8, schema: &T::Schema) -> Vec<u8> {
+    let header = [MAGIC, T::KIND, version];
     let mut bytes = Vec::with_capacity(header.len() + schema.encoded_len());
     bytes.extend(header);
     schema.encode(&mut bytes).expect("a vector grows as needed");

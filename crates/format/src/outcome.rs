@@ -9,11 +9,10 @@ use prost::{Message, Oneof};
 use sheaf_core::codec::Malformed;
 use sheaf_core::{Call, Checkpoint, Outcome, Phases, Report, SheafError, Status, Traffic};
 
-use crate::arrays::{decode_arrays, encode_arrays};
 use crate::fields::{nanoseconds, optional, required};
 use crate::ids::AttemptSchema;
-use crate::metadata::{MetadataSchema, encode_metadata};
 
+/// Earlier versions kept the arrays that a read had found in tags 4 and 7. Only that read's job needs them.
 #[derive(Message)]
 pub struct ReportSchema {
     #[prost(uint64, tag = 1)]
@@ -22,15 +21,12 @@ pub struct ReportSchema {
     file_size: u64,
     #[prost(message, optional, tag = 3)]
     saved_by: Option<AttemptSchema>,
-    /// A list of arrays.
-    #[prost(bytes = "vec", tag = 4)]
-    arrays: Vec<u8>,
     #[prost(uint64, tag = 5)]
     bytes: u64,
     #[prost(message, optional, tag = 6)]
     metrics: Option<MetricsSchema>,
-    #[prost(message, optional, tag = 7)]
-    metadata: Option<MetadataSchema>,
+    #[prost(bool, tag = 8)]
+    has_list: bool,
 }
 
 /// Figures that are only ever shown.
@@ -56,6 +52,8 @@ struct MetricsSchema {
     slowest_node: Option<String>,
     #[prost(uint64, tag = 10)]
     slowest_bytes_per_second: u64,
+    #[prost(uint64, tag = 11)]
+    shrinkage: u64,
 }
 
 impl From<&Report> for ReportSchema {
@@ -65,8 +63,7 @@ impl From<&Report> for ReportSchema {
             checkpoint: report.checkpoint.0,
             file_size: report.file_size,
             saved_by: report.saved_by.map(Into::into),
-            arrays: encode_arrays(&report.arrays),
-            metadata: encode_metadata(report.arrays.metadata()),
+            has_list: report.has_list,
             bytes: report.bytes,
             metrics: Some(MetricsSchema {
                 pieces: report.pieces,
@@ -79,6 +76,7 @@ impl From<&Report> for ReportSchema {
                 rebuilt_segments: report.rebuilt,
                 slowest_node,
                 slowest_bytes_per_second: slowest_rate.unwrap_or(0),
+                shrinkage: report.shrinkage,
             }),
         }
     }
@@ -93,8 +91,10 @@ impl TryFrom<ReportSchema> for Report {
             checkpoint: Checkpoint(report.checkpoint),
             file_size: report.file_size,
             saved_by: optional(report.saved_by, "attempt")?,
-            arrays: decode_arrays(&report.arrays, report.metadata)?,
+            arrays: Default::default(),
+            has_list: report.has_list,
             bytes: report.bytes,
+            shrinkage: metrics.shrinkage,
             pieces: metrics.pieces,
             phases: Phases {
                 plan: Duration::from_nanos(metrics.plan_nanoseconds),

@@ -57,6 +57,8 @@ pub enum CallArguments<'a> {
     },
     /// Read this very checkpoint.
     LoadPinned(&'a Pinned),
+    /// Do nothing, but learn that no rank has refused.
+    Barrier,
     /// Save to a draft, or read from one. The library has made the arguments itself.
     Draft(&'a Intent),
 }
@@ -96,6 +98,7 @@ impl CallArguments<'_> {
                 saved_by: *saved_by,
                 only_finds: false,
             }),
+            Self::Barrier => Ok(Intent::Barrier),
             Self::Draft(intent) => Ok(intent.clone()),
         }
     }

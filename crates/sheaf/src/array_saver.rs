@@ -15,10 +15,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use parking_lot::Mutex;
 use sheaf_core::arrays::{Arrangement, Contents, Declaration, Inventory, Metadata, Rows, Survey};
 use sheaf_core::digest::Digest;
-use sheaf_core::{Checkpoint, Outcome, Rank, Report, SheafError, Status};
+use sheaf_core::{Checkpoint, Outcome, Rank, Report, SheafError};
 
 use crate::blocks::{RankBlocks, call_with_rows, ensure_room_for_blocks};
 use crate::fills::Fills;
+use crate::paging::lists_lacking;
 use crate::{CallArguments, Member};
 
 /// How many different lists a rank can save by turns without guessing wrongly.
@@ -192,9 +193,12 @@ impl Save<'_> {
         if report.saved_by.is_some() {
             return Ok(Reply::Saved(Box::new(report)));
         }
-        // Only the catalog's answer lacks the inventory, and it is asked only once the run is lost.
-        let lost =
-            || Status::PeerLost.because("a node was lost while the ranks compared their arrays");
-        report.inventory.map(Reply::CallAgain).ok_or_else(lost)
+        match report.inventory {
+            Some(job) => Ok(Reply::CallAgain(job)),
+            // The other ranks are about to make the next call, and learn of the error there.
+            None => {
+                Err(self.member.refuse(lists_lacking()).await.err().unwrap_or_else(lists_lacking))
+            }
+        }
     }
 }

@@ -37,6 +37,7 @@ mod loan;
 mod log;
 mod member;
 mod memory;
+mod paging;
 mod permits;
 mod pinned;
 mod settings;

@@ -19,7 +19,7 @@ use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
 use sheaf_core::table::{BadPiece, Overlaps, Table};
 use sheaf_core::tree::{RankAction, RankEvent, RankProtocol};
 use sheaf_core::{
-    AttemptId, MAX_FILE_SIZE, Outcome, Piece, Rank, RunId, SheafError, Status, timeouts,
+    AttemptId, Call, MAX_FILE_SIZE, Outcome, Piece, Rank, RunId, SheafError, Status, timeouts,
 };
 use sheaf_net::{Backoff, InjectedBug, JoinHandle, Link, LinkError, Service, Step, ensure_room};
 use xxhash_rust::xxh3::xxh3_128;
@@ -28,6 +28,7 @@ use crate::leader::Leader;
 use crate::leader_names::LeaderNames;
 use crate::loan::{Lender, LoanAccess, copy_overlaps};
 use crate::log::warn_of_short_lease;
+use crate::paging::{Pages, receive_outcome};
 use crate::worker::Worker;
 use crate::{CallArguments, RankMemory, Settings};
 
@@ -55,6 +56,7 @@ pub struct Member {
     link: Link,
     lender: Arc<Lender>,
     worker: Arc<Worker>,
+    pages: Arc<Pages>,
     /// Whether its job has a whole aggregator on each node, whose work and memory its ranks can share.
     may_work: bool,
     /// Whether the application goes on computing during calls, and so needs its cores.
@@ -84,8 +86,10 @@ impl Member {
         let worker = Worker::new(&context.host, context.cluster.clone(), lender.clone());
         let name = sheaf_core::codec::encode(&(scope, &settings.job, &settings.node));
         let names = LeaderNames::new(xxh3_128(&name));
+        let pages = Pages::new(&context.cluster);
+        let service = lender.service(&pages.service(&worker.service()));
         let (link, Welcome { run, file_settings }, leader) =
-            greet_leader(&context, settings, names, lender.service(&worker.service())).await?;
+            greet_leader(&context, settings, names, service).await?;
         let Settings { rank, size, .. } = *settings;
         let mut member = Self {
             may_work: context.cluster.aggregators.is_empty() && settings.memory_group.is_none(),
@@ -96,6 +100,7 @@ impl Member {
             link,
             lender,
             worker,
+            pages,
             is_in_background: false,
             offered: None,
             last_pieces: None,
@@ -157,7 +162,7 @@ impl Member {
             Err(error) => return self.enter(Some(Err(error))).await,
         };
         let access = match summary.intent {
-            Intent::Save { .. } | Intent::SaveArrays { .. } => LoanAccess::Read,
+            Intent::Save { .. } | Intent::SaveArrays { .. } | Intent::Barrier => LoanAccess::Read,
             Intent::Load { .. } => LoanAccess::Write,
         };
         self.offer_cores(summary.bytes).await;
@@ -200,7 +205,7 @@ impl Member {
         let (size, overlaps) = match intent {
             Intent::Save { size, .. } => (size, Overlaps::Refuse),
             Intent::SaveArrays { .. } => (MAX_FILE_SIZE, Overlaps::Refuse),
-            Intent::Load { .. } => (MAX_FILE_SIZE, Overlaps::Allow),
+            Intent::Load { .. } | Intent::Barrier => (MAX_FILE_SIZE, Overlaps::Allow),
         };
         // The old table is dropped before a new one is built.
         let repeated = self
@@ -266,7 +271,7 @@ impl Member {
                     return outcome;
                 }
                 RankAction::AskLeader(call) => {
-                    let answer = self.link.call(&Enter { call, summary: summary.take() }).await;
+                    let answer = self.ask_leader(call, summary.take()).await;
                     let lost =
                         |error| format!("rank {} lost its node's leader: {error}", self.rank);
                     answer
@@ -291,6 +296,18 @@ impl Member {
             };
             action = self.protocol.handle(event)?;
         }
+    }
+
+    async fn ask_leader(
+        &self,
+        call: Call,
+        summary: Option<SummaryResult>,
+    ) -> Result<Outcome, LinkError> {
+        let summary = summary.map(|summary| self.pages.send_summary(call, summary));
+        let sent = self.link.call(&Enter { call, summary }).await;
+        self.pages.clear();
+        let ask = |page| async move { self.link.call(&page).await.ok().flatten() };
+        Ok(receive_outcome(call, sent?, ask).await)
     }
 
     /// Leaves the job. If other ranks go on to make a call, it fails with [`Status::PeerLost`].

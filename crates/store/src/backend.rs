@@ -8,11 +8,17 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::try_join;
+use sheaf_core::arrays::Contents;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Blob, Entry, Index, Manifest, Part, Root, Segment};
+use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
 use sheaf_format::{Stored, encode_index};
-use sheaf_net::Buffer;
+use sheaf_net::{Buffer, ensure_room};
+
+/// About how many times its encoding a list of arrays takes in memory, if its items are as short as usual.
+pub const LIST_EXPANSION: usize = 8;
 
 /// Reads what a [`SegmentWriter`] of the same backend has stored. No byte comes back unchecked.
 #[async_trait]
@@ -52,6 +58,28 @@ pub trait SegmentReader: Send + Sync {
     /// The manifest at `root`.
     async fn manifest(&self, root: &Root) -> Result<Manifest, SheafError> {
         decode_manifest(&self.read_whole(&root.blob).await?)
+    }
+
+    /// The encoded list of arrays at `root`, which is empty if there is none.
+    async fn list(&self, root: &Root) -> Result<Bytes, SheafError> {
+        let Some(list) = root.list.as_deref() else { return Ok(Bytes::new()) };
+        // Not by `read_whole`, which may take an attribute of many zeros for a hole in the file.
+        let all = ByteRange::at(0, list.length());
+        let entry = Entry { extents: Extents::from_iter([all]), data: list.clone() };
+        let chunks = self.read_entry(&entry, all, None).await?;
+        ensure_room(all.len() as usize)?;
+        Ok(chunks.concat().into())
+    }
+
+    /// The arrays and attributes of `checkpoint`.
+    async fn arrays(&self, checkpoint: &KeptCheckpoint) -> Result<Contents, SheafError> {
+        if checkpoint.root.list.is_none() {
+            return Ok(checkpoint.arrays.0.clone());
+        }
+        let list = self.list(&checkpoint.root).await?;
+        let room = ensure_room(list.len() * LIST_EXPANSION);
+        room.map_err(|error| error.needed_for("a checkpoint's list of arrays"))?;
+        Contents::decode(&list).map_err(|error| Status::Corrupt.because(error.to_string()))
     }
 
     /// The entries of `segment`.
@@ -111,26 +139,48 @@ pub trait SegmentWriter: Send + Sync {
         };
         let parts = [older, &self.close().await?].concat();
         let hulls = entries.iter().map(|entry| entry.extents.hull());
+        let shrinkage = |Entry { data, .. }: &Entry| data.length() - data.stored().length();
         Ok(Arc::new(Segment {
             id: self.object(),
             hull: hulls
                 .reduce(|first, last| ByteRange::new(first.start, last.end))
                 .unwrap_or_default(),
             bytes: entries.iter().map(|entry| entry.extents.bytes()).sum(),
+            shrinkage: entries.iter().map(shrinkage).sum(),
             index,
             parts: used_by(entries.iter().map(|entry| &entry.data).chain([&stored]), parts),
         }))
     }
 
-    /// Stores a manifest, unless it is one that no reader would accept.
+    /// Stores the manifest of a checkpoint that has no arrays.
     async fn root(&self, manifest: &Manifest) -> Result<Root, SheafError> {
+        self.root_with(manifest, Bytes::new()).await
+    }
+
+    /// Stores a manifest, unless it is one that no reader would accept, and an [encoded](encode_list) `list`.
+    async fn root_with(&self, manifest: &Manifest, list: Bytes) -> Result<Root, SheafError> {
         if !manifest.is_sound() {
             return Err(Status::Corrupt.because("the new manifest would not be readable"));
         }
-        let blob = self.put(manifest.encode().into()).await?;
-        let parts = used_by([&blob], self.close().await?);
-        Ok(Root { blob, parts, attempts: manifest.attempts(), dir: String::new() })
+        let put_list = async {
+            if list.is_empty() { Ok(None) } else { self.put(list).await.map(Box::new).map(Some) }
+        };
+        let (blob, list) = try_join(self.put(manifest.encode().into()), put_list).await?;
+        let mut root = Root {
+            blob,
+            list,
+            has_encoded_entries: manifest.has_encoded_entries(),
+            attempts: manifest.attempts(),
+            ..Root::default()
+        };
+        root.parts = used_by(root.blobs(), self.close().await?);
+        Ok(root)
     }
+}
+
+/// What is stored of these `arrays`. That is nothing for a checkpoint of plain pieces.
+pub fn encode_list(arrays: &Contents) -> Bytes {
+    if *arrays == Contents::default() { Bytes::new() } else { arrays.encode().into() }
 }
 
 pub(crate) fn decode_manifest(bytes: &[u8]) -> Result<Manifest, SheafError> {

@@ -18,7 +18,7 @@ mod storage;
 #[cfg(test)]
 mod testing;
 
-pub use backend::{SegmentReader, SegmentWriter, used_by};
+pub use backend::{LIST_EXPANSION, SegmentReader, SegmentWriter, encode_list, used_by};
 pub use folder::{Checkpoints, Folder, JobFile, JobFiles, Refusal, Save, StoredDraft, Voucher};
 pub use folder::{is_incomplete_array_list, read_array_list, write_array_list};
 pub use image::{Image, StoredWindow, fill_window, filling_footprint};

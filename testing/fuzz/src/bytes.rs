@@ -89,7 +89,7 @@ const DECODERS: &[fn(&[u8])] = decoders! {
         job::Greet, job::JoinTree, job::Attach, job::Arrive, job::Describe, job::Enter, job::CallStarted,
         job::TakeCensus, job::RunLost, job::Leave, job::List, job::Pull, job::Deliver, job::PingRanks,
         job::PullWindow, job::DeliverWindow, job::CopyShared, job::Reattach, job::PingLeader,
-        job::RollCall, rank::OfferCores, rank::RunStrand, rank::StrandProgress, rank::FillWindow,
+        job::RollCall, job::FetchPage, rank::OfferCores, rank::RunStrand, rank::StrandProgress, rank::FillWindow,
         aggregator::Appoint, aggregator::IntroduceMember, aggregator::PassOn, aggregator::FindMembersLateFile,
         aggregator::FindLateFile,
         post::HandOver, post::Relay, post::PaintRank, post::ClearRank,
@@ -112,6 +112,7 @@ fn stored<T: Stored + PartialEq>(body: &[u8]) {
 const STORED: &[fn(&[u8])] = &[
     stored::<Manifest>,
     stored::<Vec<Entry>>,
+    stored::<sheaf_core::arrays::Contents>,
     stored::<Stamp>,
     stored::<Trailer>,
     stored::<catalog_log::Head>,

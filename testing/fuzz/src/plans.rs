@@ -33,6 +33,7 @@ fn node(choices: &mut Choices) -> NodeLists {
 fn segment(serial: u32, hull: ByteRange) -> Arc<Segment> {
     let index = Index::Inline(Default::default());
     Arc::new(Segment {
+        shrinkage: 0,
         id: object(serial),
         hull,
         bytes: hull.len().min(4096),

@@ -89,22 +89,6 @@ impl Ledger {
         .await
     }
 
-    /// Gives a run a `smaller` record, unless it has made a call since its record was `seen`.
-    pub async fn shrink_idle_run(
-        &self,
-        run: RunId,
-        seen: &Run,
-        smaller: &Run,
-    ) -> Result<(), CatalogError> {
-        self.try_change(&[Key::run(run).into(), Key::open(run).into()], |transaction| {
-            if is_idle(transaction, run, seen)? {
-                transaction.put(&Key::run(run), smaller);
-            }
-            Ok(())
-        })
-        .await
-    }
-
     pub(super) fn forget(
         transaction: &mut Transaction,
         job: &str,

@@ -141,7 +141,7 @@ impl StoreClient {
                 for segment in segments.values().filter(|segment| unread.contains(&segment.id)) {
                     found.entry(name).or_default().unknown_bytes += segment.bytes.max(1);
                 }
-                crowded.extend(roster.crowded_parts(&root.blob));
+                crowded.extend(root.blobs().flat_map(|blob| roster.crowded_parts(blob)));
                 let parts = segments.values().flat_map(|segment| &segment.parts).chain(&root.parts);
                 for part in parts.filter(|part| crowded.contains(&(part.server, part.object))) {
                     found.entry(name).or_default().parts.insert(*part);

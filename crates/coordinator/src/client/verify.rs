@@ -122,12 +122,16 @@ impl StoreClient {
         };
         let (reader, root) = (self.context.server_reader(), &checkpoint.root);
         let mut report = VerifyReport { checkpoint: checkpoint.number, ..VerifyReport::default() };
-        let (bad, _) = self.check(roster, &reader, &root.parts, &[&root.blob]).await;
+        let (bad, _) =
+            self.check(roster, &reader, &root.parts, &Vec::from_iter(root.blobs())).await;
         report.add(&root.parts, &bad);
         let manifest = reader.manifest(root).await.unwrap_or_else(|error| {
             report.unreadable = Some(error);
             Manifest::default()
         });
+        if report.unreadable.is_none() {
+            report.unreadable = reader.arrays(checkpoint).await.err();
+        }
         note(report.unreadable.as_ref())?;
         let total =
             report.stored_bytes + manifest.parts().iter().map(|part| part.bytes).sum::<u64>();

@@ -5,8 +5,7 @@
 //! is first declared lost, which any rank that is still alive can learn, and is forgotten only
 //! after as long again. A server that restarts begins to count again, which costs a few bytes.
 //!
-//! If such records threaten to fill the catalog, the oldest are forgotten much sooner. One that is
-//! large because of the arrays that its job last read loses only those, since the job may be computing.
+//! If such records threaten to fill the catalog, the oldest are forgotten much sooner.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -14,9 +13,9 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use sheaf_catalog::{CatalogError, Ledger};
-use sheaf_core::records::{Run, RunOutcomes};
+use sheaf_core::records::Run;
 use sheaf_core::tally::MANY_RUN_BYTES;
-use sheaf_core::{AttemptId, Call, RunId, Status, timeouts};
+use sheaf_core::{AttemptId, Call, RunId, timeouts};
 
 use crate::Context;
 
@@ -42,11 +41,11 @@ impl IdleRuns {
     }
 
     /// The runs that may be forgotten now, towards freeing `excess` bytes. Those that are lost come
-    /// first, then those that need only shrink, and then the oldest, which may be jobs that compute.
+    /// first, and then the oldest, which may be jobs that compute.
     fn dispensable(&self, now: Duration, excess: u64) -> Vec<(RunId, &Run)> {
         let mut runs = Vec::from_iter(self.0.iter().map(|(id, (run, since))| (*id, run, *since)));
         runs.sort_by_cached_key(|(_, run, since)| {
-            (run.outcomes.lost.is_none(), without_arrays(run).is_none(), *since, run.decided_at)
+            (run.outcomes.lost.is_none(), *since, run.decided_at)
         });
         truncate_to_bytes(&mut runs, excess);
         // An old, small record is spared if the larger ones that must go anyway free enough.
@@ -64,20 +63,6 @@ fn truncate_to_bytes(runs: &mut Vec<(RunId, &Run, Duration)>, mut bytes: u64) {
         bytes = bytes.saturating_sub(Ledger::bytes_of_run(*id, run));
         is_needed
     });
-}
-
-/// The record of a `run` that can go on, if its last outcome has arrays and is given up.
-///
-/// That was a read. A rank that has yet to learn its outcome has long counted as dead, and gets what it
-/// would if the whole run were forgotten.
-fn without_arrays(run: &Run) -> Option<Run> {
-    let (call, Ok(report)) = run.outcomes.decided.as_ref()? else { return None };
-    if run.outcomes.lost.is_some() || report.arrays == Default::default() {
-        return None;
-    }
-    let forgotten = Status::PeerLost.because("the catalog was full, and has forgotten the outcome");
-    let outcomes = RunOutcomes { decided: Some((*call, Err(forgotten))), lost: None };
-    Some(Run { outcomes, ..run.clone() })
 }
 
 /// `runs` outlasts a turn at maintenance, which may be shorter than any wait here.
@@ -104,10 +89,7 @@ pub async fn forget_idle_runs(context: &Context, runs: &mut IdleRuns) -> Infalli
             if excess().await == 0 {
                 break;
             }
-            match without_arrays(run) {
-                Some(smaller) => ledger.shrink_idle_run(id, run, &smaller).await.ok(),
-                None => ledger.forget_idle_run(id, run).await.ok(),
-            };
+            ledger.forget_idle_run(id, run).await.ok();
         }
     }
 }

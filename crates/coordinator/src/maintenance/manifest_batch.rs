@@ -23,10 +23,11 @@ pub struct ManifestBatch {
 }
 
 impl ManifestBatch {
-    pub fn push(&mut self, mut manifest: Manifest) {
+    /// Adds a `manifest`, beside which the repair holds a list of arrays of `list_bytes`.
+    pub fn push(&mut self, mut manifest: Manifest, list_bytes: usize) {
         // Making a manifest durable lists the name and the parts of each segment, shared or not.
         let listed = |it: &Segment| size_of::<ObjectId>() + it.parts.len() * size_of::<usize>();
-        let mut bytes = manifest.footprint(listed);
+        let mut bytes = manifest.footprint(listed) + list_bytes;
         let mut shared = BTreeMap::new();
         for (id, segment) in manifest.segments() {
             if let Some(known) = self.segments.get(&id).filter(|known| **known == segment) {
@@ -73,7 +74,17 @@ mod tests {
         let mut batch = ManifestBatch::default();
         for serial in 0..33 {
             assert!(!batch.is_full());
-            batch.push(manifest(serial));
+            batch.push(manifest(serial), 0);
+        }
+        assert!(batch.is_full());
+    }
+
+    #[test]
+    fn lists_of_arrays_fill_a_batch_too() {
+        let mut batch = ManifestBatch::default();
+        for _ in 0..3 {
+            assert!(!batch.is_full());
+            batch.push(Manifest::default(), 16 << 20);
         }
         assert!(batch.is_full());
     }
@@ -81,7 +92,7 @@ mod tests {
     #[test]
     fn a_segment_that_manifests_share_is_held_once() {
         let mut batch = ManifestBatch::default();
-        (0..40).for_each(|_| batch.push(manifest(0)));
+        (0..40).for_each(|_| batch.push(manifest(0), 0));
         assert!(!batch.is_full());
         let manifests = batch.into_manifests();
         let held = Vec::from_iter(manifests.iter().flat_map(|it| it.segments().into_values()));

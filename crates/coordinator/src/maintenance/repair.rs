@@ -11,6 +11,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use futures::future::try_join;
 use sheaf_core::image::Root;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
@@ -191,7 +192,7 @@ impl<'a> Repairer<'a> {
 }
 
 /// Takes one batch of checkpoints from the front of `holds`, and repairs them.
-/// A checkpoint whose manifest cannot be read is logged and left, and the others are repaired.
+/// A checkpoint whose manifest or list of arrays cannot be read is logged and left, and the others are repaired.
 /// Says whether anything was mended.
 async fn rebuild_and_commit(
     attempt: &mut Attempt<'_>,
@@ -205,10 +206,12 @@ async fn rebuild_and_commit(
         while !manifests.is_full()
             && let Some(held) = holds.pop_front()
         {
-            match attempt.context.reader(&held.root).manifest(&held.root).await {
-                Ok(manifest) => {
+            let reader = attempt.context.reader(&held.root);
+            match try_join(reader.manifest(&held.root), reader.list(&held.root)).await {
+                Ok((manifest, list)) => {
                     readable.push(held);
-                    manifests.push(manifest);
+                    manifests.push(manifest, list.len());
+                    attempt.lists.push(list);
                 }
                 Err(why) => {
                     let (event, checkpoint) = ("rebuild_error", held.number.0);
@@ -243,6 +246,6 @@ async fn rebuild_and_commit(
 async fn lacks_parts(attempt: &Attempt<'_>, root: &Root) -> bool {
     let context = attempt.context;
     root.parts.iter().any(|part| context.is_retired(part.server))
-        || !attempt.policy.roster.crowded_parts(&root.blob).is_empty()
+        || root.blobs().any(|blob| !attempt.policy.roster.crowded_parts(blob).is_empty())
         || !context.servers.confirm(root.parts.iter().copied()).await.is_empty()
 }

@@ -5,21 +5,27 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::hash::{Hash, Hasher};
+use std::mem::discriminant;
 
 use serde::{Deserialize, Serialize};
 
 use super::{Array, MAX_NAME, is_printable_name};
-use crate::codec::encode;
+use crate::codec::encoded_length;
 use crate::digest::Digest;
 
-/// What one checkpoint's metadata may take of the catalog.
-const MAX_METADATA_BYTES: usize = 128 << 10;
+/// The most bytes in the values of a checkpoint's attributes.
+const MAX_ATTRIBUTE_BYTES: usize = 16 << 20;
+/// A shorter value counts as this long, which bounds the number of attributes, and so their memory.
+const LEAST_ATTRIBUTE_BYTES: usize = 16;
+/// The most that those take in a message, with all names and dimensions.
+const MAX_METADATA_BYTES: usize = 32 << 20;
 
 /// Metadata travels as a string of bytes, so that its size is checked before it is decoded. Its
 /// nested lists take many times more room in memory.
 pub(super) mod as_bytes {
     use std::sync::Arc;
 
+    use bytes::Bytes;
     use serde::de::Error;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -29,11 +35,11 @@ pub(super) mod as_bytes {
     type Field = Option<Arc<Metadata>>;
 
     pub fn serialize<S: Serializer>(field: &Field, serializer: S) -> Result<S::Ok, S::Error> {
-        field.as_deref().map(encode).serialize(serializer)
+        field.as_deref().map(encode).map(Bytes::from).serialize(serializer)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Field, D::Error> {
-        let Some(bytes) = Option::<Vec<u8>>::deserialize(deserializer)? else { return Ok(None) };
+        let Some(bytes) = Option::<Bytes>::deserialize(deserializer)? else { return Ok(None) };
         if bytes.len() > MAX_METADATA_BYTES {
             return Err(Error::custom("too much metadata"));
         }
@@ -50,10 +56,21 @@ pub enum Value {
     Reals(Vec<f64>),
 }
 
+impl Value {
+    /// Its bytes in memory.
+    fn bytes(&self) -> &[u8] {
+        match self {
+            Self::Text(text) => text.as_bytes(),
+            Self::Integers(numbers) => bytemuck::cast_slice(numbers),
+            Self::Reals(numbers) => bytemuck::cast_slice(numbers),
+        }
+    }
+}
+
 /// Values are compared by their bits, so that ranks can agree on a fill value of NaN.
 impl PartialEq for Value {
     fn eq(&self, other: &Self) -> bool {
-        encode(self) == encode(other)
+        discriminant(self) == discriminant(other) && self.bytes() == other.bytes()
     }
 }
 
@@ -61,7 +78,7 @@ impl Eq for Value {}
 
 impl Hash for Value {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        encode(self).hash(hasher);
+        (discriminant(self), self.bytes()).hash(hasher);
     }
 }
 
@@ -122,6 +139,15 @@ impl<'a> From<&'a Value> for Plain<'a> {
     }
 }
 
+/// Converts one attribute at a time, as it is written.
+struct ForJson<'a>(&'a Attributes);
+
+impl Serialize for ForJson<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.0.iter().map(|(name, value)| (name, Plain::from(value))))
+    }
+}
+
 /// The attributes of one array or of a checkpoint, in the order of their names.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Attributes(Vec<(String, Value)>);
@@ -166,7 +192,7 @@ impl Attributes {
 
     /// A map for JSON, which lacks three numbers. They become "NaN", "Infinity" and "-Infinity".
     pub fn for_json(&self) -> impl Serialize {
-        self.iter().map(|(name, value)| (name, Plain::from(value))).collect::<BTreeMap<_, _>>()
+        ForJson(self)
     }
 
     fn check(&self, owner: &str) -> Result<(), String> {
@@ -221,34 +247,27 @@ impl ArrayMetadata {
 pub struct Metadata {
     /// The attributes of the checkpoint as a whole.
     pub attributes: Attributes,
-    /// In the order of their names.
-    arrays: Vec<(String, ArrayMetadata)>,
+    /// By name.
+    arrays: BTreeMap<String, ArrayMetadata>,
 }
 
 impl Metadata {
     pub(super) fn none() -> &'static Self {
-        static NONE: Metadata = Metadata { attributes: Attributes(Vec::new()), arrays: Vec::new() };
+        static NONE: Metadata =
+            Metadata { attributes: Attributes(Vec::new()), arrays: BTreeMap::new() };
         &NONE
-    }
-
-    fn position(&self, array: &str) -> Result<usize, usize> {
-        self.arrays.binary_search_by(|(known, _)| known.as_str().cmp(array))
     }
 
     /// The metadata of an array, which may be empty.
     pub fn array(&self, name: &str) -> &ArrayMetadata {
         static NOTHING: ArrayMetadata =
             ArrayMetadata { dimensions: Vec::new(), attributes: Attributes(Vec::new()) };
-        self.position(name).map_or(&NOTHING, |at| &self.arrays[at].1)
+        self.arrays.get(name).unwrap_or(&NOTHING)
     }
 
     /// The metadata of an array, to be changed.
     pub fn array_mut(&mut self, name: &str) -> &mut ArrayMetadata {
-        let at = self.position(name).unwrap_or_else(|at| {
-            self.arrays.insert(at, (name.to_owned(), ArrayMetadata::default()));
-            at
-        });
-        &mut self.arrays[at].1
+        self.arrays.entry(name.to_owned()).or_default()
     }
 
     /// Each array that has metadata.
@@ -263,25 +282,35 @@ impl Metadata {
 
     /// Drops the arrays whose metadata is empty, so that equivalent values compare as equal.
     pub(super) fn without_blanks(mut self) -> Self {
-        self.arrays.retain(|(_, array)| *array != ArrayMetadata::default());
+        self.arrays.retain(|_, array| *array != ArrayMetadata::default());
         self
     }
 
-    pub(super) fn listed_bytes(&self) -> usize {
-        if self.is_empty() { 0 } else { encode(self).len() }
+    fn check_size(&self) -> Result<(), String> {
+        let weight = |item| match item {
+            Item::Attribute { value, .. } => value.bytes().len().max(LEAST_ATTRIBUTE_BYTES),
+            Item::Dimensions { .. } => 0,
+        };
+        let bytes: usize = self.items().map(weight).sum();
+        if bytes > MAX_ATTRIBUTE_BYTES {
+            return Err(format!(
+                "its attributes take {bytes} bytes, and the limit is {MAX_ATTRIBUTE_BYTES}; save \
+                 long lists as arrays"
+            ));
+        }
+        let bytes = encoded_length(self);
+        if bytes > MAX_METADATA_BYTES {
+            return Err(format!(
+                "its dimensions and attributes take {bytes} bytes with their names, and the limit \
+                 is {MAX_METADATA_BYTES}; use shorter names"
+            ));
+        }
+        Ok(())
     }
 
     /// Says what is wrong with it as a description of `arrays`, which are in the order of their names.
     pub(super) fn check(&self, arrays: &[Array]) -> Result<(), String> {
-        if let bytes @ MAX_METADATA_BYTES.. = self.listed_bytes() {
-            return Err(format!(
-                "its dimensions and attributes take {bytes} bytes, and the limit is \
-                 {MAX_METADATA_BYTES}; save long lists as arrays"
-            ));
-        }
-        if !self.arrays.is_sorted_by(|a, b| a.0 < b.0) {
-            return Err("its dimensions and attributes are out of order".into());
-        }
+        self.check_size()?;
         self.attributes.check("the checkpoint")?;
         let mut first_users = BTreeMap::new();
         for (name, ArrayMetadata { dimensions, attributes }) in self.arrays() {
@@ -357,16 +386,26 @@ impl fmt::Display for Item<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Attribute { array: None, name, value } => {
-                write!(formatter, "attribute {name} = {value}")
+                write!(formatter, "attribute {name} = {}", abridged(value))
             }
             Self::Attribute { array: Some(array), name, value } => {
-                write!(formatter, "attribute {name} of {array} = {value}")
+                write!(formatter, "attribute {name} of {array} = {}", abridged(value))
             }
             Self::Dimensions { array, names } => {
                 write!(formatter, "dimensions of {array} = {names:?}")
             }
         }
     }
+}
+
+/// The start of `value`. An error that had all of it could be too long to record.
+fn abridged(value: &Value) -> String {
+    const SHOWN: usize = 200;
+    let mut text = value.to_string();
+    if let Some((end, _)) = text.char_indices().nth(SHOWN) {
+        text.replace_range(end.., "...");
+    }
+    text
 }
 
 /// A dimension has one length. `first_users` has that of each so far, and the array that gave it.

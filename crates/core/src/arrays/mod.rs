@@ -2,7 +2,7 @@
 //!
 //! A checkpoint of arrays is an ordinary image: the arrays lie back to back in the order of their
 //! names, each dense in its own order. Their list has all that any rank lists in the save, and
-//! is committed in the checkpoint's record.
+//! is stored beside the checkpoint's manifest.
 
 mod arrangement;
 mod block;
@@ -31,17 +31,16 @@ pub use self::gaps::{Gap, Survey};
 pub use self::inventory::{Dissent, Inventory, SurveyedBlock};
 pub use self::metadata::{ArrayMetadata, Attributes, Metadata, Value};
 pub use self::replicas::SavedReplicas;
-use crate::codec::{at_most, checked, encode};
-use crate::{MAX_FILE_SIZE, SheafError, Status};
+use crate::MAX_FILE_SIZE;
+use crate::codec::{at_most, checked};
 
 /// The most axes that an array may have.
 pub const MAX_AXES: usize = 8;
 const MAX_NAME: usize = 255;
 /// The most arrays that a checkpoint may have.
-pub const MAX_ARRAYS: usize = 2048;
-/// What one checkpoint's list may take of the catalog, and what those of one file may together.
-const MAX_LIST_BYTES: usize = 48 << 10;
-const MAX_KEPT_LIST_BYTES: usize = 512 << 10;
+pub const MAX_ARRAYS: usize = 1 << 16;
+/// More than the longest list of arrays and attributes takes, when it is stored or sent.
+pub const MAX_LIST_BYTES: usize = 80 << 20;
 
 /// The type of an array's cells, in the machine's byte order. The names are numpy's.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -202,35 +201,17 @@ impl Contents {
         {
             return Err(format!("it has both {one} and {other}"));
         }
-        if self.arrays.len() > MAX_ARRAYS || self.listed_bytes() > MAX_LIST_BYTES {
+        let count = self.arrays.len();
+        if count > MAX_ARRAYS {
             return Err(format!(
-                "it lists {} arrays in {} bytes, and the limits are {MAX_ARRAYS} and \
-                 {MAX_LIST_BYTES}; use several files",
-                self.arrays.len(),
-                self.listed_bytes()
+                "it lists {count} arrays, and the limit is {MAX_ARRAYS}; give like ones an axis in \
+                 one array, or use several files"
             ));
         }
         match self.file_size() <= MAX_FILE_SIZE {
             true => self.metadata().check(&self.arrays),
             false => Err("its arrays add up to more than 2^60 bytes".into()),
         }
-    }
-
-    fn listed_bytes(&self) -> usize {
-        encode(&self.arrays).len()
-    }
-
-    /// Refuses a list that is too long for a file's record to have `keep` like it.
-    pub fn check_room(&self, keep: u32) -> Result<(), SheafError> {
-        let bytes = self.listed_bytes() + self.metadata().listed_bytes();
-        let room = MAX_KEPT_LIST_BYTES / keep.max(1) as usize;
-        if *self == Self::default() || bytes <= room {
-            return Ok(());
-        }
-        Err(Status::Invalid.because(format!(
-            "the list of arrays and their attributes takes {bytes} bytes, and a cluster that keeps \
-             {keep} checkpoints has room for {room}; use several files"
-        )))
     }
 
     /// Whether there are no arrays.

@@ -2,7 +2,7 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::Piece;
-use crate::codec::decode;
+use crate::codec::{decode, encode};
 
 fn array(name: &str, shape: &[u64]) -> Array {
     Block::whole(name, Element::Float64, Order::Fortran, shape).array().clone()
@@ -82,20 +82,36 @@ fn lists_beyond_the_limits_are_neither_made_nor_decoded() {
     let many = |count: usize, width: usize| {
         (0..count).map(|index| array(&format!("{index:0width$}"), &[])).collect::<Vec<_>>()
     };
-    let lists: [Vec<Array>; 6] = [
+    let lists: [Vec<Array>; 5] = [
         vec![array("t", &[1]), array("t", &[2])],
         vec![array("", &[1])],
         vec![array("t", &[1; 9])],
         vec![array("t", &[1 << 40, 1 << 40])],
-        many(MAX_ARRAYS + 1, 4),
-        many(250, 250),
+        many(MAX_ARRAYS + 1, 5),
     ];
     for list in lists {
         assert!(decode::<Contents>(&encode(&(&list, None::<Metadata>))).is_err());
         assert!(Contents::new(list).is_err());
     }
-    let long = Contents::new(many(100, 100)).unwrap();
-    assert!(long.check_room(2).is_ok() && long.check_room(100).is_err());
+    let longest = Contents::new(many(MAX_ARRAYS, MAX_NAME)).unwrap();
+    assert!(decode(&encode(&longest)) == Ok(longest));
+}
+
+#[test]
+fn attributes_are_limited_by_their_bytes_their_number_and_their_names() {
+    let refusal = |count: usize, name_length: usize, value: Value| {
+        let mut metadata = Metadata::default();
+        for index in 0..count {
+            let name = format!("{}{index:07}", "_".repeat(name_length - 7));
+            metadata.attributes.set(&name, value.clone());
+        }
+        Contents::default().with_metadata(metadata).err().unwrap_or_default()
+    };
+    let numbers = |count| Value::Integers(vec![i64::MIN; count]);
+    assert_eq!(refusal(2, 7, numbers(1 << 20)), "");
+    assert!(refusal(2, 7, numbers((1 << 20) + 1)).contains("take 16777232 bytes"));
+    assert!(refusal((1 << 20) + 1, 7, "".into()).contains("the limit is 16777216"));
+    assert!(refusal(1 << 17, MAX_NAME, "".into()).contains("use shorter names"));
 }
 
 #[test]

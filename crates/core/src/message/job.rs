@@ -7,6 +7,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{at_most, checked};
@@ -122,7 +123,43 @@ pub struct Enter {
     /// The call.
     pub call: Call,
     /// What they ask for. There is none in joining.
-    pub summary: Option<SummaryResult>,
+    pub summary: Option<SentSummary>,
+}
+
+/// A summary, unless its list of arrays makes it too long to send unasked.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum SentSummary {
+    /// The summary.
+    Whole(Box<SummaryResult>),
+    /// The length of its encoding, which the leader [fetches](FetchPage) once it has room.
+    InPages(u32),
+}
+
+/// The answer to [`Enter`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SentOutcome {
+    /// The outcome.
+    pub outcome: Outcome,
+    /// The length of its encoded [lists](crate::ReportLists), if they are left out and must be [fetched](FetchPage).
+    pub lists_in_pages: Option<u32>,
+}
+
+/// Asks for a page of something that was too long for one message. The reply is `None` once the call is over.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct FetchPage {
+    /// What it is a page of.
+    pub of: Paged,
+    /// Where in the encoding it starts.
+    pub offset: u32,
+}
+
+/// Something that is fetched in pages.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Paged {
+    /// What a child asks for in this call.
+    Summary(Call),
+    /// The lists in the outcome of this call.
+    Lists(Call),
 }
 
 /// Some rank has entered a call, so from now on every leader must watch its neighbours for silence.
@@ -370,7 +407,7 @@ requests! {
     34: Attach => bool;
     35: Arrive => bool;
     36: Describe => Result<(), NoMemory>;
-    37: Enter => Outcome;
+    37: Enter => SentOutcome;
     38: CallStarted => ();
     39: TakeCensus => Result<Census, Stale>;
     40: RunLost => ();
@@ -378,6 +415,7 @@ requests! {
     42: Reattach => bool;
     43: PingLeader => ();
     45: RollCall => Result<(), Stale>;
+    46: FetchPage => Option<Bytes>;
     48: List => Result<Listed, Stale>;
     49: Pull => Result<(), NotMoved>;
     50: Deliver => Result<(), NotMoved>;

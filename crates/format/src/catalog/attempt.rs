@@ -9,6 +9,7 @@ use sheaf_core::{Checkpoint, Epoch};
 
 use super::file::{decode_checkpoints, encode_checkpoints};
 use crate::Stored;
+use crate::blob::version_with;
 use crate::fields::{nanoseconds, required};
 use crate::ids::AttemptSchema;
 
@@ -46,7 +47,12 @@ pub struct OpenAttemptSchema {
 impl Stored for OpenAttempt {
     const NAME: &str = "attempt record";
     const KIND: u8 = b'O';
+    const VERSION: u8 = 2;
     type Schema = OpenAttemptSchema;
+
+    fn least_version(&self) -> u8 {
+        version_with(self.holds.iter().map(|held| &held.root))
+    }
 
     fn to_schema(&self) -> OpenAttemptSchema {
         let (purpose, checkpoint) = match self.purpose {

@@ -4,12 +4,14 @@ use prost::Message;
 use sheaf_core::codec::Malformed;
 use sheaf_core::draft::{DraftBase, DraftMember, DraftRecord, MAX_MEMBERS, Stage};
 use sheaf_core::folder::{FilePolicy, Format};
-use sheaf_core::records::{ExpiredSeries, File, KeptCheckpoint, MAX_KEPT, MAX_SERIES};
+use sheaf_core::records::{
+    ExpiredSeries, File, KeptCheckpoint, MAX_KEPT, MAX_SERIES, RecordedArrays,
+};
 use sheaf_core::{Checkpoint, RunId};
 
 use crate::Stored;
 use crate::arrays::{decode_arrays, encode_arrays};
-use crate::blob::RootSchema;
+use crate::blob::{RootSchema, version_with};
 use crate::fields::{checked, decode_list, encode_list, optional, required};
 use crate::ids::AttemptSchema;
 use crate::metadata::{MetadataSchema, encode_metadata};
@@ -160,7 +162,12 @@ struct SeriesSchema {
 impl Stored for File {
     const NAME: &str = "file record";
     const KIND: u8 = b'F';
+    const VERSION: u8 = 2;
     type Schema = FileSchema;
+
+    fn least_version(&self) -> u8 {
+        version_with(self.checkpoints.iter().map(|kept| &kept.root))
+    }
 
     fn to_schema(&self) -> FileSchema {
         let series = |&ExpiredSeries { first, last, step }| SeriesSchema { first, last, step };
@@ -202,7 +209,7 @@ struct CheckpointSchema {
     /// Required.
     #[prost(message, optional, tag = 7)]
     root: Option<RootSchema>,
-    /// A list of arrays.
+    /// A list of arrays. Only checkpoints that earlier versions saved have this field and the next.
     #[prost(bytes = "vec", tag = 8)]
     arrays: Vec<u8>,
     #[prost(message, optional, tag = 9)]
@@ -221,8 +228,8 @@ pub fn encode_checkpoints(checkpoints: &[KeptCheckpoint]) -> Vec<u8> {
         seconds_since_1970: kept.time,
         report: Some((&kept.report).into()),
         root: Some((&kept.root).into()),
-        arrays: encode_arrays(&kept.arrays),
-        metadata: encode_metadata(kept.arrays.metadata()),
+        arrays: encode_arrays(&kept.arrays.0),
+        metadata: encode_metadata(kept.arrays.0.metadata()),
         replaces: kept.replaces,
     }))
 }
@@ -237,7 +244,7 @@ pub fn decode_checkpoints(list: &[u8]) -> Result<Vec<KeptCheckpoint>, Malformed>
             time: checkpoint.seconds_since_1970,
             report: optional(checkpoint.report, "report")?.unwrap_or_default(),
             root: required(checkpoint.root, "root")?,
-            arrays: decode_arrays(&checkpoint.arrays, checkpoint.metadata)?,
+            arrays: RecordedArrays(decode_arrays(&checkpoint.arrays, checkpoint.metadata)?),
             replaces: checkpoint.replaces,
         })
     })

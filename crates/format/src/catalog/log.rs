@@ -275,7 +275,7 @@ impl CopyRecord {
         let mut schema = self.to_schema();
         let mut encoded = Vec::from(std::mem::take(&mut schema.records));
         let aside_mark = std::mem::take(&mut schema.aside_mark);
-        let mut front = [prefix, &with_header::<Self>(&schema)].concat();
+        let mut front = [prefix, &with_header::<Self>(self.least_version(), &schema)].concat();
         // A field is left out if it is empty.
         if !encoded.is_empty() {
             encode_key(7, WireType::LengthDelimited, &mut front);

@@ -55,6 +55,38 @@ impl Golden {
         assert!(matches!(T::decode(&stored), Err(FormatError::TooNew { .. })), "{name}");
     }
 
+    /// For a file that this version reads, and would write otherwise.
+    fn check_decoding<T: Stored + PartialEq + Debug>(&mut self, name: &str, sample: T) {
+        let name = format!("{name}.bin");
+        assert_eq!(T::decode(&fs::read(folder("0.3").join(&name)).unwrap()), Ok(sample), "{name}");
+        self.names.insert(name);
+    }
+
+    /// For a value that readers of the first version must refuse.
+    fn check_second_version<T: Stored + PartialEq + Debug>(&mut self, name: &str, sample: T) {
+        assert_eq!(sample.encode()[2], 2, "{name}");
+        self.check(name, sample);
+    }
+
+    fn check_lists_and_blocks(&mut self) {
+        self.check("list", samples::described_arrays());
+        self.check_second_version("index-encoded", samples::encoded_index());
+        self.check_second_version("manifest-encoded", samples::encoded_manifest());
+        for (name, kept) in
+            [("with-list", samples::kept_with_list(70)), ("encoded", samples::kept_encoded(70))]
+        {
+            let mut file = samples::file();
+            file.checkpoints.push(kept.clone());
+            self.check_second_version(&format!("file-{name}"), file);
+            let mut attempt = samples::open_attempt(Purpose::Repair);
+            attempt.holds.push(kept.clone());
+            self.check_second_version(&format!("attempt-{name}"), attempt);
+            let mut description = samples::description();
+            description.checkpoint = kept;
+            self.check_second_version(&format!("description-{name}"), description);
+        }
+    }
+
     fn check_runs(&mut self) {
         use Status::*;
         self.check("run-new", samples::run(None, None));
@@ -68,9 +100,12 @@ impl Golden {
             "run-ended",
             sheaf_core::records::Run { ended_by_coordinator: true, decided_at: 70_000, ..lost },
         );
-        self.check("run-succeeded", samples::run(Some(Ok(samples::report())), Some("rank 3 died")));
-        let report = Report { arrays: samples::described_arrays(), ..samples::report() };
-        self.check("run-with-metadata", samples::run(Some(Ok(report)), None));
+        // These two have the arrays that a read had found, which are no longer stored or needed.
+        let succeeded = |lost| samples::run(Some(Ok(samples::report())), lost);
+        self.check_decoding("run-succeeded", succeeded(Some("rank 3 died")));
+        self.check_decoding("run-with-metadata", succeeded(None));
+        let report = Report { has_list: true, ..samples::report() };
+        self.check("run-found-a-list", samples::run(Some(Ok(report)), Some("rank 3 died")));
         for status in [
             Invalid,
             NotCommitted,
@@ -201,6 +236,7 @@ fn every_golden_file_is_read_and_written_as_it_always_was() {
     golden.check_runs();
     golden.check_attempts();
     golden.check_folder();
+    golden.check_lists_and_blocks();
     golden.check_server_files();
 
     let files = fs::read_dir(folder("0.3")).unwrap();

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use prost::Message;
 use sheaf_core::band::{Band, Member};
+use sheaf_core::encoded::{Codec, Encoded, MAX_BLOCK};
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Blob, Entry, Group, Index, Manifest, Segment};
 use sheaf_core::records::{File, MAX_RECORD, OpenAttempt, Purpose, Run};
@@ -14,7 +15,7 @@ use sheaf_format::server::Trailer;
 
 use crate::samples;
 
-fn assert_refused<T: Stored>(mut value: T, spoil: fn(&mut T)) {
+fn assert_refused<T: Stored>(mut value: T, spoil: impl FnOnce(&mut T)) {
     assert!(T::decode(&value.encode()).is_ok());
     spoil(&mut value);
     assert!(T::decode(&value.encode()).is_err());
@@ -78,6 +79,26 @@ fn a_value_that_breaks_its_rule_does_not_decode() {
 }
 
 #[test]
+fn a_table_of_blocks_that_breaks_its_rule_does_not_decode() {
+    let changes: [fn(&mut Encoded); 6] = [
+        |encoded| encoded.blocks.clear(),
+        |encoded| encoded.blocks[0].codec = Codec::Plain,
+        |encoded| encoded.blocks[0].stored_length = 0,
+        |encoded| encoded.blocks[0].stored_length += 11,
+        |encoded| encoded.blocks[0].plain_length = MAX_BLOCK as u32 + 1,
+        |encoded| encoded.stored = samples::folder_index().remove(1).data,
+    ];
+    for change in changes {
+        assert_refused(samples::encoded_index(), |entries| {
+            let Entry { extents, data: Blob::Encoded(encoded) } = &mut entries[0] else { panic!() };
+            change(encoded);
+            *extents = [ByteRange::at(0, encoded.plain_length().max(1))].into_iter().collect();
+            entries.truncate(1);
+        });
+    }
+}
+
+#[test]
 fn a_commit_is_refused_just_when_the_stored_record_would_be_too_long() {
     let name = FileName::new("f").unwrap();
     let fitting = MAX_RECORD
@@ -138,6 +159,8 @@ proptest! {
     fn no_changed_byte_makes_a_decoder_panic(at: usize, byte: u8) {
         change_a_byte(samples::manifest(), at, byte);
         change_a_byte(samples::index(), at, byte);
+        change_a_byte(samples::encoded_index(), at, byte);
+        change_a_byte(samples::described_arrays(), at, byte);
         change_a_byte(samples::file(), at, byte);
         change_a_byte(samples::described_file(), at, byte);
         change_a_byte(samples::trailer(), at, byte);

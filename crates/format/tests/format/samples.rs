@@ -8,13 +8,14 @@ use std::time::Duration;
 use sheaf_core::arrays::{Array, Contents, Element, Metadata, Order, Value};
 use sheaf_core::band::{Band, Member};
 use sheaf_core::draft::{DraftBase, DraftMember, DraftRecord, Stage};
+use sheaf_core::encoded::{Codec, Encoded, EncodedBlock};
 use sheaf_core::fingerprint::{Fingerprint, FingerprintKey};
 use sheaf_core::folder::{Description, FilePolicy, Format};
 use sheaf_core::image::{
     Blob, Entry, FileSpan, Group, Index, Manifest, Part, Root, Segment, Stripe,
 };
 use sheaf_core::records::{
-    ExpiredSeries, File, KeptCheckpoint, OpenAttempt, Purpose, Run, RunOutcomes,
+    ExpiredSeries, File, KeptCheckpoint, OpenAttempt, Purpose, RecordedArrays, Run, RunOutcomes,
 };
 use sheaf_core::{
     AttemptId, Boot, ByteRange, Call, Checkpoint, Epoch, FileName, MAX_FILE_SIZE, ObjectId,
@@ -66,7 +67,14 @@ pub fn index() -> Vec<Entry> {
 
 pub fn manifest() -> Manifest {
     let segment = |serial, hull, index| {
-        Arc::new(Segment { id: object(serial), hull, bytes: 1600, index, parts: parts(serial) })
+        Arc::new(Segment {
+            id: object(serial),
+            hull,
+            bytes: 1600,
+            shrinkage: 0,
+            index,
+            parts: parts(serial),
+        })
     };
     let new = segment(3, ByteRange::at(4096, 8192), Index::Stored(blob(3, 777)));
     let old = segment(1, ByteRange::ALL, Index::Inline(index().encode().into()));
@@ -106,7 +114,10 @@ pub fn described_arrays() -> Contents {
 
 pub fn described_file() -> File {
     File {
-        checkpoints: vec![KeptCheckpoint { arrays: described_arrays(), ..kept(60) }],
+        checkpoints: vec![KeptCheckpoint {
+            arrays: RecordedArrays(described_arrays()),
+            ..kept(60)
+        }],
         ..File::default()
     }
 }
@@ -117,8 +128,10 @@ pub fn report() -> Report {
         checkpoint: Checkpoint(50),
         file_size: 4_000_000_000_000,
         saved_by: Some(attempt(7)),
-        arrays: arrays(),
+        arrays: Contents::default(),
+        has_list: false,
         bytes: 3_000_000_000,
+        shrinkage: 0,
         pieces: 490_000_000,
         phases: Phases {
             plan: Duration::new(1, 2),
@@ -139,14 +152,14 @@ pub fn kept(number: u64) -> KeptCheckpoint {
         size: 1 << 42,
         declared: 1 << 31,
         time: 1_800_000_000,
-        report: Report { arrays: Contents::default(), ..report() },
+        report: report(),
         root: Root {
             blob: blob(4, 900),
             parts: parts(4),
             attempts: [attempt(2), attempt(7)].into(),
-            dir: String::new(),
+            ..Root::default()
         },
-        arrays: Contents::default(),
+        arrays: RecordedArrays::default(),
         replaces: 0,
     }
 }
@@ -154,7 +167,10 @@ pub fn kept(number: u64) -> KeptCheckpoint {
 pub fn file() -> File {
     File {
         draft: None,
-        checkpoints: vec![kept(50), KeptCheckpoint { arrays: arrays(), ..kept(60) }],
+        checkpoints: vec![
+            kept(50),
+            KeptCheckpoint { arrays: RecordedArrays(arrays()), ..kept(60) },
+        ],
         expired: vec![
             ExpiredSeries { first: 10, last: 30, step: 5 },
             ExpiredSeries { first: 31, last: 33, step: 2 },
@@ -218,7 +234,7 @@ pub fn folder_index() -> Vec<Entry> {
 
 pub fn folder_file(format: Format) -> File {
     let (blob, parts) = (span(4, Some(0), 900), vec![Part::in_folder(object(4), 900)]);
-    let root = Root { blob, parts, attempts: [attempt(7)].into(), dir: String::new() };
+    let root = Root { blob, parts, attempts: [attempt(7)].into(), ..Root::default() };
     let policy = Some(FilePolicy { format, keep: 300.try_into().unwrap() });
     File {
         checkpoints: vec![KeptCheckpoint { root, ..kept(50) }],
@@ -262,11 +278,56 @@ pub fn description() -> Description {
     let checkpoint = folder_file(Format::Flat).checkpoints.remove(0);
     let inherited = ObjectId { attempt: attempt(2), ..object(1) };
     Description {
-        checkpoint: KeptCheckpoint { arrays: arrays(), ..checkpoint },
+        checkpoint: KeptCheckpoint { arrays: RecordedArrays(arrays()), ..checkpoint },
         policy: FilePolicy { format: Format::Flat, keep: 300.try_into().unwrap() },
         earlier: file().expired,
         objects: [(inherited, 1 << 33), (object(0), 0), (object(4), 70)].into(),
         origin: None,
         keep_lost_with: None,
     }
+}
+
+/// An entry on servers and one in a folder, each with a block of each codec, and with padding.
+pub fn encoded_index() -> Vec<Entry> {
+    let encoded = |start, stored| {
+        let blocks = vec![
+            EncodedBlock {
+                codec: Codec::Planes,
+                plain_length: 65_536,
+                stored_length: 300,
+                checksum: 7,
+            },
+            EncodedBlock {
+                codec: Codec::Plain,
+                plain_length: 290,
+                stored_length: 290,
+                checksum: !7,
+            },
+        ];
+        let data = Blob::Encoded(Box::new(Encoded { blocks, stored }));
+        Entry { extents: [ByteRange::at(start, data.length())].into_iter().collect(), data }
+    };
+    vec![encoded(0, blob(1, 600)), encoded(1 << 20, span(1, Some(4096), 600))]
+}
+
+pub fn encoded_manifest() -> Manifest {
+    let index = Index::Inline(encoded_index().encode().into());
+    let hull = ByteRange::at(0, 2 << 20);
+    let segment =
+        Segment { id: object(1), hull, bytes: 131_652, shrinkage: 130_452, index, parts: parts(1) };
+    Manifest { layers: vec![vec![Band::whole(Arc::new(segment))]] }
+}
+
+/// A checkpoint whose list of arrays is at its root.
+pub fn kept_with_list(number: u64) -> KeptCheckpoint {
+    let mut kept = kept(number);
+    kept.root.list = Some(Box::new(blob(5, 700)));
+    kept
+}
+
+pub fn kept_encoded(number: u64) -> KeptCheckpoint {
+    let mut kept = kept(number);
+    kept.root.has_encoded_entries = true;
+    kept.report.shrinkage = 1 << 30;
+    kept
 }

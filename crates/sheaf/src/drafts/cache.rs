@@ -29,9 +29,9 @@ type EntryKey = (ServerId, ObjectId, u64);
 
 fn key_of(entry: &Entry) -> Option<EntryKey> {
     let (server, object) = entry.data.places().next()?;
-    let start = match &entry.data {
-        Blob::Groups(groups) => groups.first()?.stripes.first()?.slot.into(),
+    let start = match entry.data.stored() {
         Blob::File(file) => file.offset.unwrap_or(entry.extents.hull().start),
+        on_servers => on_servers.stripes().next()?.slot.into(),
     };
     Some((server, object, start))
 }

@@ -1,6 +1,6 @@
 //! Saving and loading named arrays, straight from and to the memory that holds them.
 //!
-//! A load is two collective calls. The first learns which checkpoint is meant and what it holds,
+//! A load has two collective steps. The first learns which checkpoint is meant and what it holds,
 //! and the second reads that very checkpoint or fails.
 
 use sheaf_core::arrays::{Contents, Metadata};
@@ -8,6 +8,7 @@ use sheaf_core::{Checkpoint, Outcome, Piece, SheafError, Status};
 
 use super::Job;
 use crate::blocks::{RankBlocks, call_with_rows};
+use crate::paging::lists_lacking;
 use crate::{CallArguments, Pinned, View, ViewMut};
 
 /// A load of the newest is tried so often, or a job that keeps saving could keep it from ever ending.
@@ -83,11 +84,21 @@ impl Job {
         file: &str,
         checkpoint: Option<Checkpoint>,
     ) -> Result<Pinned, SheafError> {
-        let arguments = CallArguments::Find { file, number: checkpoint };
-        // SAFETY: there are no pieces, so no memory is touched.
-        let report = unsafe { self.call(arguments, &[], [0_u8; 0].as_mut_ptr(), 0) }?;
+        let report = self.call_without_pieces(CallArguments::Find { file, number: checkpoint })?;
+        // Only the tree carries the list. A rank that it has not reached must fail the others too.
+        if report.lacks_list() {
+            return Err(self.refuse_with(lists_lacking()).err().unwrap_or_else(lists_lacking));
+        }
+        if report.has_list && self.size() > 1 {
+            self.call_without_pieces(CallArguments::Barrier)?;
+        }
         let (number, size, saved_by) = (report.checkpoint, report.file_size, report.saved_by);
         Ok(Pinned { file: file.to_owned(), number, size, arrays: report.arrays, saved_by })
+    }
+
+    fn call_without_pieces(&mut self, arguments: CallArguments<'_>) -> Outcome {
+        // SAFETY: there are no pieces, so no memory is touched.
+        unsafe { self.call(arguments, &[], [0_u8; 0].as_mut_ptr(), 0) }
     }
 
     /// As [`Self::load`], from a checkpoint that has been found already.

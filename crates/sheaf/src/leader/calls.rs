@@ -12,7 +12,9 @@ use sheaf_aggregator::LocalNode;
 use sheaf_catalog::{Ledger, Recollection};
 use sheaf_coordinator::{Context, Coordinator};
 use sheaf_core::message::Request;
-use sheaf_core::message::job::{CallStarted, Enter, Leave, RunLost};
+use sheaf_core::message::job::{
+    CallStarted, Enter, Leave, Paged, RunLost, SentOutcome, SentSummary,
+};
 use sheaf_core::records::RunOutcomes;
 use sheaf_core::summary::SummaryResult;
 use sheaf_core::tree::{LeaderAction, LeaderEvent, SignOff, describe_late};
@@ -21,6 +23,7 @@ use sheaf_net::{Incoming, Link, Step};
 
 use super::neighbour::{Neighbour, or_wait_forever};
 use super::state::{Leader, LeaderState};
+use crate::paging::{fetch, receive_outcome};
 
 /// After this long without a call, the node's aggregator gives its buffers back to the kernel.
 /// Mapping them again takes some tens of milliseconds, which is little after such a pause.
@@ -122,8 +125,11 @@ impl Leader {
 
     async fn enter_at_parent(&self, call: Call, summary: Option<SummaryResult>) {
         let parent = self.state.wait_for(|state| state.parent.clone()).await;
-        let outcome = or_wait_forever(parent.call(&Enter { call, summary }).await).await;
-        self.report_outcome(call, outcome).await;
+        let summary = summary.map(|summary| self.pages.send_summary(call, summary));
+        let sent = or_wait_forever(parent.call(&Enter { call, summary }).await).await;
+        let parent = &parent;
+        let ask = |page| async move { parent.call(&page).await.ok().flatten() };
+        self.report_outcome(call, receive_outcome(call, sent, ask).await).await;
     }
 
     async fn decide(
@@ -155,6 +161,7 @@ impl Leader {
         if outcome.as_ref().is_err_and(|error| error.status == Status::NoMemory) {
             self.state.update(|state| state.lists.clear());
         }
+        self.pages.note_outcome(call, &outcome);
         self.report(LeaderEvent::Decided(call, outcome));
     }
 
@@ -196,8 +203,12 @@ impl Leader {
         }
     }
 
-    async fn spread_loss(&self, outcomes: RunOutcomes, slot: &CoordinatorSlot) {
+    async fn spread_loss(&self, mut outcomes: RunOutcomes, slot: &CoordinatorSlot) {
         *slot.lock().await = None;
+        if let Some((_, Ok(report))) = &mut outcomes.decided {
+            // They may not fit in the message, and no call can follow that would use them.
+            report.take_lists();
+        }
         self.tell_neighbours(RunLost(outcomes)).await;
     }
 
@@ -217,15 +228,43 @@ impl Leader {
         }
     }
 
-    pub(super) async fn on_enter(self: Arc<Self>, incoming: Incoming<Enter>) -> Outcome {
-        let Enter { call, summary } = incoming.request;
-        self.report_for(&incoming.link, |child| LeaderEvent::ChildEntered { child, call, summary });
+    pub(super) async fn on_enter(self: Arc<Self>, incoming: Incoming<Enter>) -> SentOutcome {
+        let Incoming { request: Enter { call, summary }, link, .. } = incoming;
+        match summary {
+            None => self.report_entry(&link, call, None),
+            Some(SentSummary::Whole(summary)) => self.report_entry(&link, call, Some(*summary)),
+            Some(SentSummary::InPages(length)) => self.fetch_entry(&link, call, length).await,
+        }
         // A program may fork as soon as it has joined, and the child would keep the listener's name.
         let may_answer =
             |state: &LeaderState| state.has_freed_name || !state.has_finished_joining();
-        self.state
-            .wait_for(|state| state.protocol.outcome(call).filter(|_| may_answer(state)))
-            .await
+        let outcome =
+            self.state.wait_for(|state| state.protocol.outcome(call).filter(|_| may_answer(state)));
+        self.pages.send_outcome(call, outcome.await)
+    }
+
+    fn report_entry(&self, link: &Link, call: Call, summary: Option<SummaryResult>) {
+        self.report_for(link, |child| LeaderEvent::ChildEntered { child, call, summary });
+    }
+
+    /// Reports the entry of the child at `link`, whose summary has `length` bytes. A child that gives
+    /// no page is lost, or has left the call.
+    async fn fetch_entry(&self, link: &Link, call: Call, length: u32) {
+        let _alone = self.fetching.lock().await;
+        // A leader is asked over its newest link. One that is stuck would hold up all other children.
+        let leader =
+            self.state.read(LeaderState::leaders_below).into_iter().find(|it| it.owns(link));
+        let leader = &leader;
+        let ask = |page| async move {
+            match leader {
+                Some(leader) => leader.call(&page).await.ok().flatten(),
+                None => link.call(&page).await.ok().flatten(),
+            }
+        };
+        let fetched = fetch(Paged::Summary(call), length, ask).await;
+        if let Some(summary) = fetched.unwrap_or_else(|error| Some(Err(error))) {
+            self.report_entry(link, call, Some(summary));
+        }
     }
 
     pub(super) async fn on_call_started(self: Arc<Self>, incoming: Incoming<CallStarted>) {

@@ -17,6 +17,7 @@ use super::arenas::Arenas;
 use super::crew::Fillers;
 use super::meeting::Meeting;
 use super::neighbour::Neighbour;
+use crate::paging::Pages;
 use crate::settings::Settings;
 
 pub struct Leader {
@@ -34,6 +35,9 @@ pub struct Leader {
     pub(super) arenas: Arc<Arenas>,
     /// They change with every window, and a change of `state` wakes every request that waits.
     pub(super) fillers: Arc<Mutex<Fillers>>,
+    pub(super) pages: Arc<Pages>,
+    /// Held while a child's long summary is fetched and merged, so that only one is in memory.
+    pub(super) fetching: tokio::sync::Mutex<()>,
     pub(super) state: Watched<LeaderState>,
 }
 

@@ -19,6 +19,7 @@ use super::meeting;
 use super::neighbour::Neighbour;
 use super::reconnect::{Dialler, NO_SILENCE_LIMIT};
 use super::state::{Leader, LeaderState};
+use crate::paging::Pages;
 use crate::settings::Settings;
 
 /// How many stripes' worth of bytes may be passing through a leader at a time.
@@ -65,6 +66,8 @@ impl Leader {
             budget: Budget::new(room),
             arenas: Arc::new(Arenas::new(&host, &context.cluster, settings)),
             fillers: Arc::default(),
+            pages: Pages::new(&context.cluster),
+            fetching: Default::default(),
             state: Watched::default(),
         });
         Ok(host.task(leader.run(local, for_leaders, for_aggregators)))
@@ -108,6 +111,7 @@ impl Leader {
             .on(Self::on_roll_call)
             .on(Self::on_renew)
             .on(|_, _: Incoming<PingLeader>| std::future::ready(()))
+            .including(&self.pages.service(&Service::default()))
             .build()
     }
 

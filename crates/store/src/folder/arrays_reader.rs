@@ -1,34 +1,69 @@
 //! From a `FILE.sheaf.json` back to the arrays that it lists.
 
-use serde_json::{Map, Value as Json, from_value, json};
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Deserialize;
+use serde_json::{Map, Value as Json};
 use sheaf_core::arrays::{Array, Attributes, Contents, Metadata, Order, Value};
 
-use super::arrays::INCOMPLETE;
-use super::write_array_list;
+use super::arrays::{BYTE_ORDER, Layout, VERSION};
+
+/// The array and the name of each attribute that is a text, although it names a number.
+type Texts = BTreeSet<(Option<String>, String)>;
+
+#[derive(Deserialize)]
+struct List {
+    version: u32,
+    byte_order: String,
+    arrays: BTreeMap<String, Layout>,
+    metadata: BTreeMap<String, ListedMetadata>,
+    attributes: Map<String, Json>,
+    #[serde(default)]
+    texts: Texts,
+}
+
+#[derive(Deserialize)]
+struct ListedMetadata {
+    dimensions: Vec<String>,
+    attributes: Map<String, Json>,
+}
 
 /// The arrays, dimension names and attributes in the `text` of a list, or what is wrong with it.
 ///
 /// # Errors
 /// Unless this version would write the same list for them on this machine.
 pub fn read_array_list(text: &[u8]) -> Result<Contents, String> {
-    let list: Json = serde_json::from_slice(text).map_err(|error| error.to_string())?;
-    let malformed = || "it is not a list of arrays".to_owned();
-    let arrays = arrays_in(&list).ok_or_else(malformed)?;
-    let metadata = metadata_in(&list).ok_or_else(malformed)?;
-    let contents = Contents::new(arrays)?.with_metadata(metadata)?;
+    const MALFORMED: &str = "it is not a list of arrays";
+    let list: List = serde_json::from_slice(text).map_err(|why| format!("{MALFORMED}: {why}"))?;
+    let contents = Contents::new(list.arrays.iter().map(array_of))?;
 
-    // This checks all that was not read: the version, the byte order and the offsets.
-    let own: Json = serde_json::from_slice(&write_array_list(&contents)).unwrap_or_default();
-    let fields = ["version", "byte_order", "arrays"];
-    match fields.into_iter().find(|field| list[field] != own[field]) {
-        Some(field) => Err(format!("its {field:?} is not what this version of Sheaf writes here")),
-        None => Ok(contents),
+    let own_layouts = contents.iter().map(|(array, offset)| Layout::of(array, offset));
+    let fields = [
+        ("version", list.version == VERSION),
+        ("byte_order", list.byte_order == BYTE_ORDER),
+        ("arrays", own_layouts.eq(list.arrays.into_values())),
+    ];
+    if let Some((field, _)) = fields.into_iter().find(|(_, is_own)| !is_own) {
+        return Err(format!("its {field:?} is not what this version of Sheaf writes here"));
     }
+
+    let mut metadata = Metadata::default();
+    metadata.attributes = attributes_in(list.attributes, None, &list.texts).ok_or(MALFORMED)?;
+    for (name, ListedMetadata { dimensions, attributes }) in list.metadata {
+        let array = metadata.array_mut(&name);
+        array.dimensions = dimensions;
+        array.attributes = attributes_in(attributes, Some(&name), &list.texts).ok_or(MALFORMED)?;
+    }
+    contents.with_metadata(metadata)
 }
 
 /// Whether `text` only stands in for a list, while a flat save replaces the file.
 pub fn is_incomplete_array_list(text: &[u8]) -> bool {
-    serde_json::from_slice::<Json>(text).is_ok_and(|list| list[INCOMPLETE] == true)
+    #[derive(Deserialize)]
+    struct Mark {
+        incomplete: bool,
+    }
+    serde_json::from_slice(text).is_ok_and(|list: Mark| list.incomplete)
 }
 
 /// The number that JSON lacks, and for which `text` stands.
@@ -41,46 +76,27 @@ pub(super) fn number_named(text: &str) -> Option<f64> {
     }
 }
 
-fn arrays_in(list: &Json) -> Option<Vec<Array>> {
-    let read = |(name, array): (&String, &Json)| {
-        let order = match array["order"].as_str()? {
-            "C" => Order::C,
-            "F" => Order::Fortran,
-            _ => return None,
-        };
-        let element = from_value(array["dtype"].clone()).ok()?;
-        let shape = from_value(array["shape"].clone()).ok()?;
-        Some(Array { name: name.clone(), element, order, shape })
-    };
-    list["arrays"].as_object()?.iter().map(read).collect()
-}
-
-fn metadata_in(list: &Json) -> Option<Metadata> {
-    let texts = list["texts"].as_array().map_or(&[][..], Vec::as_slice);
-    let mut metadata = Metadata::default();
-    metadata.attributes = attributes_in(list["attributes"].as_object()?, None, texts)?;
-    for (name, listed) in list["metadata"].as_object()? {
-        let array = metadata.array_mut(name);
-        array.dimensions = from_value(listed["dimensions"].clone()).ok()?;
-        array.attributes = attributes_in(listed["attributes"].as_object()?, Some(name), texts)?;
-    }
-    Some(metadata)
+fn array_of((name, layout): (&String, &Layout)) -> Array {
+    let order = if layout.order == 'C' { Order::C } else { Order::Fortran };
+    Array { name: name.clone(), element: layout.dtype, order, shape: layout.shape.clone() }
 }
 
 fn attributes_in(
-    listed: &Map<String, Json>,
+    listed: Map<String, Json>,
     array: Option<&str>,
-    texts: &[Json],
+    texts: &Texts,
 ) -> Option<Attributes> {
     let mut attributes = Attributes::default();
     for (name, value) in listed {
-        let is_text = |text| number_named(text).is_none() || texts.contains(&json!([array, name]));
-        let value = match value {
+        let is_text = |text| {
+            number_named(text).is_none() || texts.contains(&(array.map(String::from), name.clone()))
+        };
+        let value = match &value {
             Json::String(text) if is_text(text) => Value::Text(text.clone()),
             Json::Array(numbers) => numbers_in(numbers)?,
             number => numbers_in(std::slice::from_ref(number))?,
         };
-        attributes.set(name, value);
+        attributes.set(&name, value);
     }
     Some(attributes)
 }
@@ -97,6 +113,7 @@ fn numbers_in(numbers: &[Json]) -> Option<Value> {
 mod tests {
     use sheaf_core::arrays::Element;
 
+    use super::super::write_array_list;
     use super::*;
 
     fn sample() -> Contents {
@@ -129,6 +146,14 @@ mod tests {
         for contents in [sample(), sample().layout(), Contents::default()] {
             assert_eq!(read_array_list(&write_array_list(&contents)), Ok(contents));
         }
+    }
+
+    /// Earlier versions printed a tree of values, and a flat file's list is still compared with theirs.
+    #[test]
+    fn a_short_list_has_the_text_that_it_always_had() {
+        let text = write_array_list(&sample());
+        let tree: Json = serde_json::from_slice(&text).unwrap();
+        assert!(text == format!("{tree:#}\n").as_bytes());
     }
 
     #[test]

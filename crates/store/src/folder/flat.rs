@@ -91,6 +91,10 @@ impl Change {
         Ok(())
     }
 
+    pub(super) async fn arrays_of(&self, kept: &KeptCheckpoint) -> Result<Contents, SheafError> {
+        self.folder.reader(&kept.root.dir).arrays(kept).await
+    }
+
     /// The list of arrays that is beside the file now.
     async fn shown_list(&self) -> Result<Option<Vec<u8>>, SheafError> {
         match self.folder.read(&self.arrays_path()).await {
@@ -107,6 +111,7 @@ impl Change {
         let (folder, dir) = (&self.folder, self.dir_before_turn());
         let shown = self.shown_list().await?;
         let lists = arrays::replacements(shown.as_deref(), arrays);
+        lists.check_length()?;
         let beside = lists.between.clone().or_else(|| shown.clone());
         self.staged.get_or_init(|| Staged { arrays: arrays.clone(), shown });
         let stage = async {
@@ -173,7 +178,8 @@ impl Change {
                 return Ok(false);
             }
             let shown = self.shown_list().await?;
-            return Ok(arrays::replacements(shown.as_deref(), &newest.arrays).after.is_some());
+            let arrays = self.arrays_of(newest).await?;
+            return Ok(arrays::replacements(shown.as_deref(), &arrays).after.is_some());
         }
         if self.is_behind(stamp, newest).await? {
             return Ok(true);
@@ -210,7 +216,11 @@ impl Change {
         let Some(shown) = self.shown_list().await? else { return Ok(false) };
         let found = self.checkpoints.get(number).await?;
         if let Some(description) = found.and_then(|found| found.description.ok()) {
-            return Ok(!arrays::is_true_of(&shown, &description.checkpoint.arrays));
+            match self.arrays_of(&description.checkpoint).await {
+                // A purge may have taken the checkpoint's own list too.
+                Err(error) if error.status == Status::Corrupt => {}
+                arrays => return Ok(!arrays::is_true_of(&shown, &arrays?)),
+            }
         }
         match self.folder.read(&format!("{}/{ARRAYS_BESIDE}", self.dir_in_turn())).await {
             Err(error) if error.status == Status::Corrupt => Ok(true),

@@ -241,7 +241,7 @@ impl SegmentReader for FolderReader {
     fn footprint(&self, blob: &Blob, span: ByteRange) -> usize {
         match blob {
             Blob::File(stored) => Buffer::footprint(blocks_around(stored, span).len() as usize),
-            Blob::Groups(_) => 0,
+            _ => 0,
         }
     }
 

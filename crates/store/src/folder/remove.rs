@@ -334,7 +334,7 @@ impl Change {
         self.check_replace().await?;
         // Other programs will read it without checksums.
         self.check_image(kept).await?;
-        self.stage_lists(&kept.arrays).await?;
+        self.stage_lists(&self.arrays_of(kept).await?).await?;
         let image = self.image_of(kept.number, kept.attempt);
         // The file may have been closed to others since that image had its name.
         let restricted = self.folder.files.restrict_like(&image, self.target()).await;
@@ -346,6 +346,7 @@ impl Change {
     async fn check_segments(&self, kept: &KeptCheckpoint) -> Result<(), SheafError> {
         let reader = self.folder.uncached_reader(&kept.root.dir);
         let read_all = async {
+            reader.arrays(kept).await?;
             for segment in reader.manifest(&kept.root).await?.segments().values() {
                 read_through(&*reader, segment).await?;
             }

@@ -203,13 +203,7 @@ fn footprint_of(entries: &[EntryRange]) -> usize {
 
 /// The memory that `entry` takes in a stretch.
 pub fn footprint(entry: &Entry) -> usize {
-    let data = match &entry.data {
-        Blob::Groups(groups) => {
-            groups.iter().map(|group| size_of_val(group) + size_of_val(&group.stripes[..])).sum()
-        }
-        Blob::File(span) => size_of_val(&span.checksums[..]),
-    };
-    size_of::<EntryRange>() + size_of::<Blob>() + data + entry.extents.footprint()
+    size_of::<EntryRange>() + size_of::<Blob>() + entry.data.footprint() + entry.extents.footprint()
 }
 
 #[derive(Default)]

@@ -178,7 +178,14 @@ fn indexes_that_do_not_fit_together_are_read_and_listed_a_stretch_at_a_time() {
     let hull = ByteRange::at(0, NODES * TURNS);
     let member = |node| {
         let index = Index::Inline(Bytes::new());
-        let segment = Segment { id: object(node), hull, bytes: TURNS, index, parts: Vec::new() };
+        let segment = Segment {
+            id: object(node),
+            hull,
+            bytes: TURNS,
+            shrinkage: 0,
+            index,
+            parts: Vec::new(),
+        };
         Member { segment: Arc::new(segment), owner: None }
     };
     let band = Band::new(vec![hull], (0..NODES as u32).map(member).collect());

@@ -50,9 +50,13 @@ pub async fn rebuild_root(
     writer: &Writer,
 ) -> Result<Root, SheafError> {
     let mut root = root.clone();
-    rebuild_blob(&mut root.blob, lost, reader, writer, &Budget::new(usize::MAX), &drop).await?;
-    root.parts.extend(writer.close().await?);
-    root.parts = used_by([&root.blob], root.parts);
+    let memory = Budget::new(usize::MAX);
+    rebuild_blob(&mut root.blob, lost, reader, writer, &memory, &drop).await?;
+    if let Some(list) = &mut root.list {
+        rebuild_blob(list, lost, reader, writer, &memory, &drop).await?;
+    }
+    let parts = [&root.parts[..], &writer.close().await?].concat();
+    root.parts = used_by(root.blobs(), parts);
     Ok(root)
 }
 
@@ -93,7 +97,7 @@ async fn rebuild_blob(
         }
         progress(group.length.into());
     }
-    *blob = Blob::Groups(groups);
+    *blob.stored_mut() = Blob::Groups(groups);
     Ok(())
 }
 

@@ -219,9 +219,7 @@ impl InFolder {
         owner.report.file_size = revision.size;
         let lease = owner.lease();
         match lease.during(self.build_from(owner, file, revision)).await {
-            Ok(root) => {
-                owner.commit_checkpoint(file, base.attempt, root, revision.arrays.clone()).await
-            }
+            Ok(root) => owner.commit_checkpoint(file, base.attempt, root).await,
             Err(error) => {
                 self.note_rot(file, &revision.root.dir, &error).await;
                 owner.decide(Err(error)).await
@@ -236,8 +234,10 @@ impl InFolder {
         file: &FileName,
         revision: &KeptCheckpoint,
     ) -> Result<Root, SheafError> {
-        let KeptCheckpoint { size, arrays, root, .. } = revision;
-        let intent = SaveIntent { file, size: *size, arrays, inherits: false };
+        let KeptCheckpoint { size, root, .. } = revision;
+        let arrays = owner.arrays(revision).await?;
+        owner.lists = vec![sheaf_store::encode_list(&arrays)];
+        let intent = SaveIntent { file, size: *size, arrays: &arrays, inherits: false };
         self.make_directory(owner, intent).await?;
         // A link that a purge takes is made again from the draft. The base may never have had that file.
         self.update(owner.id, |open| open.source.clone_from(&root.dir));

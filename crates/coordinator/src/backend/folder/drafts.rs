@@ -222,7 +222,11 @@ impl InFolder {
             owner.target = draft.dir().into();
             let source = owner.manifest(&first.root).await?;
             let copy = owner.flatten(&first.root, source, first.size, Format::Segments).await?;
-            first.root = self.store_manifest(owner, &copy, None).await?;
+            owner.carry_list(&first.root).await?;
+            let stored = self.store_manifest(owner, &copy, None).await;
+            // A later revision has other bytes, which the list does not describe.
+            owner.lists.clear();
+            first.root = stored?;
         } else if let Err(why) = self.inherit(start.real, start.held, &first.root, draft).await {
             let writes = start.job.is_none_or(|job| job.writes);
             let is_base = |held: &&KeptCheckpoint| held.root == first.root;

@@ -184,7 +184,7 @@ impl InFolder {
         let store = async || {
             let object = ObjectId { serial: tries.fetch_add(1, Relaxed), ..first };
             let writer = self.folder.writer(&attempt.target, object, Format::Segments);
-            unless_overtaken(save, writer.root(manifest)).await
+            unless_overtaken(save, writer.root_with(manifest, attempt.list(0))).await
         };
         let announce = async {
             let Some(save) = save else { return Ok(()) };

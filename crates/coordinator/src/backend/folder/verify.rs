@@ -92,6 +92,9 @@ impl InFolder {
         let manifest = retrying(context, || reader.manifest(&checkpoint.root)).await;
         let segments = manifest.as_ref().map(Manifest::segments).unwrap_or_default();
         report.unreadable = manifest.err();
+        if report.unreadable.is_none() {
+            report.unreadable = retrying(context, || reader.arrays(checkpoint)).await.err();
+        }
         let read = async |segment: &Arc<Segment>| {
             for entry in retrying(context, || reader.entries(segment)).await? {
                 let all = ByteRange::at(0, entry.data.length());

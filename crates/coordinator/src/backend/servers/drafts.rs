@@ -26,6 +26,7 @@ async fn make_durable_copy(
     checkpoint: &KeptCheckpoint,
 ) -> Result<Root, SheafError> {
     let manifest = attempt.manifest(&checkpoint.root).await?;
+    attempt.carry_list(&checkpoint.root).await?;
     // The draft's own writes are read too. A file may be open for hours, and they can rot meanwhile.
     attempt.inherits_from = checkpoint.root.attempts.clone();
     // No rank has a draft's bytes any more, so a segment that cannot be rebuilt cannot be redone.

@@ -76,8 +76,11 @@ impl TempFolder {
             declared: 0,
             time: 0,
             report: Report { checkpoint: Checkpoint(number), ..Report::default() },
-            root: writer.root(&Manifest::default()).await.unwrap(),
-            arrays,
+            root: writer
+                .root_with(&Manifest::default(), crate::encode_list(&arrays))
+                .await
+                .unwrap(),
+            arrays: Default::default(),
             replaces: 0,
         };
         let description = Description {
