@@ -59,8 +59,27 @@ Seconds for four ranks to write 1 KiB at a time, in a debug build on a machine w
 | 2,000 to one file, opened in turn | 1.32 (1.36) | 1.54 (1.56) |
 | 100 to one file, in separate opens at once | 0.68 (0.81) | 6.60 (7.10) |
 
+## A reader that came first
+
+A read-only open is a snapshot with a draft of its own, so a later writer in another process could not know of it, and it read old bytes in silence
+(`stored/hdf5_write_is_not_visible_to_an_earlier_reader`). Such an open of HDF5's now *enrols* under the name of its job's draft (`file/early_reader.rs`): in a folder with an empty file and a run,
+and on servers with an open attempt. Its rank 0 looks for a writer every 2 s, on finding one has all its ranks follow the draft, and then withdraws. A writer's open returns once nobody is enrolled.
+Each side announces itself before it looks, so one finds the other. An open by the whole job does not look, since each process tells its own readers. Another job's draft has another name, so its readers keep their version.
+
+| option | |
+| --- | --- |
+| Ask the store before each read | Every restart would pay for each read of metadata on each rank. And once the writer has closed, nothing tells its checkpoint from another job's. Not built |
+| A reader trusts its last look for some time, and a writer waits that long | Every open by a part of the job would wait, with or without a reader, and a clock would decide. Not built |
+| Make readers members of the writers' draft | It would outlast their closes, which would then count once for `keep`. Not built |
+| List readers in one record | Ranks that each open one input would queue for its compare-and-swap. Not built |
+| **An enrolment for each open** | Chosen. Reads cost what they did, and a writer waits only if there is a reader |
+
+A reader that followed had the same fault with the job's *next* writer, which withheld its writes again. So it now looks for such an open before each read, and not only when it opens
+(`stored/hdf5_write_is_not_visible_to_a_waiting_reader`). So does the sync of any read-only handle.
+
 ## What remains
 
 - Writes in no regular order pay that round trip. Spreading the claims over the ranks would lift the limit. Nothing was measured across nodes.
 - Rank 0 keeps at most 262,144 claims, so a rank that has used its share publishes alone. On thousands of ranks that comes after some dozens of scattered writes.
-- A read-only open that is older than the writer's stays a snapshot in other processes (`stored/hdf5_write_is_not_visible_to_an_earlier_reader`). To end that, every reader would have to ask the store before each read, or leave a record that writers find.
+- A reader that follows takes the file's newest checkpoint once its own job's writers have closed, even if another job has saved that.
+- A reader whose rank 0 was paused for longer than its lease has lost its enrolment. It begins to follow at its next look, up to 2 s after the pause.

@@ -27,7 +27,16 @@ names no root group, but HDF5 writes 40 bytes of the extension and no superblock
 Only programs in which HDF5's open cannot be found pay for the look at the old file.
 
 **Separate opens.** The first to end saved its own bytes, and ended the draft, so those that the others had buffered were lost (`stored/unfinished_hdf5_file_of_separate_opens_is_lost`).
-Such opens now [store each write](hdf5-claims.md#separate-opens). What they write after the first has begun to end is not kept, and their closes fail.
+Such opens now [store each write](hdf5-claims.md#separate-opens).
+What they wrote after that was still lost, since ending the draft was the only way to keep them from committing half a file (`stored/writes_after_an_unfinished_hdf5_open_are_lost`).
+An unfinished open now marks the draft's record as *abandoned*, and leaves like any other. Each close reads that mark, which costs it one look at the store. If it is set, the close fails, and saves the whole draft apart.
+Opens that do so at once are rivals for `FILE.incomplete`. A loser tries again, unless two checkpoints have come since, of which the second must have its bytes.
+
+| option | |
+| --- | --- |
+| The unfinished open waits for the others | Within `exit` it would hang a job whose other ranks wait for a message. Not built |
+| The store refuses to commit an abandoned draft | A close that fails ends the draft, under the open that is just saving it apart. Not built |
+| **A mark that outlasts its member, and that each close reads** | Chosen. A close that comes just before the mark commits, as any first close does |
 
 **A trap.** Wrapping `MPI_Finalize` puts the layer on the stack, and the layer contains the very string by which it knows a static HDF5. It must pass over itself.
 

@@ -17,7 +17,7 @@ struct comm {
 
 struct mode {
     bool is_valid, reads, writes, create, exclusive, truncate, append, delete_on_close, sequential;
-    bool is_hdf5;
+    bool is_hdf5, is_whole_job;
     uint64_t job;
 };
 

@@ -54,8 +54,8 @@ static bool has_spare_communicators(void) {
 #endif
 }
 
-/* Fills in a file that has its communicator and its stand-in. */
-static int open_core(struct file *file, const char *name, enum clobber clobber) {
+/* Fills in a file that has its communicator and its stand-in. HDF5 always gives MPI a copy of a communicator. */
+static int open_core(struct file *file, const char *name, bool is_a_copy, enum clobber clobber) {
     int rank, size, threads;
     PMPI_Comm_rank(file->comm, &rank);
     PMPI_Comm_size(file->comm, &size);
@@ -64,9 +64,11 @@ static int open_core(struct file *file, const char *name, enum clobber clobber) 
     struct comm comm = {MPI_Comm_c2f(file->comm), rank, size};
     struct mode mode = read_mode(file->mode, clobber);
     mode.job = file->job;
+    mode.is_whole_job = on_all_ranks(file->comm, is_whole_job(file->comm));
     /* HDF5 may be behind a profiler, or be linked into a program that also opens files by itself. If such an
      * open is taken for HDF5's, that only costs time and room. */
-    bool is_hdf5s = file->may_be_hdf5 && !file->is_main_handle && find_caller(file->opener, contains_hdf5);
+    bool may_be_hdf5 = file->may_be_hdf5 || (file->mode & MPI_MODE_RDONLY && is_a_copy);
+    bool is_hdf5s = may_be_hdf5 && !file->is_main_handle && find_caller(file->opener, contains_hdf5);
     mode.is_hdf5 = !on_all_ranks(file->comm, !is_hdf5s);
     file->shows_writes_at_once = mode.is_hdf5;
     return mpi_class(core_open(comm, name, mode, size == 1 ? file->common : NULL, &file->core));
@@ -84,7 +86,8 @@ int open_stored(struct file *file, MPI_Comm comm, const char *name, MPI_Info inf
     MPI_File stand_in = open_stand_in();
     file->comm = private_copy(comm);
     bool is_ready = on_all_ranks(file->comm, stand_in != MPI_FILE_NULL);
-    int class = is_ready ? open_core(file, name, clobber) : MPI_ERR_IO;
+    bool is_a_copy = comm != MPI_COMM_WORLD && comm != MPI_COMM_SELF;
+    int class = is_ready ? open_core(file, name, is_a_copy, clobber) : MPI_ERR_IO;
     if (class != MPI_SUCCESS) {
         PMPI_Comm_free(&file->comm);
         if (!is_ready || !is_answer_for_pnetcdf(class)) return conclude_and_close(stand_in, class);

@@ -26,8 +26,10 @@ pub struct Mode {
     pub append: bool,
     pub delete_on_close: bool,
     pub sequential: bool,
-    /// Whether HDF5 may be the one that writes the file.
+    /// Whether HDF5 may be the one that opens the file.
     pub is_hdf5: bool,
+    /// Whether all the processes of the job open it.
+    pub is_whole_job: bool,
     /// A random name that the processes of this job have agreed on through MPI, or zero.
     pub job: u64,
 }
@@ -63,10 +65,11 @@ impl File {
             check_no_local_namesake(&name, mode)
         })?;
 
-        let Mode { writes, create, exclusive, truncate, is_hdf5, job, .. } = mode;
+        let Mode { writes, create, exclusive, truncate, is_whole_job, job, .. } = mode;
+        let is_hdf5 = mode.is_hdf5 && writes;
         let by_path = crate::routes::is_stored_by_name(&name);
         let flags = OpenFlags { create, exclusive, truncate, by_path, is_hdf5 };
-        let options = OpenOptions { writes, flags, job };
+        let options = OpenOptions { writes, flags, job, is_whole_job };
         let opened = OpenFile::open(comm, name.clone(), options, common);
         // After any other error the store may not answer, and a second wait would only delay that error.
         let has_answered = opened.as_ref().err().is_none_or(|it| it.status == Status::NotCommitted);
@@ -76,8 +79,10 @@ impl File {
         match opened {
             Ok(open) => {
                 let file = Self { mode, comm, open };
-                if mode.is_hdf5 {
+                if is_hdf5 {
                     file.show_writes_at_once();
+                } else if mode.is_hdf5 {
+                    return file.expect_writers();
                 }
                 Ok(file)
             }
@@ -104,6 +109,19 @@ impl File {
         };
         // An error is kept for the next call on the file.
         self.open.lock_for(self.comm).show_writes_at_once(self.comm, connect).ok();
+    }
+
+    /// HDF5 makes no sync before it reads what another rank has written.
+    fn expect_writers(mut self) -> Result<Self> {
+        let comm = self.comm;
+        let connect = |state: &_| HubPeers::connect(comm, state).map(|peers| Box::new(peers) as _);
+        match self.open.expect_hdf5_writers(connect) {
+            Ok(()) => Ok(self),
+            Err(error) => {
+                self.open.close(Closing::Commit).ok();
+                Err(error.into())
+            }
+        }
     }
 
     /// Says whether the close has committed a change.
@@ -140,7 +158,7 @@ impl File {
     }
 
     pub fn sync(&self) -> Result<()> {
-        Ok(self.open.lock_for(self.comm).sync(self.comm)?)
+        Ok(self.open.sync()?)
     }
 
     pub fn size(&self) -> Result<u64> {

@@ -44,7 +44,7 @@ mod testing;
 mod tree;
 
 pub use client::{
-    AsideSurvey, Departure, Draft, DraftAccess, DraftChange, DraftSegment, DraftTicket,
+    AsideSurvey, Departure, Draft, DraftAccess, DraftChange, DraftSegment, DraftTicket, Enrolment,
     OpenCheckpoint, RecoveryReport, StoreClient, VerifyReport, Vouching,
 };
 pub use context::Context;

@@ -34,6 +34,9 @@ pub struct DraftRecord {
     pub committed: Checkpoint,
     /// Whether a member has synced, which lets the job's read-only opens see the draft.
     pub is_synced: bool,
+    /// Whether an open of HDF5's has ended unfinished. The other members go on writing, so that nothing
+    /// is lost, but must not commit. It outlasts that member.
+    pub is_abandoned: bool,
     /// The opens that use it.
     #[serde(deserialize_with = "at_most::<MAX_MEMBERS, _, _>")]
     pub members: Vec<DraftMember>,
@@ -117,6 +120,11 @@ pub enum Stage {
 }
 
 impl Stage {
+    /// Whether it is in use by HDF5.
+    pub fn is_hdf5s(self) -> bool {
+        matches!(self, Self::Withholding | Self::Showing)
+    }
+
     /// Whether its program is ending.
     pub fn is_ending(self) -> bool {
         matches!(self, Self::Finished | Self::Unfinished)
@@ -146,6 +154,8 @@ pub struct Revision {
     pub stage: Stage,
     /// Whether the real file has these bytes.
     pub is_committed: bool,
+    /// See [`DraftRecord::is_abandoned`].
+    pub is_abandoned: bool,
 }
 
 /// How an open finds the other opens of its job.
@@ -254,6 +264,7 @@ impl DraftStart<'_> {
             base: DraftBase { number, attempt: base.map(|base| base.attempt), closes: 0 },
             committed: inherited.map_or(Checkpoint(0), |_| FIRST_REVISION),
             is_synced: false,
+            is_abandoned: false,
             members: vec![member],
         };
         let id = self.job.filter(|job| job.writes).map_or(owner, |job| job.id);
@@ -265,7 +276,8 @@ impl DraftStart<'_> {
     fn first_stage(&self, current: Option<&DraftRecord>) -> Stage {
         let has = |stage| current.is_some_and(|record| record.has_member_at(stage));
         let must_see = self.flags.is_hdf5 || self.job.is_some_and(|job| !job.writes);
-        match must_see && (has(Stage::Withholding) || has(Stage::Showing)) {
+        let is_abandoned = current.is_some_and(|record| record.is_abandoned);
+        match must_see && (has(Stage::Withholding) || has(Stage::Showing) || is_abandoned) {
             true => Stage::Showing,
             false if self.flags.is_hdf5 => Stage::Withholding,
             false => Stage::InUse,
@@ -336,6 +348,7 @@ impl File {
             overlay: member.overlay,
             stage: member.stage,
             is_committed: checkpoint.number <= record.committed,
+            is_abandoned: record.is_abandoned,
             checkpoint,
         })
     }
@@ -372,8 +385,11 @@ impl File {
 
     /// Notes that the member `owner` has reached a `stage`.
     pub fn note_stage(&mut self, owner: RunId, stage: Stage) {
-        let members = self.draft.iter_mut().flat_map(|record| &mut record.members);
-        members.filter(|member| member.owner == owner).for_each(|member| member.stage = stage);
+        let Some(record) = &mut self.draft else { return };
+        for member in record.members.iter_mut().filter(|member| member.owner == owner) {
+            record.is_abandoned |= member.stage.is_hdf5s() && stage == Stage::Unfinished;
+            member.stage = stage;
+        }
     }
 
     /// Replaces the revision `old` with the one that `owner` has made, unless another has replaced it.
@@ -618,6 +634,20 @@ mod tests {
         assert!(has(&draft, Stage::InUse));
         draft.leave(RunId(2), false);
         assert!(!has(&draft, Stage::InUse) && has(&draft, Stage::Unfinished));
+    }
+
+    #[test]
+    fn a_draft_stays_abandoned_after_hdf5s_unfinished_open_has_left() {
+        let is_abandoned_from = |stage| {
+            let mut draft = shared();
+            draft.note_stage(RunId(1), stage);
+            draft.note_stage(RunId(1), Stage::Unfinished);
+            draft.leave(RunId(1), false);
+            let (_, joined) = open(3, JOB, &real(5), &draft);
+            joined.revision(JOB.id, RunId(3)).unwrap().is_abandoned
+        };
+        assert!(is_abandoned_from(Stage::Showing) && is_abandoned_from(Stage::Withholding));
+        assert!(!is_abandoned_from(Stage::InUse));
     }
 
     #[test]

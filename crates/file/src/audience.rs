@@ -7,7 +7,7 @@
 use std::sync::{OnceLock, Weak};
 
 use parking_lot::Mutex;
-use sheaf::drafts::{ByteRange, FileName, OpenFlags, encode};
+use sheaf::drafts::{FileName, OpenFlags, Session, encode};
 use sheaf::{SheafError, Status};
 use sheaf_core::comm::Comm;
 use sheaf_core::draft::Stage;
@@ -17,7 +17,9 @@ use sheaf_net::os::{block_signals, stack_size, thread_builder};
 
 use crate::Result;
 use crate::draft::{OpenDraft, OpenOptions};
-use crate::holdings::{Holdings, Need, Peers, Recalled, parse};
+use crate::early_reader::await_early_readers;
+use crate::holdings::{Holdings, Peers, Recall, Recalled, parse};
+use crate::session::session;
 use crate::state::{Audience, FileState, SharedState};
 
 /// An open that withholds its writes, as its rank zero knows it.
@@ -27,7 +29,10 @@ struct Watched {
     others: Vec<Vec<u8>>,
 }
 
-static WATCHED: Mutex<Vec<Watched>> = Mutex::new(Vec::new());
+/// One look for company. It says whether there must be another.
+type Look = Box<dyn Fn() -> bool + Send>;
+
+static LOOKS: Mutex<Vec<Look>> = Mutex::new(Vec::new());
 
 impl FileState {
     /// Has the job see each write without [publishing](Self::publish), if `comm` has all the open's
@@ -46,18 +51,31 @@ impl FileState {
             self.publish(comm)?;
             self.holdings = connect().map(|peers| Box::new(Holdings::new(comm, peers)));
         }
+        let met = self.meet_other_opens(comm);
+        self.note_loss(met)
+    }
+
+    /// Collective. Chooses the open's audience, and waits for those that must know of it.
+    fn meet_other_opens(&mut self, comm: Comm) -> Result<()> {
+        self.audience = Audience::Job;
         let stage = self.draft.stage();
-        let may_withhold = stage != Stage::Showing && (comm.size == 1 || self.holdings.is_some());
-        if may_withhold && self.watch(comm) {
+        // The handle may share an open that was not HDF5's, and nobody would look for that.
+        if !stage.is_hdf5s() {
+            self.draft.note_stage(comm, Stage::Showing)?;
+        }
+        // Each process has told its own readers. This wait comes before `watch`, since the thread
+        // that answers for other readers would otherwise wait for the lock that is held here.
+        if !self.draft.options.is_whole_job {
+            comm.lead(|| await_early_readers(&self.draft))?;
+        }
+        if stage != Stage::Withholding {
+            return comm.lead(|| await_first_open(&self.draft));
+        }
+        if (comm.size == 1 || self.holdings.is_some()) && self.watch(comm) {
             self.audience = Audience::OpenForNow;
             return Ok(());
         }
-        self.audience = Audience::Job;
-        let ready = match stage {
-            Stage::Showing => comm.lead(|| await_first_open(&self.draft)),
-            _ => self.draft.note_stage(comm, Stage::Showing),
-        };
-        self.note_loss(ready)
+        self.draft.note_stage(comm, Stage::Showing)
     }
 
     /// Collective. Has rank zero look for the job's other opens, and says whether it can.
@@ -67,7 +85,8 @@ impl FileState {
         let watches = comm.rank == 0 && start_watching();
         if watches {
             let others = addresses.split_off(1);
-            WATCHED.lock().push(Watched { state: self.own.clone(), others });
+            let open = Watched { state: self.own.clone(), others };
+            keep_looking(move || open.look().unwrap_or_else(|error| !is_over(&error)));
         }
         comm.any(watches)
     }
@@ -89,13 +108,19 @@ impl FileState {
         self.move_writes(|draft| draft.sync(Comm::ALONE))
     }
 
-    fn is_in_use(&self) -> bool {
+    pub(crate) fn is_in_use(&self) -> bool {
         self.draft.is_member() && !self.has_announced_end
     }
 }
 
 /// For a read-only open with these `options`. Returns once HDF5's opens of the file show all their writes.
 pub fn ask_to_be_shown(name: &FileName, options: OpenOptions) -> Result<()> {
+    let session = session()?;
+    let job = Session::job_draft(options.job, name, true);
+    let record = session.wait(session.store().peek_draft(job))?;
+    if !record.is_some_and(|record| record.has_member_at(Stage::Withholding)) {
+        return Ok(());
+    }
     // A reader is no member of the writers' draft, so they would not notice it.
     let flags = OpenFlags { is_hdf5: true, ..options.flags };
     let joined = OpenDraft::open(Comm::ALONE, name, OpenOptions { writes: true, flags, ..options });
@@ -121,17 +146,30 @@ fn await_first_open(draft: &OpenDraft) -> Result<()> {
     Ok(())
 }
 
-/// Says whether the process has its thread for [`WATCHED`].
-fn start_watching() -> bool {
+/// Has the thread that [`start_watching`] has started repeat `look` until that gives `false`.
+pub fn keep_looking(look: impl Fn() -> bool + Send + 'static) {
+    LOOKS.lock().push(Box::new(look));
+}
+
+/// Tells the `others` of an open, by their addresses, that the job has another open of the file.
+pub fn show_on_others(peers: &Mutex<Box<dyn Peers>>, others: &[Vec<u8>]) -> Result<()> {
+    let recall = encode(&Recall::show());
+    others.iter().try_for_each(|address| {
+        parse::<Result<Recalled>>(&peers.lock().recall(address, &recall)?)?.map(drop)
+    })
+}
+
+/// Says whether the process has its thread for [`LOOKS`].
+pub fn start_watching() -> bool {
     static HAS_STARTED: OnceLock<bool> = OnceLock::new();
     let watch_all = || {
         block_signals();
         loop {
             std::thread::sleep(timeouts::HDF5_COMPANY_POLL);
             // A look may wait for the store, and must not hold up an open meanwhile.
-            let mut watched = std::mem::take(&mut *WATCHED.lock());
-            watched.retain(|open| open.look().unwrap_or_else(|error| !is_over(&error)));
-            WATCHED.lock().append(&mut watched);
+            let mut looks = std::mem::take(&mut *LOOKS.lock());
+            looks.retain(|look| look());
+            LOOKS.lock().append(&mut looks);
         }
     };
     *HAS_STARTED.get_or_init(|| {
@@ -165,12 +203,7 @@ impl Watched {
     }
 
     fn widen_on_others(&self, state: &SharedState) -> Result<()> {
-        let prepare = |it: &Holdings| (it.peers.clone(), it.recall(ByteRange::ALL, Need::Show));
-        let Some((peers, recall)) = state.lock().holdings.as_deref().map(prepare) else {
-            return Ok(());
-        };
-        self.others.iter().try_for_each(|address| {
-            parse::<Result<Recalled>>(&peers.lock().recall(address, &encode(&recall))?)?.map(drop)
-        })
+        let peers = state.lock().holdings.as_ref().map(|holdings| holdings.peers.clone());
+        peers.map_or(Ok(()), |peers| show_on_others(&peers, &self.others))
     }
 }

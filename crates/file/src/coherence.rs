@@ -6,6 +6,8 @@
 //! That thread needs the file's lock. So a rank never holds the lock while it waits for its turn, or
 //! for a recall. It does hold it from a ruling that names no holder to the end of that access.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use parking_lot::MutexGuard;
 use sheaf::drafts::{ByteRange, decode, encode};
 use sheaf_core::comm::Comm;
@@ -29,6 +31,10 @@ impl FileState {
     }
 
     fn serve(&mut self, recall: &Recall) -> Result<Recalled> {
+        if !self.draft.options.writes {
+            self.is_following.store(true, Relaxed);
+            return Ok(Recalled::default());
+        }
         self.check()?;
         if recall.need == Need::Show {
             return self.widen_audience().map(|()| Recalled::default());

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use sheaf::drafts::{ByteRange, Departure, Session, Vouching, decode, encode};
+use sheaf::drafts::{ByteRange, Departure, JobDraft, Session, Vouching, decode, encode};
 use sheaf::drafts::{Draft, DraftTicket, FIRST_REVISION, FileName, MAX_DEPTH, OpenFlags, RunId};
 use sheaf::{Piece, RankMemory, SheafError, Status};
 use sheaf_core::draft::Stage;
@@ -45,6 +45,8 @@ pub struct OpenOptions {
     pub flags: OpenFlags,
     /// A random name that the processes of this job have agreed on.
     pub job: u64,
+    /// Whether all those processes take part.
+    pub is_whole_job: bool,
 }
 
 pub struct OpenDraft {
@@ -297,8 +299,7 @@ impl OpenDraft {
             return Ok(());
         }
         let session = self.stored.session;
-        let job = Session::job_draft(self.options.job, &self.name, true);
-        session.wait(session.store().note_read(job, source))
+        session.wait(session.store().note_read(self.job_draft(), source))
     }
 
     /// Collective. Whether every rank's `runs` are within a revision that it can read by itself.
@@ -314,6 +315,11 @@ impl OpenDraft {
     /// A number above zero that is the same on all ranks of this open, and that no other open has.
     pub fn id(&self) -> RunId {
         self.stored.id()
+    }
+
+    /// The draft that the job's writers of the file share.
+    pub fn job_draft(&self) -> JobDraft {
+        Session::job_draft(self.options.job, &self.name, true)
     }
 
     /// Whether the draft is the empty one that an open has made, of which the file knows nothing.
@@ -506,6 +512,13 @@ impl OpenDraft {
         self.stored.revision().stage
     }
 
+    /// Collective. Whether an open of HDF5's has left the draft unfinished.
+    pub fn is_abandoned(&mut self, comm: Comm) -> Result<bool> {
+        self.unless_ended()?;
+        let found = comm.lead(|| self.stored.newest().map(|newest| u64::from(newest.is_abandoned)));
+        Ok(found? != 0)
+    }
+
     /// Whether the program of some member of the draft is not ending. Fails as [`Self::check_current`] does.
     pub fn has_member_in_use(&self) -> Result<bool> {
         Ok(self.stored.current(&self.name)?.members.iter().any(|it| !it.stage.is_ending()))
@@ -566,7 +579,7 @@ impl OpenDraft {
     /// A new member of this open's draft.
     fn join_again(&mut self, is_hdf5: bool) -> Result<(Draft, DraftTicket)> {
         let session = self.stored.session;
-        let mut job = Session::job_draft(self.options.job, &self.name, true);
+        let mut job = self.job_draft();
         job.id = self.stored.revision().draft;
         let flags = OpenFlags { create: true, is_hdf5, ..OpenFlags::default() };
         let (draft, ticket) =

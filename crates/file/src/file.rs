@@ -20,8 +20,10 @@ use crate::Result;
 use crate::audience::ask_to_be_shown;
 use crate::coherence::show_to_job;
 use crate::draft::OpenOptions;
+use crate::early_reader::EarlyReader;
+use crate::holdings::Peers;
 use crate::session::{delete_stored, session};
-use crate::state::{Closing, FileState, SharedState, lock_together};
+use crate::state::{Closing, FileState, IsFollowing, SharedState, lock_together};
 use sheaf_core::comm::Comm;
 
 /// The opens for writing that this process has, the oldest first.
@@ -51,7 +53,8 @@ pub struct OpenFile {
     state: SharedState,
     handle: HandleId,
     first_open: RunId,
-    is_beside_hdf5: Arc<AtomicBool>,
+    is_following: IsFollowing,
+    early_reader: Option<Arc<EarlyReader>>,
 }
 
 impl OpenFile {
@@ -84,6 +87,7 @@ impl OpenFile {
             }
         };
         let first_open = state.lock().draft.id();
+        let is_following = state.lock().is_following.clone();
         let file = Self {
             name,
             job: options.job,
@@ -92,7 +96,8 @@ impl OpenFile {
             state,
             handle,
             first_open,
-            is_beside_hdf5: Arc::default(),
+            is_following,
+            early_reader: None,
         };
         file.introduce_readers(options);
         let is_shared = earlier.iter().any(|open| Arc::ptr_eq(open, &file.state));
@@ -111,7 +116,7 @@ impl OpenFile {
         if !options.writes {
             let mut reading = READING.lock();
             reading.retain(|(_, flag)| flag.strong_count() > 0);
-            reading.push((self.name.clone(), Arc::downgrade(&self.is_beside_hdf5)));
+            reading.push((self.name.clone(), Arc::downgrade(&self.is_following)));
         }
         if !hdf5_opens(&self.name).is_empty() {
             let reading = READING.lock();
@@ -120,29 +125,55 @@ impl OpenFile {
         }
     }
 
-    /// Collective. Has a read-only handle follow the opens of HDF5's that other processes have.
-    fn meet_distant_writers(&self, options: OpenOptions) -> Result<()> {
-        let is_written = !self.writes && self.lock().draft.stage() == Stage::Showing;
-        if !is_written || !self.comm.any(hdf5_opens(&self.name).is_empty()) {
-            return Ok(());
+    /// Collective, for a read-only handle of HDF5's. Has it follow the job's later writers too, in
+    /// whichever process. `connect` is collective, and gives nothing on all ranks or on none.
+    pub fn expect_hdf5_writers(
+        &mut self,
+        connect: impl FnOnce(&SharedState) -> Option<Box<dyn Peers>>,
+    ) -> Result<()> {
+        // A job that has no name gets none, and so cannot write, while this handle is open.
+        if self.job != 0 && self.comm.any(!self.is_following.load(Relaxed)) {
+            let peers = if self.comm.size > 1 { connect(&self.state) } else { None };
+            self.early_reader = EarlyReader::enrol(self.comm, &self.state, peers)?;
         }
-        self.is_beside_hdf5.store(true, Relaxed);
-        self.comm.lead(|| ask_to_be_shown(&self.name, options))
+        Ok(())
     }
 
     /// Collective, before each read. A read-only handle is no snapshot once it has met an open in which
     /// HDF5 writes the file. This moves it on to all that those opens have written.
     pub fn follow_hdf5_writers(&self, comm: Comm) -> Result<()> {
-        if self.writes || !comm.any(self.is_beside_hdf5.load(Relaxed)) {
+        if self.writes || !comm.any(self.is_following.load(Relaxed)) {
             return Ok(());
         }
-        comm.agree(hdf5_opens(&self.name).iter().try_for_each(show_to_job))?;
+        self.have_hdf5_writes_shown(comm)?;
         self.lock_for(comm).draft.sync(comm)
     }
 
+    /// Collective. Returns once the draft has every write of HDF5's that has returned in the job.
+    fn have_hdf5_writes_shown(&self, comm: Comm) -> Result<()> {
+        let own = hdf5_opens(&self.name);
+        comm.agree(own.iter().try_for_each(show_to_job))?;
+        // Beside an open that is in use, no other withholds its writes.
+        if comm.any(own.iter().any(|open| open.lock().is_in_use())) {
+            return Ok(());
+        }
+        let options = self.lock().draft.options;
+        comm.lead(|| ask_to_be_shown(&self.name, options))
+    }
+
+    /// Collective. As [`FileState::sync`]. A read-only handle then also sees what HDF5 has not synced.
+    pub fn sync(&self) -> Result<()> {
+        if !self.writes {
+            self.have_hdf5_writes_shown(self.comm)?;
+        }
+        self.lock_for(self.comm).sync(self.comm)
+    }
+
     fn prepare(&self, options: OpenOptions, is_shared: bool) -> Result<()> {
-        self.meet_distant_writers(options)?;
         let mut state = self.lock_for(self.comm);
+        if !self.writes && state.draft.stage() == Stage::Showing {
+            self.is_following.store(true, Relaxed);
+        }
         if !state.draft.is_whole(self.comm) {
             let vouched = state.draft.vouch_alone();
             state.note_loss(vouched)?;

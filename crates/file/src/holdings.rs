@@ -59,7 +59,7 @@ pub enum Need {
     ReadStored,
     /// It asks only how long the file is.
     Size,
-    /// The job has another open, to which they must show all their writes.
+    /// The job has another open. Writers must show it all their writes, and readers must follow it.
     Show,
 }
 
@@ -108,6 +108,14 @@ pub struct Recall {
     pub range: ByteRange,
     /// The part of `range` in which the holder has claims.
     pub claimed: ByteRange,
+}
+
+impl Recall {
+    /// It concerns no claim, and so belongs to no round.
+    pub fn show() -> Self {
+        let claimed = ByteRange::default();
+        Self { round: 0, rank: 0, serial: 0, need: Need::Show, range: ByteRange::ALL, claimed }
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]

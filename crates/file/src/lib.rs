@@ -15,7 +15,7 @@
 //! | `team` | bulk data, which the aggregators save or load |
 //!
 //! In an open of HDF5's, `coherence` comes before each independent call, and `audience` shows its writes
-//! to the job's other opens.
+//! to the job's other opens. An `early_reader` is one that came before it.
 
 mod access;
 mod audience;
@@ -23,6 +23,7 @@ mod budget;
 mod buffer;
 mod coherence;
 mod draft;
+mod early_reader;
 mod exchange;
 mod file;
 mod holdings;

@@ -73,6 +73,9 @@ pub enum Closing {
 /// the file have a copy, since a sync or a commit of theirs covers those changes too.
 pub(crate) type AwaitsSync = Arc<AtomicBool>;
 
+/// Set once a read-only open has met one in which HDF5 writes the file. It is then no snapshot.
+pub(crate) type IsFollowing = Arc<AtomicBool>;
+
 /// A method that takes a `comm` is collective over it, and fails on all its ranks or on none. The
 /// `comm` has all the ranks of the open, or is [`Comm::ALONE`].
 pub struct FileState {
@@ -82,6 +85,7 @@ pub struct FileState {
     /// Absent unless the open has claims.
     pub(crate) holdings: Option<Box<Holdings>>,
     pub(crate) audience: Audience,
+    pub(crate) is_following: IsFollowing,
     /// How many bytes this process has written since it last committed.
     declared: u64,
     /// Whether this process has changed the draft since it last synced or [stored](Self::store_alone).
@@ -120,6 +124,7 @@ impl FileState {
                 handles,
                 holdings: None,
                 audience: Audience::Open,
+                is_following: IsFollowing::default(),
                 declared: 0,
                 is_unsynced,
                 awaits_sync: AwaitsSync::default(),
@@ -342,12 +347,15 @@ impl FileState {
         let commits = CloseVote { keeps_open, has_changes, wants_commit }.commits()
             && how != Closing::Discard;
 
+        let mut refusal = None;
         let mut outcome = match how {
-            _ if commits => self.store_for_commit(comm, how),
+            _ if commits => self.store_for_commit(comm, how).map(|found| refusal = found),
             // Another handle's close has committed the changes, but they may have been removed since.
             Closing::Commit if has_ever_changed => self.draft.check_current(comm),
             _ => Ok(()),
         };
+        // A refusal loses no write, so the open's other handles and the job's other opens go on.
+        let commits = commits && refusal.is_none();
         if !keeps_open {
             outcome = self.end_open(handle, comm, how, outcome.map(|()| commits));
         } else if commits {
@@ -366,26 +374,45 @@ impl FileState {
         }
         self.handles.remove(handle);
         self.release(comm);
-        self.note_loss(outcome).map(|()| commits)
+        self.note_loss(outcome)?;
+        refusal.map_or(Ok(commits), Err)
     }
 
-    /// Puts all that the ranks of `comm` have written in the draft, if it may be committed.
-    fn store_for_commit(&mut self, comm: Comm, how: Closing) -> Result<()> {
+    /// Puts all that the ranks of `comm` have written in the draft. Gives the error for the close if
+    /// the draft is abandoned, and so safe from any other close too.
+    fn store_for_commit(&mut self, comm: Comm, how: Closing) -> Result<Option<SheafError>> {
         comm.agree(self.check())?;
         // This open may share its draft with one that has failed.
         self.draft.finish_departures(comm)?;
+        let was_abandoned = self.draft.is_abandoned(comm)?;
+        let refuse = |why| comm.agree(Err(Status::Unavailable.because(why)));
         let finished = match how {
+            Closing::Unfinished => refuse("it is unfinished"),
+            _ if was_abandoned => refuse("an open of the file in this job has ended unfinished"),
             Closing::IfSynced => self.check_all_synced(comm),
-            Closing::Unfinished => comm.agree(Err(Status::Unavailable.because("it is unfinished"))),
             _ => Ok(()),
         };
-        match finished {
-            Ok(()) => self.move_writes(|draft| draft.store_all(comm)),
-            Err(why) if how == Closing::Unfinished || self.draft.options.flags.is_hdf5 => {
-                Err(self.keep_in_sight(comm, why))
-            }
-            Err(why) => Err(why),
+        let Err(why) = finished else {
+            return self.move_writes(|draft| draft.store_all(comm)).map(|()| None);
+        };
+        if !(was_abandoned || how == Closing::Unfinished || self.draft.options.flags.is_hdf5) {
+            return Err(why);
         }
+        // This comes first, or another open could commit the draft while it is being saved apart.
+        let is_abandoned = was_abandoned || self.abandon(comm).unwrap_or(false);
+        let error = self.keep_in_sight(comm, why);
+        if is_abandoned { Ok(Some(error)) } else { Err(error) }
+    }
+
+    /// Collective. Tells the job's other opens that this one is unfinished. Says whether that keeps them
+    /// from committing, which it does only if the open is in use by HDF5.
+    fn abandon(&mut self, comm: Comm) -> Result<bool> {
+        // At its new stage nobody asks the open to show what its other handles write.
+        if self.audience == Audience::OpenForNow {
+            self.audience = Audience::Job;
+        }
+        self.draft.note_stage(comm, Stage::Unfinished)?;
+        self.draft.is_abandoned(comm)
     }
 
     fn check_all_synced(&self, comm: Comm) -> Result<()> {
@@ -422,7 +449,7 @@ impl FileState {
     ) -> Result<()> {
         // Rank zero holds the open's place in the draft, and gives it up now. So a rank that has
         // handles left takes a place of its own first. If it cannot, calls on those handles fail.
-        let goes_on = matches!(how, Closing::Commit | Closing::HandOver)
+        let goes_on = matches!(how, Closing::Commit | Closing::HandOver | Closing::Unfinished)
             && commits.is_ok()
             && self.handles.has_others(handle);
         let successor = goes_on.then(|| self.draft.reopen_alone().ok()).flatten();

@@ -5,11 +5,13 @@
  *   flush, close, remove, finalize, exit0, exit2                      later  leaves what follows the exit to a handler
  *   apart              has each rank open the file by itself           meet   waits for all ranks
  *   raw                opens FILE.raw through MPI-IO itself, and writes to it    unraw  closes that
+ *   first-ends         has rank 0 finalize and return at once         wait   waits for a file named go
  * With EARLY set, HDF5 starts before MPI, and so closes nothing in MPI_Finalize. */
 #include <hdf5.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
 
 #define IS(name) (strcmp(step, name) == 0)
 
@@ -61,6 +63,8 @@ static void take_steps(void) {
         if (IS("raw")) write_raw();
         if (IS("unraw")) MPI_File_close(&raw);
         if (IS("finalize")) MPI_Finalize();
+        if (IS("first-ends") && rank == 0) exit(MPI_Finalize());
+        while (IS("wait") && access("go", F_OK) != 0) usleep(10000);
         if (IS("later")) {
             atexit(take_steps);
             step = *steps++;

@@ -126,6 +126,15 @@ impl Ledger {
         self.change_draft((owner, draft), &[], rule).await
     }
 
+    /// The record of a draft, if there is one. Whoever asks need not be a member.
+    pub async fn peek_draft(&self, draft: RunId) -> Result<Option<DraftRecord>, SheafError> {
+        self.change_or_refuse(&[key_of(draft).into()], |transaction| {
+            transaction.needs = Some(Copies::Quorum);
+            Ok(Ok(record_of(transaction, draft)?.draft))
+        })
+        .await
+    }
+
     /// Notes that `owner` has reached a `stage`.
     pub async fn note_stage(
         &self,

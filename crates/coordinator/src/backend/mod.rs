@@ -5,6 +5,7 @@
 
 mod drafts;
 mod folder;
+mod readers;
 mod servers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +23,7 @@ use sheaf_store::Folder;
 
 pub use self::drafts::Drafts;
 pub(crate) use self::folder::InFolder;
+pub use self::readers::Readers;
 use self::servers::OnServers;
 use crate::attempt::Attempt;
 use crate::task::PlannedTask;
@@ -51,7 +53,7 @@ pub type Progress<'a> = &'a mut (dyn FnMut(u64, u64) + Send);
 ///
 /// A method that gives no error waits until it has an answer, and logs why.
 #[async_trait]
-pub trait Backend: Drafts {
+pub trait Backend: Drafts + Readers {
     /// Records a run whose ranks need no help in finding each other. This tries once. The run
     /// `is_alone` if it has only this process.
     async fn start_run(

@@ -6,6 +6,7 @@
 mod draft;
 mod draft_access;
 mod draft_segment;
+mod enrolment;
 mod extents;
 mod following;
 mod open_checkpoint;
@@ -24,6 +25,7 @@ use std::sync::Arc;
 pub use draft::{Departure, Draft};
 pub use draft_access::{DraftAccess, DraftChange, DraftTicket};
 pub use draft_segment::DraftSegment;
+pub use enrolment::Enrolment;
 use futures::FutureExt;
 pub use open_checkpoint::OpenCheckpoint;
 pub use purge::AsideSurvey;

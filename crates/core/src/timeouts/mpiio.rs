@@ -29,6 +29,12 @@ pub const HDF5_COMPANY_POLL: Duration = Duration::from_secs(2);
 /// How often that other open looks whether it has been noticed.
 pub const HDF5_FIRST_OPEN_POLL: Duration = Duration::from_millis(200);
 
+/// The pause of an open that another has overtaken in saving an unfinished file apart.
+pub const INCOMPLETE_RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// How long HDF5's open for writing waits to be noticed by the job's earlier readers, which may be paused.
+pub const HDF5_READER_WAIT: Duration = super::DEFAULT_LATENESS;
+
 /// The longest pause between tries to leave a draft while the store does not answer. It is short,
 /// because the job's other processes may commit that draft as soon as the store is back.
 pub const DEPARTURE_RETRY: Duration = Duration::from_millis(100);

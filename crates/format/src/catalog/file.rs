@@ -46,6 +46,8 @@ struct DraftSchema {
     base_number: u64,
     #[prost(uint64, tag = 7)]
     closes: u64,
+    #[prost(bool, tag = 8)]
+    is_abandoned: bool,
 }
 
 #[derive(Message)]
@@ -80,6 +82,7 @@ impl From<&DraftRecord> for DraftSchema {
             closes: draft.base.closes,
             committed: draft.committed.0,
             is_synced: draft.is_synced,
+            is_abandoned: draft.is_abandoned,
             members: encode_list(draft.members.iter().map(member)),
         }
     }
@@ -107,6 +110,7 @@ impl TryFrom<DraftSchema> for DraftRecord {
             },
             committed: Checkpoint(draft.committed),
             is_synced: draft.is_synced,
+            is_abandoned: draft.is_abandoned,
             members: decode_list(&draft.members, MAX_MEMBERS, member)?,
         })
     }

@@ -240,7 +240,9 @@ pub fn draft_file() -> File {
         |(owner, overlay)| DraftMember { owner: RunId(owner), overlay, stage: Stage::InUse };
     let members = members.map(member).into();
     let base = DraftBase { number: Checkpoint(63), attempt: Some(attempt(7)), closes: 3 };
-    let draft = Some(DraftRecord { base, committed: Checkpoint(48), is_synced: true, members });
+    let committed = Checkpoint(48);
+    let draft =
+        Some(DraftRecord { base, committed, is_synced: true, is_abandoned: false, members });
     File { draft, ..folder_file(Format::Segments) }
 }
 

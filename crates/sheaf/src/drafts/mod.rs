@@ -21,10 +21,10 @@ mod stream;
 mod testing;
 
 pub use sheaf_coordinator::{
-    Departure, Draft, DraftAccess, DraftChange, DraftTicket, OpenFlags, Vouching,
+    Departure, Draft, DraftAccess, DraftChange, DraftTicket, Enrolment, OpenFlags, Vouching,
 };
 pub use sheaf_core::codec::{decode, encode};
-pub use sheaf_core::draft::{FIRST_REVISION, Revision};
+pub use sheaf_core::draft::{FIRST_REVISION, JobDraft, Revision};
 pub use sheaf_core::image::Segment;
 pub use sheaf_core::layers::MAX_DEPTH;
 pub use sheaf_core::{ByteRange, FileName, MAX_FILE_SIZE, RunId};

@@ -7,6 +7,7 @@
 //! | `DRAFT/TICKET/records/begun-HASH` | which file it is a draft of |
 //! | `DRAFT/TICKET/records/saving-ATTEMPT@DATE` | that a collective save to it has begun. It is only a hint |
 //! | `DRAFT/TICKET/records/copying-N` | who copies it into the flat image that follows checkpoint N. So is this |
+//! | `reader-DRAFT-RUN` | that a reader of the job waits for the draft to begin. It counts while `RUN` lasts |
 //! | `new-TICKET/`, `trash-NONCE/` | a directory before it has the draft's name, and afterwards |
 //!
 //! - A directory takes the name `DRAFT` by a rename, which the file system allows only while that is
@@ -23,7 +24,7 @@ use std::time::Duration;
 
 use sheaf_core::digest::Digest;
 use sheaf_core::draft::DraftOrigin;
-use sheaf_core::folder::{DRAFTS_DIR, RUNS_DIR, Ticket, parse_run};
+use sheaf_core::folder::{DRAFTS_DIR, RUNS_DIR, Ticket, parse_run, run_dir};
 use sheaf_core::image::Root;
 use sheaf_core::records::File;
 use sheaf_core::{
@@ -37,6 +38,7 @@ use super::Folder;
 use super::afresh::unless_absent;
 
 const NEW: &str = "new-";
+const READER: &str = "reader-";
 const TRASH: &str = "trash-";
 pub(super) const RECORDS: &str = "records";
 const MARKER: &str = "begun-";
@@ -57,6 +59,16 @@ pub struct StoredDraft {
 
 fn home_of(draft: RunId) -> String {
     format!("{DRAFTS_DIR}/{:016x}", draft.0)
+}
+
+fn reader_path(draft: RunId, reader: RunId) -> String {
+    format!("{DRAFTS_DIR}/{READER}{:016x}-{:016x}", draft.0, reader.0)
+}
+
+/// The draft and the run that a reader's note names.
+fn parse_reader(name: &str) -> Option<(RunId, RunId)> {
+    let (draft, reader) = name.strip_prefix(READER)?.split_once('-')?;
+    parse_run(draft).zip(parse_run(reader))
 }
 
 fn marker_of(file: &FileName) -> String {
@@ -162,6 +174,34 @@ impl Folder {
         Ok(None)
     }
 
+    /// Tells the writers of `draft` of a `reader`, for as long as that run has its directory.
+    pub async fn note_reader(&self, draft: RunId, reader: RunId) -> Result<(), SheafError> {
+        let path = reader_path(draft, reader);
+        let write = async || {
+            let written = self.write_first(DRAFTS_DIR, || self.write_note(&path)).await;
+            written.map_err(self.cannot("write", &path))
+        };
+        self.with_room_to_start(&write).await
+    }
+
+    /// Takes back [`Self::note_reader`].
+    pub async fn forget_reader(&self, draft: RunId, reader: RunId) -> Result<(), SheafError> {
+        let path = reader_path(draft, reader);
+        let removed = unless_absent(self.files.remove(&path).await);
+        removed.map(drop).map_err(self.cannot("remove", &path))
+    }
+
+    /// Whether any reader has a note for `draft` that still counts.
+    pub async fn has_readers(&self, draft: RunId) -> Result<bool, SheafError> {
+        let names = self.list_unless_gone(DRAFTS_DIR).await?.unwrap_or_default();
+        for (noted, reader) in names.iter().filter_map(|name| parse_reader(name)) {
+            if noted == draft && self.exists(&run_dir(reader)).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// The runs that have a directory. One that has none has ended, or has been forgotten.
     pub async fn runs(&self) -> Result<BTreeSet<RunId>, SheafError> {
         Ok(self.list(RUNS_DIR).await?.iter().filter_map(|name| parse_run(name)).collect())
@@ -218,6 +258,11 @@ impl Folder {
             && is_dead(ticket.attempt.run).await?
         {
             return self.throw_away(&path).await;
+        }
+        if let Some((draft, reader)) = parse_reader(name)
+            && is_dead(reader).await?
+        {
+            return self.forget_reader(draft, reader).await;
         }
         let Some(draft) = parse_run(name) else { return Ok(()) };
         let Some(draft) = self.draft(draft).await? else {

@@ -4,6 +4,7 @@
 mod closing;
 mod drafts;
 mod opening;
+mod readers;
 mod revising;
 mod saving;
 mod verify;

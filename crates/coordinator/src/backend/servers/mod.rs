@@ -1,6 +1,7 @@
 //! A cluster's servers and catalog as a [`Backend`]. Each longer step has a file of its own in this crate.
 
 mod drafts;
+mod readers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
