@@ -63,6 +63,12 @@ pub const PATH_REPLACE_TRIES: u32 = 64;
 pub const PATH_FAULT_PAUSES: [Duration; 3] =
     [Duration::from_millis(10), Duration::from_millis(100), Duration::from_secs(1)];
 
+/// The pause between two looks at the room beside a replaced version, for each of its margins that is free.
+pub const PATH_ROOM_LOOK: Duration = Duration::from_millis(100);
+
+/// The longest such pause. Every rank may have a file of its own, and all ask one server.
+pub const PATH_ROOM_LOOK_AT_MOST: Duration = Duration::from_secs(60);
+
 /// How long a write that finds no room is tried again after replaced versions have been removed.
 pub const PATH_ROOM_RETURN: Duration = Duration::from_secs(5);
 
