@@ -29,6 +29,12 @@ pub const HDF5_COMPANY_POLL: Duration = Duration::from_secs(2);
 /// How often that other open looks whether it has been noticed.
 pub const HDF5_FIRST_OPEN_POLL: Duration = Duration::from_millis(200);
 
+/// The pause of an open that another has overtaken in saving an unfinished file apart.
+pub const INCOMPLETE_RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// How long HDF5's open for writing waits to be noticed by the job's earlier readers, which may be paused.
+pub const HDF5_READER_WAIT: Duration = super::DEFAULT_LATENESS;
+
 /// The longest pause between tries to leave a draft while the store does not answer. It is short,
 /// because the job's other processes may commit that draft as soon as the store is back.
 pub const DEPARTURE_RETRY: Duration = Duration::from_millis(100);
@@ -56,6 +62,12 @@ pub const PATH_REPLACE_TRIES: u32 = 64;
 /// that may pass. After the last the call fails.
 pub const PATH_FAULT_PAUSES: [Duration; 3] =
     [Duration::from_millis(10), Duration::from_millis(100), Duration::from_secs(1)];
+
+/// The pause between two looks at the room beside a replaced version, for each of its margins that is free.
+pub const PATH_ROOM_LOOK: Duration = Duration::from_millis(100);
+
+/// The longest such pause. Every rank may have a file of its own, and all ask one server.
+pub const PATH_ROOM_LOOK_AT_MOST: Duration = Duration::from_secs(60);
 
 /// How long a write that finds no room is tried again after replaced versions have been removed.
 pub const PATH_ROOM_RETURN: Duration = Duration::from_secs(5);
