@@ -11,7 +11,7 @@ use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{AttemptId, ObjectId, Outcome, SheafError, Status};
 use sheaf_fs::within_from;
 use sheaf_net::Step;
-use sheaf_store::Save;
+use sheaf_store::{Save, Storage, WriteOptions};
 
 use super::revising::revised_by_another;
 use super::{InFolder, OpenSave};
@@ -183,7 +183,9 @@ impl InFolder {
         let tries = AtomicU32::new(0);
         let store = async || {
             let object = ObjectId { serial: tries.fetch_add(1, Relaxed), ..first };
-            let writer = self.folder.writer(&attempt.target, object, Format::Segments);
+            let dir = attempt.target.clone();
+            let options = WriteOptions { dir, may_abandon: true, ..WriteOptions::default() };
+            let writer = Storage::writer(&self.folder, object, options);
             unless_overtaken(save, writer.root_with(manifest, attempt.list(0))).await
         };
         let store_in_time = || self.folder.first_to_end(|_| store());
