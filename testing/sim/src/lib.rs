@@ -144,6 +144,8 @@ pub enum Scenario {
     Lustre,
     /// A storage target of a folder with segments stops, and saves go on.
     StuckTarget,
+    /// As `StuckTarget`, where each task writes dozens of files.
+    StuckLongTasks,
     /// Two jobs save over one checkpoint in a folder, and one is paused when it gets the turn.
     Rivals,
     /// Jobs open a file several times at once, as MPI-IO does, and are killed, on servers.
@@ -292,6 +294,7 @@ pub fn simulate(
         | Scenario::SegmentsCloses
         | Scenario::FailingTwice
         | Scenario::StuckTarget
+        | Scenario::StuckLongTasks
         | Scenario::PurgedClose
         | Scenario::PurgedSave
         | Scenario::PurgedBase => cluster = folder::draw_cluster(&rng, Format::Segments),

@@ -73,7 +73,10 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
         return crate::folder::troubled_closes::write_late(&world).await;
     }
     match scenario {
-        Scenario::StuckTarget => return crate::folder::stuck_target::play(&world, &host).await,
+        Scenario::StuckTarget | Scenario::StuckLongTasks => {
+            let has_long_tasks = scenario == Scenario::StuckLongTasks;
+            return crate::folder::stuck_target::play(&world, &host, has_long_tasks).await;
+        }
         Scenario::NewWay => return surroundings::new_way(&world).await,
         Scenario::Privacy => return privacy::play(&world).await,
         Scenario::EarlyReader => return surroundings::early_reader(&world).await,

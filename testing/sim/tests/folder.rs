@@ -119,7 +119,17 @@ fn a_save_outlasts_two_spells_of_errors_that_are_each_too_short_for_a_refusal() 
 
 #[test]
 fn saves_go_on_whichever_files_a_stuck_target_holds() {
-    common::holds(Scenario::StuckTarget, 300, "stuck calls on old files, revoked");
+    common::holds(
+        Scenario::StuckTarget,
+        300,
+        "stuck calls on old files, revoked, expiries after the outcome",
+    );
+}
+
+#[test]
+#[should_panic(expected = "it hangs")]
+fn open_bug_a_task_of_many_files_keeps_meeting_a_stuck_target() {
+    common::holds(Scenario::StuckLongTasks, 10, "revoked");
 }
 
 #[test]

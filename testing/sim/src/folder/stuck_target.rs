@@ -17,12 +17,17 @@ use crate::world::{Caching, STUCK, Site, StuckTarget, Trigger, World};
 const HEALTHY_SAVES: u64 = 3;
 const SAVES: u64 = 10;
 
-pub async fn play(world: &Arc<World>, host: &Host) {
+/// If it `has_long_tasks`, each task of a save may write dozens of files.
+pub async fn play(world: &Arc<World>, host: &Host, has_long_tasks: bool) {
     let rng = &world.rng;
     world.start_folder(Caching::default());
-    let is_large = rng.one_in(8);
-    let ranks = if is_large { 12 } else { rng.within(1..=6) };
-    let share = world.cluster.stripe * if is_large { 512 } else { rng.pick(&[1, 8, 64]) };
+    let is_large = has_long_tasks || rng.one_in(8);
+    let (ranks, stripes) = match (has_long_tasks, is_large) {
+        (true, _) => (12, 512),
+        (false, true) => (48, 64),
+        (false, false) => (rng.within(1..=6), rng.pick(&[1, 8, 64])),
+    };
+    let share = stripes * world.cluster.stripe;
     let file = File::dense("climate", ranks * share);
     world.watch_file(&file.name);
     let save = |number| {
