@@ -70,8 +70,8 @@ Four ranks that opened at once then showed two mistakes in that fix. In 15 of 60
 So a descriptor that a survey finds leaves a reader's note, which outlasts the handle. And a loop of saves and reads was refused in 5 runs of 6: a copy had got the number of a replaced inode, and passed for it.
 A rank that never opens the file through MPI is not seen, nor is what it reads before its open.
 
-**A replaced version cut a stream short.** `fwrite` stored 5 of 8 MiB on a disk where they fit without Sheaf. glibc drops its buffer on an error, so a second try is no cure, and the room is looked at beforehand, once in 256 KiB.
-Keeping the version only on a roomy disk would not do: no threshold knows what will be written next. Other programs still do not get the room.
+**A replaced version cut a stream short.** `fwrite` stored 5 of 8 MiB on a disk where they fit without Sheaf. glibc drops its buffer on an error, so a second try is no cure. The first fix looked at the room once in 256 KiB of `fwrite`,
+and [a watch on the disk](#the-replaced-versions-room) has replaced it.
 
 **A fault counted as "no writer".** Three failed opens before the lease had the file renamed under another rank's descriptor. Such questions now give an error, unless the answer can never be had.
 
@@ -79,3 +79,41 @@ Keeping the version only on a roomy disk would not do: no threshold knows what w
 
 HDF5, netCDF-4, PnetCDF and mpi4py ran under MPICH, OMPIO and Open MPI's ROMIO, with opens by all ranks and by every other one: create, clobber, update, a kill in each, a leaked descriptor,
 and a kill in place with the printed way back. None of the 24 combinations read a wrong byte.
+
+## The replaced version's room
+
+After a save of 4 MiB on a disk of 10, `cp` of the file failed, and so would `fprintf`.
+
+| option | result |
+| --- | --- |
+| wrap more of the C library | it never reaches other programs |
+| keep the version only if the disk is roomy at the close | the disk can fill afterwards |
+| watch the disk from a thread | `cp` fills a small one between two looks |
+| **both, with a margin of the version's size and 1 GiB** | chosen, in place of the wrapper of `fwrite` |
+
+The pause is 100 ms for each margin that is free, up to a minute. So a writer must exceed 10 GB/s to fill the disk unseen. The price is that a disk with less than 1 GiB free keeps no version.
+
+No design gives the rest. A file system takes back no file's room by itself, so somebody must be alive and see the need coming.
+After a crash nobody is, and that is just when the version must stay. A user's quota does not show in `statvfs`, and one `fallocate` takes any amount at once.
+
+## The whole job's exit
+
+A version went when the ranks of its own close exited with 0. But a rank that computes can fail, and have the ranks that write close in good order.
+
+| option | result |
+| --- | --- |
+| agree in `MPI_Finalize` | the exit status comes later |
+| the close's leader waits for the others | for ever, if one is killed |
+| every rank meets at every version | the ranks times the files, if each rank has its own |
+| **all ranks meet once, beside one version, where the other closes leave pointers** | chosen |
+
+A job whose closes were all by every rank pays one more reduction. The last rank removes the versions one after another, which was not timed for thousands of files.
+
+After `MPI_Finalize` a rank can speak only through a file system, and only if it has the layer. One that lacks either is as silent as one that has failed.
+So this needs a directory that all ranks see, and proof that all have the layer: an open by all, or `SHEAF_EVERY_RANK`.
+Otherwise the close's own ranks decide, and the others count only until `MPI_Finalize`, which waits for them. Keeping the version instead would leave one after every good run of PIO.
+
+## Descriptors on other ranks
+
+A rank that makes no call cannot be asked. Where leases are refused, rank 1's open looks the same whether or not rank 0 has a descriptor, and without one it must rename.
+When rank 0 opens later, a descriptor that was only leaked looks like one that has since read old bytes. Moving it to the new inode would let the first kind work and hide the second, so both are refused.

@@ -11,9 +11,7 @@
 #include <aio.h>
 #include <errno.h>
 #include <pthread.h>
-#include <stdio.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -191,30 +189,6 @@ WATCH(pwritev, (int file, const struct iovec *parts, int count, off_t at), (file
       parts, count, at)
 WATCH(pwritev64, (int file, const struct iovec *parts, int count, off64_t at),
       (file, parts, count, at), parts, count, at)
-
-/* How many bytes a thread may give to fwrite between two looks at the room. */
-enum { STREAM_STEP = 1 << 18 };
-
-static bool is_nearly_full(int descriptor, size_t length) {
-    struct statvfs disk;
-    if (!is_regular(descriptor) || fstatvfs(descriptor, &disk) != 0) return false;
-    /* Some file systems do not know their size, and give zero. */
-    return disk.f_blocks > 0 && disk.f_bavail * disk.f_frsize < length + 2 * STREAM_STEP;
-}
-
-/* The C library's own calls of write cannot be watched, and it drops its buffer if one fails. So the
- * versions that Sheaf keeps give up their room beforehand. */
-size_t watched_fwrite(const void *items, size_t size, size_t count, FILE *stream) __asm__("fwrite");
-size_t watched_fwrite(const void *items, size_t size, size_t count, FILE *stream) {
-    static _Thread_local size_t since_last_look;
-    if (may_hold_room && (since_last_look += size * count) >= STREAM_STEP) {
-        int number = errno;
-        since_last_look = 0;
-        if (is_nearly_full(fileno(stream), size * count)) path_free_room();
-        errno = number;
-    }
-    return NEXT(fwrite)(items, size, count, stream);
-}
 
 static void note_loss(int descriptor) {
     visit_watches(descriptor, spoil);

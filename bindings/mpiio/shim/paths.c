@@ -290,6 +290,8 @@ static void remove_replaced(int status, void *unused __attribute__((unused))) {
 }
 
 void remove_replaced_at_exit(void) {
+    /* Unless all ranks are known to have loaded this library, a collective call could hang. */
+    if (has_met_whole_job()) path_finalize(ranks_of(MPI_COMM_WORLD));
     if (is_aborting) return;
     finalized_process = getpid();
     on_exit(remove_replaced, NULL);

@@ -73,6 +73,8 @@ int path_end(struct path_handle *handle, struct comm ranks, enum ending ending,
 void path_name_readers(uint64_t job);
 /* Removes the versions that closes have replaced. Says whether a write that found no room may now. */
 bool path_free_room(void);
+/* Has all the ranks of the job agree on where they meet as they exit. */
+void path_finalize(struct comm job);
 /* Says that this process has finalized MPI, and is exiting with 0. */
 void path_exit_with_success(void);
 int path_delete(const char *path, uint64_t job, bool *had_draft);

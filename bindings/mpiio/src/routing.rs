@@ -295,6 +295,11 @@ extern "C" fn path_free_room() -> bool {
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn path_finalize(job: MpiComm) {
+    sheaf_paths::finalize(job.into());
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn path_exit_with_success() {
     sheaf_paths::exit_with_success();
 }

@@ -23,7 +23,7 @@ pub use durable::{DirCalls, ReadBack, make_names_durable};
 pub use file_system::{
     FileSystem, OpenFile, if_present, is_full, may_be_bad_medium, parent_dir, within_from,
 };
-pub use names::client_cache::{find_lost_names, is_coherent};
+pub use names::client_cache::{find_lost_names, is_coherent, is_on_local_disk};
 pub use names::dir_sync::sync_dir;
 pub use names::marks::stamp_of;
 pub use names::{FileKind, Names};

@@ -13,6 +13,7 @@
 //! | `.NAME/DRAFT.failed` | a note that a close has failed, for the draft's other handles |
 //! | `.NAME/DRAFT.copy` | a copy of the previous version that is being made |
 //! | `.NAME/JOB.inplace`, `.NAME/DRAFT.replaced` | the notes by which an open finds the second and the third above |
+//! | `.NAME/DRAFT.TAG.replaced` | a name by which ranks meet as they [exit](crate::exits) |
 //! | `.NAME/JOB.INODE-TAG.reader` | a note that the job is [reading](crate::reading) the file itself |
 //! | `.NAME/JOB.INODE.outdated` | a note that the job may have [outdated](crate::outdated) descriptors of that inode |
 //! | `.NAME/DRAFT.previous` | the previous version, until the commit that replaces it is durable |
@@ -30,6 +31,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
 
+use rustix::fs::StatVfs;
 use sheaf_core::timeouts;
 
 use crate::entry::{Entry, Version};
@@ -148,6 +150,11 @@ impl Place {
             }
         }
         None
+    }
+
+    /// As [`Self::of`], for a path that this process has remembered.
+    pub(crate) fn at(path: &Path) -> Option<Self> {
+        Self::of(path.as_os_str().as_bytes())
     }
 
     /// The prefix that names a file system, which may be empty, and the rest.
@@ -314,10 +321,7 @@ impl Place {
 
     /// How many bytes are free beside the file.
     pub(crate) fn room(&self) -> io::Result<u64> {
-        let space = self.dir.space()?;
-        let free = space.f_bavail.saturating_mul(space.f_frsize);
-        // Some file systems do not know their size, and give zero.
-        Ok(if space.f_blocks == 0 { u64::MAX } else { free })
+        Ok(free_bytes(&self.dir.space()?))
     }
 
     /// How many names jobs have given to `inode`, other than the file's.
@@ -452,6 +456,11 @@ impl fmt::Display for Place {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.path.display().fmt(formatter)
     }
+}
+
+pub(crate) fn free_bytes(space: &StatVfs) -> u64 {
+    // Some file systems do not know their size, and give zero.
+    if space.f_blocks == 0 { u64::MAX } else { space.f_bavail.saturating_mul(space.f_frsize) }
 }
 
 /// A number that no other process draws. The standard library seeds its hashers from the system.

@@ -2,12 +2,11 @@
 //!
 //! A language may close a file whose save is unfinished, as Python does after an exception. So the old
 //! version stays, as `NAME.DRAFT.replaced`. It goes when the file is next opened for writing, when its
-//! room is needed, or when all the ranks of that close have finalized and exited with 0.
+//! [room](crate::room_watch) is needed, or when the job has finalized and [exited](crate::exits) with 0.
 
 use std::collections::BTreeMap;
-use std::io::{self, ErrorKind};
-use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
@@ -17,14 +16,14 @@ use sheaf_core::timeouts;
 use crate::entry::Entry;
 use crate::error::{if_present, insist};
 use crate::place::{Note, Place};
-use crate::{outdated, reading, writers};
+use crate::{room_watch, writers};
 
 /// This process's part in the close that has replaced a version.
 #[derive(Clone, Copy)]
-struct Close {
-    draft: u64,
-    rank: u32,
-    ranks: u32,
+pub struct Close {
+    pub draft: u64,
+    pub rank: u32,
+    pub ranks: u32,
 }
 
 /// By the file's path. A [`Place`] would keep a descriptor of each directory until the job ends.
@@ -33,14 +32,23 @@ fn closes() -> MutexGuard<'static, BTreeMap<PathBuf, Close>> {
     CLOSES.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Gives the closes that this process remembers, and forgets them.
-fn take_closes() -> impl Iterator<Item = (Place, Close)> {
-    let taken = std::mem::take(&mut *closes());
-    taken.into_iter().filter_map(|(path, it)| Some((Place::of(path.as_os_str().as_bytes())?, it)))
+/// The closes that this process remembers.
+pub fn remembered() -> BTreeMap<PathBuf, Close> {
+    closes().clone()
 }
 
-/// Keeps the file at `old` as the version that `draft` has replaced.
+/// Gives the closes that this process remembers, and forgets them.
+pub fn take_closes() -> impl Iterator<Item = (Place, Close)> {
+    let taken = std::mem::take(&mut *closes());
+    taken.into_iter().filter_map(|(path, it)| Some((Place::at(&path)?, it)))
+}
+
+/// Keeps the file at `old` as the version that `draft` has replaced, if there is room.
+/// Otherwise the caller removes it.
 pub fn keep(place: &Place, draft: u64, old: &Entry) -> io::Result<()> {
+    if !room_watch::admit(place, draft, old) {
+        return Ok(());
+    }
     // The note comes first. Without one, the next open would not find the file.
     place.make_note(draft, Note::Replaced)?;
     insist(|| if_present(old.rename_to(&place.replaced(draft)))).map(drop)
@@ -59,6 +67,12 @@ pub fn forget(place: &Place) {
 /// Removes the file's replaced versions, whichever job has left them. Gives the room that they took.
 pub fn remove_all(place: &Place) -> u64 {
     remove(place, |_| true).unwrap_or(0)
+}
+
+/// Removes the version that `draft` has replaced.
+pub fn remove_one(place: &Place, draft: u64) {
+    remove(place, |number| number == draft).ok();
+    place.remove_empty_dirs();
 }
 
 fn remove(place: &Place, is_wanted: impl Fn(u64) -> bool) -> io::Result<u64> {
@@ -115,44 +129,4 @@ pub fn free_room_for_write() -> bool {
     }
     // Another rank's removal may still be under way, and Lustre frees the room only afterwards.
     freed_at.is_some_and(|at| at.elapsed() < timeouts::PATH_ROOM_RETURN)
-}
-
-/// Says that this process has finalized MPI, and is exiting with 0.
-pub fn exit_with_success() {
-    outdated::forget_all();
-    reading::forget_all_descriptors();
-    for (place, close) in take_closes() {
-        let is_gone = matches!(place.replaced(close.draft).status(), Ok(None));
-        if is_gone || is_last_to_exit(&place, close) {
-            remove(&place, |draft| draft == close.draft).ok();
-            place.remove_empty_dirs();
-        }
-    }
-}
-
-/// Whether all the other ranks of the `close` have come here. One that fails never does, and MPI can
-/// no longer be asked. So the ranks meet in pairs, at a name that the first of the two makes. The
-/// second goes on to the next round for both.
-fn is_last_to_exit(place: &Place, close: Close) -> bool {
-    let mut index = close.rank;
-    let mut count = close.ranks;
-    while count > 1 {
-        let has_partner = index ^ 1 < count;
-        if has_partner {
-            let tag = format!("{count}-{}", index / 2);
-            let meeting = place.tagged_note(close.draft, &tag, Note::Replaced);
-            let own = index.to_string();
-            let made = meeting.create_symlink(Path::new(&own));
-            // A request that was sent twice finds the link that it has made itself.
-            let is_second = made.is_err_and(|error| error.kind() == ErrorKind::AlreadyExists)
-                && meeting.read_link().is_ok_and(|maker| maker != Path::new(&own));
-            if !is_second {
-                return false;
-            }
-            meeting.remove().ok();
-        }
-        index /= 2;
-        count = count.div_ceil(2);
-    }
-    true
 }

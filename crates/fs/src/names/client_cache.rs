@@ -116,6 +116,11 @@ pub fn is_local(kind: FsType) -> bool {
     COHERENT.contains(&kind) && ![LUSTRE, GPFS, KERNEL_CEPH].contains(&kind)
 }
 
+/// As [`is_local`], for the file system that has `path`.
+pub fn is_on_local_disk(path: &Path) -> io::Result<bool> {
+    Ok(is_local(statfs::statfs(path)?.filesystem_type()))
+}
+
 /// Whether every node is known to see at once the names that another has changed in `dir`.
 pub fn is_coherent(dir: &Path) -> io::Result<bool> {
     match statfs::statfs(dir)?.filesystem_type() {
