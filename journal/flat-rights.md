@@ -22,7 +22,27 @@ An image can now be read-only, and Linux then lets not even its owner change its
 In a rootless container, an access control list that names an unmapped group cannot be set, and the file was closed to its team. If the new file has inherited a list that looks the same, it now keeps that.
 That was once undone, because files in `.sheaf` inherit the folder's list and not their directory's. In [`.work`](work-beside-checkpoints.md) they inherit the right one.
 
+## A colleague's image
+
+A colleague who finishes a dead job's commit cannot change that job's image. It kept the rights of its sealing, so a `chmod` from 664 to 660 was undone.
+Going back to a colleague's image had the same gap, unless everybody could read that.
+
+| option | result |
+| --- | --- |
+| refuse | The dead job may be the colleague's, and then the owner is locked out by his own `chmod` |
+| leave the old file | A paused rank could see success before the file is replaced |
+| take the name away | The next save has no rights to go by |
+| always publish a copy of another user's image | It copies terabytes although nothing has changed |
+| **a copy if the image lets in other people than the old file** | Chosen |
+
+The copy is read through the checksums, made in the turn, and marked as the checkpoint's image. Lists of arrays go the same way.
+If no copy can be made, a narrower image is used and a wider one never. The turn is then left to the image's owner, as it is if the colleague may no longer read the file.
+A damaged image ends the turn and leaves the old file, or it would stop every save.
+
+At first the rights were compared only after a refusal. But a refused `chmod` that would only widen counts as done, so a change from 664 to 666 was still lost.
+The simulator has one user, and so never makes the copy. A script kills the colleague at three of its steps.
+
 ## What remains
 
-A colleague who finishes a dead job's commit cannot change that job's file. It then has the rights of the time of its sealing, and he is warned.
-`interfaces/colleague_who_finishes_a_commit_undoes_a_chmod` shows it. If he refused, he would be locked out. If he left the old file, a paused rank could see success before it was replaced.
+No call renames a file and sets its rights at once. So a `chmod` between the last look and the rename reaches the old inode, whatever the design, and is lost if the process dies just then.
+A colleague's image that needed no copy at that last look cannot be changed afterwards either, and he is warned.

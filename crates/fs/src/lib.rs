@@ -30,5 +30,5 @@ pub use names::{FileKind, Names};
 pub use rights::privacy::pass_on_rights;
 pub use rights::private_dir::make_private_dir;
 pub use rights::unmapped::is_own_path;
-pub use rights::{LateRights, Rights};
+pub use rights::{LateRights, Rights, TakenRights};
 pub use site::{check_from, open_site};

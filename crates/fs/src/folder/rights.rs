@@ -8,9 +8,9 @@ use async_trait::async_trait;
 use super::{OsFolder, fill_new, wait_for};
 use crate::data::layout::create_image;
 use crate::names::beneath::Dir;
-use crate::rights::heir::Heir;
+use crate::rights::heir::{Heir, compare_rights};
 use crate::rights::{privacy, private_file};
-use crate::{LateRights, OpenFile, OpenMode, Rights, parent_dir};
+use crate::{OpenFile, OpenMode, Rights, TakenRights, parent_dir};
 
 #[async_trait]
 impl Rights for OsFolder {
@@ -41,10 +41,14 @@ impl Rights for OsFolder {
         self.change(path, restrict).await
     }
 
-    async fn take_rights(&self, path: &str, model: &str) -> io::Result<Option<LateRights>> {
+    async fn take_rights(&self, path: &str, model: &str) -> io::Result<TakenRights> {
         let shown = self.full_path(model);
         let model = model.to_owned();
         let cache = self.cache.clone();
+        let compare = {
+            let model = model.clone();
+            move |root: &Dir, path: &str| compare_rights(root, path, &model)
+        };
         let spare = format!("{path}-replaces-{:016x}", self.host.random());
         let inherit = move |root: &Dir, path: &str| {
             let may_hold = cache.replaces_open_files(root)?;
@@ -55,15 +59,18 @@ impl Rights for OsFolder {
         };
         let heir = match self.change(path, inherit).await {
             // A colleague has made the file, or all files have one mode. No other try would go better.
-            Err(error) if privacy::is_refusal(&error) => {
-                tracing::warn!("{} may not keep all its rights: {error}", shown.display());
-                None
-            }
+            Err(error) if privacy::is_refusal(&error) => None,
             heir => heir?,
         };
-        let Some(heir) = heir else { return Ok(None) };
+        if !heir.as_ref().is_some_and(Heir::has_all)
+            && let refused @ TakenRights::Refused { .. } = self.look(path, compare).await?
+        {
+            return Ok(refused);
+        }
+        let Some(heir) = heir else { return Ok(TakenRights::Given(None)) };
         let host = self.host.clone();
-        Ok(Some(Box::pin(async move { wait_for(&host, &shown, move || heir.catch_up()).await })))
+        let catch_up = async move { wait_for(&host, &shown, move || heir.catch_up()).await };
+        Ok(TakenRights::Given(Some(Box::pin(catch_up))))
     }
 
     async fn write_closed_like(&self, path: &str, goal: &str, contents: Vec<u8>) -> io::Result<()> {

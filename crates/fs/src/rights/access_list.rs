@@ -79,7 +79,7 @@ fn encode(entries: BTreeMap<(u16, u32), u16>) -> Vec<u8> {
     named
 }
 
-/// Everybody's rights to one directory, by name.
+/// Everybody's rights to one directory or file, by name.
 #[derive(Clone)]
 pub struct Access {
     users: BTreeMap<u32, u16>,
@@ -111,11 +111,36 @@ impl Access {
         self.groups.values().fold(self.others, |common, rights| common & rights)
     }
 
+    /// The most that a user who is not named can have, if he is in the right groups.
+    fn of_somebody(&self) -> u16 {
+        self.groups.values().fold(self.others, |all, rights| all | rights)
+    }
+
+    /// These rights, as if the `users` were not named.
+    pub fn without(mut self, users: &[u32]) -> Self {
+        self.users.retain(|user, _| !users.contains(user));
+        self
+    }
+
+    /// Whether anybody may have a right here that he lacks under `other`, whatever his groups.
+    pub fn exceeds(&self, other: &Self) -> bool {
+        let is_more = |here: &BTreeMap<u32, u16>, unnamed: u16, there: &BTreeMap<u32, u16>| {
+            here.keys().chain(there.keys()).any(|id| {
+                let most = here.get(id).copied().unwrap_or(unnamed);
+                let least = there.get(id).copied().unwrap_or(other.of_anybody());
+                most & !least != 0
+            })
+        };
+        self.others & !other.others != 0
+            || is_more(&self.groups, self.others, &other.groups)
+            || is_more(&self.users, self.of_somebody(), &other.users)
+    }
+
     /// These rights, for only those who can surely also enter the directory `outer`.
     pub fn behind(mut self, outer: &Self) -> Self {
         let enters = |rights: u16| rights & ENTER != 0;
         let anybody = outer.of_anybody();
-        let widest = self.groups.values().fold(self.others, |all, rights| all | rights);
+        let widest = self.of_somebody();
         self.users.retain(|user, rights| {
             if enters(outer.users.get(user).copied().unwrap_or(anybody)) {
                 return true;
@@ -159,6 +184,21 @@ impl Access {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rights_exceed_others_if_anybody_gains_by_them() {
+        let plain = |group, mode| Access::of(1, group, mode, None).without(&[1]);
+        assert!(plain(10, 0o664).exceeds(&plain(10, 0o660)));
+        assert!(!plain(10, 0o660).exceeds(&plain(10, 0o664)));
+        assert!(plain(20, 0o660).exceeds(&plain(10, 0o660)));
+        assert!(!plain(20, 0o644).exceeds(&plain(10, 0o644)));
+        // The members of group 10 would count among the others.
+        assert!(plain(20, 0o604).exceeds(&plain(10, 0o604)));
+        let list = [(OWNER, 6), ((USER, 5), 0), (OWN_GROUP, 4), (MASK, 4), (OTHERS, 4)];
+        let without_one = Access::of(1, 10, 0o644, Some(&encode(list.into()))).without(&[1]);
+        assert!(plain(10, 0o644).exceeds(&without_one));
+        assert!(!without_one.exceeds(&plain(10, 0o644)));
+    }
 
     #[test]
     fn behind_another_directory_only_those_are_left_who_can_enter_both() {

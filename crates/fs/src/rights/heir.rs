@@ -8,7 +8,9 @@ use std::io::{self, ErrorKind};
 
 use rustix::fs::{AtFlags, OFlags, StatxFlags, statx};
 
-use super::privacy::{is_no_model, pass_on_rights, restrict_like, rights_of};
+use super::TakenRights;
+use super::privacy::{access_to, is_no_model, pass_on_rights, restrict_like, rights_of};
+use super::unmapped::is_own;
 use crate::folder::hard_link;
 use crate::is_full;
 use crate::names::beneath::Dir;
@@ -38,6 +40,33 @@ impl Held {
     }
 }
 
+/// Whether the file at `path`, which has taken what it can of the rights of `model`, needs a copy for the rest.
+pub fn compare_rights(root: &Dir, path: &str, model: &str) -> io::Result<TakenRights> {
+    let (new_owner, new) = access_to(root, path)?;
+    // A copy of this user's own file could be given no more.
+    if is_own(root, path, new_owner)? {
+        return Ok(TakenRights::Given(None));
+    }
+    let (old_owner, old) = match access_to(root, model) {
+        Err(error) if is_no_model(&error) => return Ok(TakenRights::Given(None)),
+        found => found?,
+    };
+    // Any save changes the owner, and an owner can give himself any right.
+    let [old, new] = [old, new].map(|access| access.without(&[old_owner, new_owner]));
+    let is_wider = new.exceeds(&old);
+    if !is_wider && !old.exceeds(&new) {
+        return Ok(TakenRights::Given(None));
+    }
+    match root.open_file(model, OFlags::RDONLY) {
+        Ok(_) => Ok(TakenRights::Refused { is_wider }),
+        // A copy would be this user's alone, and so would lock the owner out.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied && !is_wider => {
+            Ok(TakenRights::Given(None))
+        }
+        Err(error) => Err(error),
+    }
+}
+
 impl Heir {
     /// Gives the file at `path` the rights of `model`, if that is a file.
     pub fn inherit(root: &Dir, path: &str, model: &str) -> io::Result<Option<Self>> {
@@ -55,6 +84,11 @@ impl Heir {
             new = Held::new(new.file)?;
         }
         Ok(Some(Self { new, old }))
+    }
+
+    /// Whether the new file has just the old one's rights.
+    pub fn has_all(&self) -> bool {
+        self.new.rights == self.old.rights
     }
 
     /// Holds the old file by a second name, `spare`, and no longer by the name `model` that is to be

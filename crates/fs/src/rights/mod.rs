@@ -19,6 +19,17 @@ use crate::OpenFile;
 /// The second half of [`Rights::take_rights`].
 pub type LateRights = BoxFuture<'static, io::Result<()>>;
 
+/// What has come of [`Rights::take_rights`].
+pub enum TakenRights {
+    /// The file has them, as far as this user could give them to a file of his own.
+    Given(Option<LateRights>),
+    /// It is a colleague's file, and keeps other rights.
+    Refused {
+        /// Whether it lets anybody do what the old file does not.
+        is_wider: bool,
+    },
+}
+
 /// The part of a [`FileSystem`](crate::FileSystem) that keeps other users out.
 #[async_trait]
 pub trait Rights: Send + Sync {
@@ -34,9 +45,11 @@ pub trait Rights: Send + Sync {
     /// Makes the file or the directory at `path` as private as the file `model`, whose bytes it is to hold.
     async fn restrict_like(&self, _path: &str, _model: &str) -> io::Result<()>;
     /// Gives the file at `path` the rights of `model`, which it is about to replace, as far as this user
-    /// can. What this returns is for after the replacement, and passes on a change that came before that.
+    /// can. The [`LateRights`] are for after the replacement, and pass on a change that came before that.
     /// It may leave another name of `model` beside `path`.
-    async fn take_rights(&self, _path: &str, _model: &str) -> io::Result<Option<LateRights>>;
+    ///
+    /// It is denied if the file stays wider than a `model` which this user may not even read.
+    async fn take_rights(&self, _path: &str, _model: &str) -> io::Result<TakenRights>;
     /// As [`write_new`](crate::Data::write_new), for a file that is to replace `model`, and so must be as private.
     async fn write_like(&self, path: &str, _model: &str, contents: Vec<u8>) -> io::Result<()>;
     /// As [`write_new`](crate::Data::write_new), for a file that no other user can read.

@@ -173,16 +173,33 @@ fn list_keeps_out_a_reader(file: &File) -> io::Result<bool> {
 
 /// The access control list of the directory at `path`, if it keeps anybody from entering.
 fn closing_list(root: &Dir, path: &str) -> io::Result<Option<Vec<u8>>> {
-    // By name, since a directory that may only be passed through cannot be opened.
-    let name = format!("/proc/self/fd/{}/{path}", root.as_fd().as_raw_fd());
-    let list = match attribute::read(|list| lgetxattr(name, ACCESS_LIST, list)) {
-        // A container may have no `/proc`.
-        Err(Errno::NOENT) => {
-            if_present(root.open_dir(path).and_then(|dir| list_of(&dir)))?.flatten()
-        }
-        read => read?,
-    };
+    let list = list_at(root, path, || root.open_dir(path))?;
     Ok(list.filter(|list| withholds(list, ENTER)))
+}
+
+/// The access control list of whatever is at `path`, which this user may be unable to `open`.
+fn list_at(
+    root: &Dir,
+    path: &str,
+    open: impl FnOnce() -> io::Result<File>,
+) -> io::Result<Option<Vec<u8>>> {
+    let name = format!("/proc/self/fd/{}/{path}", root.as_fd().as_raw_fd());
+    match attribute::read(|list| lgetxattr(name, ACCESS_LIST, list)) {
+        // A container may have no `/proc`.
+        Err(Errno::NOENT) => Ok(if_present(open().and_then(|opened| list_of(&opened)))?.flatten()),
+        read => Ok(read?),
+    }
+}
+
+/// The owner of the regular file at `path`, and everybody's rights to it.
+pub fn access_to(root: &Dir, path: &str) -> io::Result<(u32, Access)> {
+    let found = root.stat(path, StatxFlags::MODE | StatxFlags::UID | StatxFlags::GID)?;
+    let mode = u32::from(found.stx_mode);
+    if mode & libc::S_IFMT != libc::S_IFREG {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let list = list_at(root, path, || Ok(root.open_file(path, OFlags::RDONLY)?.0))?;
+    Ok((found.stx_uid, Access::of(found.stx_uid, found.stx_gid, mode, list.as_deref())))
 }
 
 /// Lets the readers of `model` into the new, private `file`, which its owner may go on writing.

@@ -106,48 +106,53 @@ impl Folder {
 }
 
 impl Change {
-    /// Gives the flat file's name to the staged image. It gives false, and changes nothing, if the file
-    /// there is not Sheaf's own. Otherwise the image is no longer staged, whoever has seen to that.
-    pub(super) async fn put_image_in_place(&self) -> Result<bool, SheafError> {
-        let (folder, staged) = (&self.folder, self.staged_image());
+    /// Gives the flat file's name to the image that is `staged` in the turn. It gives false, and changes
+    /// nothing, if the file there is not Sheaf's own. Otherwise it is no longer staged, whoever has seen to that.
+    pub(super) async fn put_image_in_place(&self, staged: &str) -> Result<bool, SheafError> {
+        let folder = &self.folder;
         let mut may_displace = true;
         let mut is_last_try = false;
         loop {
-            let Some(image) = folder.stamp(&staged).await? else { return Ok(true) };
+            let Some(image) = folder.stamp(staged).await? else { return Ok(true) };
             let cannot_replace = folder.cannot("replace", self.target());
             let may_exchange =
                 may_displace && folder.files.may_exchange().await.map_err(cannot_replace)?;
             // Nothing may come between this look and a plain rename.
             let Some(found) = self.own_target().await? else { return Ok(false) };
             let taken = match found {
-                None if may_displace => folder.files.link(&staged, self.target()).await,
-                Some(old) if may_exchange => self.exchange_with(old, image).await?,
+                None if may_displace => folder.files.link(staged, self.target()).await,
+                Some(old) if may_exchange => self.exchange_with(old, staged, image).await?,
                 _ => {
                     may_displace = false;
-                    folder.files.rename(&staged, self.target()).await
+                    folder.files.rename(staged, self.target()).await
                 }
             };
             match taken {
                 Ok(()) if may_displace => break,
                 Ok(()) => return Ok(true),
                 Err(error) if may_displace && needs_rename(&error) => may_displace = false,
-                Err(error) if is_last_try && folder.exists(&staged).await? => {
+                Err(error) if is_last_try && folder.exists(staged).await? => {
                     return Err(folder.write_error("rename to", self.target(), &error));
                 }
                 // The try may have been refused from the cache, or its reply may have been lost.
                 Err(_) => is_last_try = true,
             }
         }
-        let removed = unless_absent(folder.files.remove(&staged).await);
-        removed.map(|_| true).map_err(folder.cannot("remove", &staged))
+        let removed = unless_absent(folder.files.remove(staged).await);
+        removed.map(|_| true).map_err(folder.cannot("remove", staged))
     }
 
-    /// Gives the result of exchanging the flat file, which was `old`, with a link to the staged `image`.
-    async fn exchange_with(&self, old: Stamp, image: Stamp) -> Result<io::Result<()>, SheafError> {
+    /// Gives the result of exchanging the flat file, which was `old`, with a link to the `staged` `image`.
+    async fn exchange_with(
+        &self,
+        old: Stamp,
+        staged: &str,
+        image: Stamp,
+    ) -> Result<io::Result<()>, SheafError> {
         let (folder, dir) = (&self.folder, self.dir_in_turn());
         let name = folder.displaced_name(OPEN, &format!("{}.{}", old.version(), image.version()));
         let path = format!("{dir}/{name}");
-        if let Err(error) = folder.files.link(&self.staged_image(), &path).await {
+        if let Err(error) = folder.files.link(staged, &path).await {
             return Ok(Err(error));
         }
         let exchanged = folder.files.exchange(&path, self.target()).await;

@@ -12,7 +12,6 @@
 
 use std::io::ErrorKind;
 
-use futures::future::OptionFuture;
 use sheaf_core::arrays::Contents;
 use sheaf_core::folder::ARRAYS_SUFFIX;
 use sheaf_core::records::KeptCheckpoint;
@@ -22,8 +21,8 @@ use sheaf_net::{InjectedBug, Step};
 
 use super::afresh::unless_absent;
 use super::change::Change;
-use super::ownership::unless_unreadable;
-use super::{Save, arrays, read_array_list};
+use super::flat_rights::Kind;
+use super::{Save, arrays};
 
 /// The staged names, in the order in which they are renamed.
 const ARRAYS_BETWEEN: &str = "arrays-between";
@@ -287,49 +286,12 @@ impl Change {
             if has_lists && name != ARRAYS_BETWEEN {
                 self.folder.sync_dir(parent_dir(self.target())).await?;
             }
-            if !self.replace_with(name, image).await? {
+            let kind = if name == IMAGE { Kind::Image { number, path: image } } else { Kind::List };
+            if !self.replace_with(name, kind).await? {
                 return Ok(false);
             }
         }
         Ok(true)
-    }
-
-    /// Gives what is staged as `name` the place and the rights of the file that it replaces. Gives false
-    /// if that is somebody else's. `image` is the path of the checkpoint's image.
-    async fn replace_with(&self, name: &str, image: &str) -> Result<bool, SheafError> {
-        let folder = &self.folder;
-        let staged = format!("{}/{name}", self.dir_in_turn());
-        let target = if name == IMAGE { self.target().to_owned() } else { self.arrays_path() };
-        let mut late_rights = None;
-        if self.is_as_staged(name, image).await? {
-            // Another process may be publishing it too.
-            let taken = unless_absent(folder.files.take_rights(&staged, &target).await);
-            late_rights = taken.map_err(folder.cannot("replace", &target))?.flatten();
-        }
-        let replaced = match name {
-            IMAGE => self.put_image_in_place().await,
-            _ => folder.rename_once(&staged, &target).await.map(|()| true),
-        };
-        // Even after an error, since the rename may have been made.
-        if let Some(Err(why)) = OptionFuture::from(late_rights).await {
-            tracing::warn!(
-                "{} may have missed a change of its rights: {why}",
-                folder.files.show(&target)
-            );
-        }
-        replaced
-    }
-
-    /// Whether `name` still stands for the `image` or for a list. Whoever may write the turn could put
-    /// a private file there, in order to have it opened to him.
-    async fn is_as_staged(&self, name: &str, image: &str) -> Result<bool, SheafError> {
-        let staged = format!("{}/{name}", self.dir_in_turn());
-        if name != IMAGE {
-            let list = unless_unreadable(self.folder.read(&staged).await)?;
-            return Ok(list.is_some_and(|list| read_array_list(&list).is_ok()));
-        }
-        let is_same = self.folder.files.is_same_file(&staged, image).await;
-        unless_unreadable(is_same.map_err(self.folder.files.error("look at", image)))
     }
 
     /// Whether the image of checkpoint `number` has been edited.

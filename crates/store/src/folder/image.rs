@@ -24,8 +24,8 @@ use sheaf_core::{AttemptId, ByteRange, SheafError, Status, timeouts};
 use sheaf_fs::{OpenFile, OpenMode};
 use sheaf_net::{Budget, Buffer};
 
-use super::Save;
 use super::writer::as_write_error;
+use super::{Folder, Save};
 use crate::Image;
 
 /// Of a copy. A window takes a stripe of memory, and up to as much again while it is read.
@@ -136,9 +136,7 @@ impl Save {
                 false => Sealing::Sealed,
             };
             // Otherwise an edit straight after the save would leave the file's time as it is.
-            if now.modified % timeouts::FOLDER_TIME_GRAIN.as_nanos().cast_signed() == 0 {
-                folder.host.sleep(timeouts::FOLDER_TIME_GRAIN).await;
-            }
+            folder.outwait_time_grain(now).await;
             self.progress.lock().sealing = next;
         }
         let sealing = self.progress.lock().sealing.clone();
@@ -158,8 +156,9 @@ impl Save {
         );
         let source = &Image::new(folder.reader(&self.dir()), manifest.clone());
         let all = ByteRange::new(0, size);
-        let copy_all =
-            |copy: Arc<dyn OpenFile>| async move { self.copy_range(source, &*copy, all).await };
+        let copy_all = |copy: Arc<dyn OpenFile>| async move {
+            folder.copy_range(&self.image(), source, &*copy, all).await
+        };
         match self.fill_new_file(size, copy_all).await {
             Err(full) if full.status == Status::NoSpace => {
                 let move_all = |copy| self.move_image(source, copy, size, &full);
@@ -179,18 +178,7 @@ impl Save {
         let (folder, dir) = (&self.change.folder, self.change.dir_before_turn());
         let name = flat_image(self.change.ticket.attempt);
         let path = format!("{dir}/{name}.{:016x}", folder.host.random());
-        let write = async {
-            let created = folder.files.create_like(&path, self.change.target()).await;
-            let file = created.map_err(folder.cannot("create", &path))?;
-            file.set_length(size).await.map_err(folder.cannot("write", &path))?;
-            fill(file.clone()).await?;
-            file.sync().await.map_err(folder.cannot("sync", &path))
-        };
-        if let Err(error) = write.await {
-            // The next try needs the room.
-            folder.files.remove(&path).await.ok();
-            return Err(as_write_error(error));
-        }
+        folder.fill_like(&path, self.change.target(), size, fill).await.map_err(as_write_error)?;
         Ok(path)
     }
 
@@ -220,7 +208,7 @@ impl Save {
 
         let mut end = size;
         for first in windows.into_iter().step_by(windows_in_part).rev() {
-            self.copy_range(source, &*copy, ByteRange::new(first.start, end)).await?;
+            folder.copy_range(&image, source, &*copy, ByteRange::new(first.start, end)).await?;
             self.progress.lock().sealing = Sealing::Spoilt(full.clone());
             // The last checksum of the part before may cover some of this window too.
             old.set_length(first.end).await.map_err(folder.cannot("cut", &image))?;
@@ -228,21 +216,56 @@ impl Save {
         }
         Ok(())
     }
+}
 
-    async fn copy_range(
+impl Folder {
+    /// Has `fill` write a new file of `size` bytes at `path`, which is as private as the file `model`.
+    pub(super) async fn fill_like<F: Future<Output = Result<(), SheafError>>>(
         &self,
+        path: &str,
+        model: &str,
+        size: u64,
+        fill: impl FnOnce(Arc<dyn OpenFile>) -> F,
+    ) -> Result<(), SheafError> {
+        let write = async {
+            let created = self.files.create_like(path, model).await;
+            let file = created.map_err(self.cannot("create", path))?;
+            file.set_length(size).await.map_err(self.cannot("write", path))?;
+            fill(file.clone()).await?;
+            file.sync().await.map_err(self.cannot("sync", path))
+        };
+        let written = write.await;
+        if written.is_err() {
+            // The next try needs the room.
+            self.files.remove(path).await.ok();
+        }
+        written
+    }
+
+    /// Copies a `range` of `source` to `file`. Errors name `image`, which is the path of the source.
+    pub(super) async fn copy_range(
+        &self,
+        image: &str,
         source: &Image,
         file: &dyn OpenFile,
         range: ByteRange,
     ) -> Result<(), SheafError> {
-        let (folder, image) = (&self.change.folder, &self.image());
         let copy = |extents: Extents| async move {
             let mut window = Buffer::new(extents.bytes() as usize)?;
-            source.read(&extents, &mut window, &Budget::new(folder.stripe as usize)).await?;
-            file.write(extents, window.freeze()).await.map_err(folder.cannot("copy", image))
+            source.read(&extents, &mut window, &Budget::new(self.stripe as usize)).await?;
+            file.write(extents, window.freeze()).await.map_err(self.cannot("copy", image))
         };
-        let windows = stream::try_unfold(range, |rest| source.next_window(rest, folder.stripe));
+        let windows = stream::try_unfold(range, |rest| source.next_window(rest, self.stripe));
         // The compiler cannot otherwise tell that the stream may move between threads.
         windows.boxed().try_for_each_concurrent(WINDOWS_AT_ONCE, copy).await
+    }
+
+    /// Waits until an edit would change the time of an image that has this `stamp`.
+    pub(super) async fn outwait_time_grain(&self, stamp: Stamp) {
+        let grain = timeouts::FOLDER_TIME_GRAIN.as_nanos().cast_signed();
+        let has_clock_moved_on = stamp.changed - stamp.modified > grain;
+        if stamp.modified % grain == 0 && !has_clock_moved_on {
+            self.host.sleep(timeouts::FOLDER_TIME_GRAIN).await;
+        }
     }
 }

@@ -12,7 +12,7 @@
 //! | one process at a time changes a file, although any may die or pause | [`change`] |
 //! | all ranks get one outcome | [`runs`], [`messages`], [`spare`], [`refusal`] |
 //! | a flat image is written, and then never again | [`image`] |
-//! | a flat checkpoint becomes an ordinary file | [`flat`], [`displace`] |
+//! | a flat checkpoint becomes an ordinary file | [`flat`], [`flat_rights`], [`displace`] |
 //! | a file of the user's is told from Sheaf's own | [`ownership`] |
 //! | the opens of a job write one file together | [`draft`], [`vouching`] |
 //! | what dead jobs have left is freed | [`sweep`], [`work`], [`overdue`] |
@@ -38,6 +38,7 @@ mod displace;
 mod doubt;
 mod draft;
 mod flat;
+mod flat_rights;
 mod image;
 mod inherited;
 mod job_files;

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use sheaf_fs::{Data, LateRights, OpenFile, OpenMode, Rights, if_present};
+use sheaf_fs::{Data, OpenFile, OpenMode, Rights, TakenRights, if_present};
 use sheaf_net::InjectedBug;
 
 use super::{Client, Inode, Node};
@@ -72,9 +72,9 @@ impl Rights for Client {
         self.restrict(path, like).await
     }
 
-    async fn take_rights(&self, path: &str, model: &str) -> io::Result<Option<LateRights>> {
+    async fn take_rights(&self, path: &str, model: &str) -> io::Result<TakenRights> {
         if self.has_bug(InjectedBug::RightsNotTaken) {
-            return Ok(None);
+            return Ok(TakenRights::Given(None));
         }
         let path = path.to_owned();
         let model = model.to_owned();
@@ -85,7 +85,9 @@ impl Rights for Client {
             client.set_private(new, taken);
             Ok(Some((old, new, taken)))
         };
-        let Some((old, new, taken)) = self.call(true, inherit).await? else { return Ok(None) };
+        let Some((old, new, taken)) = self.call(true, inherit).await? else {
+            return Ok(TakenRights::Given(None));
+        };
         let catch_up = move |client: &Self| {
             // If both have been changed, the change to the new one is the later.
             if client.is_private(new) == taken {
@@ -94,7 +96,7 @@ impl Rights for Client {
             Ok(())
         };
         let client = self.clone();
-        Ok(Some(Box::pin(async move { client.call(true, catch_up).await })))
+        Ok(TakenRights::Given(Some(Box::pin(async move { client.call(true, catch_up).await }))))
     }
 
     async fn write_like(&self, path: &str, model: &str, contents: Vec<u8>) -> io::Result<()> {
