@@ -10,8 +10,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
+use sheaf_core::timeouts::{PATH_ROOM_LOOK, PATH_ROOM_LOOK_AT_MOST};
 use sheaf_net::ensure_room;
 use sheaf_net::os::{block_signals, stack_size, thread_builder};
 
@@ -19,10 +20,6 @@ use crate::entry::Entry;
 use crate::place::{Place, free_bytes};
 use crate::replaced;
 
-/// The pause between two looks at the room beside a replaced version, for each of its margins that is free.
-const PATH_ROOM_LOOK: Duration = Duration::from_millis(100);
-/// The longest such pause. Every rank may have a file of its own, and all ask one server.
-const PATH_ROOM_LOOK_AT_MOST: Duration = Duration::from_secs(60);
 /// It takes a writer of 10 GB/s to use this up between the two closest looks.
 const SLACK: u64 = 1 << 30;
 
