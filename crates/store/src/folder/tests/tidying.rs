@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use sheaf_core::folder::{FromSight, Stamp};
 use sheaf_core::{Checkpoint, RunId, SheafError, Status};
 use sheaf_fs::{
-    Data, FileKind, FileSystem, LateRights, Names, OpenFile, OpenMode, Readers, Rights,
+    Data, FileKind, FileSystem, Names, OpenFile, OpenMode, Readers, Rights, TakenRights,
 };
 
 use super::file;
@@ -111,7 +111,7 @@ forward! {
     close_like(dir: &str, goal: &str) -> ();
     write_closed_like(path: &str, goal: &str, contents: [Vec<u8>]) -> ();
     restrict_like(path: &str, model: &str) -> ();
-    take_rights(path: &str, model: &str) -> Option<LateRights>;
+    take_rights(path: &str, model: &str) -> TakenRights;
     write_like(path: &str, model: &str, contents: [Vec<u8>]) -> ();
     write_private(path: &str, contents: [Vec<u8>]) -> ();
     read_private(path: &str) -> Vec<u8>;
