@@ -73,6 +73,19 @@ the copy on which durability is checked. With the bug put back (`TrustsStat`), 3
 
 Reading the code for this found a leak too: an object whose removal had failed was forgotten, although its file was still there.
 
+## A rotten stamp
+
+A server whose stamp has rotted in both copies does not start. The stamp was mended only at a start and by the daily scrub, so such a server went on confirming, and counted as whole.
+Two of them and a power cut lost a checkpoint. The simulator had excused that as a loss of each.
+
+| option | why not, or why |
+| --- | --- |
+| start without a readable stamp | Another cluster's folder would be taken for one's own, and reclaimed |
+| accept a stamp of which each byte is right in one copy | It covers flipped bits, and no lost sector |
+| **read it in every confirmation and probe, and confirm nothing until it is mended** | chosen (`server/stamp.rs`). It costs one small read, beside the two samples |
+
+The simulator's excuse is gone, and `inherited-rot` rots whole stamps. A server that stops within 2 s of the rot, before any confirmation, is still one of the losses that parity covers.
+
 ## What is left
 
 - A look is a sample. A few bad sectors are found only by chance, by a read or by the scrub, and until then they are the one loss that a

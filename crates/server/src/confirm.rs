@@ -5,11 +5,12 @@
 //!
 //! The kernel answers such a look-up from its cache, also for a disk that has died. So each request
 //! also reads the trailer and one block of an old part and of a new one, from the disk itself. After
-//! any error, it does that for all of them: see [`sheaf_core::disk_health`].
+//! any error, it does that for all of them: see [`sheaf_core::disk_health`]. It reads the [stamp](crate::stamp) too.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use sheaf_core::disk_health::Moment;
 use sheaf_core::image::Part;
 use sheaf_core::message::server::{Confirmation, PartErrors, ServerError};
@@ -21,14 +22,29 @@ use crate::model::Charge;
 use crate::objects::{Object, Seen, State};
 use crate::server::Server;
 
+fn refuse_all(parts: &[Part], why: &ServerError) -> PartErrors {
+    PartErrors(parts.iter().map(|part| (part.object, why.clone())).collect())
+}
+
 impl Server {
     pub(crate) async fn confirm(self: Arc<Self>, parts: Vec<Part>) -> Confirmation {
-        let arrived = self.moment();
-        let has_evidence =
-            self.host.has_bug(InjectedBug::TrustsStat) || self.read_samples(&parts).await;
-        let looks_since = if has_evidence { Moment::default() } else { arrived };
-        let refused = self.clone().confirm_looked_at(parts, looks_since).await;
+        let refused = match self.host.has_bug(InjectedBug::TrustsStat) {
+            true => self.clone().confirm_looked_at(parts, Moment::default()).await,
+            false => self.clone().confirm_from_disk(parts).await,
+        };
         Confirmation { address: self.address.clone(), refused }
+    }
+
+    async fn confirm_from_disk(self: Arc<Self>, parts: Vec<Part>) -> PartErrors {
+        let arrived = self.moment();
+        let stamp = self.on_disk(Self::mend_stamp);
+        let (stamp, has_evidence) = join(stamp, self.read_samples(&parts)).await;
+        // Parts in a folder that its server could not start from would not survive a power loss.
+        if let Err(why) = stamp {
+            return refuse_all(&parts, &why);
+        }
+        let looks_since = if has_evidence { Moment::default() } else { arrived };
+        self.confirm_looked_at(parts, looks_since).await
     }
 
     /// As [`Self::confirm`], for parts whose sync has just shown that the disk answers.
@@ -70,7 +86,7 @@ impl Server {
         let errors = self.confirm_each(&parts, since).await;
         match self.require_working_disk() {
             Ok(()) => errors,
-            Err(why) => PartErrors(parts.iter().map(|part| (part.object, why.clone())).collect()),
+            Err(why) => refuse_all(&parts, &why),
         }
     }
 

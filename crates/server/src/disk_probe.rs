@@ -124,9 +124,8 @@ impl Server {
             if std::mem::replace(&mut last_written, written) != written {
                 continue;
             }
-            let Some(began) = self.on_disk_to(DiskAccess::Sync, Self::probe_disk).await else {
-                continue;
-            };
+            let probe = |server: &Self| server.probe_disk().inspect(|_| _ = server.mend_stamp());
+            let Some(began) = self.on_disk_to(DiskAccess::Sync, probe).await else { continue };
             match self.require_working_disk() {
                 Ok(()) => last_sampled = self.sample_object_after(last_sampled).await,
                 Err(_) => self.recover_disk(began).await,

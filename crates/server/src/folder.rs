@@ -74,14 +74,24 @@ fn restamp_if_unused(disk: &dyn Disk, contents: &[u8]) -> io::Result<()> {
     }
 }
 
-/// Writes the stamp afresh if it has rotted. Only a server that has claimed the folder may: once
-/// both copies are bad, nothing else shows whose it is, and the server would never start again.
-pub fn repair_stamp(disk: &dyn Disk, ours: &Stamp) -> io::Result<()> {
-    let encoded = ours.to_file();
-    if !disk.read(STAMP, 0, encoded.len() as u64).is_ok_and(|file| file == encoded) {
-        disk.write(STAMP, 0, &encoded)?;
+/// Writes the stamp afresh if it has rotted.
+fn repair_stamp(disk: &dyn Disk, ours: &Stamp) -> io::Result<()> {
+    match is_stamp_whole(disk, ours) {
+        // A stamp that reads well may be an earlier repair that never reached the disk.
+        true => disk.sync(STAMP),
+        false => rewrite_stamp(disk, ours),
     }
-    // A stamp that reads well may be an earlier repair that never reached the disk.
+}
+
+/// Whether both copies of the stamp read as `ours`.
+pub fn is_stamp_whole(disk: &dyn Disk, ours: &Stamp) -> bool {
+    let encoded = ours.to_file();
+    disk.read(STAMP, 0, encoded.len() as u64).is_ok_and(|file| file == encoded)
+}
+
+/// Only a server that has claimed the folder may do this.
+pub fn rewrite_stamp(disk: &dyn Disk, ours: &Stamp) -> io::Result<()> {
+    disk.write(STAMP, 0, &ours.to_file())?;
     disk.sync(STAMP)
 }
 

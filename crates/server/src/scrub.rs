@@ -11,8 +11,7 @@ use std::time::Duration;
 use sheaf_core::message::server::{PartErrors, ServerError};
 use sheaf_core::{ObjectId, timeouts};
 
-use crate::folder::repair_stamp;
-use crate::format::{Kind, Stamp};
+use crate::format::Kind;
 use crate::lookup::NamePage;
 use crate::objects::{Object, State};
 use crate::read::Wanted;
@@ -25,7 +24,7 @@ const SCRUB_PAGE: usize = 1 << 16;
 
 impl Server {
     pub(crate) async fn scrub(self: Arc<Self>, objects: Vec<ObjectId>) -> PartErrors {
-        self.scrub_stamp().await;
+        self.on_disk(Self::mend_stamp).await.ok();
         let verdicts = self.each(objects, |server, id| async move {
             server.verify(id, Duration::ZERO).await.err().map(|why| (id, why))
         });
@@ -40,7 +39,7 @@ impl Server {
         self.host.sleep(period.min(timeouts::first_scrub(&self.cluster))).await;
         loop {
             let next = self.host.now() + period;
-            self.scrub_stamp().await;
+            self.on_disk(Self::mend_stamp).await.ok();
             while let Some(&last) = sealed.names.last() {
                 let NamePage { names, beyond, .. } = sealed;
                 let share = names.len() as f64 / (names.len() + beyond) as f64;
@@ -88,14 +87,6 @@ impl Server {
         for id in sealed {
             // `verify` has already recorded any damage that it found.
             self.verify(id, rest).await.ok();
-        }
-    }
-
-    async fn scrub_stamp(self: &Arc<Self>) {
-        let (cluster, geometry) = (self.cluster.id.clone(), self.geometry);
-        let stamp = Stamp { cluster, server: self.id, geometry };
-        if let Err(error) = self.on_disk(move |server| repair_stamp(&*server.disk, &stamp)).await {
-            tracing::warn!(server = %self.id, "cannot repair the folder's stamp: {error}");
         }
     }
 

@@ -145,6 +145,15 @@ impl MemoryDisk {
         }
     }
 
+    /// Silently flips a bit in every durable byte of the file `name`, if there is such a file.
+    pub fn rot_every_byte(&self, name: &str) {
+        let mut device = self.0.lock();
+        let Ok(file) = device.folder.file(name) else { return };
+        for write in file.durable.values_mut() {
+            *write = write.iter().map(|byte| byte ^ 1).collect();
+        }
+    }
+
     /// What it holds now.
     pub fn snapshot(&self) -> DiskSnapshot {
         DiskSnapshot(self.0.lock().folder.clone())

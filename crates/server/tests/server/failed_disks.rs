@@ -49,7 +49,8 @@ async fn a_healthy_confirmation_reads_only_an_old_part_and_a_new_one() {
     let before = rig.site.disk.operations();
     assert_eq!(refused(&rig, &parts).await, 0);
     // One `stat` for each part. A trailer takes a `stat` and two reads, and a block one more.
-    assert_eq!(rig.site.disk.operations() - before, PARTS as u64 + 2 * 4);
+    let stamp = 1;
+    assert_eq!(rig.site.disk.operations() - before, PARTS as u64 + 2 * 4 + stamp);
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,7 +3,7 @@
 use sheaf_core::message::server::{Confirm, ServerError};
 use sheaf_core::{ServerId, Status};
 
-use crate::rig::{Rig, Running, STRIPE, Site, object};
+use crate::rig::{Rig, Running, STRIPE, Site, object, seconds};
 
 async fn start_error(site: &Site, id: u16) -> String {
     let (disk, catalog) = (site.disk.mount(), site.catalog.clone());
@@ -35,6 +35,36 @@ async fn a_rotten_copy_of_the_stamp_is_repaired() {
         rig.flip("stamp", 0, at);
         rig = rig.restart().await;
     }
+}
+
+fn rot_both_stamps(rig: &Rig) {
+    let length = rig.files.stat("stamp").unwrap().length;
+    rig.flip("stamp", 0, 0);
+    rig.flip("stamp", 0, length / 2);
+    rig.files.sync("stamp").unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_confirms_only_what_it_could_start_with() {
+    let rig = Rig::new().await;
+    let part = rig.store(0, &[STRIPE]).await;
+    rot_both_stamps(&rig);
+    rig.site.disk.fail_syncs(1);
+    assert_eq!(rig.ask(Confirm(vec![part])).await.refused.0.len(), 1);
+    assert_eq!(rig.ask(Confirm(vec![part])).await.refused.0, []);
+    rig.site.disk.crash(0);
+    rig.restart().await.get(0, 0, STRIPE).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_server_mends_both_copies_of_its_stamp() {
+    let rig = Rig::new().await;
+    // The scrub that follows a start would mend it too.
+    tokio::time::sleep(seconds(600.0)).await;
+    rot_both_stamps(&rig);
+    tokio::time::sleep(seconds(4.5)).await;
+    rig.site.disk.crash(0);
+    rig.restart().await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -225,6 +225,11 @@ impl FaultLog {
         self.rotted_stamps.lock().push(site);
     }
 
+    /// Whether both copies of a server's stamp may have rotted, without which it does not start.
+    pub fn may_lack_stamp(&self, site: Site) -> bool {
+        self.rotted_stamps.lock().iter().filter(|other| **other == site).count() > 1
+    }
+
     /// The failure domains that have lost anything.
     pub fn losses(&self) -> BTreeSet<Domain> {
         self.domains(LoggedFault::is_loss)
@@ -232,11 +237,8 @@ impl FaultLog {
 
     /// The failure domains that may have lost something of a checkpoint, although it was `assured`.
     pub fn losses_after(&self, assured: Assured) -> BTreeSet<Domain> {
-        // A server that has lost both copies of its stamp is lost whenever it next starts.
-        let stamps = self.rotted_stamps.lock().clone();
-        let may_lack_stamp = |site| stamps.iter().filter(|other| **other == site).count() > 1;
         self.domains(|fault| match fault.effect {
-            Effect::Rotted => fault.from >= assured.read || may_lack_stamp(fault.site),
+            Effect::Rotted => fault.from >= assured.read,
             Effect::Lost => fault.from >= assured.sealed,
             _ => false,
         })

@@ -1,5 +1,5 @@
 //! A few bits rot on one disk, where a sample is unlikely to find them. A save or a close then inherits
-//! them, and its checkpoint must survive the loss of another server.
+//! them, and its checkpoint must survive the loss of another server. So it must if that disk's stamp has rotted too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,6 +37,11 @@ async fn rot(world: &World) {
         if world.disk(id).rot(rng.any()).is_some_and(|name| name == STAMP) {
             world.fault_log.note_rotted_stamp(Site::Server(id));
         }
+    }
+    if rng.one_in(4) {
+        world.count("both stamps rotted");
+        world.disk(id).rot_every_byte(STAMP);
+        (0..2).for_each(|_| world.fault_log.note_rotted_stamp(Site::Server(id)));
     }
     world.sleep(SECOND).await;
 }

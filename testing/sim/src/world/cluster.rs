@@ -135,8 +135,8 @@ impl World {
                 sender.send(error.status).ok();
             });
             match (ended.await, site) {
-                // The server's stamp has rotted, so it is given an empty folder.
-                (Ok(Status::Invalid), Site::Server(id)) if self.fault_log.has_rotted(site) => {
+                // Both copies of the server's stamp have rotted, so it is given an empty folder.
+                (Ok(Status::Invalid), Site::Server(id)) if self.fault_log.may_lack_stamp(site) => {
                     // The rot may have counted as repaired long ago, and only now is the disk lost.
                     self.fault_log.add(site, Effect::Lost, self.now(), Duration::ZERO);
                     self.disk(id).wipe();
