@@ -64,6 +64,6 @@ having arrived, so the second never seemed late.
 
 - A frozen file system that is only read from is not noticed until something is written. An idle server writes nothing.
 - A single disk whose every sync takes longer than `suspect_after` is worked around each time, as if it had hung.
-- If three of ten disks hang for good, the first call waits 40 s, where three paused servers cost it 4 s.
+- If three of ten disks hang for good, the first call waits 32 s, where three paused servers cost it 4 s.
 - The simulator blocks a whole job, by its kind, and cannot stop one half way. The marker files of a debug build
   block single calls. `fsfreeze` itself is in no test.

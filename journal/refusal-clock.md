@@ -27,7 +27,7 @@ and the simulator's suite passed only on the seeds that it happened to use. Two 
 An attempt is refused once it has lacked what it needs for a set time, while its coordinator was in touch. `core/retry.rs` has it.
 
 - Failures add time to the work that has failed and is still undone. The limit is 24 s. Success at other work takes nothing off, and finishing that work takes off all of it.
-- Servers that the attempt needs may be out for 40 s. The coordinator probes them once a second while it is held up, and counts one that takes over 2 s to answer as out.
+- Servers that the attempt needs may be out for 32 s ([40 at first](last-steps.md)). The coordinator probes them once a second while it is held up, and counts one that takes over 2 s to answer as out.
 
 Three choices removed most of the special cases.
 
@@ -73,7 +73,6 @@ The changes within a row were not measured apart.
 ## Limits
 
 - The model has ticks of 4 s, up to three aggregators and one fault at a time. It leaves out steps, rounds and lack of space, which have unit tests.
-- A save that needs a crawling server is refused after 45 s, where it used to succeed after minutes in some runs.
+- A save that needs a crawling server is refused after 37 to 45 s, where it used to succeed after minutes in some runs.
 - A call that has passed the 40 s with a server that only lags is refused late if 16 tries fail in a row.
-- A pause of the coordinator just as it refuses comes on top. One of 22,500 seeds of `jobs` was refused after 42 s, and told after 62 s. The scenario `paused-refusal` shows it.
-- Two seeds of `jobs` that failed under the first rule lost a rank while an error was being recorded without a quorum. One ended after 62 s, and one only when a quorum was back. The clock has no part in that, and it was not changed.
+- Pauses of a rank, and faults while a refusal is recorded, have [their own entry](last-steps.md).

@@ -13,7 +13,7 @@
 | a rank is paused, rank 0 dies and the catalog restarts | the other ranks were warned for as long as the pause lasted | nobody is warned until all have answered the plain roll call |
 
 **What is left.** Each of the last two keeps a window of one round trip: the quorum goes between the look and the copy, or rank 0 and the catalog stop between the warning and the record.
-The first lasts until the warning, which takes 4 s if disks hang: `outages/rank_dies_before_an_outcome_has_its_copies` is expected to fail. The second has no script, since nothing outside a process can hold it open, but `nor_if_it_has_restarted_since_a_warning` shows it.
+Both have [since been narrowed](../last-steps.md). The second has no script, since nothing outside a process can hold it open, but `nor_if_it_has_restarted_since_a_warning` shows it.
 A rank there cannot tell a restart from a loss of the outcome that others have taken, so it waits, as promise 2 says. Warning in every call would close the first window and widen the second.
 A time limit would be a guess, which the simulator's `lost-changes` shows to be wrong.
 

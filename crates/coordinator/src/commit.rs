@@ -22,7 +22,8 @@ impl Attempt<'_> {
         apply: impl Fn(&mut File, u32) -> Result<(), SheafError> + Sync,
     ) -> Outcome {
         let apply = |record: &mut File, keep| apply(record, keep).map(|()| self.report.clone());
-        self.context.ledger.counting_on(&self.confirmers).commit(self.id, file, apply).await
+        let ledger = self.context.ledger.having_lacked(self.retry.time_since_first_lack());
+        ledger.counting_on(&self.confirmers).commit(self.id, file, apply).await
     }
 
     /// Commits the checkpoint that the report describes, if `base` is still the newest of `file`.

@@ -28,6 +28,8 @@ struct State {
     sends_no_probes: bool,
     /// How many answers from the catalog or the job's nodes are overdue now.
     overdue: u32,
+    /// When the attempt was first seen to lack anything.
+    lacking_since: Option<Duration>,
     /// Whether the attempt has been given up, so that no outer step tries again.
     is_refused: bool,
     has_started_again_after_refusal: bool,
@@ -79,7 +81,16 @@ impl<'a> RetryPolicy<'a> {
         let elapsed = now - std::mem::replace(&mut state.advanced_at, now);
         let is_in_touch = state.overdue == 0;
         state.clock.advance(elapsed, is_in_touch);
+        if state.clock.lacks_anything() {
+            state.lacking_since.get_or_insert(now);
+        }
         state
+    }
+
+    /// How long ago the attempt first lacked anything. Promise 7's minute may have begun then.
+    pub fn time_since_first_lack(&self) -> Duration {
+        let since = self.state().lacking_since;
+        since.map_or(Duration::ZERO, |since| self.context.host.now() - since)
     }
 
     /// Must be held while anything is tried, or the clock takes a slow try for a pause of this process.

@@ -11,6 +11,7 @@
 //!
 //! A coordinator that is out of touch may itself be what is cut off. It refuses nothing until it has
 //! been back in touch for a while, and failures add no time meanwhile. The same holds for its own pause.
+//! But servers that it had seen to be out for longer than a cut may last stay out, whatever follows.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -63,6 +64,7 @@ struct Limits {
     failing: Duration,
     full: Duration,
     shortage: Duration,
+    crawl_shown: Duration,
     one_try: Duration,
     settling: Duration,
     pause: Duration,
@@ -83,8 +85,12 @@ pub struct RefusalClock {
     supply: Supply,
     /// For how long the supply has not been enough.
     short_for: Duration,
-    /// Whether anything failed, or waited long for a slow server, before that time reached its limit.
+    /// Whether anything failed, or waited long for a slow server, before a crawl would have shown.
     has_shortage_hurt: bool,
+    /// Whether the attempt has stood still for as long as work may fail, in this shortage.
+    has_stood_still: bool,
+    /// Whether this shortage has outlasted any cut of the coordinator's own, while that was in touch.
+    is_shortage_certain: bool,
     /// For how much longer the coordinator must be in touch before it may refuse.
     unsettled_for: Duration,
 }
@@ -92,10 +98,12 @@ pub struct RefusalClock {
 impl RefusalClock {
     /// The clock of an attempt in a run whose ranks may be silent for `silence`.
     pub fn new(cluster: &Cluster, silence: Duration) -> Self {
+        let shortage = timeouts::longest_shortage(cluster, silence);
         let limits = Limits {
             failing: timeouts::refuse_after(cluster, silence, Status::Unavailable),
             full: timeouts::refuse_after(cluster, silence, Status::NoSpace),
-            shortage: timeouts::longest_shortage(cluster, silence),
+            shortage,
+            crawl_shown: timeouts::crawl_shown(cluster).max(shortage),
             one_try: timeouts::longest_failing_try(cluster),
             settling: timeouts::back_in_touch(cluster),
             pause: timeouts::overdue_answer(cluster),
@@ -106,10 +114,14 @@ impl RefusalClock {
     /// Lets time pass. The caller does so before each event, and every [`timeouts::stuck_attempt_tick`]
     /// while anything is tried. So much more than that has `elapsed` only if its process was paused.
     pub fn advance(&mut self, elapsed: Duration, is_in_touch: bool) {
-        let Limits { failing, shortage, one_try, settling, pause, .. } = self.limits;
+        let Limits { failing, shortage, crawl_shown, one_try, settling, pause, .. } = self.limits;
         if self.supply != Supply::Enough {
-            self.short_for = shortage.min(self.short_for + elapsed);
+            // Nothing fails during a pause, so the shortage must have time afterwards to show that it hurts.
+            let most = if elapsed > pause { shortage.max(self.short_for) } else { crawl_shown };
+            self.short_for = most.min(self.short_for + elapsed);
         }
+        self.has_stood_still |=
+            self.supply == Supply::Short && self.since_progress + elapsed >= failing;
         if !is_in_touch && self.unsettled_for.is_zero() {
             // It has taken this long to notice.
             self.failing.values_mut().for_each(|time| *time = time.saturating_sub(pause));
@@ -119,6 +131,7 @@ impl RefusalClock {
             return;
         }
         self.unsettled_for = self.unsettled_for.saturating_sub(elapsed);
+        self.is_shortage_certain |= self.short_for >= failing && self.unsettled_for.is_zero();
         // Longer times make no difference, and the model needs a finite number of states.
         let longest = failing.max(2 * one_try);
         self.since_failure = longest.min(self.since_failure + elapsed);
@@ -130,8 +143,10 @@ impl RefusalClock {
         self.supply = supply;
         if supply == Supply::Enough {
             self.short_for = Duration::ZERO;
+            self.has_stood_still = false;
+            self.is_shortage_certain = false;
         }
-        let is_early = self.short_for < self.limits.shortage;
+        let is_early = self.short_for < self.limits.crawl_shown;
         match supply {
             Supply::Lagging | Supply::Crawling if is_early => {
                 self.has_shortage_hurt |= self.since_progress >= self.limits.one_try / 2;
@@ -199,19 +214,18 @@ impl RefusalClock {
     }
 
     fn note_hurt(&mut self) {
-        self.has_shortage_hurt |= self.short_for < self.limits.shortage;
+        self.has_shortage_hurt |= self.short_for < self.limits.crawl_shown;
     }
 
     /// How much of the time since the last failure went into failing, if `work` fails now.
     fn time_added_by(&self, work: Work) -> Duration {
-        let Limits { failing, shortage, one_try, .. } = self.limits;
+        let Limits { failing, one_try, .. } = self.limits;
         // A still longer try may have waited for a folder that hung, which must only cost time.
         let is_slow_try = self.since_failure > one_try && self.since_failure < 2 * one_try;
         let is_second_slow_try = is_slow_try && self.since_progress > self.since_failure + one_try;
         // Tasks were at work for most of so long a gap, unless the attempt was making room.
         let is_other_trouble = self.since_failure >= 2 * one_try && self.lack == Lack::Service;
-        let lasting = if self.short_for >= shortage { self.supply } else { Supply::Enough };
-        let most = match (work, lasting) {
+        let most = match (work, self.lasting_supply()) {
             // One more try would end too late.
             (Work::Step(_), _) if is_second_slow_try => return failing,
             (Work::Rounds, Supply::Short | Supply::TooFew) => return failing,
@@ -226,22 +240,40 @@ impl RefusalClock {
         self.since_failure.min(most)
     }
 
+    /// The supply, if it has been as it is for so long that it is no longer expected to change.
+    fn lasting_supply(&self) -> Supply {
+        let limit = match self.supply {
+            Supply::Lagging | Supply::Crawling => self.limits.crawl_shown,
+            _ => self.limits.shortage,
+        };
+        if self.short_for >= limit { self.supply } else { Supply::Enough }
+    }
+
+    /// Whether servers are short, or some work has failed and is still undone.
+    pub fn lacks_anything(&self) -> bool {
+        self.supply != Supply::Enough || !self.failing.is_empty()
+    }
+
     /// Whether the caller should ask the servers how they are. An attempt that gets on asks nothing.
     pub fn is_held_up(&self) -> bool {
-        let is_short = self.supply != Supply::Enough;
-        is_short || !self.failing.is_empty() || self.since_progress >= self.limits.pause / 2
+        self.lacks_anything() || self.since_progress >= self.limits.pause / 2
     }
 
     /// Whether to refuse at once, because servers that the attempt needs have stayed out.
     pub fn lacks_servers(&self) -> bool {
         let stands_still = self.since_progress >= self.limits.failing;
+        // When hung disks are given up, some work gets done without them. That must not earn the
+        // rest its whole time anew.
+        let fails_after_the_wait =
+            self.has_stood_still && self.failing.values().any(|time| *time >= self.limits.pause);
         let needs_more = match self.supply {
             Supply::Enough | Supply::Lagging => false,
-            Supply::Short => stands_still && !self.failing.is_empty(),
+            Supply::Short => stands_still && !self.failing.is_empty() || fails_after_the_wait,
             Supply::Crawling => self.has_shortage_hurt,
             Supply::TooFew => stands_still || self.has_shortage_hurt,
         };
-        needs_more && self.short_for >= self.limits.shortage && self.unsettled_for.is_zero()
+        let is_believed = self.is_shortage_certain || self.unsettled_for.is_zero();
+        needs_more && self.short_for >= self.limits.shortage && is_believed
     }
 }
 

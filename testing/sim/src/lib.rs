@@ -100,8 +100,10 @@ pub enum Scenario {
     DeadAndCrawling,
     /// As `TooFew`, where a server whose disk hangs is also paused.
     HungAndPaused,
-    /// As `TooFew`, where the coordinator is paused as it refuses a save.
+    /// As `TooFew`, where a rank is paused before a save is refused, or just as it is.
     PausedRefusal,
+    /// Faults strike between the last steps of a call that commits nothing.
+    LateEnds,
     /// A call first waits for servers, and then finds no aggregator.
     TwoLacks,
     /// As `Crawling`, where disks stall briefly beside an aggregator that reaches no server.
@@ -328,6 +330,9 @@ pub fn simulate(
         }
         Scenario::HungAndPaused | Scenario::PausedRefusal => {
             cluster = world::plain_cluster(2, 1, 1, 256)
+        }
+        Scenario::LateEnds => {
+            cluster = world::plain_cluster(scripted::late_ends::SERVERS, 1, 1, 256)
         }
         Scenario::TwoLacks => cluster = world::plain_cluster(8, 1, 1, 256),
         Scenario::ShortStall => cluster = world::plain_cluster(4, 2, 1, 4096),

@@ -137,6 +137,7 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::HungAndPaused => return too_few::pause_hung_server(world).await,
         Scenario::TwoLacks => return too_few::lack_servers_then_aggregators(world).await,
         Scenario::PausedRefusal => return too_few::pause_at_refusal(world).await,
+        Scenario::LateEnds => return crate::scripted::late_ends::play(world, host).await,
         Scenario::ShortStall => return crawling::stall_briefly(world).await,
         Scenario::Crawling => return crawling::play(world).await,
         Scenario::Closes => return crate::closes::play(world, host, false).await,

@@ -134,9 +134,16 @@ fn a_second_death_does_not_put_off_the_outcome() {
 }
 
 #[test]
-#[should_panic = "known issue"]
-fn a_pause_of_the_coordinator_does_not_make_a_refusal_late() {
-    require_prompt(Scenario::PausedRefusal);
+fn a_pause_of_a_rank_does_not_make_a_refusal_late() {
+    holds(Scenario::PausedRefusal, 200, "paused at the refusal, paused before it");
+}
+
+#[test]
+fn a_call_that_commits_nothing_ends_in_time_whatever_strikes_between_its_last_steps() {
+    let listed = "\
+        case StaleLook, case WarnedRoot, case LateConflict, case SlowAggregators, \
+        status Conflict, status PeerLost, status Unavailable";
+    holds(Scenario::LateEnds, 200, listed);
 }
 
 fn require_prompt(scenario: Scenario) {
@@ -171,7 +178,8 @@ fn losing_a_rebuilt_segment_does_not_lose_the_original() {
 
 #[test]
 fn rot_is_not_inherited() {
-    holds(Scenario::InheritedRot, 100, "a loss besides earlier rot, rebuilt, close Ok(())");
+    let listed = "a loss besides earlier rot, both stamps rotted, rebuilt, close Ok(())";
+    holds(Scenario::InheritedRot, 140, listed);
 }
 
 #[test]

@@ -204,6 +204,12 @@ impl Ledger {
         self.retry_forever(|| self.try_change(keys, &rule)).await
     }
 
+    /// The same ledger, for an attempt that first `lacked` something so long ago. It gives up on a quorum
+    /// that much sooner.
+    pub fn having_lacked(&self, lacked: Duration) -> Self {
+        Self { lacked, ..self.clone() }
+    }
+
     /// As [`Self::change`], for a rule that decides no outcome. It waits for the catalog for as long
     /// as that takes, but gives up on a quorum of servers, unless the rule may have committed.
     pub(super) async fn change_or_refuse<T>(
@@ -212,6 +218,7 @@ impl Ledger {
         rule: impl Fn(&mut Transaction) -> Result<Result<T, SheafError>, CatalogError>,
     ) -> Result<T, SheafError> {
         let replication = self.replication_limit().unwrap_or_default();
+        let patience = timeouts::quorum_wait_after(replication, self.lacked);
         let lacking_since = Mutex::new(None);
         let try_once = || async {
             let began = self.host.now();
@@ -227,7 +234,7 @@ impl Ledger {
                 *since = None;
                 return answer;
             }
-            match began - *since.get_or_insert(began) >= timeouts::quorum_wait(replication) {
+            match began - *since.get_or_insert(began) >= patience {
                 true => Ok(Err(CatalogError::NoQuorum.into())),
                 false => answer,
             }

@@ -76,6 +76,8 @@ pub struct Ledger {
     deciding: Option<AttemptId>,
     /// The servers on whose confirmations a commit [counts](Self::counting_on).
     confirmers: Arc<Confirmers>,
+    /// For how long the caller has [already waited](Self::having_lacked) for servers.
+    lacked: Duration,
 }
 
 impl Ledger {
@@ -91,6 +93,7 @@ impl Ledger {
             proposer: None,
             deciding: None,
             confirmers: Arc::default(),
+            lacked: Duration::ZERO,
         }
     }
 

@@ -50,7 +50,7 @@ impl Ledger {
     pub async fn decide(&self, id: AttemptId, outcome: Outcome) -> Outcome {
         // A catalog that has gone back must be offered the same outcome as before.
         let first = OnceLock::new();
-        self.propose(id, &keys_of(id.run, None), Proposal::SavesNothing, |transaction| {
+        self.propose(id, &keys_of(id.run, None), Proposal::of(&outcome), |transaction| {
             // A run that is still joining has lost nothing with its record, except its name.
             if id.call == Call(0) && transaction.get(&Key::run(id.run))?.is_none() {
                 let record = Run::new(format!("run-{}", id.run));
@@ -70,7 +70,7 @@ impl Ledger {
     pub async fn close(&self, id: AttemptId, outcome: Outcome) -> Outcome {
         // A catalog that has gone back must be offered the same outcome as before.
         let first = OnceLock::new();
-        self.propose(id, &keys_of(id.run, None), Proposal::SavesNothing, |transaction| {
+        self.propose(id, &keys_of(id.run, None), Proposal::of(&outcome), |transaction| {
             let is_open = transaction.attempt(id)?.is_some();
             let given = if is_open { outcome.clone() } else { interrupted(transaction, id)? };
             Self::settle(transaction, id, || first.get_or_init(|| given).clone())

@@ -1,7 +1,11 @@
 //! Proposing a call's outcome, by the rules of [roll calls](sheaf_core::tree::Attendance).
+//!
+//! An outcome that saves nothing is safe once a quorum has copied it, or once every rank has been warned.
+//! While it is on its way to either, the loss of a rank can keep the others waiting. So whatever may take
+//! long comes first, and the way is chosen at the last moment.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -9,7 +13,7 @@ use sheaf_core::message::job::RollCall;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::Run;
 use sheaf_core::tree::Proposals;
-use sheaf_core::{AttemptId, Call, Outcome};
+use sheaf_core::{AttemptId, Call, Outcome, Status, timeouts};
 use sheaf_net::InjectedBug;
 
 use super::Ledger;
@@ -41,12 +45,37 @@ pub(super) enum Proposal {
     Commit,
     /// It is a join, a read or a failure, which must be given even if too few servers are up.
     SavesNothing,
+    /// It is a failure for lack of servers, which have been waited for already.
+    Refusal,
+}
+
+impl Proposal {
+    /// For an `outcome` that changes no file.
+    pub(super) fn of(outcome: &Outcome) -> Self {
+        match outcome {
+            Err(error) if error.status == Status::Unavailable => Self::Refusal,
+            _ => Self::SavesNothing,
+        }
+    }
+}
+
+/// How an outcome is to outlast a catalog that loses it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Safeguard {
+    /// By copies, however long they take.
+    Copies,
+    /// By copies, if they come about as soon as those of a look for a quorum did.
+    PromptCopies {
+        look_took: Duration,
+        looked_at: Duration,
+    },
+    Warning,
 }
 
 /// How one try at a proposal went.
 enum Progress {
     Decided(Outcome),
-    NeedsRollCall(RollCall),
+    NeedsRollCalls(Vec<RollCall>),
 }
 
 impl Ledger {
@@ -87,7 +116,7 @@ impl Ledger {
         proposal: Proposal,
         rule: impl Fn(&mut Transaction) -> Result<Outcome, CatalogError> + Sync,
     ) -> Outcome {
-        let saves_nothing = proposal == Proposal::SavesNothing;
+        let saves_nothing = proposal != Proposal::Commit;
         let Some(proposer) = &self.proposer else {
             // No other rank will ask, so it does no harm if the catalog loses the outcome.
             let alone = |transaction: &mut Transaction| {
@@ -99,42 +128,68 @@ impl Ledger {
             };
             return self.change(keys, alone).await;
         };
-        // This is asked first, because an outcome that is recorded without a warning and finds no
-        // quorum would keep the ranks waiting if one of them died.
-        let lacks_quorum = saves_nothing && !self.retry_forever(|| self.has_quorum()).await;
-        let is_warning = AtomicBool::new(lacks_quorum);
-        let is_hurried = AtomicBool::new(lacks_quorum);
+        let safeguard = Mutex::new((!saves_nothing).then_some(Safeguard::Copies));
+        // The silent servers have been waited for by the time that the ranks are warned.
+        let is_hurried = Mutex::new(true);
+        let try_once = || async {
+            let earlier = *safeguard.lock();
+            let chosen = self.renew_safeguard(earlier, proposal).await?;
+            *safeguard.lock() = Some(chosen);
+            let warns = chosen == Safeguard::Warning;
+            let ledger = if warns && *is_hurried.lock() { self.hurried() } else { self.clone() };
+            let step = |it: &mut Transaction| proposer.try_rule(it, id, warns, &rule);
+            let limit = |_: &Progress| self.limit_for_copies(chosen);
+            let progress = ledger.try_change_within(keys, step, limit).await;
+            let progress = progress.unwrap_or(Err(CatalogError::NoQuorum));
+            if saves_nothing && matches!(progress, Err(CatalogError::NoQuorum)) {
+                *safeguard.lock() = Some(Safeguard::Warning);
+                // The rule may need copies after all, and slow servers must then get their time.
+                *is_hurried.lock() &= !warns;
+            }
+            progress
+        };
         loop {
-            let try_once = || async {
-                let warns = is_warning.load(SeqCst);
-                let step = |it: &mut Transaction| proposer.try_rule(it, id, warns, &rule);
-                let ledger = if is_hurried.load(SeqCst) { self.hurried() } else { self.clone() };
-                // A refusal has little of its 60 s left, and a warning does as well as copies. Until
-                // it has either, a death would leave the other ranks waiting for a quorum.
-                let is_urgent = saves_nothing && !warns;
-                let limit = |_: &Progress| ledger.replication_limit().filter(|_| is_urgent);
-                let Some(progress) = ledger.try_change_within(keys, step, limit).await else {
-                    is_warning.store(true, SeqCst);
-                    is_hurried.store(true, SeqCst);
-                    return Err(CatalogError::NoQuorum);
-                };
-                // The rule may have needed copies after all, and slow servers must get their time.
-                is_hurried.fetch_and(progress.is_ok(), SeqCst);
-                if saves_nothing && matches!(progress, Err(CatalogError::NoQuorum)) {
-                    is_warning.store(true, SeqCst);
-                }
-                progress
-            };
-            match self.retry_forever(try_once).await {
+            let roll_calls = match self.retry_forever(try_once).await {
                 Progress::Decided(outcome) => return outcome,
-                Progress::NeedsRollCall(roll_call) => {
-                    if !self.host.has_bug(InjectedBug::NoRollCall) {
-                        proposer.ranks.call_roll(id, roll_call).await;
-                    }
-                    proposer.proposals.lock().note_answered(roll_call);
+                Progress::NeedsRollCalls(roll_calls) => roll_calls,
+            };
+            for roll_call in roll_calls {
+                if !self.host.has_bug(InjectedBug::NoRollCall) {
+                    proposer.ranks.call_roll(id, roll_call).await;
                 }
+                proposer.proposals.lock().note_answered(roll_call);
             }
         }
+    }
+
+    /// Keeps the `earlier` safeguard, or else looks for a quorum. One that was there before a slow
+    /// roll call, or before an outage of the catalog, may have gone.
+    async fn renew_safeguard(
+        &self,
+        earlier: Option<Safeguard>,
+        proposal: Proposal,
+    ) -> Result<Safeguard, CatalogError> {
+        let began = self.host.now();
+        let is_fresh = |safeguard: &Safeguard| match *safeguard {
+            Safeguard::PromptCopies { look_took, looked_at } => {
+                began - looked_at < timeouts::copies_after_look(look_took)
+            }
+            Safeguard::Copies | Safeguard::Warning => true,
+        };
+        if let Some(safeguard) = earlier.filter(is_fresh) {
+            return Ok(safeguard);
+        }
+        let ledger = if proposal == Proposal::Refusal { self.hurried() } else { self.clone() };
+        if !ledger.has_quorum().await? {
+            return Ok(Safeguard::Warning);
+        }
+        let looked_at = self.host.now();
+        Ok(Safeguard::PromptCopies { look_took: looked_at - began, looked_at })
+    }
+
+    fn limit_for_copies(&self, safeguard: Safeguard) -> Option<Duration> {
+        let Safeguard::PromptCopies { look_took, .. } = safeguard else { return None };
+        Some(self.replication_limit()?.min(timeouts::copies_after_look(look_took)))
     }
 
     /// Whether enough servers make a change durable. It must be a new one, since a server whose disk
@@ -173,15 +228,18 @@ impl Proposer {
         }
         let mut proposals = self.proposals.lock();
         let unanswered =
-            proposals.next_roll_call(RollCall { call: id.call, incarnation, is_warning });
-        if let Some(roll_call) = unanswered.filter(|_| is_warning || !is_decided) {
-            return Ok(Progress::NeedsRollCall(roll_call));
+            proposals.roll_calls_for(RollCall { call: id.call, incarnation, is_warning });
+        if !unanswered.is_empty() && (is_warning || !is_decided) {
+            return Ok(Progress::NeedsRollCalls(unanswered));
         }
-        proposals.note_proposal(id.call, incarnation);
         if is_missing {
             transaction.put(&key, &Run::new(format!("run-{}", id.run)));
         }
         let outcome = rule(transaction)?;
+        // A commit that does not fit records nothing, and so leaves the coordinator in no doubt.
+        if transaction.run(id.run)?.outcomes.has_decided(id.call) {
+            proposals.note_proposal(id.call, incarnation);
+        }
         if is_warning {
             let run = Run { decided_at: 0, ..transaction.run(id.run)? };
             transaction.put(&key, &run);

@@ -1,4 +1,4 @@
-//! With the default settings the limits are 24 s of failures, 12 s without room, and 40 s of shortage.
+//! With the default settings the limits are 24 s of failures, 12 s without room, and 32 s of shortage.
 
 use super::*;
 use crate::Epoch;
@@ -259,7 +259,7 @@ fn with_servers_short_a_try_that_is_slow_to_fail_is_not_waited_for() {
     let mut attempt = attempt();
     attempt.clock.observe(Supply::Short);
     attempt.tasks_fail(&[], [10]);
-    assert_eq!(attempt.lacks_servers_at(10..100), Some(40));
+    assert_eq!(attempt.lacks_servers_at(10..100), Some(32));
 }
 
 #[test]
@@ -272,12 +272,36 @@ fn the_wait_for_many_hung_disks_counts_once_anything_has_failed() {
 }
 
 #[test]
+fn a_little_progress_after_that_wait_does_not_give_the_rest_its_time_anew() {
+    let mut attempt = attempt();
+    attempt.clock.observe(Supply::Short);
+    attempt.wait_until(32);
+    attempt.task_succeeds(1, 0);
+    let ended = attempt.ends_at(33..100, |it, time| {
+        it.task_fails(grant(0, 0, time), &[]) && !it.clock.lacks_servers()
+    });
+    assert_eq!(ended, Some(37));
+}
+
+#[test]
+fn being_out_of_touch_puts_off_a_refusal_only_if_the_shortage_may_be_a_cut() {
+    let ends_at = |out_of_touch| {
+        let mut attempt = Attempt { out_of_touch, ..attempt() };
+        attempt.clock.observe(Supply::TooFew);
+        attempt.fails(STEP, [1]);
+        attempt.lacks_servers_at(1..100)
+    };
+    assert_eq!(ends_at(23..41), Some(49));
+    assert_eq!(ends_at(24..42), Some(32));
+}
+
+#[test]
 fn a_failure_that_adds_no_time_still_shows_that_a_shortage_hurts() {
     let mut attempt = attempt();
     attempt.tasks_fail(&[], [1]);
     attempt.clock.observe(Supply::Crawling);
     attempt.tasks_fail(&[grant(1, 1, 0)], [10]);
-    assert_eq!(attempt.lacks_servers_at(10..100), Some(41));
+    assert_eq!(attempt.lacks_servers_at(10..100), Some(33));
 }
 
 #[test]
@@ -292,5 +316,5 @@ fn progress_outweighs_a_shortage_unless_the_rest_cannot_take_a_save() {
         })
     };
     let supplies = [Supply::Lagging, Supply::Short, Supply::Crawling, Supply::TooFew];
-    assert_eq!(supplies.map(ends_at), [None, None, Some(40), Some(40)]);
+    assert_eq!(supplies.map(ends_at), [None, None, Some(32), Some(32)]);
 }

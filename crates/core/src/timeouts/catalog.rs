@@ -85,16 +85,28 @@ pub fn replication_of_loss(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 2
 }
 
-/// The same, for an outcome that needs no copies, when the silent servers have just been waited for
-/// during a whole `replication`. A refusal has little of its 60 s left by then.
+/// The same, for an outcome that needs no copies, when the silent servers have just been waited for.
+/// A refusal has little of its 60 s left by then.
 pub fn repeated_replication(replication: Duration) -> Duration {
     replication / 4
+}
+
+/// For how long a `look` for a quorum that took so long is trusted, and how long an outcome that saves
+/// nothing then waits for its copies. If the quorum goes in that time and a rank dies too, the others wait.
+pub fn copies_after_look(look: Duration) -> Duration {
+    look * 4 + Duration::from_millis(250)
 }
 
 /// How long a change to a draft waits for a quorum of servers, if one try waits for `replication`.
 /// By default this is as long as an attempt waits for servers.
 pub fn quorum_wait(replication: Duration) -> Duration {
     replication * 6
+}
+
+/// The same, for a commit that cannot succeed, in an attempt that has already `lacked` something for so
+/// long. Its refusal would be late after the whole wait. A slow server still gets a second try.
+pub fn quorum_wait_after(replication: Duration, lacked: Duration) -> Duration {
+    quorum_wait(replication).saturating_sub(lacked).max(replication / 2)
 }
 
 /// How long one try at opening an attempt waits for the servers, in all. They go on copying, so the

@@ -98,9 +98,10 @@ pub fn stall_memory(cluster: &Cluster) -> Duration {
     suspect_after(cluster) * 5
 }
 
-/// A disk that stalls this long has hung, even if many others are stalled too.
+/// A disk that stalls this long has hung, even if many others are stalled too. The refusal that may follow
+/// must come within promise 7's minute, also if a rank is paused for a whole silence.
 pub fn longest_shared_stall(cluster: &Cluster) -> Duration {
-    suspect_after(cluster) * 10
+    suspect_after(cluster) * 8
 }
 
 /// A server that takes this long to answer a probe crawls. Its [`fence_lease`] may then run out before it
@@ -109,7 +110,13 @@ pub fn crawling_answer(cluster: &Cluster) -> Duration {
     fence_lease(cluster)
 }
 
-/// For how long one such answer counts. It outlasts [`longest_shared_stall`], by when a call is refused.
+/// A server that crawls has shown it, and has failed a try, within this time of its first lag. An attempt
+/// that it has not held up by then is left to succeed.
+pub fn crawl_shown(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) * 10
+}
+
+/// For how long one crawling answer counts. It outlasts [`crawl_shown`], by when a call is refused.
 pub fn crawl_memory(cluster: &Cluster) -> Duration {
     suspect_after(cluster) * 12
 }

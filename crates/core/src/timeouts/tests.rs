@@ -127,6 +127,9 @@ fn the_defaults_keep_the_promised_times() {
     shorter(refused, Duration::from_secs(60), "a refusal comes too late (promise 7)");
     let refused = longest_shared_stall(cluster) + longest_failing_try(cluster);
     shorter(refused, Duration::from_secs(60), "many hung disks delay a refusal (promise 7)");
+    let recording = repeated_replication(replication(cluster)) * 3;
+    let refused = link_silence(cluster) + longest_shortage(cluster, silence) + recording;
+    shorter(refused + silence, Duration::from_secs(60), "a pause delays a refusal (promise 7)");
     shorter(LONGEST_AGGREGATOR_REST, refusal, "an aggregator that is back is never tried");
     shorter(REDIAL_PAUSE, server_reconnect(cluster), "a restarted server counts as down");
 }

@@ -16,8 +16,9 @@
 //! 4. By the second, a rank knows which incarnations can have been sent an outcome for its call. If
 //!    none can, the call has failed. If only the one that it asks can, that one has lost nothing,
 //!    even if no quorum has verified it.
-//! 5. Nobody is warned until everybody has answered the plain roll call. Otherwise one paused rank
-//!    would leave all the others warned for as long as it is away.
+//! 5. Nobody is warned unless everybody has answered a plain roll call just before. Otherwise one rank
+//!    that is away would leave all the others warned for as long as that lasts.
+//! 6. A coordinator that has sent the catalog no outcome knows that the call has none, also if it was warned.
 
 use crate::Call;
 use crate::message::job::{RollCall, Stale};
@@ -92,12 +93,14 @@ pub struct Proposals {
 }
 
 impl Proposals {
-    /// What to ask next, unless the ranks have answered all that `wanted` would ask.
-    pub fn next_roll_call(&self, wanted: RollCall) -> Option<RollCall> {
+    /// What to ask, one right after the other, until the ranks have answered all that `wanted` would ask.
+    pub fn roll_calls_for(&self, wanted: RollCall) -> Vec<RollCall> {
         let plain = RollCall { is_warning: false, ..wanted };
-        match self.answered.filter(|last| RollCall { is_warning: false, ..*last } == plain) {
-            None => Some(plain),
-            Some(last) => (wanted.is_warning && !last.is_warning).then_some(wanted),
+        let warning = RollCall { is_warning: true, ..wanted };
+        match wanted.is_warning {
+            _ if self.answered == Some(wanted) || self.answered == Some(warning) => Vec::new(),
+            false => vec![plain],
+            true => vec![plain, warning],
         }
     }
 
@@ -167,14 +170,15 @@ mod tests {
     #[test]
     fn the_roll_is_called_for_each_call_and_incarnation_and_before_any_warning() {
         let mut coordinator = Proposals::default();
-        for expected in [roll_call(1, 7, false), roll_call(1, 7, true)] {
-            assert_eq!(coordinator.next_roll_call(roll_call(1, 7, true)), Some(expected));
-            coordinator.note_answered(expected);
-            assert_eq!(coordinator.next_roll_call(roll_call(1, 7, false)), None);
+        let (plain, warning) = (roll_call(1, 7, false), roll_call(1, 7, true));
+        for answered in [plain, warning] {
+            assert_eq!(coordinator.roll_calls_for(warning), [plain, warning]);
+            coordinator.note_answered(answered);
+            assert_eq!(coordinator.roll_calls_for(plain), []);
         }
-        assert_eq!(coordinator.next_roll_call(roll_call(1, 7, true)), None);
+        assert_eq!(coordinator.roll_calls_for(warning), []);
         for other in [roll_call(2, 7, false), roll_call(1, 8, false)] {
-            assert_eq!(coordinator.next_roll_call(other), Some(other));
+            assert_eq!(coordinator.roll_calls_for(other), [other]);
         }
     }
 }

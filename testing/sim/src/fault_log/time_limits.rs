@@ -9,7 +9,7 @@
 //!
 //! A call may wait longer only for a late rank, for its own nodes and the catalog, and for a quorum of
 //! servers if it may have committed. It then has 30 s from when that quorum is back. A call that is
-//! not refused may also take as much longer as a server was slow.
+//! not refused may also take as much longer as a server was slow, or an aggregator that no other could replace.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -117,8 +117,29 @@ impl FaultLog {
         Some(after(short_since.unwrap_or(entered)))
     }
 
-    /// For how long servers were slow between two moments. Two that were both count twice.
+    /// For how long a call between two moments had to use something that was slow.
     fn time_slowed(&self, from: Duration, until: Duration) -> Duration {
+        self.time_with_slow_servers(from, until) + self.time_with_only_slow_aggregators(from, until)
+    }
+
+    /// For how long some aggregator was slow, and none was in order.
+    fn time_with_only_slow_aggregators(&self, from: Duration, until: Duration) -> Duration {
+        let mut faults = self.all.lock().clone();
+        faults.retain(|fault| matches!(fault.site, Site::Aggregator(_)) && fault.lane.is_none());
+        let ends = faults.iter().flat_map(|fault| [fault.from, fault.until]);
+        let moments = BTreeSet::from_iter(ends.map(|end| end.clamp(from, until)));
+        let has_no_choice = |moment: &Duration| {
+            let lasting = || faults.iter().filter(|it| (it.from..it.until).contains(moment));
+            let is_hit = |site| lasting().any(|fault| fault.site == site);
+            lasting().any(|fault| !fault.delay().is_zero())
+                && self.cluster.aggregators.iter().all(|one| is_hit(Site::Aggregator(one.id)))
+        };
+        let stretches = moments.iter().zip(moments.iter().skip(1));
+        stretches.filter(|(start, _)| has_no_choice(start)).map(|(start, end)| *end - *start).sum()
+    }
+
+    /// Two that were both slow count twice.
+    fn time_with_slow_servers(&self, from: Duration, until: Duration) -> Duration {
         let all = self.all.lock();
         let slow =
             all.iter().filter(|it| matches!(it.site, Site::Server(_)) && !it.delay().is_zero());
@@ -157,7 +178,7 @@ impl FaultLog {
 mod tests {
     use std::sync::Arc;
 
-    use sheaf_core::ServerId;
+    use sheaf_core::{AggregatorId, ServerId};
 
     use super::*;
     use crate::times::{FOR_EVER, SECOND};
@@ -172,6 +193,23 @@ mod tests {
         let began = Duration::ZERO;
         let span = Span { lane: 0, job_began: began, call_began: began, is_join: false };
         log.deadline(span, began, ending, 200 * SECOND)
+    }
+
+    /// The deadline of a call whose first of two aggregators is slow, if the other is down for some `seconds`.
+    fn deadline_with_slow_aggregator(ending: Ended, seconds: u32) -> Option<Duration> {
+        let log = FaultLog::new(Arc::new(plain_cluster(8, 2, 1, 64)));
+        let began = Duration::ZERO;
+        log.add(Site::Aggregator(AggregatorId(0)), Effect::Slowed(SECOND), began, FOR_EVER);
+        log.add(Site::Aggregator(AggregatorId(1)), Effect::Impaired, began, seconds * SECOND);
+        let span = Span { lane: 0, job_began: began, call_began: began, is_join: false };
+        log.deadline(span, began, ending, 200 * SECOND)
+    }
+
+    #[test]
+    fn a_slow_aggregator_gives_time_only_while_it_must_be_used_and_none_to_a_refusal() {
+        assert_eq!(deadline_with_slow_aggregator(Ended::Otherwise, 0), Some(LONGEST_CALL));
+        assert_eq!(deadline_with_slow_aggregator(Ended::Otherwise, 50), Some(80 * SECOND));
+        assert_eq!(deadline_with_slow_aggregator(Ended::Refused, 50), Some(LONGEST_CALL));
     }
 
     #[test]

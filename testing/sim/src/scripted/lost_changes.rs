@@ -208,7 +208,7 @@ fn start_saves(world: &Arc<World>, file: &File, count: usize) -> Arc<Job> {
     Job::start(world, 0, Script::Fixed((0..count).map(plan).collect()))
 }
 
-async fn reach(world: &World, step: Step) -> Arc<Process> {
+pub(super) async fn reach(world: &World, step: Step) -> Arc<Process> {
     world.triggers.wait_for(Trigger::Step(step), 0).await.expect("a rank takes steps")
 }
 

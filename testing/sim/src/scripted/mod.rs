@@ -6,6 +6,7 @@ pub mod crawling;
 pub mod dead_aggregators;
 pub mod disk_losses;
 pub mod inherited_rot;
+pub mod late_ends;
 pub mod late_retirement;
 pub mod lost_changes;
 pub mod lost_rebuild;

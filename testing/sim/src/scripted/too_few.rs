@@ -156,16 +156,25 @@ pub async fn pause_hung_server(world: &Arc<World>) {
     save_with_hung_sync(world, pause).await;
 }
 
-/// Of two servers, one has a sync hang. The coordinator is paused once it has decided to refuse the save.
+/// Of two servers, one has a sync hang. The coordinator is paused once it has decided to refuse the save,
+/// or else any rank at any time before.
 pub async fn pause_at_refusal(world: &Arc<World>) {
+    let rng = &world.rng;
     let pause = async {
-        let decided = world.triggers.wait_for(Trigger::Step(Step::Decided), 0);
-        let coordinator = decided.await.expect("the save is decided");
+        let rank = if rng.one_in(2) {
+            world.count("paused at the refusal");
+            let decided = world.triggers.wait_for(Trigger::Step(Step::Decided), 0);
+            decided.await.expect("the save is decided")
+        } else {
+            world.count("paused before it");
+            world.sleep(Duration::from_millis(rng.within(0..=40_000))).await;
+            rng.pick(&world.executor.living(|site| matches!(site, Site::Node { .. })))
+        };
         let length = 19 * SECOND;
-        world.fault_log.add(coordinator.site, Effect::Paused, world.now(), length);
-        coordinator.pause();
+        world.fault_log.add(rank.site, Effect::Paused, world.now(), length);
+        rank.pause();
         world.sleep(length).await;
-        coordinator.resume();
+        rank.resume();
     };
     save_with_hung_sync(world, pause).await;
 }

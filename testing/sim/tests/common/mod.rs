@@ -1,23 +1,13 @@
 //! What the tests of a cluster and of a folder both ask of a range of seeds.
 //!
 //! Almost any change to Sheaf turns a seed into another run. So each test should pass from any first
-//! seed, and an open bug gets a scenario of its own. Those in [`OPEN_BUGS`] have yet to get one.
+//! seed, and an open bug gets a scenario of its own.
 
 use std::ops::Range;
 
 use clap::ValueEnum;
 use sheaf_net::InjectedBug;
 use sheaf_sim::{Promise, Scenario, simulate, sweep};
-
-/// Seeds that must break the promise of progress, in these words. docs/bugs.md has their bugs.
-const OPEN_BUGS: [(Scenario, u64, &str); 3] = [
-    // A call through a very slow aggregator takes too long.
-    (Scenario::Jobs, 10_909, "a call took"),
-    // A quorum that lapses just before the commit makes the refusal late.
-    (Scenario::Jobs, 18_453, "a call took"),
-    // A rank that has lost its coordinator cannot learn an outcome that a restarted catalog may have lost.
-    (Scenario::Jobs, 23_162, "it hangs"),
-];
 
 /// The number in an environment variable, if that is set.
 fn setting(name: &str) -> Option<u64> {
@@ -38,23 +28,10 @@ pub fn holds(scenario: Scenario, count: u64, listed: &str) {
     let percent = setting("SHEAF_TEST_SEED_PERCENT").unwrap_or(100);
     assert!(percent > 0, "SHEAF_TEST_SEED_PERCENT must be at least 1");
     // It does not stop at a failure, so that one run names all the seeds that fail.
-    let range = seeds((count * percent).div_ceil(100));
-    let sweep = sweep(scenario, range.clone(), None, usize::MAX);
+    let sweep = sweep(scenario, seeds((count * percent).div_ceil(100)), None, usize::MAX);
     println!("{sweep}");
-    let mut problems = Vec::new();
-    let mut expected = Vec::from(OPEN_BUGS);
-    expected.retain(|(of, seed, _)| *of == scenario && range.contains(seed));
-    for (seed, violation) in &sweep.violations {
-        let text = violation.to_string();
-        let known = expected.iter().position(|(_, own, words)| own == seed && text.contains(words));
-        match known.filter(|_| violation.promise == Promise::Progress) {
-            Some(place) => _ = expected.remove(place),
-            None => problems.push(format!("seed {seed}: {text}")),
-        }
-    }
-    for (_, seed, _) in expected {
-        problems.push(format!("seed {seed} no longer shows its open bug"));
-    }
+    let describe = |(seed, violation)| format!("seed {seed}: {violation}");
+    let mut problems = Vec::from_iter(sweep.violations.iter().map(describe));
     let is_missed = |what: &&str| percent >= 100 && !sweep.coverage.contains_key(*what);
     for what in listed.split(", ").filter(is_missed) {
         problems.push(format!("no seed reached: {what}"));
