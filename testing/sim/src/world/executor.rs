@@ -106,7 +106,7 @@ impl Clock {
 
     pub fn sleep(self: &Arc<Self>, duration: Duration) -> Sleep {
         let due = u64::try_from(self.now().saturating_add(duration).as_nanos()).unwrap_or(u64::MAX);
-        Sleep { clock: self.clone(), key: (due, self.serial.fetch_add(1, Relaxed)), is_set: false }
+        Sleep { clock: self.clone(), key: (due, self.serial.fetch_add(1, Relaxed)), waker: None }
     }
 
     /// Moves on to the next timer, if there is one.
@@ -121,7 +121,8 @@ impl Clock {
 pub struct Sleep {
     clock: Arc<Clock>,
     key: (u64, u64),
-    is_set: bool,
+    /// Whom its timer wakes, once that is set.
+    waker: Option<Waker>,
 }
 
 impl Future for Sleep {
@@ -131,15 +132,18 @@ impl Future for Sleep {
         if self.clock.nanoseconds.load(Relaxed) >= self.key.0 {
             return Poll::Ready(());
         }
-        self.is_set = true;
-        self.clock.timers.lock().insert(self.key, context.waker().clone());
+        // A task polls all its timers whenever anything wakes it.
+        if !self.waker.as_ref().is_some_and(|waker| waker.will_wake(context.waker())) {
+            self.waker = Some(context.waker().clone());
+            self.clock.timers.lock().insert(self.key, context.waker().clone());
+        }
         Poll::Pending
     }
 }
 
 impl Drop for Sleep {
     fn drop(&mut self) {
-        if self.is_set {
+        if self.waker.is_some() {
             self.clock.timers.lock().remove(&self.key);
         }
     }
