@@ -9,10 +9,6 @@ use sheaf_net::InjectedBug;
 
 use crate::{Scenario, Violation, simulate};
 
-/// A seed makes millions of small allocations, on which the C library's allocator spent a fifth of its time.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// The results of a range of seeds.
 #[derive(Debug, Default)]
 pub struct Sweep {
