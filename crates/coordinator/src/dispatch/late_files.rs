@@ -61,7 +61,9 @@ impl Dispatch<'_, '_> {
         let mut saves = Vec::from_iter(self.schedule.running().filter_map(with_bytes));
         let bytes = saves.iter().map(|(_, bytes)| *bytes).fold(0, u64::saturating_add);
         files.running = Running { tasks: saves.len(), bytes };
-        saves.retain(|(grant, bytes)| now - grant.since >= files.rule.limit(*bytes, files.running));
+        saves.retain(|(grant, bytes)| {
+            now - grant.since >= files.rule.limit(grant.task, *bytes, files.running)
+        });
         let grants = saves.into_iter().map(|(grant, _)| grant);
         grants.filter(|grant| files.asked.insert(grant.epoch)).collect()
     }
@@ -72,7 +74,7 @@ impl Dispatch<'_, '_> {
         files.asked.remove(&grant.epoch);
         if let Some((object, waited)) = answer
             && let Some(bytes) = bytes_to_write(&self.tasks[grant.task])
-            && waited >= files.rule.limit(bytes, files.running)
+            && waited >= files.rule.limit(grant.task, bytes, files.running)
             && let Some(grant) = self.schedule.restart(grant.epoch)
         {
             files.rule.restarted(grant.task);

@@ -18,6 +18,10 @@ use crate::{Cluster, timeouts};
 const USUAL_TASKS: f64 = 1.5;
 /// The same while fewer are done. Those are the quickest.
 const EARLY_TASKS: f64 = 4.0;
+/// Once so many times more tasks have ended than are running, one that has begun again meets no queue.
+const CROWD: usize = 4;
+/// It is then compared with the quickest one in so many.
+const ONE_QUICK_IN: usize = 20;
 /// The rate, in stripes a second, that is expected of a file system until tasks have shown its own.
 const LEAST_STRIPES: f64 = 20.0;
 /// So many finished tasks allow one more restart that doubles nothing.
@@ -68,12 +72,21 @@ impl StuckFiles {
         *self.restarts.entry(task).or_default() += 1;
     }
 
-    /// How long one call may take, in a task of so many `bytes`, before its file is given up.
-    pub fn limit(&self, bytes: u64, running: Running) -> Duration {
+    /// How long one call may take, in a `task` of so many `bytes`, before its file is given up.
+    pub fn limit(&self, task: usize, bytes: u64, running: Running) -> Duration {
         let finished = self.paces.len();
-        let pace = self.paces.get(finished / 2).copied().unwrap_or(0.0);
-        let usual = Duration::from_secs_f64(pace * bytes.max(self.least_bytes) as f64);
-        let limit = if finished >= running.tasks {
+        let time_of_place = |place: usize| {
+            let pace = self.paces.get(place).copied().unwrap_or(0.0);
+            Duration::from_secs_f64(pace * bytes.max(self.least_bytes) as f64)
+        };
+        let usual = time_of_place(finished / 2);
+        let is_late_and_alone =
+            self.restarts.contains_key(&task) && finished >= CROWD * running.tasks;
+        let limit = if is_late_and_alone {
+            // The usual task has queued behind many others, which this one has no need to.
+            let quick = time_of_place(finished / ONE_QUICK_IN);
+            quick.mul_f64(USUAL_TASKS).max(timeouts::FOLDER_LATE_SMALL_FILE)
+        } else if finished >= running.tasks {
             usual.mul_f64(USUAL_TASKS).max(timeouts::FOLDER_LATE_CALL)
         } else if 3 * finished >= running.tasks {
             usual.mul_f64(EARLY_TASKS).max(timeouts::FOLDER_LATE_CALL * 2)
@@ -103,7 +116,10 @@ mod tests {
     }
 
     fn seconds(files: &StuckFiles, tasks: usize) -> f64 {
-        files.limit(TASK, Running { tasks, bytes: TASK * tasks as u64 }).as_secs_f64().round()
+        files
+            .limit(usize::MAX, TASK, Running { tasks, bytes: TASK * tasks as u64 })
+            .as_secs_f64()
+            .round()
     }
 
     #[test]
@@ -121,6 +137,17 @@ mod tests {
     #[test]
     fn the_only_task_of_a_save_is_restarted_too() {
         assert_eq!(seconds(&after(0, SECOND), 1), 11.0);
+    }
+
+    #[test]
+    fn a_task_that_begins_again_once_the_queues_have_gone_is_compared_with_the_quickest() {
+        let mut files = after(50, 20 * SECOND);
+        (50..55).for_each(|task| files.finished(task, TASK, 2 * SECOND));
+        files.restarted(60);
+        let limit = |task, tasks| files.limit(task, TASK, Running { tasks, bytes: TASK });
+        let seconds =
+            [limit(60, 2), limit(61, 2), limit(60, 30)].map(|it| it.as_secs_f64().round());
+        assert_eq!(seconds, [3.0, 30.0, 30.0]);
     }
 
     #[test]

@@ -72,7 +72,7 @@ pub const FOLDER_LATE_CALL: Duration = Duration::from_secs(1);
 pub const FOLDER_FIRST_LATE_CALL: Duration = Duration::from_secs(10);
 
 /// How often a save looks for such calls.
-pub const FOLDER_LATE_CALL_CHECK: Duration = Duration::from_millis(200);
+pub const FOLDER_LATE_CALL_CHECK: Duration = Duration::from_millis(100);
 
 /// A small file of Sheaf's own that is not written by then gets a rival. That costs only a few requests.
 pub const FOLDER_LATE_SMALL_FILE: Duration = Duration::from_millis(400);
