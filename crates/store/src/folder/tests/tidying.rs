@@ -102,6 +102,7 @@ forward! {
     set_dir_mark(dir: &str, mark: [Vec<u8>]) -> ();
     dir_mark(dir: &str) -> Vec<u8>;
     sync_way_to(path: &str) -> ();
+    find_name(path: &str) -> ();
 }
 
 forward! {
