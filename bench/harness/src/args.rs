@@ -12,7 +12,7 @@ use sheaf_local::options::LocationOption;
 use sheaf_local::{ClusterShape, NodeRanks, fresh_job_name, options};
 
 use crate::fault::Fault;
-use crate::load::{Load, Pattern, Placement, Source, Tile, Workload};
+use crate::load::{Content, Load, Pattern, Placement, Source, Tile, Workload};
 use crate::orders::Method;
 
 const EXAMPLES: &str = "\
@@ -70,6 +70,9 @@ pub struct Args {
     /// Which rank takes which part of the pattern
     #[arg(long, default_value = "ordered", help_heading = WHAT)]
     placement: Placement,
+    /// The bytes: `noise`, which does not compress; `fields`, like a model's; or a folder of real files
+    #[arg(long, default_value = "noise", help_heading = WHAT)]
+    content: PathBuf,
     /// Chooses the pieces
     #[arg(long, default_value_t = 1, help_heading = WHAT)]
     seed: u64,
@@ -177,7 +180,8 @@ impl Args {
         ensure!(is_percentage, "--update must be between 0 and --within, which is at most 100");
         ensure!((0.0..=1.0).contains(&self.fault_after), "--fault-after must be between 0 and 1");
         let Self { placement, seed, record_bytes: record, update, within, same_grid, .. } = *self;
-        Ok(Load { source, ranks, placement, seed, record, update, within, same_grid })
+        let content = Content::named(&self.content)?;
+        Ok(Load { source, content, ranks, placement, seed, record, update, within, same_grid })
     }
 
     /// The folder or the cluster that was named. Without one, a temporary cluster is started.

@@ -15,7 +15,7 @@ use sheaf_local::footprint::{RankFootprint, Sizes};
 use sheaf_net::os::processor_time;
 
 use crate::baseline::Baseline;
-use crate::load::{Reading, content};
+use crate::load::Reading;
 use crate::orders::{Call, Channel, Method, Order, Plan, RankTiming, Reply};
 use crate::piece_list::{PieceList, packed};
 
@@ -67,7 +67,8 @@ struct Application {
 }
 
 impl Application {
-    fn join(plan: Plan) -> Result<Self> {
+    fn join(mut plan: Plan) -> Result<Self> {
+        plan.load.content.read_sample()?;
         let site = sheaf_fs::open_site(&Location::at_or_from_env(None)?)?;
         let route = match plan.method {
             Method::TwoPhase => Route::Library(Box::new(Job::join()?)),
@@ -95,7 +96,7 @@ impl Application {
         let buffer = self.buffer.exclusive();
         match call {
             Call::Save(checkpoint) => packed(&self.pieces).for_each(|(piece, place)| {
-                content::fill(checkpoint, piece.start, &mut buffer[place.indices()]);
+                self.plan.load.content.fill(checkpoint, piece.start, &mut buffer[place.indices()]);
             }),
             Call::Restart(_) => buffer.fill(POISON),
         }
@@ -150,14 +151,13 @@ impl Application {
     }
 
     fn check(&self, checkpoint: Checkpoint) -> Result<()> {
+        let content = &self.plan.load.content;
         let first_hole = self.pieces.len() - self.pieces.holes;
         packed(&self.pieces).enumerate().try_for_each(|(index, (piece, place))| {
             let found = &self.buffer.0[place.indices()];
             match self.route {
-                Route::Baseline(_) => content::check(Some(checkpoint), piece.start, found),
-                Route::Library(_) if index >= first_hole => {
-                    content::check(None, piece.start, found)
-                }
+                Route::Baseline(_) => content.check(Some(checkpoint), piece.start, found),
+                Route::Library(_) if index >= first_hole => content.check(None, piece.start, found),
                 Route::Library(_) => self.plan.load.check(checkpoint, piece, found),
             }
         })

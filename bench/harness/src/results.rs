@@ -218,6 +218,8 @@ pub struct Series {
     pub method: String,
     /// What a baseline leaves out that Sheaf has to do.
     pub note: Option<&'static str>,
+    /// Says so, if the bytes can be compressed.
+    pub content: Option<&'static str>,
     /// The format, if the saves went to a folder.
     pub format: Option<Format>,
     pub load: String,

@@ -212,6 +212,7 @@ impl<'a> Driver<'a> {
         Series {
             method: method.to_string(),
             note: baseline::note(method, self.format().is_some()),
+            content: self.load.content.caveat(),
             format: self.format(),
             load: self.load.name(),
             update,

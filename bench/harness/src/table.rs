@@ -31,6 +31,7 @@ impl Display for Series {
         )?;
         let caveats = [
             self.note,
+            self.content,
             (self.model == Model::Pfs).then_some("The servers' costs are MODELLED (--model pfs)."),
             self.mapped_buffers.then_some("The ranks' buffers were mapped from files, so the library's memory is NOT CHECKED."),
         ];
@@ -71,6 +72,10 @@ impl Series {
         for timing @ Timing { call, seconds, bounds: [least, most], .. } in &self.calls {
             if let (Call::Save(_), Some(fault)) = (call, &timing.fault) {
                 writeln!(out, "With {fault}: {seconds:.3} s, which adds {:.3}", seconds - median)?;
+            }
+            if let Some(report) = timing.report.as_ref().filter(|report| report.shrinkage > 0) {
+                let stored = si(report.bytes.saturating_sub(report.shrinkage));
+                writeln!(out, "In {call}, {} were COMPRESSED to {stored}", si(report.bytes))?;
             }
             if self.machines > 1 {
                 writeln!(out, "Whatever the clocks say, {call} took {least:.3} to {most:.3} s")?;

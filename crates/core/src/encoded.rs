@@ -8,6 +8,9 @@
 //! 3. No block is stored longer than it is. So a window can be encoded in its own memory.
 //! 4. Servers, parity and repair see only the stored bytes, and never need the table.
 
+use std::str::FromStr;
+use std::time::Duration;
+
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::codec::checked;
@@ -16,6 +19,40 @@ use crate::{ByteRange, Cluster};
 
 /// The most plain bytes in a block, which bounds the memory that decoding one takes.
 pub const MAX_BLOCK: u64 = Cluster::MAX_STRIPE;
+
+/// Whether a save compresses, as `SHEAF_COMPRESS` says. It never does in a flat file.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Compression {
+    /// While that makes the save faster, and with cores that are idle.
+    #[default]
+    Auto,
+    /// Always, in order to take less room. See journal/compression.md for what it costs on fast storage.
+    On,
+    /// Never.
+    Off,
+}
+
+impl FromStr for Compression {
+    type Err = &'static str;
+
+    fn from_str(word: &str) -> Result<Self, Self::Err> {
+        match word {
+            "auto" => Ok(Self::Auto),
+            "1" | "on" | "yes" | "true" | ".true." => Ok(Self::On),
+            "0" | "off" | "no" | "false" | ".false." => Ok(Self::Off),
+            _ => Err("expected auto, on or off"),
+        }
+    }
+}
+
+/// The clocks by which [`Compression::Auto`] finds idle time. Only the differences of two readings count.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct IdleTime {
+    /// The processor time that the calling thread has used.
+    pub thread_busy: Duration,
+    /// The mean time for which the cores that it may run on have been idle.
+    pub of_cores: Duration,
+}
 
 /// How a block is stored. `docs/formats.md` defines each.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]

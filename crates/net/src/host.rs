@@ -15,6 +15,7 @@ use futures::channel::oneshot;
 use futures::future::{AbortHandle, BoxFuture, abortable};
 use serde::{Deserialize, Serialize};
 use sheaf_core::Cluster;
+use sheaf_core::encoded::IdleTime;
 use sheaf_core::message::Identity;
 use sheaf_core::message::job::SharedName;
 use sheaf_core::strands::Cores;
@@ -86,6 +87,10 @@ pub trait Machine: Send + Sync + 'static {
     /// The cores on which the calling thread may run. A simulated machine has all that anybody wants.
     fn cores(&self) -> Cores {
         Cores { first: 0, count: u32::MAX }
+    }
+    /// How idle the calling thread and its cores have been. A simulated machine's always are.
+    fn idle_time(&self) -> IdleTime {
+        IdleTime { thread_busy: Duration::ZERO, of_cores: self.now() }
     }
     /// Names the `cores` that [`Self::on_borrowed_core`] uses, each in turn.
     fn borrow_cores(&self, _cores: Vec<u32>) {}

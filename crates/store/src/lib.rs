@@ -9,6 +9,7 @@
 //! [`Folder`] has checksums, and no parity.
 
 mod backend;
+mod encode;
 mod folder;
 mod image;
 mod recently_used;
@@ -19,6 +20,7 @@ mod storage;
 mod testing;
 
 pub use backend::{LIST_EXPANSION, SegmentReader, SegmentWriter, encode_list, used_by};
+pub use encode::Encoder;
 pub use folder::{Checkpoints, Folder, JobFile, JobFiles, Refusal, Save, StoredDraft, Voucher};
 pub use folder::{is_incomplete_array_list, read_array_list, write_array_list};
 pub use image::{Image, StoredWindow, fill_window, filling_footprint};

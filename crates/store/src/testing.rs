@@ -44,6 +44,10 @@ impl TempFolder {
         self.runtime.block_on(test)
     }
 
+    pub fn host(&self) -> sheaf_net::Host {
+        self.runtime.host()
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
     }

@@ -112,7 +112,12 @@ impl Plan {
 
     /// What a save puts in `range`. No byte of it is zero.
     pub fn content(&self, range: ByteRange) -> impl Iterator<Item = u8> {
-        let byte = |offset| (sheaf_core::codec::scramble(self.salt ^ offset) as u8).max(1);
+        // A third of the plans compress. Only every 32nd of their bytes depends on its offset.
+        let period = if self.salt.is_multiple_of(3) { 32 } else { 1 };
+        let byte = move |offset: u64| {
+            let varying = if offset.is_multiple_of(period) { offset } else { u64::MAX };
+            (sheaf_core::codec::scramble(self.salt ^ varying) as u8).max(1)
+        };
         (range.start..range.end).map(byte)
     }
 

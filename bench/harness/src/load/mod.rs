@@ -4,7 +4,7 @@
 //! anybody else's, and a later job of another size knows every byte that it should read.
 
 mod cirrus;
-pub mod content;
+mod content;
 mod cuts;
 mod pattern;
 #[cfg(test)]
@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use sheaf_core::codec::scramble;
 use sheaf_core::{ByteRange, Checkpoint, Rank};
 
+pub use self::content::Content;
 pub use self::cuts::shuffle;
 use self::cuts::{Cuts, draw};
 use self::pattern::{CELLS, HOLES};
@@ -48,6 +49,7 @@ pub enum Source {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Load {
     pub source: Source,
+    pub content: Content,
     pub ranks: u32,
     pub placement: Placement,
     pub seed: u64,
@@ -140,12 +142,12 @@ impl Load {
     /// Fails unless `found` is what `checkpoint` has in `piece`, which is no workload's hole.
     pub fn check(&self, checkpoint: Checkpoint, piece: ByteRange, found: &[u8]) -> Result<()> {
         if self.is_uniform(checkpoint) {
-            return content::check(Some(checkpoint), piece.start, found);
+            return self.content.check(Some(checkpoint), piece.start, found);
         }
         self.cells().across(piece).try_for_each(|(cell, part)| {
             let mut history = (1..=checkpoint.0).rev().map(Checkpoint);
             let writer = history.find(|earlier| self.writes(*earlier, cell));
-            content::check(writer, part.start, &found[part.relative_to(piece.start).indices()])
+            self.content.check(writer, part.start, &found[part.relative_to(piece.start).indices()])
         })
     }
 

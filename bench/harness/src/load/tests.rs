@@ -8,6 +8,7 @@ fn load(pattern: Pattern, bytes: u64, ranks: u32) -> Load {
     let source = Source::Pattern(pattern, bytes);
     Load {
         source,
+        content: Content::Noise,
         ranks,
         placement: Placement::Ordered,
         seed: 7,
@@ -72,7 +73,7 @@ proptest! {
         let mut image = vec![0; load.file_size() as usize];
         for checkpoint in (1..=last.0).map(Checkpoint) {
             for piece in saved(&load, checkpoint).concat() {
-                content::fill(checkpoint, piece.start, &mut image[piece.indices()]);
+                load.content.fill(checkpoint, piece.start, &mut image[piece.indices()]);
             }
         }
         let reader = Load { ranks: readers, ..load };

@@ -161,7 +161,13 @@ impl StoreClient {
         if let Index::Stored(index) = &segment.index {
             blobs.push(index);
         }
-        let (bad, unreadable) = self.check(roster, reader, &segment.parts, &blobs).await;
+        let (bad, mut unreadable) = self.check(roster, reader, &segment.parts, &blobs).await;
+        // Servers know only the stored bytes, and so cannot tell whether those give what was saved.
+        for entry in entries.iter().flatten() {
+            if matches!(entry.data, Blob::Encoded(_)) && unreadable.is_none() {
+                unreadable = reader.read_entry(entry, ByteRange::ALL, None).await.err();
+            }
+        }
         (bad, entries.err().or(unreadable))
     }
 

@@ -1,8 +1,12 @@
-//! Which cores a thread runs on.
+//! Which cores a thread runs on, and how idle they are.
+
+use std::time::Duration;
 
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::time::ClockId;
 use nix::unistd::Pid;
 use parking_lot::Mutex;
+use sheaf_core::encoded::IdleTime;
 use sheaf_core::strands::Cores;
 
 const THIS_THREAD: Pid = Pid::from_raw(0);
@@ -12,6 +16,32 @@ pub fn own_cores() -> Cores {
     let allowed = sched_getaffinity(THIS_THREAD).unwrap_or_default();
     let cores = (0..CpuSet::count()).filter(|core| allowed.is_set(*core) == Ok(true));
     Cores { first: cores.clone().next().unwrap_or(0) as u32, count: cores.count() as u32 }
+}
+
+/// See [`crate::Machine::idle_time`]. Cores of which the kernel says nothing count as idle up to `now`.
+pub fn idle_time(now: Duration) -> IdleTime {
+    let allowed = sched_getaffinity(THIS_THREAD).unwrap_or_default();
+    let table = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+    IdleTime {
+        thread_busy: ClockId::CLOCK_THREAD_CPUTIME_ID.now().map(Duration::from).unwrap_or_default(),
+        of_cores: mean_idle_time(&table, |core| allowed.is_set(core) == Ok(true)).unwrap_or(now),
+    }
+}
+
+/// The mean over the cores that are `wanted`, by a `table` in the form of proc_stat(5).
+fn mean_idle_time(table: &str, wanted: impl Fn(usize) -> bool) -> Option<Duration> {
+    /// The unit of that table, on every machine that Sheaf is built for.
+    const TICK_MILLISECONDS: u64 = 10;
+    let idle_ticks = |line: &str| {
+        let mut fields = line.strip_prefix("cpu")?.split(' ');
+        fields.next()?.parse().ok().filter(|core| wanted(*core))?;
+        // A core that waits for a disk is idle too, and has a column for that.
+        fields.skip(3).take(2).map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<u64>>()
+    };
+    let cores = Vec::from_iter(table.lines().filter_map(idle_ticks));
+    // Some sandboxes show only zeros.
+    let ticks = Some(cores.iter().sum::<u64>()).filter(|ticks| *ticks > 0)?;
+    Some(Duration::from_millis(ticks * TICK_MILLISECONDS) / cores.len() as u32)
 }
 
 /// Cores of the other ranks of this process's node.
@@ -47,6 +77,14 @@ impl BorrowedCores {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn idle_time_is_the_mean_of_the_wanted_cores_and_includes_waiting_for_disks() {
+        let table =
+            "cpu  9 9 9 9 9\ncpu0 1 1 1 100 20 5\ncpu1 1 1 1 7 7 5\ncpu2 1 1 1 80 0 5\nintr 4 4";
+        assert_eq!(mean_idle_time(table, |core| core != 1), Some(Duration::from_secs(1)));
+        assert_eq!(mean_idle_time("cpu0 0 0 0 0 0", |_| true), None);
+    }
 
     #[test]
     fn work_moves_to_a_borrowed_core_if_it_can_and_the_thread_comes_back() {

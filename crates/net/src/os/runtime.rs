@@ -365,6 +365,10 @@ impl Machine for Os {
         own_cores()
     }
 
+    fn idle_time(&self) -> sheaf_core::encoded::IdleTime {
+        super::cores::idle_time(self.now())
+    }
+
     fn borrow_cores(&self, cores: Vec<u32>) {
         self.shared.borrowed_cores.set(cores);
     }

@@ -23,6 +23,7 @@ use super::afresh::may_be_stale;
 use super::objects::for_all;
 use crate::SegmentReader;
 use crate::backend::decode_manifest;
+use crate::encode::{encoded_footprint, read_encoded};
 use crate::recently_used::RecentlyUsed;
 
 const IMPOSSIBLE_ZEROS: usize = 8 << 20;
@@ -194,11 +195,14 @@ impl SegmentReader for FolderReader {
         span: ByteRange,
         place: Option<Buffer>,
     ) -> Result<Vec<Bytes>, SheafError> {
+        if let Blob::Encoded(encoded) = &entry.data {
+            return read_encoded(self, encoded, span, place).await;
+        }
         Ok(vec![self.read(&entry.data, Some(&entry.extents), span, place).await?])
     }
 
     async fn is_copied(&self, blob: &Blob) -> bool {
-        let Blob::File(FileSpan { object, .. }) = *blob else { return false };
+        let Blob::File(FileSpan { object, .. }) = *blob.stored() else { return false };
         let file = self.file_of(object, &object_path(&self.dir, object)).await;
         file.is_ok_and(|file| !file.bypasses_cache())
     }
@@ -241,7 +245,8 @@ impl SegmentReader for FolderReader {
     fn footprint(&self, blob: &Blob, span: ByteRange) -> usize {
         match blob {
             Blob::File(stored) => Buffer::footprint(blocks_around(stored, span).len() as usize),
-            _ => 0,
+            Blob::Encoded(encoded) => encoded_footprint(self, encoded, span),
+            Blob::Groups(_) => 0,
         }
     }
 

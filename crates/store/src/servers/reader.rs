@@ -24,6 +24,7 @@ use sheaf_net::{Buffer, Bulk, LinkError, Permit, ensure_room};
 use super::parity::Shape;
 use super::{Remote, Servers};
 use crate::SegmentReader;
+use crate::encode::{encoded_footprint, read_encoded};
 
 /// How often one read begins again because servers have restarted under it.
 const MOST_RESTARTS: usize = 8;
@@ -70,9 +71,9 @@ impl Reader {
         Self { others_wait: Some(others_wait), ..self }
     }
 
-    /// The bytes of `blob` in `range`, in order, in several chunks.
+    /// The stored bytes of `blob` in `range`, in order, in several chunks.
     pub async fn read(&self, blob: &Blob, range: ByteRange) -> Result<Vec<Bytes>, SheafError> {
-        self.despite_restarts(|| self.read_into(blob, range, None)).await
+        self.despite_restarts(|| self.read_into(blob.stored(), range, None)).await
     }
 
     /// From now on, reads these `parts` only if parity is not enough.
@@ -293,6 +294,9 @@ impl SegmentReader for Reader {
         span: ByteRange,
         mut place: Option<Buffer>,
     ) -> Result<Vec<Bytes>, SheafError> {
+        if let Blob::Encoded(encoded) = &entry.data {
+            return read_encoded(self, encoded, span, place).await;
+        }
         self.despite_restarts(|| self.read_into(&entry.data, span, place.take())).await
     }
 
@@ -304,6 +308,9 @@ impl SegmentReader for Reader {
 
     /// This leaves out what rebuilding needs, which has a budget of its own.
     fn footprint(&self, blob: &Blob, span: ByteRange) -> usize {
+        if let Blob::Encoded(encoded) = blob {
+            return encoded_footprint(self, encoded, span);
+        }
         let stripes = blob.groups().iter().flat_map(data_lengths);
         cut(stripes, span).map(|(_, range)| Buffer::footprint(range.len() as usize)).sum()
     }
