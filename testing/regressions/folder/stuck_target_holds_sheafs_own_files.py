@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """In `segments`, a save does not need every storage target to answer. That holds for a target with descriptions, manifests, records
-and old checkpoints too. Saves must go on, old checkpoints must expire, stuck files must not take ever more threads, and the job must exit."""
+and old checkpoints too. Saves must go on, old checkpoints must expire,
+stuck files must not take ever more threads, and the job must exit."""
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
