@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use sheaf::{Format, Status};
 use sheaf_coordinator::{Draft, DraftAccess, DraftChange, OpenFlags};
-use sheaf_core::draft::{JobDraft, Revision};
+use sheaf_core::draft::{JobDraft, Revision, Writers};
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::{DRAFTS_DIR, run_dir};
 use sheaf_core::records::KeptCheckpoint;
@@ -80,7 +80,11 @@ impl Open {
     }
 
     fn follow(&mut self) {
-        self.revision = self.client.runtime.block_on(self.access.follow(&name(), READER)).unwrap();
+        self.revision = self
+            .client
+            .runtime
+            .block_on(self.access.follow(&name(), READER, Writers::AnyJob))
+            .unwrap();
     }
 
     fn close(self) -> Result<(), SheafError> {

@@ -45,6 +45,7 @@ impl Attempt<'_> {
             root,
             arrays: Default::default(),
             replaces: 0,
+            lineage: None,
         };
         let report = self.context.backend.commit(self, file, base, new).await?;
         events::committed(self.id, file, &report);

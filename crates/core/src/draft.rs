@@ -36,9 +36,38 @@ pub struct DraftRecord {
     /// Whether an open of HDF5's has ended unfinished. The other members go on writing, so that nothing
     /// is lost, but must not commit. It outlasts that member.
     pub is_abandoned: bool,
+    /// That of its revisions and commits. Absent if it is no job's.
+    pub lineage: Option<Lineage>,
     /// The opens that use it.
     #[serde(deserialize_with = "at_most::<MAX_MEMBERS, _, _>")]
     pub members: Vec<DraftMember>,
+}
+
+/// What all the versions of a file have in common that one job has made in a row. It outlasts the job's
+/// draft, so a reader can tell its job's writes from those of another, and from writes on top of those.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The [name](JobDraft::id) of the job's drafts of the file.
+    pub job: RunId,
+    /// The attempt that saved the checkpoint before the first of them, if there was one.
+    pub after: Option<AttemptId>,
+}
+
+impl Lineage {
+    /// That of what a `job` writes on top of `base`.
+    fn on_top_of(base: Option<&KeptCheckpoint>, job: JobDraft) -> Self {
+        let own = base.and_then(|base| base.lineage).filter(|lineage| lineage.job == job.id);
+        own.unwrap_or(Self { job: job.id, after: base.map(|base| base.attempt) })
+    }
+}
+
+/// Whose writes a read-only open may move on to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Writers {
+    /// Its program has asked for the newest version, and knows that the file may change.
+    AnyJob,
+    /// Its program has not, and would mix another job's file with what it has read so far.
+    OwnJob,
 }
 
 /// The checkpoint that a draft's next commit follows. The default is that of a new file.
@@ -155,6 +184,8 @@ pub struct Revision {
     pub is_committed: bool,
     /// See [`DraftRecord::is_abandoned`].
     pub is_abandoned: bool,
+    /// See [`DraftRecord::lineage`].
+    pub lineage: Option<Lineage>,
 }
 
 /// How an open finds the other opens of its job.
@@ -259,11 +290,13 @@ impl DraftStart<'_> {
         let first = inherited.or(self.blank).expect("a file that may be new has a blank image");
         let damaged = real.damaged.last().map(|(number, _)| *number);
         let number = base.map(|base| base.number).or(damaged).unwrap_or_default();
+        let of_job = current.and(shared.draft.as_ref()).and_then(|record| record.lineage);
         let record = DraftRecord {
             base: DraftBase { number, attempt: base.map(|base| base.attempt), closes: 0 },
             committed: inherited.map_or(Checkpoint(0), |_| FIRST_REVISION),
             is_synced: false,
             is_abandoned: false,
+            lineage: of_job.or(self.job.map(|job| Lineage::on_top_of(base, job))),
             members: vec![member],
         };
         let id = self.job.filter(|job| job.writes).map_or(owner, |job| job.id);
@@ -315,6 +348,7 @@ impl KeptCheckpoint {
             root,
             arrays: Default::default(),
             replaces: 0,
+            lineage: None,
         }
     }
 
@@ -333,7 +367,7 @@ impl KeptCheckpoint {
     }
 
     fn as_revision(&self, number: Checkpoint) -> Self {
-        Self { number, replaces: 0, ..self.clone() }
+        Self { number, replaces: 0, lineage: None, ..self.clone() }
     }
 }
 
@@ -348,6 +382,7 @@ impl File {
             stage: member.stage,
             is_committed: checkpoint.number <= record.committed,
             is_abandoned: record.is_abandoned,
+            lineage: record.lineage,
             checkpoint,
         })
     }
@@ -409,16 +444,33 @@ impl File {
     }
 
     /// Moves the draft of a read-only open on to what its job has synced in the `shared` draft, or
-    /// else to the `real` file's newest checkpoint.
-    pub fn follow(&mut self, shared: &Self, real: &Self) {
+    /// else to the newest checkpoint of the `real` file, named `name`.
+    ///
+    /// # Errors
+    /// [`outdated`], if that has the bytes of other `writers`. The draft then stays as it is.
+    pub fn follow(
+        &mut self,
+        (job, shared): (JobDraft, &Self),
+        (name, real): (&FileName, &Self),
+        writers: Writers,
+    ) -> Result<(), SheafError> {
         let source = if shared.is_synced_over(real) { shared } else { real };
         if let (Some(new), [old], Some(record)) =
             (source.checkpoints.last(), &mut self.checkpoints[..], &mut self.draft)
             && !new.root.is_same_manifest(&old.root)
         {
+            let lineage = match &source.draft {
+                Some(shared) => shared.lineage,
+                None => Some(Lineage::on_top_of(Some(new), job)),
+            };
+            if writers == Writers::OwnJob && lineage != record.lineage {
+                return Err(outdated(name));
+            }
+            record.lineage = lineage;
             record.committed = Checkpoint(old.number.0 + 1);
             *old = new.as_revision(record.committed);
         }
+        Ok(())
     }
 
     /// Ends a draft that has a member which is not open, since it may have only half of that
@@ -618,11 +670,32 @@ mod tests {
         let old = draft.revision(JOB.id, RunId(1)).unwrap();
         draft.revise(RunId(1), &old, &next(&old, 8), false);
         let (_, mut own) = open(3, reader, &real(5), &draft);
-        own.follow(&draft, &real(5));
+        own.follow((reader, &draft), (&file_name(), &real(5)), Writers::OwnJob).unwrap();
         assert_eq!(own.checkpoints[0].attempt, attempt(5));
         draft.note_sync(true);
-        own.follow(&draft, &real(5));
+        own.follow((reader, &draft), (&file_name(), &real(5)), Writers::OwnJob).unwrap();
         assert_eq!(own.checkpoints[0].attempt, attempt(8));
+    }
+
+    #[test]
+    fn a_reader_follows_its_jobs_commits_until_another_job_has_come_between() {
+        let (reader, no_draft) = (JobDraft { writes: false, ..JOB }, File::default());
+        let closed_on = |base: &File, number| {
+            let lineage = open(1, JOB, base, &no_draft).1.draft.unwrap().lineage;
+            let checkpoints = vec![KeptCheckpoint { lineage, ..checkpoint(number, &[]) }];
+            File { checkpoints, ..File::default() }
+        };
+        let (_, mut own) = open(3, reader, &real(5), &no_draft);
+        let mut follow = |real: &File, writers| {
+            let followed = own.follow((reader, &no_draft), (&file_name(), real), writers);
+            (followed.is_ok(), own.checkpoints[0].attempt)
+        };
+        let second = closed_on(&closed_on(&real(5), 6), 7);
+        assert_eq!(follow(&second, Writers::OwnJob), (true, attempt(7)));
+        assert_eq!(follow(&real(8), Writers::OwnJob), (false, attempt(7)));
+        assert_eq!(follow(&closed_on(&real(8), 9), Writers::OwnJob), (false, attempt(7)));
+        assert_eq!(follow(&real(8), Writers::AnyJob), (true, attempt(8)));
+        assert_eq!(follow(&closed_on(&real(8), 9), Writers::OwnJob), (true, attempt(9)));
     }
 
     #[test]

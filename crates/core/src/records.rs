@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::arrays::Contents;
 use crate::codec::{at_most, checked};
-use crate::draft::DraftRecord;
+use crate::draft::{DraftRecord, Lineage};
 use crate::folder::{FilePolicy, Format};
 use crate::image::Root;
 use crate::{
@@ -214,6 +214,8 @@ pub struct KeptCheckpoint {
     /// How many of the numbers just below its own were earlier closes of the same draft. It takes
     /// their place, so that all the closes of a draft count once for `keep`.
     pub replaces: u64,
+    /// Absent unless a job's draft has committed it.
+    pub lineage: Option<Lineage>,
 }
 
 /// A list of arrays in a checkpoint's record, where earlier versions kept it. It is empty if the list is at

@@ -74,7 +74,18 @@ pub fn checkpoint(number: u64, data: &[ObjectId]) -> KeptCheckpoint {
         Root { parts: vec![Part::in_folder(object(number, 1), 1)], attempts, ..Root::default() };
     let (size, declared, time, report, arrays) = Default::default();
     let (attempt, number) = (attempt(number), Checkpoint(number));
-    KeptCheckpoint { number, attempt, size, declared, time, report, root, arrays, replaces: 0 }
+    KeptCheckpoint {
+        number,
+        attempt,
+        size,
+        declared,
+        time,
+        report,
+        root,
+        arrays,
+        replaces: 0,
+        lineage: None,
+    }
 }
 
 /// An attempt on [`file_name`], with a lease of 30 s.

@@ -18,7 +18,7 @@ use sheaf_net::os::{block_signals, stack_size, thread_builder};
 use crate::Result;
 use crate::draft::{OpenDraft, OpenOptions};
 use crate::early_reader::await_early_readers;
-use crate::holdings::{Holdings, Peers, Recall, Recalled, parse};
+use crate::holdings::{Holdings, Need, Peers, Recall, Recalled, parse};
 use crate::session::session;
 use crate::state::{Audience, FileState, SharedState};
 
@@ -153,7 +153,7 @@ pub fn keep_looking(look: impl Fn() -> bool + Send + 'static) {
 
 /// Tells the `others` of an open, by their addresses, that the job has another open of the file.
 pub fn show_on_others(peers: &Mutex<Box<dyn Peers>>, others: &[Vec<u8>]) -> Result<()> {
-    let recall = encode(&Recall::show());
+    let recall = encode(&Recall::of_open(Need::Show));
     others.iter().try_for_each(|address| {
         parse::<Result<Recalled>>(&peers.lock().recall(address, &recall)?)?.map(drop)
     })

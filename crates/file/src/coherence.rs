@@ -16,6 +16,7 @@ use sheaf_core::open_file::{ClaimRequest, Claims, EvenRuns, Release};
 use crate::Result;
 use crate::access::Access;
 use crate::draft::OpenDraft;
+use crate::early_reader::confirm_enrolment;
 use crate::holdings::{Holdings, Need, Peers, Recall, Recalled, parse};
 use crate::state::{FileState, SharedState};
 
@@ -61,7 +62,10 @@ pub fn answer_claims(claims: &mut Claims, message: &[u8]) -> Option<Vec<u8>> {
 
 /// A rank's answer to [`Peers::recall`]. It may wait for the file's lock, and for the store.
 pub fn answer_recall(state: &SharedState, message: &[u8]) -> Vec<u8> {
-    encode(&parse(message).and_then(|recall| state.lock().serve(&recall)))
+    encode(&parse(message).and_then(|recall: Recall| match recall.need {
+        Need::Enrolment => confirm_enrolment(state).map(|()| Recalled::default()),
+        _ => state.lock().serve(&recall),
+    }))
 }
 
 /// Locks `state` for an independent `access`, once that is sure to follow every write that has returned.

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use sheaf::drafts::{ByteRange, Departure, JobDraft, Session, Vouching, decode, encode};
 use sheaf::drafts::{Draft, DraftTicket, FIRST_REVISION, FileName, MAX_DEPTH, OpenFlags, RunId};
 use sheaf::{Piece, RankMemory, SheafError, Status};
-use sheaf_core::draft::Stage;
+use sheaf_core::draft::{Stage, Writers};
 
 use crate::access::{Access, AccessRuns};
 use crate::buffer::WriteBuffer;
@@ -412,9 +412,14 @@ impl OpenDraft {
         if self.options.writes {
             return self.publish_to(comm, PublishGoal::Synced);
         }
+        self.follow(comm, Writers::AnyJob)
+    }
+
+    /// Moves a read-only open on to what these `writers` have synced or committed since.
+    pub fn follow(&mut self, comm: Comm, writers: Writers) -> Result<()> {
         self.ahead = ReadAhead::default();
         self.finish_departures(comm)?;
-        self.stored.follow(comm, &self.name, self.options.job)
+        self.stored.follow(comm, &self.name, self.options.job, writers)
     }
 
     pub fn release(&mut self, comm: Comm) {
@@ -554,7 +559,7 @@ impl OpenDraft {
         let (draft, ticket) = session.wait(session.store().draft_in(None, other, flags))?;
         let mut heir = StoredBytes::new(session, Comm::ALONE, other, ticket);
         let inherited = heir
-            .follow(Comm::ALONE, &self.name, self.options.job)
+            .follow(Comm::ALONE, &self.name, self.options.job, Writers::AnyJob)
             // If the draft had ended, those bytes would be the old checkpoint's.
             .and_then(|()| self.check_current(Comm::ALONE))
             .and_then(|()| heir.make_uncommitted());

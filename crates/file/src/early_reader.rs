@@ -6,23 +6,30 @@
 //!
 //! A reader enrols and then looks for writers, and a writer joins its draft and then looks for readers.
 //! So at least one finds the other.
+//!
+//! No writer waits for an enrolment that has lapsed, as that of a paused rank does. So a rank reads its
+//! snapshot only if it knows of a recent renewal, and otherwise asks first.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use sheaf::Status;
-use sheaf::drafts::{Enrolment, JobDraft, Session};
+use sheaf::drafts::{Enrolment, JobDraft, Session, encode};
+use sheaf::{SheafError, Status};
 use sheaf_core::comm::Comm;
 use sheaf_core::timeouts;
 
 use crate::Result;
 use crate::audience::{keep_looking, show_on_others, start_watching};
 use crate::draft::OpenDraft;
-use crate::holdings::Peers;
+use crate::holdings::{Need, Peers, Recall, Recalled, parse};
 use crate::session::session;
 use crate::state::{IsFollowing, SharedState};
+
+/// A rank asks anew after so small a part of the enrolment's lease. What rank zero tells it may be as old
+/// again, which leaves half of the lease for clocks that differ in rate.
+const TRUSTED_PART: u32 = 4;
 
 /// One rank's part of a read-only open that has yet to meet a writer.
 pub struct EarlyReader {
@@ -30,10 +37,15 @@ pub struct EarlyReader {
     job: JobDraft,
     is_following: IsFollowing,
     peers: Option<Mutex<Box<dyn Peers>>>,
+    /// The address of the rank that looks for this one, if another does.
+    enrolled_by: Option<Vec<u8>>,
     /// The addresses of the ranks that this one looks for.
     others: Vec<Vec<u8>>,
     /// Absent on a rank for which another looks, and once all follow.
     enrolment: Mutex<Option<Enrolment>>,
+    /// When this rank last began to ask, and found that the open is enrolled.
+    confirmed_at: Mutex<Instant>,
+    trusted_for: Duration,
 }
 
 impl EarlyReader {
@@ -45,17 +57,27 @@ impl EarlyReader {
         peers: Option<Box<dyn Peers>>,
     ) -> Result<Option<Arc<Self>>> {
         let group = if peers.is_some() { comm } else { Comm::ALONE };
-        let own = peers.as_ref().map(|peers| peers.address());
-        let addresses = group.gather_bytes(&own.unwrap_or_default(), false);
-        let locked = state.lock();
+        let own = peers.as_ref().map(|peers| peers.address()).unwrap_or_default();
+        // Before the gathering, which rank zero must finish before it enrols.
+        let began = Instant::now();
+        let addresses = group.gather_bytes(&own, false);
+        let first = group.lead_with_bytes(|| Ok::<_, SheafError>(own))?;
+        let session = session()?;
+        let lease = group
+            .lead(|| Ok::<_, SheafError>(session.store().enrolment_lease().as_millis() as u64))?;
+        let mut locked = state.lock();
         let reader = Arc::new(Self {
-            session: session()?,
+            session,
             job: locked.draft.job_draft(),
             is_following: locked.is_following.clone(),
             peers: peers.map(Mutex::new),
+            enrolled_by: (group.rank > 0).then_some(first),
             others: addresses.into_iter().skip(1).collect(),
             enrolment: Mutex::new(None),
+            confirmed_at: Mutex::new(began),
+            trusted_for: Duration::from_millis(lease) / TRUSTED_PART,
         });
+        locked.early_reader = Arc::downgrade(&reader);
         drop(locked);
 
         let has_writer = if group.rank == 0 { reader.enrol_and_look() } else { Ok(false) };
@@ -89,9 +111,7 @@ impl EarlyReader {
     /// Has the open's ranks follow if they must. Says whether the open is still a snapshot.
     fn look(reader: &Weak<Self>) -> Result<bool> {
         let Some(reader) = reader.upgrade() else { return Ok(false) };
-        // No writer has waited for an enrolment that has lapsed.
-        let has_lapsed = reader.enrolment.lock().as_ref().is_some_and(Enrolment::has_lapsed);
-        if !has_lapsed && !reader.has_writer()? {
+        if !reader.has_writer()? {
             return Ok(true);
         }
         reader.is_following.store(true, Relaxed);
@@ -100,6 +120,33 @@ impl EarlyReader {
         }
         reader.withdraw();
         Ok(false)
+    }
+
+    /// Before each read. Has this rank follow, unless it knows that writers would still wait for it.
+    pub fn follow_unless_enrolled(&self) {
+        if !self.is_following.load(Relaxed) && !self.is_enrolled() {
+            self.is_following.store(true, Relaxed);
+        }
+    }
+
+    fn is_enrolled(&self) -> bool {
+        let mut confirmed_at = self.confirmed_at.lock();
+        let began = Instant::now();
+        if began < *confirmed_at + self.trusted_for {
+            return true;
+        }
+        let is_enrolled = match self.peers.as_ref().zip(self.enrolled_by.as_ref()) {
+            // Renewals by thousands of ranks would queue for one record.
+            Some((peers, first)) => {
+                let answer = peers.lock().recall(first, &encode(&Recall::of_open(Need::Enrolment)));
+                answer.and_then(|answer| parse::<Result<Recalled>>(&answer)?).is_ok()
+            }
+            None => self.enrolment.lock().as_ref().is_some_and(|it| self.session.wait(it.renew())),
+        };
+        if is_enrolled {
+            *confirmed_at = began;
+        }
+        is_enrolled
     }
 
     fn withdraw(&self) {
@@ -112,6 +159,15 @@ impl EarlyReader {
 impl Drop for EarlyReader {
     fn drop(&mut self) {
         self.withdraw();
+    }
+}
+
+/// Rank zero's answer to [`Need::Enrolment`].
+pub fn confirm_enrolment(state: &SharedState) -> Result<()> {
+    let reader = state.lock().early_reader.upgrade();
+    match reader.is_some_and(|reader| reader.is_enrolled()) {
+        true => Ok(()),
+        false => Err(Status::PeerLost.because("the open is no longer enrolled")),
     }
 }
 

@@ -13,7 +13,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::{Mutex, MutexGuard};
 use sheaf::Status;
 use sheaf::drafts::{FileName, RunId, decode, encode};
-use sheaf_core::draft::Stage;
+use sheaf_core::draft::{Stage, Writers};
 use sheaf_core::open_file::{Changes, HandleId};
 
 use crate::Result;
@@ -141,12 +141,18 @@ impl OpenFile {
 
     /// Collective, before each read. A read-only handle is no snapshot once it has met an open in which
     /// HDF5 writes the file. This moves it on to all that those opens have written.
+    ///
+    /// # Errors
+    /// [`Status::Conflict`] once another job has saved the file too.
     pub fn follow_hdf5_writers(&self, comm: Comm) -> Result<()> {
+        if let Some(reader) = self.early_reader.as_ref().filter(|_| comm.rank == 0) {
+            reader.follow_unless_enrolled();
+        }
         if self.writes || !comm.any(self.is_following.load(Relaxed)) {
             return Ok(());
         }
         self.have_hdf5_writes_shown(comm)?;
-        self.lock_for(comm).draft.sync(comm)
+        self.lock_for(comm).draft.follow(comm, Writers::OwnJob)
     }
 
     /// Collective. Returns once the draft has every write of HDF5's that has returned in the job.

@@ -61,6 +61,8 @@ pub enum Need {
     Size,
     /// The job has another open. Writers must show it all their writes, and readers must follow it.
     Show,
+    /// It reads a snapshot, and asks rank zero whether the open is still enrolled.
+    Enrolment,
 }
 
 impl Need {
@@ -112,9 +114,9 @@ pub struct Recall {
 
 impl Recall {
     /// It concerns no claim, and so belongs to no round.
-    pub fn show() -> Self {
+    pub fn of_open(need: Need) -> Self {
         let claimed = ByteRange::default();
-        Self { round: 0, rank: 0, serial: 0, need: Need::Show, range: ByteRange::ALL, claimed }
+        Self { round: 0, rank: 0, serial: 0, need, range: ByteRange::ALL, claimed }
     }
 }
 

@@ -15,6 +15,7 @@ use sheaf_core::open_file::{CloseVote, HandleId, Handles};
 use crate::access::Access;
 use crate::budget::{self, BudgetUser};
 use crate::draft::{OpenDraft, OpenOptions};
+use crate::early_reader::EarlyReader;
 use crate::holdings::Holdings;
 use crate::team::leave_idle_jobs;
 use crate::{Result, incomplete};
@@ -86,6 +87,7 @@ pub struct FileState {
     pub(crate) holdings: Option<Box<Holdings>>,
     pub(crate) audience: Audience,
     pub(crate) is_following: IsFollowing,
+    pub(crate) early_reader: Weak<EarlyReader>,
     /// How many bytes this process has written since it last committed.
     declared: u64,
     /// Whether this process has changed the draft since it last synced or [stored](Self::store_alone).
@@ -125,6 +127,7 @@ impl FileState {
                 holdings: None,
                 audience: Audience::Open,
                 is_following: IsFollowing::default(),
+                early_reader: Weak::new(),
                 declared: 0,
                 is_unsynced,
                 awaits_sync: AwaitsSync::default(),

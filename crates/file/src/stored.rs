@@ -8,7 +8,7 @@ use sheaf::drafts::{
 };
 use sheaf::drafts::{ByteRange, RunId, Segment, Session, Vouching, decode, encode};
 use sheaf::{Rank, RankMemory, SheafError, Status};
-use sheaf_core::draft::{DraftRecord, Stage};
+use sheaf_core::draft::{DraftRecord, Stage, Writers};
 use sheaf_core::retry::may_pass;
 
 use crate::Result;
@@ -157,9 +157,15 @@ impl StoredBytes {
     }
 
     /// Moves a read-only open on to what its job has synced since.
-    pub fn follow(&mut self, comm: Comm, name: &FileName, job: u64) -> Result<()> {
+    pub fn follow(
+        &mut self,
+        comm: Comm,
+        name: &FileName,
+        job: u64,
+        writers: Writers,
+    ) -> Result<()> {
         let job = Session::job_draft(job, name, false);
-        self.adopt_from(comm, |it| it.session.wait(it.access.follow(name, job)))
+        self.adopt_from(comm, |it| it.session.wait(it.access.follow(name, job, writers)))
     }
 
     pub fn size(&mut self) -> Result<u64> {

@@ -26,7 +26,8 @@ def description(directory):
 
 
 def manifest(directory):
-    objects = [path for path in directory.iterdir() if path.name != "description"]
+    # On some file systems a directory has a smaller size than any file.
+    objects = [path for path in directory.iterdir() if path.is_file() and path.name != "description"]
     min(objects, key=lambda path: path.stat().st_size).unlink()
 
 

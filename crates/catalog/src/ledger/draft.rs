@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
 use sheaf_core::draft::{
-    DraftBase, DraftRecord, DraftStart, FIRST_REVISION, JobDraft, Revision, Stage, given_up,
+    DraftBase, DraftRecord, DraftStart, FIRST_REVISION, JobDraft, Revision, Stage, Writers,
+    given_up,
 };
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, Purpose};
@@ -175,15 +176,20 @@ impl Ledger {
         owner: AttemptId,
         real: &FileName,
         job: JobDraft,
+        writers: Writers,
     ) -> Result<Revision, SheafError> {
         let keys = [Key::file(real).into(), key_of(job.id).into()];
-        let rule = |transaction: &mut Transaction, own: &mut File| {
-            let real = transaction.get(&Key::file(real))?.unwrap_or_default();
-            let shared = record_of(transaction, job.id)?;
-            own.follow(&shared, &real);
-            Ok(())
+        let follow = |transaction: &Transaction, own: &mut File| {
+            let found = transaction.get(&Key::file(real))?.unwrap_or_default();
+            Ok(own.follow((job, &record_of(transaction, job.id)?), (real, &found), writers))
         };
-        self.change_draft((owner, owner.run), &keys, rule).await
+        let rule =
+            |transaction: &mut Transaction, own: &mut File| follow(transaction, own).map(drop);
+        // A refusal has changed nothing, so the rule gives it again.
+        let answer = |transaction: &Transaction, own: &File, newest| {
+            Ok(follow(transaction, &mut own.clone())?.map(|()| newest))
+        };
+        self.change_draft_and_answer((owner, owner.run), &keys, rule, answer).await
     }
 
     /// As [`Self::draft`], and adds it to what `owner` holds, since a repair may yet replace it.

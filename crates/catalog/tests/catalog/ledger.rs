@@ -8,7 +8,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_catalog::{Catalog, CatalogError, Item, Ledger, MemoryCatalog, Replicas, Selector, Swap};
 use sheaf_core::catalog_log::{LogPosition, Policy};
-use sheaf_core::draft::{DraftStart, JobDraft, OpenFlags};
+use sheaf_core::draft::{DraftStart, JobDraft, OpenFlags, Writers};
 use sheaf_core::message::server::Replicate;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
@@ -193,7 +193,7 @@ pub async fn nor_is_such_a_commit_read_through_a_draft(rig: &Rig) {
 
     // One open syncs, and the other has only now got as far as making its draft.
     let cut_off = ledger.replicated_to(Arc::new(Unreachable), Duration::from_millis(8));
-    let follow = || cut_off.follow_draft(early, &name, job);
+    let follow = || cut_off.follow_draft(early, &name, job, Writers::AnyJob);
     let begin = || cut_off.start_draft(late, &start);
     // The second try finds what the first has recorded.
     for _ in 0..2 {
@@ -269,6 +269,7 @@ fn first_checkpoint(attempt: AttemptId) -> KeptCheckpoint {
         root,
         arrays,
         replaces: 0,
+        lineage: None,
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage};
+use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage, Writers};
 use sheaf_core::image::Part;
 use sheaf_core::{AttemptId, Checkpoint, FileName, RunId, SheafError};
 use sheaf_net::InjectedBug;
@@ -53,6 +53,7 @@ pub trait Drafts: Send + Sync {
         owner: &Attempt<'_>,
         file: &FileName,
         job: JobDraft,
+        writers: Writers,
     ) -> Result<Revision, SheafError>;
 
     /// Notes that a `job` has `read` a checkpoint in `SHEAF_FROM`, from which its next draft is to begin.

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use sheaf_core::draft::{DraftRecord, JobDraft, Revision, Stage, given_up};
+use sheaf_core::draft::{DraftRecord, JobDraft, Revision, Stage, Writers, given_up};
 use sheaf_core::durable::FIRST_RANK_EPOCH;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Manifest, Part, Root, Segment};
@@ -280,9 +280,14 @@ impl DraftAccess {
     }
 
     /// For a read-only open of `file`, takes in what has been synced or committed since.
-    pub async fn follow(&self, file: &FileName, job: JobDraft) -> Result<Revision, SheafError> {
+    pub async fn follow(
+        &self,
+        file: &FileName,
+        job: JobDraft,
+        writers: Writers,
+    ) -> Result<Revision, SheafError> {
         let client = self.client.recent().await;
-        client.context.backend.follow_draft(&self.attempt(&client), file, job).await
+        client.context.backend.follow_draft(&self.attempt(&client), file, job, writers).await
     }
 
     /// Applies as much of `change` as fits in one revision, on top of `known` or a newer revision.

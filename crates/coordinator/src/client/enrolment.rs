@@ -1,10 +1,9 @@
 //! Letting a job's writers of a file find its earlier readers, and those readers find the writers.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use sheaf_core::draft::{DraftRecord, JobDraft};
-use sheaf_core::{AttemptId, SheafError};
+use sheaf_core::{AttemptId, SheafError, timeouts};
 use sheaf_net::JoinHandle;
 
 use super::StoreClient;
@@ -15,8 +14,7 @@ pub struct Enrolment {
     client: StoreClient,
     id: AttemptId,
     job: JobDraft,
-    has_lapsed: Arc<AtomicBool>,
-    _lease: JoinHandle<()>,
+    _lease: JoinHandle<Result<(), SheafError>>,
 }
 
 impl StoreClient {
@@ -27,17 +25,14 @@ impl StoreClient {
         if let Err(error) = self.context.backend.enrol(&mut attempt, job.id).await {
             return self.end_attempt(id, Err(error)).await;
         }
-        let has_lapsed = Arc::new(AtomicBool::new(false));
-        let renew = {
-            let client = self.clone();
-            let has_lapsed = has_lapsed.clone();
-            async move {
-                client.keep_lease(id).await.ok();
-                has_lapsed.store(true, Relaxed);
-            }
-        };
-        let lease = self.context.host.task(renew);
-        Ok(Enrolment { client: self.clone(), id, job, has_lapsed, _lease: lease })
+        let client = self.clone();
+        let lease = self.context.host.task(async move { client.keep_lease(id).await });
+        Ok(Enrolment { client: self.clone(), id, job, _lease: lease })
+    }
+
+    /// For how long an enrolment lasts at least, from the start of its last renewal.
+    pub fn enrolment_lease(&self) -> Duration {
+        timeouts::lease(timeouts::silence_without_job(&self.context.cluster))
     }
 
     /// Whether any reader of that `job` and file is enrolled.
@@ -52,9 +47,9 @@ impl StoreClient {
 }
 
 impl Enrolment {
-    /// Whether the store has given it up, so that writers no longer find it.
-    pub fn has_lapsed(&self) -> bool {
-        self.has_lapsed.load(Relaxed)
+    /// Renews it now, and says whether writers still find it.
+    pub async fn renew(&self) -> bool {
+        self.client.context.backend.renew(&self.client.context, self.id).await
     }
 
     /// Ends it. If the store does not answer now, its lease lapses instead.

@@ -2,7 +2,7 @@
 
 use prost::Message;
 use sheaf_core::codec::Malformed;
-use sheaf_core::draft::{DraftBase, DraftMember, DraftRecord, MAX_MEMBERS, Stage};
+use sheaf_core::draft::{DraftBase, DraftMember, DraftRecord, Lineage, MAX_MEMBERS, Stage};
 use sheaf_core::folder::{FilePolicy, Format};
 use sheaf_core::records::{
     ExpiredSeries, File, KeptCheckpoint, MAX_KEPT, MAX_SERIES, RecordedArrays,
@@ -50,6 +50,30 @@ struct DraftSchema {
     closes: u64,
     #[prost(bool, tag = 8)]
     is_abandoned: bool,
+    #[prost(message, optional, tag = 9)]
+    lineage: Option<LineageSchema>,
+}
+
+#[derive(Message)]
+struct LineageSchema {
+    #[prost(fixed64, tag = 1)]
+    job: u64,
+    #[prost(message, optional, tag = 2)]
+    after: Option<AttemptSchema>,
+}
+
+impl From<Lineage> for LineageSchema {
+    fn from(Lineage { job, after }: Lineage) -> Self {
+        Self { job: job.0, after: after.map(Into::into) }
+    }
+}
+
+impl TryFrom<LineageSchema> for Lineage {
+    type Error = Malformed;
+
+    fn try_from(lineage: LineageSchema) -> Result<Self, Malformed> {
+        Ok(Self { job: RunId(lineage.job), after: optional(lineage.after, "after")? })
+    }
 }
 
 #[derive(Message)]
@@ -85,6 +109,7 @@ impl From<&DraftRecord> for DraftSchema {
             committed: draft.committed.0,
             is_synced: draft.is_synced,
             is_abandoned: draft.is_abandoned,
+            lineage: draft.lineage.map(Into::into),
             members: encode_list(draft.members.iter().map(member)),
         }
     }
@@ -113,6 +138,7 @@ impl TryFrom<DraftSchema> for DraftRecord {
             committed: Checkpoint(draft.committed),
             is_synced: draft.is_synced,
             is_abandoned: draft.is_abandoned,
+            lineage: optional(draft.lineage, "lineage")?,
             members: decode_list(&draft.members, MAX_MEMBERS, member)?,
         })
     }
@@ -220,6 +246,8 @@ struct CheckpointSchema {
     metadata: Option<MetadataSchema>,
     #[prost(uint64, tag = 10)]
     replaces: u64,
+    #[prost(message, optional, tag = 11)]
+    lineage: Option<LineageSchema>,
 }
 
 /// A list of [`CheckpointSchema`].
@@ -235,6 +263,7 @@ pub fn encode_checkpoints(checkpoints: &[KeptCheckpoint]) -> Vec<u8> {
         arrays: encode_arrays(&kept.arrays.0),
         metadata: encode_metadata(kept.arrays.0.metadata()),
         replaces: kept.replaces,
+        lineage: kept.lineage.map(Into::into),
     }))
 }
 
@@ -250,6 +279,7 @@ pub fn decode_checkpoints(list: &[u8]) -> Result<Vec<KeptCheckpoint>, Malformed>
             root: required(checkpoint.root, "root")?,
             arrays: RecordedArrays(decode_arrays(&checkpoint.arrays, checkpoint.metadata)?),
             replaces: checkpoint.replaces,
+            lineage: optional(checkpoint.lineage, "lineage")?,
         })
     })
 }

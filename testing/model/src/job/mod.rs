@@ -103,6 +103,7 @@ pub fn checkpoint_of(attempt: AttemptId, number: Checkpoint, root: Root) -> Kept
         root,
         arrays: Default::default(),
         replaces: 0,
+        lineage: None,
     }
 }
 

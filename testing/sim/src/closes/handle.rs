@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use sheaf_coordinator::{Draft, DraftAccess, DraftChange, OpenFlags, StoreClient};
-use sheaf_core::draft::{JobDraft, Revision};
+use sheaf_core::draft::{JobDraft, Revision, Writers};
 use sheaf_core::extents::Extents;
 use sheaf_core::{ByteRange, Rank, SheafError, Status};
 use sheaf_net::{Budget, Host};
@@ -243,7 +243,7 @@ impl Program {
                 Err(_) => {}
             }
             due = self.due();
-            let followed = access.follow(&file_name(), job).await?;
+            let followed = access.follow(&file_name(), job, Writers::AnyJob).await?;
             if followed.checkpoint.number > revision.checkpoint.number {
                 world.count("readers that follow");
             }

@@ -79,6 +79,7 @@ impl InFolder {
             owner.report.checkpoint = next_number(follows, file)?;
             self.update(owner.id, |open| {
                 open.origin = Some(draft.origin(number));
+                open.lineage = revision.lineage;
                 open.replaces = replaced_by_close(owner.context, base);
             });
             failed = match self.save_revision(&mut owner, file, base, &revision.checkpoint).await {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use sheaf_core::draft::{DraftBase, DraftOrigin, DraftRecord, DraftStart};
+use sheaf_core::draft::{DraftBase, DraftOrigin, DraftRecord, DraftStart, Writers};
 use sheaf_core::draft::{JobDraft, Revision, Stage, given_up};
 use sheaf_core::folder::{Format, Found, record_of};
 use sheaf_core::image::{Part, Root};
@@ -310,6 +310,7 @@ impl InFolder {
         owner: &Attempt<'_>,
         file: &FileName,
         job: JobDraft,
+        writers: Writers,
     ) -> Result<Try, SheafError> {
         let own = self.draft_of(owner, owner.id.run).await?;
         let shared = owner.retrying(|| self.folder.draft(job.id)).await?;
@@ -323,7 +324,7 @@ impl InFolder {
             whole => whole?,
         };
         let mut record = own.record.clone();
-        record.follow(&shared, &newest.record);
+        record.follow((job, &shared), (file, &newest.record), writers)?;
         if record == own.record {
             return Ok(Try::Done(own.into()));
         }
@@ -422,10 +423,11 @@ impl Drafts for InFolder {
         owner: &Attempt<'_>,
         file: &FileName,
         job: JobDraft,
+        writers: Writers,
     ) -> Result<Revision, SheafError> {
         let mut retries = owner.retry.start("link");
         loop {
-            match self.try_follow(owner, file, job).await? {
+            match self.try_follow(owner, file, job, writers).await? {
                 Try::Done(draft) => return revision_of(owner, owner.id.run, Some(&draft)),
                 Try::Overtaken => {}
                 Try::Unlinked(why) => retries.wait_or_fail(why).await?,

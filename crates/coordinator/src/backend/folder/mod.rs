@@ -17,7 +17,7 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use sheaf_catalog::Recollection;
-use sheaf_core::draft::DraftOrigin;
+use sheaf_core::draft::{DraftOrigin, Lineage};
 use sheaf_core::folder::Found;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::message::job::RollCall;
@@ -81,6 +81,8 @@ struct OpenSave {
     origin: Option<DraftOrigin>,
     /// See [`KeptCheckpoint::replaces`].
     replaces: u64,
+    /// See [`KeptCheckpoint::lineage`].
+    lineage: Option<Lineage>,
 }
 
 impl InFolder {
@@ -286,7 +288,8 @@ impl Backend for InFolder {
             let outcome = self.commit_to_draft(attempt, file, base, new).await;
             return self.decide(attempt.context, attempt.id, true, outcome).await;
         }
-        match self.rename_directory(attempt, new).await {
+        let lineage = self.state.lock().saves.get(&attempt.id).and_then(|open| open.lineage);
+        match self.rename_directory(attempt, KeptCheckpoint { lineage, ..new }).await {
             Ok(outcome) => outcome,
             Err(error) => self.decide(attempt.context, attempt.id, true, Err(error)).await,
         }

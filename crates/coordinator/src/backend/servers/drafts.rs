@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::FutureExt;
-use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage};
+use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage, Writers};
 use sheaf_core::image::{Manifest, Part, Root};
 use sheaf_core::numbers::is_out_of_service;
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
@@ -46,6 +46,7 @@ async fn commit_revision(
         declared: owner.report.bytes,
         time: context.host.date(),
         root,
+        lineage: revision.lineage,
         ..revision.checkpoint.clone()
     };
     let add = |record: &mut File, base: DraftBase, keep| {
@@ -116,8 +117,9 @@ impl Drafts for OnServers {
         owner: &Attempt<'_>,
         file: &FileName,
         job: JobDraft,
+        writers: Writers,
     ) -> Result<Revision, SheafError> {
-        owner.context.ledger.follow_draft(owner.id, file, job).await
+        owner.context.ledger.follow_draft(owner.id, file, job, writers).await
     }
 
     /// Only a folder starts from another.

@@ -82,6 +82,7 @@ impl TempFolder {
                 .unwrap(),
             arrays: Default::default(),
             replaces: 0,
+            lineage: None,
         };
         let description = Description {
             origin: None,
