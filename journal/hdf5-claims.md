@@ -77,9 +77,26 @@ Each side announces itself before it looks, so one finds the other. An open by t
 A reader that followed had the same fault with the job's *next* writer, which withheld its writes again. So it now looks for such an open before each read, and not only when it opens
 (`stored/hdf5_write_is_not_visible_to_a_waiting_reader`). So does the sync of any read-only handle.
 
+### Whose writes it follows
+
+Once its job's writer had closed, a reader took the newest checkpoint. In `stored/hdf5_reader_follows_another_job` one open read its own job's 2, then another job's 7, and then the 8 that its own job wrote into that other file.
+
+| option | |
+| --- | --- |
+| Have the reader remember each commit of its job's draft | A whole draft can begin and end between two reads. Not built |
+| Mark the job in the random name of a commit's run | It takes bits that 131,072 members need to differ. Not built |
+| Store only the job with a checkpoint | The job's write on top of another job's file would pass. Not built |
+| **Store a lineage: the job, and the checkpoint before its unbroken series of commits** | Chosen. About 25 bytes in a checkpoint's record. A read that would change the reader's lineage fails. An explicit sync still takes any job's |
+
+### A reader that is paused
+
+No writer waits for a lapsed enrolment. The guess was that old bytes could be read for 2 s after a pause of rank 0. It was worse: the other ranks read them throughout the pause
+(`stored/paused_hdf5_reader_reads_old_bytes`). Each rank now trusts its snapshot for a quarter of the lease (7.5 s) from when it last asked. Then rank 0 renews the enrolment, and any other rank asks rank 0.
+Any answer but yes makes that rank follow. A mere look at the enrolment would not do, since it may lapse just afterwards. Renewals by every rank would queue for one record. The cost was not measured on many ranks.
+
 ## What remains
 
 - Writes in no regular order pay that round trip. Spreading the claims over the ranks would lift the limit. Nothing was measured across nodes.
 - Rank 0 keeps at most 262,144 claims, so a rank that has used its share publishes alone. On thousands of ranks that comes after some dozens of scattered writes.
-- A reader that follows takes the file's newest checkpoint once its own job's writers have closed, even if another job has saved that.
-- A reader whose rank 0 was paused for longer than its lease has lost its enrolment. It begins to follow at its next look, up to 2 s after the pause.
+- A reader that follows fails once another job has saved the file, even if it has missed no write of its own job's.
+- A reader's independent reads wait while its rank 0 is paused, or the catalog is away, for longer than a quarter of the lease.

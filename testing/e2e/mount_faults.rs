@@ -111,7 +111,7 @@ pub fn damage_is_an_error_and_never_wrong_bytes() {
 fn a_mount_that_is_paused_past_its_lease_holds_again_or_gives_errors() {
     let rig = Rig::new();
     let [image, ..] = ["running", "kept", "removed"].map(|name| rig.save_whole(name, 1, PART));
-    let (running, paused) = (Mount::new(&rig), Mount::new(&rig));
+    let (running, mut paused) = (Mount::new(&rig), Mount::new(&rig));
     let files = [running.open("running"), paused.open("kept"), paused.open("removed")];
     paused.signal(Signal::SIGSTOP);
     succeeds(&mut rig.sheaf("rm running"));
@@ -120,7 +120,11 @@ fn a_mount_that_is_paused_past_its_lease_holds_again_or_gives_errors() {
         holders(&rig, "kept").is_empty() && rig.stored_bytes() < PART * 3
     });
     paused.signal(Signal::SIGCONT);
-    eventually("it held the file again", || !holders(&rig, "kept").is_empty());
+    eventually("it held the file again", || {
+        // A signal that came during the pause stops it now, without a word.
+        assert_eq!(paused.process.try_wait().unwrap(), None, "the mount has ended");
+        !holders(&rig, "kept").is_empty()
+    });
     succeeds(&mut rig.sheaf("rm kept"));
 
     expect_part(&files[0], &image, 0);

@@ -205,6 +205,7 @@ pub fn records(choices: &mut Choices) {
                 root: Root::default(),
                 arrays: Default::default(),
                 replaces: 0,
+                lineage: None,
             };
             let apply = |file: &mut File, _keep| {
                 file.commit(&name, base, new.clone(), 1, File::stored_size)
