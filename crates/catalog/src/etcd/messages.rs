@@ -225,9 +225,14 @@ pub struct EtcdStatus {
 }
 
 impl EtcdStatus {
+    /// The member that answered.
+    pub fn member(&self) -> Option<u64> {
+        self.header.as_ref().map(|header| header.member)
+    }
+
     /// Whether the member that answered is itself the leader.
     pub fn is_leader(&self) -> bool {
-        self.header.as_ref().is_some_and(|header| header.member == self.leader)
+        self.member() == Some(self.leader)
     }
 }
 
@@ -240,6 +245,18 @@ struct ReplyHeader {
 impl Method for AskStatus {
     const PATH: &str = "/etcdserverpb.Maintenance/Status";
     type Reply = EtcdStatus;
+}
+
+/// Asks the leader to hand over. Any other member refuses.
+#[derive(Clone, PartialEq, Message)]
+pub struct MoveLeader {
+    #[prost(uint64, tag = "1")]
+    pub successor: u64,
+}
+
+impl Method for MoveLeader {
+    const PATH: &str = "/etcdserverpb.Maintenance/MoveLeader";
+    type Reply = ();
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@
 mod channel;
 mod client;
 mod data;
+mod lagging_leader;
 mod launch;
 mod messages;
 mod startup_check;

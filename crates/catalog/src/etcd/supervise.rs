@@ -23,6 +23,7 @@ use sheaf_core::timeouts;
 
 use super::channel::Channel;
 use super::client::EtcdClient;
+use super::lagging_leader::replace_lagging_leaders;
 use super::messages::{AskStatus, EtcdStatus};
 use super::startup_check::Others;
 use crate::{Item, agreement};
@@ -58,6 +59,7 @@ pub async fn supervise(
         }
         () = until_astray(address, others) => Ending::Astray,
         never = unseat_when_stuck(pid, address, others) => match never {},
+        never = replace_lagging_leaders(address, others) => match never {},
     };
     etcd.kill()?;
     until_exited(&mut etcd, others).await?;

@@ -67,6 +67,13 @@ pub const ETCD_FIRST_LEADER: Duration = Duration::from_secs(20);
 /// How long an etcd that leads and commits nothing is paused. That is time for two elections.
 pub const ETCD_GIVING_WAY: Duration = Duration::from_secs(4);
 
+/// An etcd member lags if it takes longer than this to say how it is. TCP takes longer to repeat a
+/// packet that was lost.
+pub const ETCD_LAG: Duration = Duration::from_millis(125);
+
+/// How long a leader tries to hand over, which is etcd's election timeout.
+pub const ETCD_HAND_OVER: Duration = Duration::from_secs(1);
+
 /// How soon a member notices that its etcd has ended, and ends too.
 pub const ETCD_EXIT_POLL: Duration = Duration::from_millis(20);
 
