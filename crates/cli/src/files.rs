@@ -165,22 +165,38 @@ impl ListedCheckpoint {
 }
 
 impl ListedFile {
-    /// Where the time of each save went, what had to be done again, and who was slowest.
+    /// Where the time of each save went, what had to be done again, who was slowest, and who was waited for.
     fn reports(&self) -> String {
         let row = |ListedCheckpoint { number, report, .. }: &ListedCheckpoint| {
             let seconds = |phase: Duration| format!("{:.2} s", phase.as_secs_f64());
             let slowest = |(node, rate): &(String, u64)| format!("{node}, at {}/s", Size(*rate));
+            let for_rank = |(rank, waited)| format!("rank {rank}, {}", seconds(waited));
+            let for_server = |(server, waited)| format!("server {server}, {}", seconds(waited));
+            let for_file = |(path, waited): &(String, _)| format!("{path}, {}", seconds(*waited));
+            let late = report.late_server.map(for_server);
             [
                 number.to_string(),
+                show::cell(report.last_rank.map(for_rank)),
                 seconds(report.phases.plan),
                 seconds(report.phases.transfer),
                 seconds(report.phases.sync),
                 report.revoked.to_string(),
                 report.rebuilt.to_string(),
                 show::cell(report.slowest.as_ref().map(slowest)),
+                show::cell(late.or(report.late_file.as_ref().map(for_file))),
             ]
         };
-        let heading = ["CHECKPOINT", "PLAN", "TRANSFER", "SYNC", "REVOKED", "REBUILT", "SLOWEST"];
+        let heading = [
+            "CHECKPOINT",
+            "WAITED FOR",
+            "PLAN",
+            "TRANSFER",
+            "SYNC",
+            "REVOKED",
+            "REBUILT",
+            "SLOWEST",
+            "LATE",
+        ];
         show::table(heading, self.checkpoints.iter().map(row))
     }
 }

@@ -7,7 +7,7 @@ use sheaf_core::fingerprint::FingerprintKey;
 use sheaf_core::message::job::Node;
 use sheaf_core::plan::Domains;
 use sheaf_core::summary::SummaryResult;
-use sheaf_core::{AttemptId, Outcome};
+use sheaf_core::{AttemptId, Outcome, Rank};
 use sheaf_net::Step;
 
 use crate::attempt::Attempt;
@@ -25,6 +25,8 @@ pub struct Coordinator {
     domains: Domains,
     fingerprints: Fingerprints,
     replicas: SavedReplicas,
+    /// The wait for a rank in the last call, if the library is to make that call again.
+    carried_wait: Option<(Rank, Duration)>,
 }
 
 impl Coordinator {
@@ -36,7 +38,15 @@ impl Coordinator {
         let pool = AggregatorPool::new(&context, nodes);
         let key = FingerprintKey::draw(|| context.host.random());
         let fingerprints = Fingerprints { key, checked: None };
-        Self { context, pool, silence, domains, fingerprints, replicas: SavedReplicas::default() }
+        Self {
+            context,
+            pool,
+            silence,
+            domains,
+            fingerprints,
+            replicas: SavedReplicas::default(),
+            carried_wait: None,
+        }
     }
 
     /// Brings a call to an outcome that the catalog has recorded.
@@ -46,10 +56,12 @@ impl Coordinator {
         summary: SummaryResult,
         tree: &dyn JobTree,
     ) -> Outcome {
+        let last_rank = self.last_rank(id, &summary);
         self.follow_cluster_file().await;
         let host = &self.context.host;
         self.pool.dial_all();
-        let attempt = Attempt::new(&self.context, &self.pool, id, self.silence);
+        let mut attempt = Attempt::new(&self.context, &self.pool, id, self.silence);
+        attempt.report.last_rank = last_rank;
         let every = attempt.lease().every;
         let mut call = RunningCall::new(attempt, tree, self.domains, &mut self.fingerprints);
         let outcome = tokio::select! {
@@ -58,7 +70,18 @@ impl Coordinator {
             never = self.context.renew_by_proxy(id, every, Some(tree)) => match never {},
         };
         host.step(Step::Decided).await;
+        let is_repeated = outcome.as_ref().is_ok_and(|report| report.inventory.is_some());
+        self.carried_wait = last_rank.filter(|_| is_repeated);
         outcome.inspect_err(|error| events::call_failed(id, error))
+    }
+
+    /// The rank that the application's call has waited for, and how long. A job of one waits for nobody.
+    fn last_rank(&mut self, id: AttemptId, summary: &SummaryResult) -> Option<(Rank, Duration)> {
+        let entry = summary.as_ref().ok().map(|summary| summary.last_entry);
+        let entry = entry.filter(|entry| !entry.waited.is_zero());
+        entry.inspect(|entry| events::late_entry(id, entry));
+        let waits = entry.map(|entry| (entry.rank, entry.waited)).into_iter();
+        waits.chain(self.carried_wait.take()).max_by_key(|(_, waited)| *waited)
     }
 
     /// Rereads the cluster file. A call keeps the servers and aggregators that it began with.

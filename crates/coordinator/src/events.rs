@@ -7,8 +7,10 @@ use std::time::Duration;
 use sheaf_core::arrays::{Dissent, Inventory};
 use sheaf_core::message::aggregator::AggregatorError;
 use sheaf_core::plan::Grant;
+use sheaf_core::summary::LastEntry;
 use sheaf_core::{
-    AggregatorId, AttemptId, Epoch, FileName, NodeId, ObjectId, Report, RunId, ServerId, SheafError,
+    AggregatorId, AttemptId, Epoch, FileName, NodeId, ObjectId, Report, RunId, ServerId,
+    SheafError, timeouts,
 };
 use tracing::field::display;
 
@@ -23,7 +25,7 @@ pub fn loaded(attempt: AttemptId, file: &FileName, report: &Report) {
 }
 
 fn succeeded(event: &str, attempt: AttemptId, file: &FileName, report: &Report) {
-    let Report { phases, traffic, slowest, .. } = report;
+    let Report { phases, traffic, slowest, last_rank, late_server, late_file, .. } = report;
     tracing::info!(
         event,
         %attempt,
@@ -41,6 +43,12 @@ fn succeeded(event: &str, attempt: AttemptId, file: &FileName, report: &Report) 
         rebuilt = report.rebuilt,
         slowest_node = slowest.as_ref().map(|(node, _)| node.as_str()),
         slowest_rate = slowest.as_ref().map(|(_, rate)| rate),
+        last_rank = last_rank.map(|(rank, _)| rank.0),
+        last_rank_seconds = last_rank.map(|(_, waited)| waited.as_secs_f64()),
+        late_server = late_server.map(|(server, _)| server.0),
+        late_server_seconds = late_server.map(|(_, waited)| waited.as_secs_f64()),
+        late_file = late_file.as_ref().map(|(path, _)| path.as_str()),
+        late_file_seconds = late_file.as_ref().map(|(_, waited)| waited.as_secs_f64()),
         "the call succeeded"
     );
 }
@@ -76,6 +84,16 @@ pub fn task_done(
         to_seconds = (period.end - period.start).as_secs_f64(),
         "a task is done"
     );
+}
+
+/// Logs the `last` rank to enter a call, if it was notably late.
+pub fn late_entry(attempt: AttemptId, last: &LastEntry) {
+    if last.waited >= timeouts::NOTABLE_LATENESS {
+        let late = format!("rank {}", last.rank);
+        let seconds = last.waited.as_secs_f64();
+        let call = attempt.call.0;
+        tracing::info!(event = "late_entry", call, late, seconds, "a call has waited");
+    }
 }
 
 /// Every rank is about to be told the same, so this is no warning.

@@ -37,6 +37,7 @@ mod restarts;
 mod retry;
 mod roster;
 mod runs;
+mod slow_disk;
 mod space;
 mod task;
 #[cfg(test)]

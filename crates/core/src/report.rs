@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::arrays::{Contents, Inventory};
-use crate::{AttemptId, Checkpoint, SheafError};
+use crate::{AttemptId, Checkpoint, Rank, ServerId, SheafError, timeouts};
 
 /// How a collective call ended. It is the same on every rank.
 pub type Outcome = Result<Report, SheafError>;
@@ -43,6 +43,13 @@ pub struct Report {
     pub rebuilt: u32,
     /// The node of the aggregator that worked at the lowest rate, and that rate in bytes a second.
     pub slowest: Option<(String, u64)>,
+    /// The last rank to enter the call, and for how long the first had then been waiting. That time is in
+    /// none of the [`Self::phases`].
+    pub last_rank: Option<(Rank, Duration)>,
+    /// The server that held a save up for longest, and about how long, if any was notably late.
+    pub late_server: Option<(ServerId, Duration)>,
+    /// The same for a file in a folder, which was then given up for a new one.
+    pub late_file: Option<(String, Duration)>,
     /// What the whole job lists, if a save of arrays must be called again. The library does that, so
     /// no application sees this. It is never stored.
     #[doc(hidden)]
@@ -63,6 +70,25 @@ impl Report {
     #[doc(hidden)]
     pub fn lacks_list(&self) -> bool {
         self.has_list && self.arrays == Contents::default()
+    }
+}
+
+impl Report {
+    /// Notes that the call has `waited` so long for `server` alone, or has spent that on doing without it.
+    pub fn note_late_server(&mut self, server: ServerId, waited: Duration) {
+        match &mut self.late_server {
+            Some((known, so_far)) if *known == server => *so_far += waited,
+            Some((_, so_far)) if *so_far >= waited => {}
+            late if waited >= timeouts::NOTABLE_SERVER_LATENESS => *late = Some((server, waited)),
+            _ => {}
+        }
+    }
+
+    /// Notes that the call has `waited` so long for one write or sync of the file at `path`.
+    pub fn note_late_file(&mut self, path: &str, waited: Duration) {
+        if self.late_file.as_ref().is_none_or(|(_, so_far)| *so_far < waited) {
+            self.late_file = Some((path.to_owned(), waited));
+        }
     }
 }
 

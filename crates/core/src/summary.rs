@@ -5,6 +5,7 @@
 //! however many pieces there are.
 
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +93,8 @@ pub struct CallSummary {
     pub intent: Intent,
     /// The piece that ends last, and whose it is.
     pub furthest: Option<(ByteRange, Rank)>,
+    /// Which of them entered the call last.
+    pub last_entry: LastEntry,
     /// Their bytes.
     pub bytes: u64,
     /// Their pieces.
@@ -100,6 +103,27 @@ pub struct CallSummary {
     pub sketch: Sketch,
     /// What they list, in [`Intent::SaveArrays`].
     pub declaration: Option<Box<Declaration>>,
+}
+
+/// The last of some ranks to enter a call. Nodes share no clock, so only the wait travels up the tree.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastEntry {
+    /// Which rank it was.
+    pub rank: Rank,
+    /// For how long the first of them had then been waiting.
+    pub waited: Duration,
+    /// When the leader that has this heard of it, by its own clock.
+    #[serde(skip)]
+    pub heard_at: Duration,
+}
+
+impl LastEntry {
+    fn merge(self, other: Self) -> Self {
+        let (early, late) =
+            if self.heard_at <= other.heard_at { (self, other) } else { (other, self) };
+        let waited = early.waited.saturating_add(late.heard_at - early.heard_at);
+        Self { waited: waited.max(late.waited), ..late }
+    }
 }
 
 /// A summary, or the first thing found wrong with it.
@@ -114,6 +138,7 @@ impl CallSummary {
             rank,
             intent,
             furthest: table.furthest().map(|range| (range, rank)),
+            last_entry: LastEntry { rank, waited: Duration::ZERO, heard_at: Duration::ZERO },
             bytes,
             pieces,
             sketch,
@@ -136,6 +161,7 @@ impl CallSummary {
         }
         low.furthest =
             low.furthest.into_iter().chain(high.furthest).max_by_key(|(range, _)| range.end);
+        low.last_entry = low.last_entry.merge(high.last_entry);
         low.bytes = low.bytes.saturating_add(high.bytes);
         low.pieces = low.pieces.saturating_add(high.pieces);
         low.sketch.merge(high.sketch);
@@ -150,5 +176,21 @@ impl CallSummary {
             ))),
             _ => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn entry(rank: u32, waited: u64, heard_at: u64) -> LastEntry {
+        let [waited, heard_at] = [waited, heard_at].map(Duration::from_secs);
+        LastEntry { rank: Rank(rank), waited, heard_at }
+    }
+
+    #[test]
+    fn the_wait_runs_from_the_first_entry_on_any_node_to_the_last() {
+        assert_eq!(entry(1, 2, 10).merge(entry(7, 0, 15)), entry(7, 7, 15));
+        assert_eq!(entry(7, 9, 15).merge(entry(1, 2, 10)), entry(7, 9, 15));
     }
 }

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use prost::{Message, Oneof};
 use sheaf_core::codec::Malformed;
-use sheaf_core::{Call, Checkpoint, Outcome, Phases, Report, SheafError, Status, Traffic};
+use sheaf_core::{
+    Call, Checkpoint, Outcome, Phases, Rank, Report, ServerId, SheafError, Status, Traffic,
+};
 
 use crate::fields::{nanoseconds, optional, required};
 use crate::ids::AttemptSchema;
@@ -54,6 +56,27 @@ struct MetricsSchema {
     slowest_bytes_per_second: u64,
     #[prost(uint64, tag = 11)]
     shrinkage: u64,
+    #[prost(uint32, optional, tag = 20)]
+    last_rank: Option<u32>,
+    #[prost(uint64, tag = 21)]
+    last_rank_nanoseconds: u64,
+    #[prost(uint32, optional, tag = 22)]
+    late_server: Option<u32>,
+    #[prost(uint64, tag = 23)]
+    late_server_nanoseconds: u64,
+    #[prost(string, optional, tag = 24)]
+    late_file: Option<String>,
+    #[prost(uint64, tag = 25)]
+    late_file_nanoseconds: u64,
+}
+
+/// For how many nanoseconds a call waited for what was `late`, or zero if nothing was.
+fn wait_for<T>(late: &Option<(T, Duration)>) -> u64 {
+    late.as_ref().map_or(0, |(_, waited)| nanoseconds(*waited))
+}
+
+fn with_wait<T>(late: Option<T>, nanoseconds: u64) -> Option<(T, Duration)> {
+    late.map(|late| (late, Duration::from_nanos(nanoseconds)))
 }
 
 impl From<&Report> for ReportSchema {
@@ -77,6 +100,12 @@ impl From<&Report> for ReportSchema {
                 slowest_node,
                 slowest_bytes_per_second: slowest_rate.unwrap_or(0),
                 shrinkage: report.shrinkage,
+                last_rank: report.last_rank.map(|(rank, _)| rank.0),
+                last_rank_nanoseconds: wait_for(&report.last_rank),
+                late_server: report.late_server.map(|(server, _)| server.0.into()),
+                late_server_nanoseconds: wait_for(&report.late_server),
+                late_file: report.late_file.as_ref().map(|(path, _)| path.clone()),
+                late_file_nanoseconds: wait_for(&report.late_file),
             }),
         }
     }
@@ -87,6 +116,7 @@ impl TryFrom<ReportSchema> for Report {
 
     fn try_from(report: ReportSchema) -> Result<Self, Malformed> {
         let metrics = report.metrics.unwrap_or_default();
+        let late_server = metrics.late_server.and_then(|id| id.try_into().ok()).map(ServerId);
         Ok(Self {
             checkpoint: Checkpoint(report.checkpoint),
             file_size: report.file_size,
@@ -105,6 +135,9 @@ impl TryFrom<ReportSchema> for Report {
             revoked: metrics.revoked_grants,
             rebuilt: metrics.rebuilt_segments,
             slowest: metrics.slowest_node.map(|node| (node, metrics.slowest_bytes_per_second)),
+            last_rank: with_wait(metrics.last_rank.map(Rank), metrics.last_rank_nanoseconds),
+            late_server: with_wait(late_server, metrics.late_server_nanoseconds),
+            late_file: with_wait(metrics.late_file, metrics.late_file_nanoseconds),
             inventory: None,
         })
     }

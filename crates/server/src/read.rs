@@ -14,6 +14,7 @@ use sheaf_net::{Budget, Buffer, DiskAccess, Permit};
 
 use crate::aside;
 use crate::disk::damage;
+use crate::disk_queue::User;
 use crate::format::{Checksums, Kind, Trailer};
 use crate::model::Charge;
 use crate::objects::Object;
@@ -80,10 +81,16 @@ impl Server {
             Ok(false) => return Err(ServerError::Missing),
             Err(_) => None,
         };
-        let permit = self.pay_for(wanted, budget).await;
+        // Only a scrub wants a stripe whatever its length.
+        let user = if wanted.range.is_some() { User::Reader(id.attempt) } else { User::Scrub };
+        let permit = self.pay_for(wanted, &budget.lent_to(user.borrower())).await;
+        let bytes = wanted.range.map_or(self.geometry.stripe, |range| range.len());
+        let mut admitted = self.disk_queue.admit(user, bytes).await;
         self.on_disk_to(DiskAccess::Read, move |server| {
             let _lock = lock;
-            Ok((server.read_stripe(&object, wanted)?, permit))
+            let found = server.read_stripe(&object, wanted);
+            admitted.note_outcome(found.is_ok());
+            Ok((found?, permit))
         })
         .await
     }

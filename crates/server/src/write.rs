@@ -17,6 +17,7 @@ use sheaf_core::message::server::{ServerError, Write};
 use sheaf_core::{Boot, ByteRange};
 use sheaf_net::{Buffer, Incoming, Permit, Step};
 
+use crate::disk_queue::User;
 use crate::format::{Checksums, Geometry, Kind};
 use crate::model::Charge;
 use crate::objects::{Object, Objects, SharedObject, State, StripeLock};
@@ -97,7 +98,9 @@ impl Server {
         self.host.step(Step::ServerWriting).await;
         loop {
             // While the write queued, its epoch may have been fenced, or the fence lease lapsed.
-            let (ready, mut admitted) = (ready.clone(), self.write_queue.admit(bytes).await);
+            let mut admitted =
+                self.disk_queue.admit(User::Writer(write.object.attempt), bytes).await;
+            let ready = ready.clone();
             let outcome = self.on_disk(move |server| {
                 let room = server.reserve.admit(&*server.disk, server.geometry.stripe);
                 let verdict = server.fences.verdict(ready.object.id)?;

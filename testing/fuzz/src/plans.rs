@@ -10,7 +10,7 @@ use sheaf_core::image::{Index, Manifest, Segment};
 use sheaf_core::layers::{plan_compactions, stack};
 use sheaf_core::listing::NodeLists;
 use sheaf_core::plan::{Census, Domains, Schedule, Sketch, assign_domains, cost, cut, gather};
-use sheaf_core::summary::{CallSummary, Intent};
+use sheaf_core::summary::{CallSummary, Intent, LastEntry};
 use sheaf_core::table::Overlaps;
 use sheaf_core::window::{Limits, Next, Walk, Window};
 use sheaf_core::{ByteRange, Checkpoint, Epoch, FileName, NodeId, Rank};
@@ -76,6 +76,11 @@ fn demand(choices: &mut Choices) -> Option<CallSummary> {
         rank: Rank(0),
         intent,
         furthest: None,
+        last_entry: LastEntry {
+            rank: Rank(0),
+            waited: Default::default(),
+            heard_at: Default::default(),
+        },
         bytes: 1,
         pieces: 1,
         sketch,

@@ -2,6 +2,7 @@
 
 mod round;
 mod servers;
+mod silent;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -43,15 +44,15 @@ impl Context {
     }
 
     /// Frees what can be freed at once, for an open `attempt` that has run out of space. That
-    /// includes what the attempt wrote under its `revoked` epochs. If it `may_wait`, it can also
-    /// find out whether the other open attempts are dead.
+    /// includes what the attempt wrote under its `revoked` epochs. It may wait to find out whether
+    /// other open attempts are dead. Each backend has its own rule, by whether this `is_first_try`.
     pub(crate) async fn make_room(
         &self,
         attempt: AttemptId,
         revoked: &BTreeSet<Epoch>,
-        may_wait: bool,
+        is_first_try: bool,
     ) -> Result<(), SheafError> {
-        self.backend.make_room(self, attempt, revoked, may_wait).await
+        self.backend.make_room(self, attempt, revoked, is_first_try).await
     }
 
     /// As [`Self::make_room`], on servers.
@@ -59,10 +60,17 @@ impl Context {
         &self,
         attempt: AttemptId,
         revoked: &BTreeSet<Epoch>,
+        is_first_try: bool,
     ) -> Result<(), SheafError> {
         let mut state = ReclaimState::default();
-        for scope in [Scope::Cluster, Scope::RevokedEpochs(attempt, revoked.clone())] {
-            self.reclaim_round(&mut state, scope, Duration::ZERO).await?;
+        self.reclaim_round(&mut state, Scope::Cluster, Duration::ZERO).await?;
+        // Waiting may take a whole lease, so what was free for the taking is tried first. But only
+        // once, since a busy cluster always has a little garbage.
+        let is_worth_a_try = is_first_try && state.has_found_garbage;
+        let own = Scope::RevokedEpochs(attempt, revoked.clone());
+        self.reclaim_round(&mut state, own, Duration::ZERO).await?;
+        if !is_worth_a_try && self.outwait_silent_attempts(attempt).await {
+            self.reclaim_all().await?;
         }
         Ok(())
     }

@@ -103,6 +103,9 @@ pub fn memory_holder_answer(cluster: &Cluster) -> Duration {
     suspect_after(cluster)
 }
 
-/// A rank that enters a call this much later than the first is named in the log. The call's report counts
-/// only from the last rank's entry, so nothing else shows that wait.
+/// A rank that enters a call this much later than the first is logged at once, since a call that fails
+/// has no report.
 pub const NOTABLE_LATENESS: Duration = Duration::from_secs(1);
+
+/// A save's report names a server that has held it up for this long. Healthy servers differ by less.
+pub const NOTABLE_SERVER_LATENESS: Duration = Duration::from_millis(500);

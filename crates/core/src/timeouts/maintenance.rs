@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::suspect_after;
+use super::{lease, suspect_after};
 use crate::Cluster;
 
 const DAY: Duration = Duration::from_secs(86_400);
@@ -33,6 +33,12 @@ pub fn maintenance_catalog_retry(cluster: &Cluster) -> Duration {
 /// through the mount. With the defaults the two are equal.
 pub fn silence_without_job(cluster: &Cluster) -> Duration {
     suspect_after(cluster) * 5
+}
+
+/// How long a save that has no room waits for other attempts to show that they are alive, or to be
+/// ended. That is their usual lease, and time for maintenance to see it lapse.
+pub fn silent_attempt_wait(cluster: &Cluster) -> Duration {
+    lease(silence_without_job(cluster)) + suspect_after(cluster)
 }
 
 /// On a cluster, a run whose record has not changed for this long is declared lost, and is

@@ -142,6 +142,9 @@ pub fn report() -> Report {
         revoked: 11,
         rebuilt: 12,
         slowest: Some(("n17".into(), 250_000_000)),
+        last_rank: None,
+        late_server: None,
+        late_file: None,
     }
 }
 

@@ -90,9 +90,8 @@ impl Leader {
         let (Context { host, cluster, .. }, lateness) = (&self.context, self.settings.lateness);
         let _pinging: Vec<_> =
             self.state.read(|state| state.ranks.values().map(Link::keep_alive).collect());
-        let logging = host.timeout(lateness, self.log_last_child(call));
         let telling = self.tell_neighbours(CallStarted(call));
-        tokio::join!(biased; telling, host.sleep(lateness), logging);
+        tokio::join!(biased; telling, host.sleep(lateness));
         if self.state.read(|state| state.protocol.defers_lateness(call)) {
             host.sleep(timeouts::late_leader_delay(cluster)).await;
         }
@@ -105,22 +104,6 @@ impl Leader {
             None => LeaderEvent::LatenessExpired(call, lateness),
         });
         std::future::pending().await
-    }
-
-    /// Logs which child was the last to enter `call`, which has just started, if it was notably late.
-    async fn log_last_child(&self, call: Call) {
-        let host = &self.context.host;
-        let began = host.now();
-        host.sleep(timeouts::NOTABLE_LATENESS).await;
-        let mut last = None;
-        while let Some(name) = self.state.read(|state| state.protocol.late_names(call).pop()) {
-            self.state.wait_until(|state| !state.protocol.late_names(call).contains(&name)).await;
-            last = Some(name);
-        }
-        if let Some(late) = last {
-            let seconds = (host.now() - began).as_secs_f64();
-            tracing::info!(event = "late_entry", call = call.0, late, seconds, "a call has waited");
-        }
     }
 
     async fn enter_at_parent(&self, call: Call, summary: Option<SummaryResult>) {
@@ -243,7 +226,10 @@ impl Leader {
         self.pages.send_outcome(call, outcome.await)
     }
 
-    fn report_entry(&self, link: &Link, call: Call, summary: Option<SummaryResult>) {
+    fn report_entry(&self, link: &Link, call: Call, mut summary: Option<SummaryResult>) {
+        if let Some(Ok(summary)) = &mut summary {
+            summary.last_entry.heard_at = self.context.host.now();
+        }
         self.report_for(link, |child| LeaderEvent::ChildEntered { child, call, summary });
     }
 

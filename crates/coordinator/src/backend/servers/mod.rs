@@ -16,6 +16,7 @@ use sheaf_format::Stored;
 use super::{Backend, Progress, SaveIntent};
 use crate::attempt::Attempt;
 use crate::client::JOB_NAME;
+use crate::slow_disk::DiskSurvey;
 use crate::task::PlannedTask;
 use crate::{Context, StoreClient, VerifyReport};
 
@@ -115,7 +116,12 @@ impl Backend for OnServers {
         manifest: Manifest,
         saves: &[PlannedTask],
     ) -> Result<Root, SheafError> {
-        attempt.make_durable_on_servers(manifest, saves).await
+        let mut survey = DiskSurvey::begin(attempt);
+        let root = attempt.make_durable_on_servers(manifest, saves).await?;
+        if let Some((server, waited)) = survey.slow_disk() {
+            attempt.report.note_late_server(server, waited);
+        }
+        Ok(root)
     }
 
     async fn commit(
@@ -200,15 +206,15 @@ impl Backend for OnServers {
         true
     }
 
-    /// Maintenance finds out who is dead.
+    /// Maintenance finds out who is dead, and this can only wait for that.
     async fn make_room(
         &self,
         context: &Context,
         attempt: AttemptId,
         revoked: &BTreeSet<Epoch>,
-        _may_wait: bool,
+        is_first_try: bool,
     ) -> Result<(), SheafError> {
-        context.reclaim_for(attempt, revoked).await
+        context.reclaim_for(attempt, revoked, is_first_try).await
     }
 
     /// Maintenance reclaims, and no job does.
