@@ -13,7 +13,7 @@ pub mod server;
 pub mod watch;
 
 /// Raised whenever a message changes. Processes that differ in it refuse each other.
-pub const PROTOCOL_VERSION: u32 = 20;
+pub const PROTOCOL_VERSION: u32 = 21;
 
 /// A request, and the type of its reply.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
