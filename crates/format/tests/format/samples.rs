@@ -164,6 +164,7 @@ pub fn kept(number: u64) -> KeptCheckpoint {
         },
         arrays: RecordedArrays::default(),
         replaces: 0,
+        lineage: None,
     }
 }
 
@@ -260,8 +261,14 @@ pub fn draft_file() -> File {
     let members = members.map(member).into();
     let base = DraftBase { number: Checkpoint(63), attempt: Some(attempt(7)), closes: 3 };
     let committed = Checkpoint(48);
-    let draft =
-        Some(DraftRecord { base, committed, is_synced: true, is_abandoned: false, members });
+    let draft = Some(DraftRecord {
+        base,
+        committed,
+        is_synced: true,
+        is_abandoned: false,
+        lineage: None,
+        members,
+    });
     File { draft, ..folder_file(Format::Segments) }
 }
 
