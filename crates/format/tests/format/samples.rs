@@ -142,6 +142,9 @@ pub fn report() -> Report {
         revoked: 11,
         rebuilt: 12,
         slowest: Some(("n17".into(), 250_000_000)),
+        last_rank: None,
+        late_server: None,
+        late_file: None,
     }
 }
 
@@ -161,6 +164,7 @@ pub fn kept(number: u64) -> KeptCheckpoint {
         },
         arrays: RecordedArrays::default(),
         replaces: 0,
+        lineage: None,
     }
 }
 
@@ -257,8 +261,14 @@ pub fn draft_file() -> File {
     let members = members.map(member).into();
     let base = DraftBase { number: Checkpoint(63), attempt: Some(attempt(7)), closes: 3 };
     let committed = Checkpoint(48);
-    let draft =
-        Some(DraftRecord { base, committed, is_synced: true, is_abandoned: false, members });
+    let draft = Some(DraftRecord {
+        base,
+        committed,
+        is_synced: true,
+        is_abandoned: false,
+        lineage: None,
+        members,
+    });
     File { draft, ..folder_file(Format::Segments) }
 }
 
