@@ -81,6 +81,7 @@ impl Dispatch<'_, '_> {
             let node = &self.attempt.context.cluster.aggregators[grant.aggregator].node;
             let path = object_path(&self.attempt.target, object);
             events::late_file(self.attempt.id, node, &path, waited);
+            self.attempt.report.note_late_file(&path, waited);
             self.revoke(vec![grant], None);
         }
     }
