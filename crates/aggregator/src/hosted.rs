@@ -6,6 +6,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use sheaf_core::memory::MemoryPlan;
 use sheaf_core::message::aggregator::{
     AggregatorError, Done, FindLateFile, Introduce, RunTask, Task,
 };
@@ -17,7 +18,7 @@ use tokio::sync::Mutex;
 
 use crate::aggregator::{Aggregator, not_introduced};
 use crate::local::{HomeNode, LocalNode};
-use crate::memory::{MemoryBudgets, Size};
+use crate::memory::MemoryBudgets;
 use crate::meter::Meter;
 use crate::post::Post;
 use crate::resources::Resources;
@@ -28,19 +29,20 @@ pub fn in_leader(
     cluster: Arc<Cluster>,
     node: Node,
     local: Arc<dyn LocalNode>,
-    size: Size,
+    plan: MemoryPlan,
 ) -> Service {
     let post = Post::new(host, &cluster, &node.name, local.clone());
     let name = node.name.clone();
     let home = HomeNode { name, local: Some((node, local)), post: Some(post.clone()) };
-    post.service(&Hosted::service(host, cluster, home, size, None))
+    post.service(&Hosted::service(host, cluster, home, plan, None))
 }
 
 /// The aggregator that rebuilds segments in server `id`.
 pub fn in_server(host: &Host, cluster: Arc<Cluster>, id: ServerId) -> Service {
     let place = cluster.servers.iter().position(|server| server.id == id).unwrap_or(0);
     let writer = (place, cluster.servers.len());
-    Hosted::service(host, cluster, HomeNode::default(), Size::Small, Some(writer))
+    let plan = MemoryPlan::of_node(true, &cluster);
+    Hosted::service(host, cluster, HomeNode::default(), plan, Some(writer))
 }
 
 struct Hosted {
@@ -48,17 +50,17 @@ struct Hosted {
     /// The cluster file as it was when the process read it.
     cluster: Arc<Cluster>,
     home: HomeNode,
-    size: Size,
+    plan: MemoryPlan,
     /// Which writer it is of how many, unless that depends on the run.
     writer: Option<(usize, usize)>,
     meter: Meter,
     /// The aggregator, and when it last looked at the cluster file.
     started: Mutex<Option<(Arc<Aggregator>, Duration)>>,
-    /// The node's memory that a small aggregator in a job holds while it has large tasks.
+    /// The node's memory that it holds while it has large tasks, if it shares that with others.
     reservation: Mutex<Weak<Reservation>>,
 }
 
-/// A node's memory for one small aggregator. When it is dropped, idle buffers go back to the kernel.
+/// A node's memory for one of the aggregators that share it. When it is dropped, idle buffers go back to the kernel.
 struct Reservation {
     _held: Box<dyn Send + Sync>,
 }
@@ -84,12 +86,12 @@ impl Hosted {
         host: &Host,
         cluster: Arc<Cluster>,
         home: HomeNode,
-        size: Size,
+        plan: MemoryPlan,
         writer: Option<(usize, usize)>,
     ) -> Service {
         let (meter, (started, reservation)) = (Meter::new(host), Default::default());
         let hosted =
-            Self { host: host.clone(), cluster, home, size, writer, meter, started, reservation };
+            Self { host: host.clone(), cluster, home, plan, writer, meter, started, reservation };
         Router::new(Arc::new(hosted))
             .on(Self::introduce)
             .on(Self::on_run_task)
@@ -123,7 +125,7 @@ impl Hosted {
                 }
             }
         });
-        let memory = MemoryBudgets::of(self.size, &self.cluster);
+        let memory = MemoryBudgets::new(self.plan);
         let resources = Resources::new(&self.host, self.cluster.clone(), writer, memory);
         Aggregator::new(resources, self.home.clone(), self.meter.clone())
     }
@@ -138,7 +140,7 @@ impl Hosted {
     }
 
     async fn reserve_for(&self, request: &RunTask) -> Option<Arc<Reservation>> {
-        let is_needed = self.size == Size::Small && is_large(request, self.cluster.stripe);
+        let is_needed = self.plan.is_shared && is_large(request, self.cluster.stripe);
         let (_, node) = self.home.local.as_ref().filter(|_| is_needed)?;
         let mut shared = self.reservation.lock().await;
         let reservation = match shared.upgrade() {

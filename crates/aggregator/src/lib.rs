@@ -10,6 +10,8 @@
 //! It is a process of its own ([`run`]), or part of a leader or a server ([`hosted`]).
 
 mod aggregator;
+
+mod exchange;
 mod hosted;
 mod listings;
 mod load;
@@ -22,8 +24,8 @@ mod pipeline;
 mod post;
 mod resources;
 mod save;
+mod saving;
 mod scatter;
-mod shared;
 mod stall;
 mod standalone;
 mod strands;
@@ -32,6 +34,7 @@ mod waiting;
 mod walker;
 
 pub use crate::hosted::{in_leader, in_server};
-pub use crate::local::LocalNode;
-pub use crate::memory::{FILLED_STRIPES, Size};
+pub use crate::local::{Filled, LocalNode};
+pub use crate::pipeline::{Overlap, Pipeline};
+pub use crate::saving::{CutWindow, Feed, Saving};
 pub use crate::standalone::run;

@@ -4,32 +4,35 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use sheaf_core::message::Request;
+use sheaf_core::memory::NoMemory;
 use sheaf_core::message::aggregator::TaskResult;
-use sheaf_core::message::job::{
-    CopyResult, Deliver, DeliverWindow, Direction, List, Listed, Node, NotMoved, PingRanks, Pull,
-    PullWindow, Stale, WindowMap,
-};
+use sheaf_core::message::job::{List, Listed, Node, Stale};
 use sheaf_core::message::post::{PaintRank, Pass};
-use sheaf_core::message::rank::{FillWindow, RunStrand};
+use sheaf_core::message::rank::{RunStrand, StoredAt};
+use sheaf_core::message::share::{NotMoved, Share};
 use sheaf_core::strands::Crew;
 use sheaf_core::{AttemptId, ObjectId, Rank};
-use sheaf_net::{Buffer, SlotGuard};
+use sheaf_net::Buffer;
 
 use crate::post::Post;
 
 /// The leader in whose process an aggregator runs. A method that is named after a request answers
 /// as that does over a link. Each may be dropped at any `await`. The caller has made room for the bytes.
+///
+/// A buffer that ranks may touch is passed by value, so that nothing here can reach it meanwhile.
 #[async_trait]
 pub trait LocalNode: Send + Sync {
     /// The start of the ranks' piece lists in a range.
     async fn list(&self, request: List) -> Result<Listed, Stale>;
 
-    /// The ranks' bytes, share after share.
-    async fn pull(&self, request: Pull) -> Result<Bytes, NotMoved>;
+    /// A buffer for a window of which the ranks hold this `share`.
+    fn buffer(&self, length: usize, share: Option<&Share>) -> Result<Buffer, NoMemory>;
 
-    /// Gives the ranks `bytes`, share after share.
-    async fn deliver(&self, request: Deliver, bytes: Bytes) -> Result<(), NotMoved>;
+    /// Has the ranks copy their `share` to its places in `buffer`.
+    async fn take(&self, share: Share, buffer: Buffer) -> Result<Buffer, NotMoved>;
+
+    /// The reverse of [`Self::take`].
+    async fn give(&self, share: Share, bytes: Bytes) -> Result<(), NotMoved>;
 
     /// Gives `rank` the `bytes` of some strokes.
     async fn paint(
@@ -40,18 +43,7 @@ pub trait LocalNode: Send + Sync {
     ) -> Result<(), NotMoved>;
 
     /// Has the ranks fill all their pieces with zeros, and gives how many bytes that is.
-    async fn clear(&self, attempt: AttemptId, pass: Pass) -> Result<u64, Stale>;
-
-    /// A buffer that the ranks can map, and a lease on it, if one is free now.
-    fn shared_buffer(&self, length: usize) -> Option<(Buffer, SlotGuard)>;
-
-    /// Has the ranks copy their bytes to or from their places in the buffer of `slot_guard`.
-    async fn copy_shared(
-        &self,
-        map: WindowMap,
-        direction: Direction,
-        slot_guard: SlotGuard,
-    ) -> Result<CopyResult, Stale>;
+    async fn clear(&self, attempt: AttemptId, pass: Pass) -> Result<u64, NotMoved>;
 
     /// The node's ranks, in the call of `attempt`.
     fn crew(&self, attempt: AttemptId) -> Result<Crew, Stale>;
@@ -65,26 +57,34 @@ pub trait LocalNode: Send + Sync {
     /// How many bytes `rank` has moved of the strand `id`.
     async fn strand_progress(&self, rank: Rank, id: ObjectId) -> u64;
 
-    /// Whether the node has the ranks, and the slots, to fill more windows than usual at once.
-    fn has_spare_fillers(&self) -> bool;
+    /// How many ranks can fill windows.
+    fn fillers(&self) -> usize;
 
-    /// Whether some rank could fill a window now.
-    fn has_idle_filler(&self) -> bool;
+    /// Whether some rank could fill `buffer` now.
+    fn can_fill(&self, buffer: &Buffer) -> bool;
 
-    /// Has a rank fill the buffer of `slot_guard`, and gives the bytes that it has fetched. Gives `None`
-    /// if the caller must fill it. After an error nobody may use the buffer.
-    async fn fill_shared(
+    /// Has a rank read a window into `buffer`.
+    async fn fill(
         &self,
-        request: FillWindow,
-        slot_guard: SlotGuard,
-    ) -> Result<Option<u64>, Stale>;
+        attempt: AttemptId,
+        stored: StoredAt,
+        buffer: Buffer,
+    ) -> Result<Filled, Stale>;
 
     /// Ends once every rank of the node has answered.
     async fn ping_ranks(&self) -> Result<(), Stale>;
 
-    /// Waits until the node has memory for one more [small](crate::Size::Small) aggregator with
-    /// large tasks. That memory is reserved until the result is dropped.
+    /// Waits until the node has memory for one more aggregator with large tasks, of those that share its
+    /// limit. That memory is reserved until the result is dropped.
     async fn wait_for_memory(&self) -> Box<dyn Send + Sync>;
+}
+
+/// A buffer that a rank was to fill.
+pub struct Filled {
+    /// The buffer.
+    pub buffer: Buffer,
+    /// The bytes that the rank has fetched from storage, or `None` if the caller must fill it after all.
+    pub fetched: Option<u64>,
 }
 
 /// The node that an aggregator runs on.
@@ -101,98 +101,5 @@ impl HomeNode {
     /// The leader of `node`, if it is in this process.
     pub fn local_node(&self, node: &Node) -> Option<Arc<dyn LocalNode>> {
         self.local.as_ref().filter(|(own, _)| own == node).map(|(_, local)| local.clone())
-    }
-}
-
-/// A request to a leader, that a [`LocalNode`] can answer too.
-pub trait NodeRequest: Request<Reply = Result<Self::Answer, Self::Refusal>> {
-    type Answer;
-    type Refusal: Into<NotMoved>;
-
-    fn ask_directly(
-        self,
-        node: &dyn LocalNode,
-        bulk: Vec<Bytes>,
-    ) -> impl Future<Output = Result<(Self::Answer, Bytes), NotMoved>> + Send;
-}
-
-impl NodeRequest for List {
-    type Answer = Listed;
-    type Refusal = Stale;
-
-    async fn ask_directly(
-        self,
-        node: &dyn LocalNode,
-        _: Vec<Bytes>,
-    ) -> Result<(Listed, Bytes), NotMoved> {
-        Ok((node.list(self).await?, Bytes::new()))
-    }
-}
-
-impl NodeRequest for Pull {
-    type Answer = ();
-    type Refusal = NotMoved;
-
-    async fn ask_directly(
-        self,
-        node: &dyn LocalNode,
-        _: Vec<Bytes>,
-    ) -> Result<((), Bytes), NotMoved> {
-        Ok(((), node.pull(self).await?))
-    }
-}
-
-impl NodeRequest for Deliver {
-    type Answer = ();
-    type Refusal = NotMoved;
-
-    async fn ask_directly(
-        self,
-        node: &dyn LocalNode,
-        bulk: Vec<Bytes>,
-    ) -> Result<((), Bytes), NotMoved> {
-        let bytes = <[_; 1]>::try_from(bulk).map_or_else(|all| all.concat().into(), |[one]| one);
-        Ok((node.deliver(self, bytes).await?, Bytes::new()))
-    }
-}
-
-impl NodeRequest for PingRanks {
-    type Answer = ();
-    type Refusal = Stale;
-
-    async fn ask_directly(
-        self,
-        node: &dyn LocalNode,
-        _: Vec<Bytes>,
-    ) -> Result<((), Bytes), NotMoved> {
-        Ok((node.ping_ranks().await?, Bytes::new()))
-    }
-}
-
-/// The leader in this process is asked to [`LocalNode::copy_shared`] instead.
-impl NodeRequest for PullWindow {
-    type Answer = CopyResult;
-    type Refusal = Stale;
-
-    async fn ask_directly(
-        self,
-        _: &dyn LocalNode,
-        _: Vec<Bytes>,
-    ) -> Result<(CopyResult, Bytes), NotMoved> {
-        Ok((CopyResult::Unavailable, Bytes::new()))
-    }
-}
-
-/// The leader in this process is asked to [`LocalNode::copy_shared`] instead.
-impl NodeRequest for DeliverWindow {
-    type Answer = CopyResult;
-    type Refusal = Stale;
-
-    async fn ask_directly(
-        self,
-        _: &dyn LocalNode,
-        _: Vec<Bytes>,
-    ) -> Result<(CopyResult, Bytes), NotMoved> {
-        Ok((CopyResult::Unavailable, Bytes::new()))
     }
 }

@@ -4,20 +4,21 @@
 //! Only the job can say that a node is dead.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use sheaf_core::message::Request;
 use sheaf_core::message::aggregator::{AggregatorError, Task};
-use sheaf_core::message::job::{List, Listed, Listing, Node, NotMoved, PingRanks};
-use sheaf_core::{AttemptId, ByteRange, Cluster, NodeId, timeouts};
-use sheaf_net::{Budget, Host, Link, LinkError, Peer};
+use sheaf_core::message::job::{List, Listed, Listing, Node, PingRanks};
+use sheaf_core::message::share::NotMoved;
+use sheaf_core::{AttemptId, ByteRange, Cluster, NodeId, Status, timeouts};
+use sheaf_net::{Budget, Bulk, Host, Link, LinkError, Peer};
 
 use crate::listings::Listings;
-use crate::local::{HomeNode, LocalNode, NodeRequest};
+use crate::local::{HomeNode, LocalNode};
 use crate::overhead::{Charge, Overhead};
 use crate::pipeline::few_at_a_time;
 use crate::stall::StallDetector;
@@ -33,6 +34,8 @@ pub struct Nodes {
     suspect_after: Duration,
     link_silence: Duration,
     leaders: Vec<LeaderLink>,
+    /// The leader in this process, if there is one. It is asked directly, and is never dialled.
+    own: Option<(NodeId, Arc<dyn LocalNode>)>,
     pub stalls: StallDetector,
     overhead: Overhead,
     /// For `leaders`, and for the coordinator's link.
@@ -44,13 +47,8 @@ struct LeaderLink {
     address: String,
     /// Kept between requests, while there is memory for that.
     connection: Mutex<Option<Arc<Connection>>>,
-    /// If the leader is in this process, it is asked directly, and is never dialled.
-    local: Option<Arc<dyn LocalNode>>,
     is_remote: bool,
     listings: Mutex<Listings>,
-    /// Whether the leader is asked for whole windows. It is not if it is in this process, or has
-    /// said that it cannot share memory.
-    takes_windows: AtomicBool,
 }
 
 /// A link to a leader, which closes when it is dropped.
@@ -73,20 +71,19 @@ impl Nodes {
         home: &HomeNode,
         overhead: &Overhead,
     ) -> Self {
-        let leader = |node @ Node { name, address }: &Node| LeaderLink {
+        let leader = |Node { name, address }: &Node| LeaderLink {
             name: name.clone(),
             address: address.clone(),
             connection: Mutex::default(),
-            local: home.local_node(node),
             is_remote: *name != home.name,
             listings: Mutex::default(),
-            takes_windows: AtomicBool::new(home.local_node(node).is_none()),
         };
         Self {
             host: host.clone(),
             suspect_after: timeouts::suspect_after(cluster),
             link_silence: timeouts::link_silence(cluster),
             leaders: nodes.iter().map(leader).collect(),
+            own: (0..).zip(nodes).find_map(|(id, node)| Some((NodeId(id), home.local_node(node)?))),
             stalls: StallDetector::default(),
             overhead: overhead.clone(),
             _charge: overhead.charge(LINK_BYTES + nodes.len() * NODE_BYTES),
@@ -109,18 +106,14 @@ impl Nodes {
         self.leaders.get(node.0 as usize).is_some_and(|leader| leader.is_remote)
     }
 
-    /// Whether `node` may be asked to move whole windows.
-    pub fn takes_windows(&self, node: NodeId) -> bool {
-        self.leader(node).is_ok_and(|leader| leader.takes_windows.load(Relaxed))
+    /// The leader in this process, if there is one.
+    pub fn own_leader(&self) -> Option<&dyn LocalNode> {
+        self.own.as_ref().map(|(_, leader)| &**leader)
     }
 
     /// The leader of `node`, if it is in this process.
     pub fn local(&self, node: NodeId) -> Option<&dyn LocalNode> {
-        self.leader(node).ok()?.local.as_deref()
-    }
-
-    pub fn use_only_parcels(&self, node: NodeId) {
-        self.leader(node).inspect(|leader| leader.takes_windows.store(false, Relaxed)).ok();
+        self.own.as_ref().filter(|(own, _)| *own == node).map(|(_, leader)| &**leader)
     }
 
     fn leader(&self, node: NodeId) -> Result<&LeaderLink, AggregatorError> {
@@ -144,7 +137,11 @@ impl Nodes {
         }
         let version = known.as_ref().map(|known| known.version);
         let request = List { attempt, range, limit: limit as u32, known: version };
-        match (self.ask(node, request, Vec::new()).await?.0, known) {
+        let listed = match self.local(node) {
+            Some(_) => self.ask_local(node, |leader| leader.list(request)).await?,
+            None => self.ask(node, request, Vec::new()).await?.0,
+        };
+        match (listed, known) {
             (Listed::Unchanged, Some(known)) => {
                 listings.lock().confirm(attempt, known.version);
                 Ok((known.listing, 0))
@@ -161,7 +158,13 @@ impl Nodes {
 
     /// Waits until every suspect among `nodes` has shown that all its ranks are running.
     pub async fn ping_suspects(&self, nodes: &[NodeId]) -> Result<(), AggregatorError> {
-        let ping = async |node| self.exchange(node, PingRanks, Vec::new()).await.map(|_| node);
+        let ping = async |node| {
+            let reply = match self.local(node) {
+                Some(leader) => leader.ping_ranks().await,
+                None => self.call(node, &PingRanks, Vec::new()).await?.0,
+            };
+            self.unless_refused(node, reply).map(|()| node)
+        };
         let pings = self.stalls.suspects_among(nodes).into_iter().map(ping);
         few_at_a_time(pings, |node| self.stalls.clear_suspect(node)).await
     }
@@ -195,18 +198,39 @@ impl Nodes {
         connection
     }
 
-    /// Asks a node's leader, on behalf of a task that holds memory meanwhile.
-    pub async fn ask<R: NodeRequest>(
+    /// Asks a node's leader over a link, on behalf of a task that holds memory meanwhile.
+    pub async fn ask<T, E: Into<NotMoved>>(
         &self,
         node: NodeId,
-        request: R,
-        bulk: Vec<Bytes>,
-    ) -> Result<(R::Answer, Bytes), AggregatorError> {
-        self.watch(node, self.exchange(node, request, bulk)).await
+        request: impl Request<Reply = Result<T, E>>,
+        bulk: impl Into<Bulk>,
+    ) -> Result<(T, Bytes), AggregatorError> {
+        let (reply, bulk) = self.watch(node, self.call(node, &request, bulk)).await?;
+        Ok((self.unless_refused(node, reply)?, bulk))
+    }
+
+    /// As [`Self::ask`], for the `node` whose leader is in this process.
+    pub async fn ask_local<'a, T, E: Into<NotMoved>>(
+        &'a self,
+        node: NodeId,
+        ask: impl FnOnce(&'a dyn LocalNode) -> BoxFuture<'a, Result<T, E>>,
+    ) -> Result<T, AggregatorError> {
+        let elsewhere = || AggregatorError::Node(format!("node {node} is not this one"));
+        let reply = ask(self.local(node).ok_or_else(elsewhere)?);
+        self.unless_refused(node, self.watch(node, reply.map(Ok)).await?)
+    }
+
+    fn unless_refused<T>(
+        &self,
+        node: NodeId,
+        reply: Result<T, impl Into<NotMoved>>,
+    ) -> Result<T, AggregatorError> {
+        let name = &self.leader(node)?.name;
+        reply.map_err(|refusal| not_served(name, refusal.into()))
     }
 
     /// Waits for an `answer` from `node`, which counts towards a stall meanwhile.
-    pub async fn watch<T>(
+    async fn watch<T>(
         &self,
         node: NodeId,
         answer: impl Future<Output = Result<T, AggregatorError>>,
@@ -217,28 +241,12 @@ impl Nodes {
         Ok(answer)
     }
 
-    async fn exchange<R: NodeRequest>(
-        &self,
-        node: NodeId,
-        request: R,
-        bulk: Vec<Bytes>,
-    ) -> Result<(R::Answer, Bytes), AggregatorError> {
-        let LeaderLink { name, local, .. } = self.leader(node)?;
-        if let Some(local) = local {
-            return request.ask_directly(&**local, bulk).await.map_err(|why| not_served(name, why));
-        }
-        match self.call(node, &request, bulk).await? {
-            (Ok(answer), bulk) => Ok((answer, bulk)),
-            (Err(refusal), _) => Err(not_served(name, refusal.into())),
-        }
-    }
-
     /// Sends any request to the leader of `node`, over a link.
     pub async fn call<R: Request>(
         &self,
         node: NodeId,
         request: &R,
-        bulk: Vec<Bytes>,
+        bulk: impl Into<Bulk>,
     ) -> Result<(R::Reply, Bytes), AggregatorError> {
         let leader @ LeaderLink { name, .. } = self.leader(node)?;
         let connection = self.connection_to(leader);
@@ -259,6 +267,9 @@ pub fn not_served(name: &str, refusal: NotMoved) -> AggregatorError {
         NotMoved::Stale(stale) => AggregatorError::Node(does_not_serve(name, &stale)),
         NotMoved::NoMemory(error) => {
             AggregatorError::NodeHasNoMemory(format!("a rank on node {name} {error}"))
+        }
+        NotMoved::Failed(_) => {
+            Status::Invalid.because(format!("a rank on node {name} {refusal}")).into()
         }
     }
 }

@@ -21,7 +21,7 @@ use sheaf_net::{Buffer, Permit, Step};
 use sheaf_store::{SegmentReader, StoredWindow};
 
 use crate::meter::ByteCounter;
-use crate::pipeline::{Pipeline, few_at_a_time};
+use crate::pipeline::{Overlap, Pipeline, few_at_a_time};
 use crate::post::{KEEPERS, Mail, Post, wrong_reply};
 use crate::resources::Resources;
 
@@ -63,7 +63,7 @@ impl Scattering {
         pages: &Pages,
     ) -> Result<Done, AggregatorError> {
         let Resources { host, memory, .. } = &*self.resources;
-        let mut pipeline = Pipeline::new();
+        let mut pipeline = Pipeline::new(host, Overlap::BY_BUDGET);
         for band in Vec::from_iter(cell.image.bands()) {
             for member in Vec::from_iter(band.members()) {
                 let mut entries = self.reader.entries(&member.segment).await?;
@@ -76,7 +76,7 @@ impl Scattering {
                         continue;
                     }
                     let room = memory.windows.reserve(self.footprint(&entry, &offers)).await;
-                    pipeline.push(host.task(self.clone().scatter_entry(entry, offers, room)))?;
+                    pipeline.push(self.clone().scatter_entry(entry, offers, room)).await?;
                 }
             }
         }

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use sheaf_core::memory::MemoryPlan;
 use sheaf_core::{AggregatorId, Cluster, SheafError, Status, timeouts};
 use sheaf_net::{Address, Host, Router};
 
@@ -27,7 +28,7 @@ pub async fn run(
             .because(format!("aggregator {id} cannot listen on {}: {error}", settings.address))
     })?;
     let home = HomeNode { name: settings.node.clone(), ..HomeNode::default() };
-    let memory = MemoryBudgets::within(settings.memory_mb, &cluster);
+    let memory = MemoryBudgets::new(MemoryPlan::within(settings.memory_mb, &cluster));
     let writer = (position, cluster.aggregators.len());
     let resources = Resources::new(host, cluster.clone(), writer, memory);
     let aggregator = Aggregator::new(resources, home, Meter::new(host));

@@ -18,12 +18,13 @@ use sheaf_core::strands::{Crew, Finished, Room, Strand, StrandTotals, Strands, s
 use sheaf_core::{Rank, SheafError, Status, timeouts};
 use tokio::sync::Mutex;
 
+use crate::load::load;
 use crate::local::LocalNode;
 use crate::meter::ByteCounter;
 use crate::nodes::Nodes;
 use crate::resources::Resources;
+use crate::save::{add, save};
 use crate::walker::Walker;
-use crate::{load, save};
 
 /// How many segments each strand, and each walk, has names for. That is more than a node has memory to fill,
 /// and leaves names for all the strands of the most ranks that a node may have.
@@ -67,7 +68,7 @@ impl<'a> StrandedTask<'a> {
         };
         strands.first()?;
         let StrandTotals { count, bytes } = StrandTotals::of(&strands);
-        let mut budget = resources.memory.for_bytes() as u64;
+        let mut budget = resources.memory.plan.for_bytes() as u64;
         if crew.lists.bytes_within(cell.range) - bytes > cluster.group_bytes() {
             // Otherwise the windows of the other ranks would wait until some strand has ended.
             budget -= budget / 4;
@@ -197,8 +198,8 @@ impl<'a> StrandedTask<'a> {
         let walker = Arc::new(walker(self.cell).for_ranks(lists));
         let first_serial = self.begun.fetch_add(1, Relaxed) * SERIALS_EACH;
         match *self.request.task {
-            Task::Save(_) => save::save(walker, self.request, first_serial).await,
-            _ => load::load(walker).await,
+            Task::Save(_) => save(walker, self.request, first_serial).await,
+            _ => load(walker).await,
         }
     }
 }
@@ -212,10 +213,4 @@ async fn sum<E>(
         add(&mut all, part);
     }
     Ok(all)
-}
-
-fn add(all: &mut Done, part: Done) {
-    all.segments.extend(part.segments);
-    all.bytes += part.bytes;
-    all.traffic += part.traffic;
 }

@@ -4,11 +4,9 @@
 //! tasks. One that finds no room to wait in is refused, and its coordinator grants it again later.
 
 use sheaf_core::image::Segment;
-use sheaf_core::message::aggregator::Task;
+use sheaf_core::message::aggregator::{MAX_NODES, Task};
 use sheaf_net::{Budget, Permit};
 
-/// The bytes in each half of the room.
-const HALF: usize = 4 << 20;
 /// About what answering a request takes, without its task.
 const OVERHEAD: usize = 8 << 10;
 
@@ -21,23 +19,23 @@ pub struct WaitingRoom {
 }
 
 impl WaitingRoom {
-    pub fn new() -> Self {
-        Self { first: Budget::new(HALF), further: Budget::new(HALF) }
+    pub fn new(bytes: usize) -> Self {
+        Self { first: Budget::new(bytes / 2), further: Budget::new(bytes / 2) }
     }
 
     /// Room for `task`, if there is any. A task that is larger than its half waits there alone.
     pub fn enter(&self, task: &Task, is_first_of_run: bool) -> Option<Permit> {
         let half = if is_first_of_run { &self.first } else { &self.further };
-        half.try_reserve((OVERHEAD + footprint(task)).min(HALF))
+        half.try_reserve((OVERHEAD + footprint(task)).min(half.total()))
     }
 }
 
 fn footprint(task: &Task) -> usize {
     let cell = task.cell().map_or(0, |cell| {
-        cell.image.footprint(Segment::footprint) + cell.nodes.iter().take(HALF).count() * 8
+        cell.image.footprint(Segment::footprint) + cell.nodes.iter().take(MAX_NODES).count() * 8
     });
     match task {
-        Task::Rebuild(segment, lost) => segment.footprint() + lost.len() * 64,
+        Task::Rebuild(segment, lost, ..) => cell + segment.footprint() + lost.len() * 64,
         Task::Scatter(_, _, pages) => cell + pages.iter().count() * 16,
         _ => cell,
     }

@@ -11,12 +11,12 @@ use sheaf_core::listing::NodeLists;
 use sheaf_core::message::aggregator::{AggregatorError, Cell, Done, RunTask, Task};
 use sheaf_core::message::job::Listing;
 use sheaf_core::table::Overlaps;
-use sheaf_core::window::{Limits, Next, Parcel, Walk, Window};
+use sheaf_core::window::{Limits, Next, Walk, Window};
 use sheaf_core::{AttemptId, ByteRange, NodeId};
 use sheaf_net::{Buffer, Permit, ensure_room};
 use sheaf_store::{Image, SegmentReader};
 
-use crate::memory::INDEX_STRIPES;
+use crate::local::LocalNode;
 use crate::meter::ByteCounter;
 use crate::nodes::Nodes;
 use crate::pipeline::few_at_a_time;
@@ -30,6 +30,8 @@ pub struct Walker {
     pub nodes: Arc<Nodes>,
     /// The nodes that have pieces in the cell. These are the walk's first sources.
     pub holders: Vec<NodeId>,
+    /// Which of them is this process's node, if one is.
+    pub home: Option<usize>,
     /// The lists of some ranks of this node, if the walk is for those alone.
     only: Option<NodeLists>,
     /// The directory of the image, in a folder.
@@ -39,13 +41,6 @@ pub struct Walker {
     parity: u8,
     done: Mutex<Done>,
     pub counter: ByteCounter,
-}
-
-/// Some of a window's sources.
-#[derive(Clone, Copy)]
-pub enum Sources {
-    AllBut(Option<usize>),
-    Only(Option<usize>),
 }
 
 /// One source's answer to [`Next::List`].
@@ -64,10 +59,12 @@ impl Walker {
         holders: Vec<NodeId>,
         counter: ByteCounter,
     ) -> Self {
+        let index_stripes = resources.memory.plan.index_stripes;
         Self {
             resources: resources.clone(),
             attempt: request.attempt,
-            image: Image::with_index_memory(reader, cell.image.clone(), INDEX_STRIPES),
+            image: Image::with_index_memory(reader, cell.image.clone(), index_stripes),
+            home: holders.iter().position(|node| nodes.local(*node).is_some()),
             holders,
             nodes: nodes.clone(),
             only: None,
@@ -87,9 +84,22 @@ impl Walker {
 
     /// A walk over the nodes' pieces and, in a save, over the layers that it compacts.
     pub fn walk(&self, overlaps: Overlaps) -> Walk {
-        let limits = Limits::of(&self.resources.cluster);
+        let limits = Limits { bytes: self.window_bytes(), ..Limits::of(&self.resources.cluster) };
         let layers = if overlaps == Overlaps::Refuse { self.image.depth() } else { 0 };
         Walk::new(self.range, self.holders.len() + layers, overlaps, limits)
+    }
+
+    /// A window has a group, or half of one if the ranks that fill windows would otherwise lack work.
+    fn window_bytes(&self) -> u64 {
+        let group = self.resources.cluster.group_bytes();
+        let fillers = self.leader().filter(|_| self.is_load).map_or(0, LocalNode::fillers);
+        let is_short = fillers as u64 * group > self.resources.memory.plan.windows as u64;
+        if is_short { group / 2 } else { group }
+    }
+
+    /// The leader in this process, if its ranks have pieces in the cell.
+    pub fn leader(&self) -> Option<&dyn LocalNode> {
+        self.home.and(self.nodes.own_leader())
     }
 
     /// The next window, once memory has been reserved for it.
@@ -126,20 +136,9 @@ impl Walker {
     async fn with_room(&self, window: Window) -> (Window, Permit) {
         let (length, cluster) = (window.extents.bytes() as usize, &self.resources.cluster);
         let stripe = Buffer::footprint(length.div_ceil(cluster.width_with(self.parity)));
-        let parity = stripe * usize::from(self.parity);
+        let parity = if self.is_load { 0 } else { stripe * usize::from(self.parity) };
         let room = Buffer::footprint(length) + parity + window.footprint();
-        let memory = &self.resources.memory;
-        let permit = tokio::select! {
-            biased;
-            permit = memory.windows.reserve(room) => permit,
-            permit = memory.filled_windows.reserve(room), if self.has_spare_fillers() => permit,
-        };
-        (window, permit)
-    }
-
-    fn has_spare_fillers(&self) -> bool {
-        let [node] = self.holders[..] else { return false };
-        self.is_load && self.nodes.local(node).is_some_and(|leader| leader.has_spare_fillers())
+        (window, self.resources.memory.windows.reserve(room).await)
     }
 
     async fn list(
@@ -160,25 +159,6 @@ impl Walker {
         let (listing, sent) = self.nodes.list(node, self.attempt, (range, limit), room).await?;
         self.count(node, 0, sent);
         Ok((source, Page::Node(listing)))
-    }
-
-    /// The parcels of the `wanted` sources. Each is half a stripe at most, so a rank has room for two.
-    pub fn parcels<'a>(
-        &self,
-        window: &'a Window,
-        wanted: Sources,
-    ) -> impl Iterator<Item = Parcel> + Send + use<'a> {
-        let Resources { cluster, host, .. } = &*self.resources;
-        let is_wanted = move |source| match wanted {
-            Sources::AllBut(other) => other != Some(source),
-            Sources::Only(one) => one == Some(source),
-        };
-        window.parcels_of(is_wanted, cluster.stripe as usize / 2, host.random())
-    }
-
-    /// Waits for room for a parcel.
-    pub async fn room_for(&self, parcel: &Parcel) -> Permit {
-        self.resources.memory.transit.reserve(Buffer::footprint(parcel.bytes)).await
     }
 
     /// Counts `bytes` of the file, and `overhead`, as exchanged with `node`.

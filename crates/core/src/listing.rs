@@ -9,6 +9,7 @@ use std::sync::Arc;
 use crate::extents::Extents;
 use crate::fingerprint::FingerprintKey;
 use crate::message::job::{ListVersion, Listing};
+use crate::message::share::RankRanges;
 use crate::plan::Census;
 use crate::{ByteRange, NodeId, Rank};
 
@@ -100,6 +101,13 @@ impl NodeLists {
 
     pub(crate) fn of(&self, rank: Rank) -> Option<&RankList> {
         self.ranks.get(&rank).map(Arc::as_ref)
+    }
+
+    /// The range of the file in which a rank holds `part` of its `ranges`, if those lay back to back.
+    pub(crate) fn part_of(&self, ranges: RankRanges, part: ByteRange) -> ByteRange {
+        let Some(list) = self.of(ranges.rank) else { return ByteRange::default() };
+        let before = list.bytes_before(ranges.range.start);
+        ByteRange::new(list.offset_of(before + part.start), list.offset_of(before + part.end))
     }
 
     /// The lists of the ranks that `is_wanted` picks.

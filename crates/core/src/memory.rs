@@ -3,10 +3,13 @@
 //! Rust aborts when an ordinary allocation fails, and Sheaf runs inside other people's programs.
 //! So what grows with a call's input is allocated through [`try_vec`], and the call fails instead.
 
+mod plan;
+
 use std::io;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::plan::{MOST_SHARERS, MemoryPlan, most_in_packet};
 use crate::{SheafError, Status};
 
 /// A process could not get memory.

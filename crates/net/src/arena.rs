@@ -1,96 +1,200 @@
 //! Buffers in shared memory, which other processes of the machine can be asked to fill or to read.
 //!
-//! An arena has a few slots of one size, each made when it is first needed. A slot is reused only
-//! once its buffer and all its [`SlotGuard`]s are gone. So whoever asks another process to touch a slot
-//! keeps a guard until that process has answered, and closes the arena if it never will.
+//! An arena cuts *slots* from a few *slabs*. It admits nothing and never waits: a [`crate::Budget`] bounds
+//! the buffers, and the arena only says where they lie. Its slabs count as part of the process's pool.
+//!
+//! A slot is reused once its buffer is gone. So whoever asks another process to touch a slot keeps the
+//! buffer until that process has answered, and closes the arena if it never will.
 
-use std::sync::{Arc, Weak};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use sheaf_core::memory::NoMemory;
+use sheaf_core::message::share::SlotName;
 
-use crate::slot_bytes::SlotBytes;
-use crate::slot_guard::{SlotGuard, SlotUse};
+use crate::buffer::withhold;
+use crate::unique_bytes::Owner;
 use crate::{Buffer, Host, SharedMemory};
 
-/// A handle to some slots of shared memory.
+/// A shorter buffer than this part of a slab gets no slot. Its message costs more than its copies do.
+const MOST_SLOTS_A_SLAB: usize = 256;
+/// A slab takes some milliseconds to get its pages. So it gets them only once this part of its size
+/// has gone through sockets for lack of it, which keeps small calls from paying that.
+const PART_THAT_PAYS: usize = 4;
+
+/// A handle to some shared memory.
 #[derive(Clone)]
 pub struct Arena {
     host: Host,
-    slot_size: usize,
-    free: Arc<Semaphore>,
-    slots: Arc<Mutex<Vec<Slot>>>,
+    slab_size: usize,
+    state: Arc<Mutex<State>>,
 }
 
-struct Slot {
+struct State {
+    slabs: Vec<Slab>,
+    most_slabs: usize,
+    /// The bytes that slots would have spared the sockets, since a slab last got its pages.
+    forgone: usize,
+    is_closed: bool,
+}
+
+struct Slab {
     memory: SharedMemory,
-    current_use: Weak<SlotUse>,
-    is_discarded: bool,
+    /// The start and the end of each slot that is in use.
+    slots: BTreeMap<usize, usize>,
+    pages: Option<CountedPages>,
+}
+
+/// Has the pool keep so many bytes fewer, until this is dropped.
+struct CountedPages(usize);
+
+impl CountedPages {
+    fn new(bytes: usize) -> Self {
+        withhold(0, bytes);
+        Self(bytes)
+    }
+}
+
+impl Drop for CountedPages {
+    fn drop(&mut self) {
+        withhold(self.0, 0);
+    }
+}
+
+/// A range of a slab, which no other slot has until this is dropped.
+pub(crate) struct Slot {
+    memory: SharedMemory,
+    range: Range<usize>,
+    slab: usize,
+    state: Arc<Mutex<State>>,
+}
+
+impl Slot {
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        #[allow(unsafe_code)]
+        // SAFETY: the range is this slot's alone, and no other process has been told of it yet.
+        unsafe {
+            self.memory.bytes_mut(self.range.clone())
+        }
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.state.lock().slabs[self.slab].slots.remove(&self.range.start);
+    }
 }
 
 impl Arena {
-    /// At most `slots` slots of `slot_size` bytes.
-    pub fn new(host: &Host, slots: usize, slot_size: usize) -> Self {
-        let free = Arc::new(Semaphore::new(slots));
-        Self { host: host.clone(), slot_size, free, slots: Arc::default() }
+    /// At most `bytes` of shared memory, for buffers of up to `longest` bytes.
+    pub fn new(host: &Host, bytes: usize, longest: usize) -> Self {
+        let slab_size = longest.next_power_of_two();
+        let most_slabs = bytes / slab_size;
+        let state = State { slabs: Vec::new(), most_slabs, forgone: 0, is_closed: false };
+        Self { host: host.clone(), slab_size, state: Arc::new(Mutex::new(state)) }
     }
 
-    /// Waits for a slot. Gives `None` if `length` is too much for one, or the arena is closed.
-    pub async fn buffer(&self, length: usize) -> Option<Buffer> {
-        let free = (length <= self.slot_size).then(|| self.free.clone())?;
-        self.occupy(free.acquire_owned().await.ok()?, length)
+    /// A buffer, in a slot if there is one. Other processes are to copy `shared` of its bytes.
+    /// The caller should hold a permit that covers it.
+    pub fn buffer(&self, length: usize, shared: usize) -> Result<Buffer, NoMemory> {
+        match self.slot(length.next_power_of_two(), shared) {
+            Some(slot) => Ok(Buffer::of(Owner::Arena(slot), length)),
+            None => Buffer::new(length),
+        }
     }
 
-    /// As [`Self::buffer`], if a slot is free now.
-    pub fn try_buffer(&self, length: usize) -> Option<Buffer> {
-        let free = (length <= self.slot_size).then(|| self.free.clone())?;
-        self.occupy(free.try_acquire_owned().ok()?, length)
-    }
-
-    /// Takes the first free slot, so that as few as possible are ever made.
-    fn occupy(&self, permit: OwnedSemaphorePermit, length: usize) -> Option<Buffer> {
-        let mut slots = self.slots.lock();
-        if self.free.is_closed() {
+    fn slot(&self, size: usize, shared: usize) -> Option<Slot> {
+        let mut state = self.state.lock();
+        let is_suited = (self.slab_size / MOST_SLOTS_A_SLAB..=self.slab_size).contains(&size);
+        if state.is_closed || !is_suited {
             return None;
         }
-        let is_free = |slot: &Slot| slot.current_use.strong_count() == 0;
-        if !slots.iter().any(is_free) {
-            let Some(memory) = self.host.share_memory(self.slot_size as u32) else {
-                self.free.close();
-                return None;
-            };
-            slots.push(Slot { memory, current_use: Weak::new(), is_discarded: false });
-        }
-        let slot = slots.iter_mut().find(|slot| is_free(slot))?;
-        if std::mem::take(&mut slot.is_discarded) {
-            slot.memory.refill();
-        }
-        let current_use = Arc::new(SlotUse { name: slot.memory.name(), _permit: permit });
-        slot.current_use = Arc::downgrade(&current_use);
-        #[allow(unsafe_code)]
-        // SAFETY: the slot was free, so the bytes of its last use are gone.
-        let bytes = unsafe { SlotBytes::new(slot.memory.clone(), SlotGuard(current_use), length) };
-        Some(Buffer::shared(bytes))
+        let (slab, start) = match self.find_room(&state, size) {
+            Some(found) => found,
+            None => (self.grow(&mut state, shared)?, 0),
+        };
+        state.slabs[slab].slots.insert(start, start + size);
+        let memory = state.slabs[slab].memory.clone();
+        Some(Slot { memory, range: start..start + size, slab, state: self.state.clone() })
     }
 
-    /// A guard of the slot that `bytes` are the start of, if there is one.
-    pub fn slot_guard(&self, bytes: &[u8]) -> Option<SlotGuard> {
-        let slots = self.slots.lock();
-        slots.iter().find(|slot| slot.memory.starts(bytes))?.current_use.upgrade().map(SlotGuard)
+    /// A slab that has its pages, and the start of `size` free bytes in it.
+    fn find_room(&self, state: &State, size: usize) -> Option<(usize, usize)> {
+        let with_pages = state.slabs.iter().enumerate().filter(|(_, slab)| slab.pages.is_some());
+        let fitting = with_pages.map(|(index, slab)| (index, slab.first_gap(size)));
+        let fitting = fitting.filter(|(_, start)| start + size <= self.slab_size);
+        // Small slots are kept together, so that they leave whole slabs to windows.
+        fitting.min_by_key(|(index, _)| state.slabs[*index].slots.is_empty())
     }
 
-    /// Gives the pages of the slots that are free now back to the kernel.
+    /// Gives one more slab its pages, if that pays.
+    fn grow(&self, state: &mut State, shared: usize) -> Option<usize> {
+        state.forgone = state.forgone.saturating_add(shared);
+        if state.forgone < self.slab_size / PART_THAT_PAYS {
+            return None;
+        }
+        state.forgone = 0;
+        let index = match state.slabs.iter().position(|slab| slab.pages.is_none()) {
+            Some(index) => {
+                state.slabs[index].memory.refill();
+                index
+            }
+            None if state.slabs.len() == state.most_slabs => return None,
+            None => {
+                let memory = self.host.share_memory(self.slab_size as u32);
+                state.is_closed = memory.is_none();
+                state.slabs.push(Slab { memory: memory?, slots: BTreeMap::new(), pages: None });
+                state.slabs.len() - 1
+            }
+        };
+        state.slabs[index].pages = Some(CountedPages::new(self.slab_size));
+        Some(index)
+    }
+
+    /// What another process needs in order to find `bytes`, if they lie in a slot and it is open.
+    pub fn name_of(&self, bytes: &[u8]) -> Option<SlotName> {
+        let state = self.state.lock();
+        let name_in = |Slab { memory, .. }: &Slab| {
+            let start = memory.position_of(bytes)? as u32;
+            Some(SlotName { memory: memory.name(), start, length: bytes.len() as u32 })
+        };
+        state.slabs.iter().filter(|_| !state.is_closed).find_map(name_in)
+    }
+
+    /// Gives the pages of the slabs that are free now back to the kernel.
     pub fn release(&self) {
-        let is_idle = |slot: &&mut Slot| slot.current_use.strong_count() == 0 && !slot.is_discarded;
-        for slot in self.slots.lock().iter_mut().filter(is_idle) {
-            slot.memory.discard();
-            slot.is_discarded = true;
+        let mut state = self.state.lock();
+        state.forgone = 0;
+        // A process that has not answered may yet read its slot, and must not find zeros there.
+        if state.is_closed {
+            return;
+        }
+        for slab in state.slabs.iter_mut().filter(|slab| slab.slots.is_empty()) {
+            if slab.pages.take().is_some() {
+                slab.memory.discard();
+            }
         }
     }
 
-    /// Gives out no more buffers, ever. Those that are out stay good.
+    /// Gives out no more slots, ever. Those that are out stay good.
     pub fn close(&self) {
-        let _slots = self.slots.lock();
-        self.free.close();
+        self.release();
+        self.state.lock().is_closed = true;
+    }
+}
+
+impl Slab {
+    /// The first multiple of `size` from which so many bytes are in no slot. It may be past the end.
+    fn first_gap(&self, size: usize) -> usize {
+        let mut gap = 0;
+        for (start, end) in &self.slots {
+            if gap + size <= *start {
+                break;
+            }
+            gap = end.next_multiple_of(size);
+        }
+        gap
     }
 }

@@ -7,7 +7,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use sheaf_core::memory::NoMemory;
 use tokio::sync::oneshot;
@@ -58,19 +57,6 @@ pub struct Permit {
 struct Place<'a> {
     budget: &'a Budget,
     ticket: u64,
-}
-
-impl Permit {
-    /// The same `bytes`, which keep this permit until every share of them is gone.
-    pub fn cover(self, bytes: Bytes) -> Bytes {
-        struct Covered(Bytes, #[expect(dead_code)] Permit);
-        impl AsRef<[u8]> for Covered {
-            fn as_ref(&self) -> &[u8] {
-                &self.0
-            }
-        }
-        Bytes::from_owner(Covered(bytes, self))
-    }
 }
 
 impl Budget {

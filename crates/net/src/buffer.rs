@@ -4,7 +4,7 @@
 //! is given back. So large buffers come straight from the kernel, and are recycled here.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::{Deref, DerefMut, Range};
+use std::ops::{Deref, DerefMut};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -12,7 +12,7 @@ use sheaf_core::memory::{NoMemory, try_vec};
 
 use crate::Permit;
 use crate::pages::{HUGE_PAGE, Pages};
-use crate::slot_bytes::SlotBytes;
+use crate::unique_bytes::{Owner, UniqueBytes};
 
 /// What a small buffer starts out with. Not zero in tests, so that nothing comes to rely on it.
 const FRESH: u8 = if cfg!(debug_assertions) { 0xa5 } else { 0 };
@@ -58,7 +58,7 @@ pub fn release_buffers() {
     drop((pool, idle));
 }
 
-/// Keeps fewer idle buffers, because a budget withholds `now` what it withheld `before`.
+/// Keeps fewer idle buffers, because a budget or an arena withholds `now` what it withheld `before`.
 pub(crate) fn withhold(before: usize, now: usize) {
     let mut pool = POOL.lock();
     pool.withheld = pool.withheld - before + now;
@@ -75,7 +75,7 @@ struct Pool {
     retained: usize,
     /// See [`ExtraBuffers`].
     extra: usize,
-    /// What all budgets together [withhold](crate::Budget::withhold).
+    /// What all budgets together [withhold](crate::Budget::withhold), and what arenas have in their place.
     withheld: usize,
 }
 
@@ -134,18 +134,23 @@ impl Pool {
     }
 }
 
-/// Bytes to fill. **It starts out with whatever its last user left in it.**
-pub struct Buffer {
-    memory: Storage,
-    length: usize,
-    permit: Option<Permit>,
+/// Pages that go back to the pool when they are dropped.
+pub(crate) struct PooledPages(Option<Pages>);
+
+impl PooledPages {
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        self.0.as_deref_mut().unwrap_or_default()
+    }
 }
 
-enum Storage {
-    Small(Vec<u8>),
-    Large(Pages),
-    Shared(SlotBytes),
+impl Drop for PooledPages {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Pool::give_back);
+    }
 }
+
+/// Bytes to fill. **It starts out with whatever its last user left in it.**
+pub struct Buffer(UniqueBytes);
 
 impl Buffer {
     /// A buffer of at least this many bytes starts on a page boundary, as direct I/O needs.
@@ -158,43 +163,36 @@ impl Buffer {
             return Self::from_allocator(length);
         }
         let pages = Pool::take(Self::footprint(length))?;
-        Ok(Self { memory: Storage::Large(pages), length, permit: None })
+        Ok(Self::of(Owner::Pool(PooledPages(Some(pages))), length))
     }
 
     /// A buffer that may use the process's [headroom](crate::headroom).
     pub fn from_allocator(length: usize) -> Result<Self, NoMemory> {
         let mut bytes = try_vec(length)?;
         bytes.resize(length, FRESH);
-        Ok(Self { memory: Storage::Small(bytes), length, permit: None })
+        Ok(Self::of(Owner::Heap(bytes), length))
     }
 
-    pub(crate) fn shared(bytes: SlotBytes) -> Self {
-        Self { length: bytes.len(), memory: Storage::Shared(bytes), permit: None }
+    pub(crate) fn of(owner: Owner, length: usize) -> Self {
+        Self(UniqueBytes::new(owner, length))
     }
 
-    /// Takes its first `length` bytes away, if it has as many and is in shared memory.
+    /// Takes its first `length` bytes away, if it has as many.
     pub fn split_to(&mut self, length: usize) -> Option<Self> {
-        let Storage::Shared(bytes) = &mut self.memory else { return None };
-        self.length = self.length.checked_sub(length)?;
-        Some(Self::shared(bytes.split_to(length)))
+        self.0.split_to(length).map(Self)
     }
 
     /// Takes back all that was split off, unless some of that is still alive. Says whether it is whole.
     #[must_use]
     pub fn rejoin(&mut self) -> bool {
-        let Storage::Shared(bytes) = &mut self.memory else { return true };
-        let is_whole = bytes.rejoin();
-        self.length = bytes.len();
-        is_whole
+        self.0.rejoin()
     }
 
-    /// The bytes in `range`. Unlike indexing, this borrows no others, which ranks may be filling.
-    pub fn range_mut(&mut self, range: Range<usize>) -> &mut [u8] {
-        match &mut self.memory {
-            Storage::Small(bytes) => &mut bytes[range],
-            Storage::Large(pages) => &mut pages[..self.length][range],
-            Storage::Shared(bytes) => bytes.get_mut(range),
-        }
+    /// A new buffer of its whole length, under the same permit, in place of one that cannot be rejoined.
+    pub fn replaced(self) -> Result<Self, NoMemory> {
+        let new = Self::new(self.0.whole_length())?;
+        new.0.share_permit_of(&self.0);
+        Ok(new)
     }
 
     /// The memory that a buffer of `length` bytes takes.
@@ -202,9 +200,9 @@ impl Buffer {
         if length < Self::LARGE { length } else { length.next_power_of_two() }
     }
 
-    /// Keeps `permit` until the buffer, and every share of it, is gone.
-    pub fn holding(mut self, permit: Permit) -> Self {
-        self.permit = Some(permit);
+    /// Keeps `permit` until the buffer, and every part and share of it, is gone.
+    pub fn holding(self, permit: Permit) -> Self {
+        self.0.hold(permit);
         self
     }
 
@@ -218,32 +216,18 @@ impl Deref for Buffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        match &self.memory {
-            Storage::Small(bytes) => bytes,
-            Storage::Large(pages) => &pages[..self.length],
-            Storage::Shared(bytes) => bytes.get(),
-        }
+        self.0.get()
     }
 }
 
 impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
-        self.range_mut(0..self.length)
+        self.0.get_mut()
     }
 }
 
 impl AsRef<[u8]> for Buffer {
     fn as_ref(&self) -> &[u8] {
         self
-    }
-}
-
-impl Drop for Buffer {
-    fn drop(&mut self) {
-        if let Storage::Large(pages) =
-            std::mem::replace(&mut self.memory, Storage::Small(Vec::new()))
-        {
-            Pool::give_back(pages);
-        }
     }
 }

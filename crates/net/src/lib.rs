@@ -19,10 +19,9 @@ mod pages;
 mod peer;
 mod pipe;
 mod shared;
-mod slot_bytes;
-mod slot_guard;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod unique_bytes;
 mod watched;
 
 pub use arena::Arena;
@@ -37,5 +36,4 @@ pub use mount::Mount;
 pub use peer::Peer;
 pub use pipe::{Address, Bulk, Frame, Listener, MAX_BULK, MAX_HEAD, Pipe, Receiver, Sender};
 pub use shared::{SharedMemory, before_sharing};
-pub use slot_guard::SlotGuard;
 pub use watched::Watched;

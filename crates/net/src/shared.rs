@@ -17,6 +17,8 @@ use nix::fcntl::{FcntlArg, SealFlag, fcntl};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
+use sheaf_core::ByteRange;
+use sheaf_core::extents::Extents;
 use sheaf_core::message::job::SharedName;
 
 use crate::headroom::has_ample_room;
@@ -124,9 +126,10 @@ impl SharedMemory {
         self.0.populate(true);
     }
 
-    /// Whether `bytes` start where this memory does.
-    pub(crate) fn starts(&self, bytes: &[u8]) -> bool {
-        ptr::eq(bytes.as_ptr(), self.0.start)
+    /// Where `bytes` start in this memory, if they lie in it.
+    pub(crate) fn position_of(&self, bytes: &[u8]) -> Option<usize> {
+        let position = bytes.as_ptr().addr().checked_sub(self.0.start.addr())?;
+        (position + bytes.len() <= self.0.name.length as usize).then_some(position)
     }
 
     /// The bytes in `range`.
@@ -147,10 +150,41 @@ impl SharedMemory {
         unsafe { slice::from_raw_parts_mut(self.at(&range), range.len()) }
     }
 
+    /// The bytes of each of `places`, which count from `start`.
+    ///
+    /// # Safety
+    /// As for [`Self::bytes`].
+    pub unsafe fn places<'a>(
+        &'a self,
+        start: usize,
+        places: &'a Extents,
+    ) -> impl Iterator<Item = &'a [u8]> {
+        // SAFETY: the caller ensures it.
+        places.iter().map(move |place| unsafe { self.bytes(shifted(place, start)) })
+    }
+
+    /// As [`Self::places`], to be written.
+    ///
+    /// # Safety
+    /// As for [`Self::bytes_mut`].
+    pub unsafe fn places_mut<'a>(
+        &'a mut self,
+        start: usize,
+        places: &'a Extents,
+    ) -> impl Iterator<Item = &'a mut [u8]> {
+        let ranges = places.iter().map(move |place| shifted(place, start));
+        // SAFETY: as for `bytes_mut`, and no two ranges of a list have the same byte.
+        ranges.map(|range| unsafe { slice::from_raw_parts_mut(self.at(&range), range.len()) })
+    }
+
     fn at(&self, range: &Range<usize>) -> *mut u8 {
         assert!(range.start <= range.end && range.end <= self.0.name.length as usize);
         self.0.start.wrapping_add(range.start)
     }
+}
+
+fn shifted(place: ByteRange, by: usize) -> Range<usize> {
+    place.start as usize + by..place.end as usize + by
 }
 
 fn label(token: u64) -> String {
@@ -162,7 +196,7 @@ impl Mapping {
     fn new(name: SharedName, file: File, is_creator: bool) -> io::Result<Self> {
         let size = (name.length as usize).next_multiple_of(HUGE_PAGE);
         let (reserved, private) = (size + HUGE_PAGE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
-        // It stays mapped until the job ends, and parcels can do without it.
+        // It stays mapped until the job ends, and sockets can do without it.
         if !has_ample_room(reserved) {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
@@ -240,7 +274,8 @@ mod tests {
         // SAFETY: the write has ended before anything is read.
         unsafe {
             created.bytes_mut(3998..4000).copy_from_slice(b"ab");
-            assert!(opened.bytes(3998..4000) == b"ab" && !opened.starts(created.bytes(0..1)));
+            assert_eq!(opened.bytes(3998..4000), b"ab");
+            assert_eq!(opened.position_of(created.bytes(0..1)), None);
         }
         assert!(SharedMemory::open(SharedName { token: 18, ..name }).is_err());
         assert!(SharedMemory::open(SharedName { descriptor: 2, ..name }).is_err());

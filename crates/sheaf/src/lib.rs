@@ -51,7 +51,7 @@ pub use blocks::ensure_room_for_blocks;
 pub use job::Job;
 pub use log::log_to_stderr;
 pub use member::{Member, list_with_room_for};
-pub use memory::RankMemory;
+pub use memory::{RankMemory, Source, Span};
 pub use pinned::Pinned;
 pub use settings::Settings;
 pub use sheaf_core::arrays::{

@@ -14,6 +14,7 @@ use sheaf_core::digest::Digest;
 use sheaf_core::memory::{NoMemory, try_vec};
 use sheaf_core::message::job::{Arrive, Describe, Enter, Greet, Leave, Welcome};
 use sheaf_core::message::rank::OfferCores;
+use sheaf_core::message::share::Direction;
 use sheaf_core::strands::{Cores, least_to_offer};
 use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
 use sheaf_core::table::{BadPiece, Overlaps, Table};
@@ -26,11 +27,11 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::leader::Leader;
 use crate::leader_names::LeaderNames;
-use crate::loan::{Lender, LoanAccess, copy_overlaps};
+use crate::loan::{Lender, copy_overlaps};
 use crate::log::warn_of_short_lease;
 use crate::paging::{Pages, receive_outcome};
 use crate::worker::Worker;
-use crate::{CallArguments, RankMemory, Settings};
+use crate::{CallArguments, RankMemory, Settings, Source};
 
 /// The pieces of the last call. An application usually repeats them, and then they are neither
 /// sorted nor sent to the leader again.
@@ -138,9 +139,19 @@ impl Member {
         pieces: &[Piece],
         memory: Arc<dyn RankMemory>,
     ) -> Outcome {
+        self.call_on(arguments, pieces, Arc::new(memory)).await
+    }
+
+    /// As [`Self::call`], with `pieces` whose positions in `source` follow each other from zero.
+    pub async fn call_on(
+        &mut self,
+        arguments: CallArguments<'_>,
+        pieces: &[Piece],
+        source: Arc<dyn Source>,
+    ) -> Outcome {
         let digest = Digest::of_bytes(bytemuck::cast_slice(pieces));
         let build = |size, overlaps| Table::of_buffer(pieces, size, overlaps);
-        self.call_with(arguments, digest, pieces.len(), build, memory).await
+        self.call_with(arguments, digest, pieces.len(), build, source).await
     }
 
     /// Makes a collective call with the table of `count` pieces that `build` gives. If the last
@@ -151,27 +162,30 @@ impl Member {
         digest: Digest,
         count: usize,
         build: impl FnOnce(u64, Overlaps) -> Result<Table, BadPiece>,
-        memory: Arc<dyn RankMemory>,
+        source: Arc<dyn Source>,
     ) -> Outcome {
         let build = |size, overlaps| {
             ensure_room(Table::footprint(count))?;
             build(size, overlaps)
         };
-        let (summary, table) = match self.describe(arguments, digest, build).await {
+        let (summary, table) = match self.describe(arguments, digest, build, &*source).await {
             Ok(described) => described,
             Err(error) => return self.enter(Some(Err(error))).await,
         };
-        let access = match summary.intent {
-            Intent::Save { .. } | Intent::SaveArrays { .. } | Intent::Barrier => LoanAccess::Read,
-            Intent::Load { .. } => LoanAccess::Write,
+        let direction = match summary.intent {
+            Intent::Save { .. } | Intent::SaveArrays { .. } | Intent::Barrier => Direction::Take,
+            Intent::Load { .. } => Direction::Give,
         };
         self.offer_cores(summary.bytes).await;
         let lender = self.lender.clone();
-        let loan = lender.lend(self.next_attempt(), table.clone(), memory.clone(), access);
+        let loan = lender.lend(self.next_attempt(), table.clone(), source.clone(), direction);
         let outcome = self.enter(Some(Ok(summary))).await;
         drop(loan);
         self.worker.end_call();
-        outcome.inspect(|_| copy_overlaps(&table, &*memory))
+        if let (Ok(_), Some(memory)) = (&outcome, source.infallible()) {
+            copy_overlaps(&table, memory);
+        }
+        outcome
     }
 
     /// Tells the leader whether this rank can work in a call in which it has so many `bytes`.
@@ -200,11 +214,15 @@ impl Member {
         arguments: CallArguments<'_>,
         digest: Digest,
         build: impl FnOnce(u64, Overlaps) -> Result<Table, BadPiece>,
+        source: &dyn Source,
     ) -> Result<(CallSummary, Arc<Table>), SheafError> {
         let intent = arguments.check().map_err(|error| self.name_rank_in(error))?;
         let (size, overlaps) = match intent {
             Intent::Save { size, .. } => (size, Overlaps::Refuse),
             Intent::SaveArrays { .. } => (MAX_FILE_SIZE, Overlaps::Refuse),
+            Intent::Load { .. } if source.infallible().is_none() => {
+                (MAX_FILE_SIZE, Overlaps::Refuse)
+            }
             Intent::Load { .. } | Intent::Barrier => (MAX_FILE_SIZE, Overlaps::Allow),
         };
         // The old table is dropped before a new one is built.

@@ -1,21 +1,67 @@
 //! The application's memory, as the library reaches it.
 //!
-//! Every byte that is saved or loaded passes through a [`RankMemory`], and only during its
+//! Every byte of a collective call passes through a [`Source`], a batch at a time, and only during its
 //! [loan](crate::loan). [`Borrowed`] is the one that stands for real addresses.
 
 #![allow(unsafe_code)]
 
-/// Where a rank's bytes are. Positions are those of its [table](sheaf_core::table::Table).
+use std::sync::Arc;
+
+/// Tiny, unsorted pieces each miss the processor's cache, so each is prefetched this many copies ahead.
+const AHEAD: usize = 16;
+
+/// Bytes of the library's own, and the position in a rank's memory of their counterpart.
+#[derive(Debug)]
+pub struct Span<B> {
+    /// One of the positions in the call's [table](sheaf_core::table::Table), or one within such a piece.
+    pub position: u64,
+    /// The bytes to fill, or to copy from.
+    pub bytes: B,
+}
+
+/// A rank's memory, in whatever form: addresses, values that an index map permutes, or a device's.
+///
+/// What a position means is for the source to say. A batch has up to some thousands of spans, and 16 MiB.
+/// Each call ends only when all its copies have, also if it fails: the loan waits for that, and the
+/// application's memory is its own again afterwards. Several threads may call at once.
+///
+/// An error fails the collective call on all ranks, as invalid. Its text should read well after
+/// "a rank on node n3 cannot copy its bytes:".
+pub trait Source: Send + Sync {
+    /// Copies bytes out. Never called in a load.
+    fn take(&self, batch: &mut [Span<&mut [u8]>]) -> Result<(), String>;
+
+    /// Copies bytes in. Never called in a save.
+    fn give(&self, batch: &[Span<&[u8]>]) -> Result<(), String>;
+
+    /// The same memory, if copies to and from it cannot fail. Only then may a rank's own pieces overlap in
+    /// a load, since those bytes are copied after the call's outcome has been decided.
+    fn infallible(&self) -> Option<&dyn RankMemory> {
+        None
+    }
+}
+
+/// Memory that is copied a piece at a time, and without fail. Positions are as for a [`Source`].
 pub trait RankMemory: Send + Sync {
-    /// A hint that the bytes at `position` are about to be copied.
-    fn anticipate(&self, _position: u64) {}
     /// Copies bytes out.
     fn read(&self, position: u64, into: &mut [u8]);
     /// Copies bytes in. Never called in a save.
     fn write(&self, position: u64, from: &[u8]);
-    /// As [`Self::write`], in a call that has more bytes than any cache would keep.
-    fn write_past_cache(&self, position: u64, from: &[u8]) {
-        self.write(position, from);
+}
+
+impl Source for Arc<dyn RankMemory> {
+    fn take(&self, batch: &mut [Span<&mut [u8]>]) -> Result<(), String> {
+        batch.iter_mut().for_each(|span| self.read(span.position, span.bytes));
+        Ok(())
+    }
+
+    fn give(&self, batch: &[Span<&[u8]>]) -> Result<(), String> {
+        batch.iter().for_each(|span| self.write(span.position, span.bytes));
+        Ok(())
+    }
+
+    fn infallible(&self) -> Option<&dyn RankMemory> {
+        Some(&**self)
     }
 }
 
@@ -54,28 +100,15 @@ impl Borrowed {
     }
 }
 
-impl RankMemory for Borrowed {
-    #[cfg(target_arch = "x86_64")]
-    fn anticipate(&self, position: u64) {
+#[cfg(target_arch = "x86_64")]
+impl Borrowed {
+    fn prefetch(&self, position: u64) {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
         // SAFETY: a prefetch has no effect on the program, whatever its address.
         unsafe { _mm_prefetch::<_MM_HINT_T0>(self.at(position).cast()) }
     }
 
-    fn read(&self, position: u64, into: &mut [u8]) {
-        // SAFETY: the creator ensures that the position is valid, and `into` is the library's own
-        // memory.
-        unsafe { self.at(position).copy_to_nonoverlapping(into.as_mut_ptr(), into.len()) }
-    }
-
-    fn write(&self, position: u64, from: &[u8]) {
-        // SAFETY: the creator ensures that the position is valid, and `from` is the library's own
-        // memory.
-        unsafe { self.at(position).copy_from_nonoverlapping(from.as_ptr(), from.len()) }
-    }
-
     /// An ordinary store first fetches the line of memory that it is about to overwrite.
-    #[cfg(target_arch = "x86_64")]
     fn write_past_cache(&self, position: u64, from: &[u8]) {
         use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
         const LINE: usize = 64;
@@ -97,6 +130,51 @@ impl RankMemory for Borrowed {
             }
             _mm_sfence();
         }
+    }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+impl Borrowed {
+    fn prefetch(&self, _position: u64) {}
+
+    fn write_past_cache(&self, position: u64, from: &[u8]) {
+        self.write(position, from);
+    }
+}
+
+impl RankMemory for Borrowed {
+    fn read(&self, position: u64, into: &mut [u8]) {
+        // SAFETY: the creator ensures that the position is valid, and `into` is the library's own
+        // memory.
+        unsafe { self.at(position).copy_to_nonoverlapping(into.as_mut_ptr(), into.len()) }
+    }
+
+    fn write(&self, position: u64, from: &[u8]) {
+        // SAFETY: the creator ensures that the position is valid, and `from` is the library's own
+        // memory.
+        unsafe { self.at(position).copy_from_nonoverlapping(from.as_ptr(), from.len()) }
+    }
+}
+
+impl Source for Borrowed {
+    fn take(&self, batch: &mut [Span<&mut [u8]>]) -> Result<(), String> {
+        for index in 0..batch.len() {
+            batch.get(index + AHEAD).inspect(|soon| self.prefetch(soon.position));
+            self.read(batch[index].position, batch[index].bytes);
+        }
+        Ok(())
+    }
+
+    fn give(&self, batch: &[Span<&[u8]>]) -> Result<(), String> {
+        for (index, span) in batch.iter().enumerate() {
+            batch.get(index + AHEAD).inspect(|soon| self.prefetch(soon.position));
+            self.write_past_cache(span.position, span.bytes);
+        }
+        Ok(())
+    }
+
+    fn infallible(&self) -> Option<&dyn RankMemory> {
+        Some(self)
     }
 }
 

@@ -39,8 +39,8 @@ pub struct Settings {
     /// Jobs with the same number here share their node's limit on memory, as MPI-IO's do. If they
     /// run their own aggregators, those are small, and only a few do large tasks at once.
     pub memory_group: Option<u128>,
-    /// `SHEAF_SHARED_WINDOWS`, `true` or `false`: whether ranks copy straight to and from shared
-    /// memory where they can, instead of using local sockets. Each node's leader decides.
+    /// `SHEAF_SHARED_WINDOWS`, `true` or `false`: whether a node's ranks may map shared memory. It is
+    /// for batch systems that count such memory once for each rank. Each node's leader decides.
     pub shared_windows: bool,
     /// `SHEAF_INTERFACE`: the network on which a node's leader listens. By default it chooses.
     pub interface: Option<Interface>,
@@ -101,11 +101,6 @@ impl Settings {
             "SHEAF_JOB" => Some("alone".into()),
             "SHEAF_RANK" => Some("0".into()),
             "SHEAF_SIZE" => Some("1".into()),
-            // Shared windows spare copies: outside MPI-IO a save took 1.00 processor seconds a GB
-            // against 2.34. Their gain through MPI-IO was not measured. They are off here because
-            // MPI-IO frees its slots after each call, and a slot takes 6 ms to make. Turn them on
-            // if each collective call moves much data. See journal/shared-windows.md.
-            "SHEAF_SHARED_WINDOWS" => environment(name).or(Some("false".into())),
             _ => environment(name),
         })
     }

@@ -11,7 +11,9 @@ use sheaf_catalog::{Selector, Swap};
 use sheaf_core::codec::{checksum, decode, encode};
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Manifest};
-use sheaf_core::message::{Identify, Renew, Request, aggregator, job, post, rank, server, watch};
+use sheaf_core::message::{
+    Identify, Renew, Request, aggregator, job, post, rank, server, share, watch,
+};
 use sheaf_core::placement::Placement;
 use sheaf_core::{Cluster, catalog_log, records, timeouts};
 use sheaf_format::Stored;
@@ -87,8 +89,8 @@ macro_rules! decoders {
 const DECODERS: &[fn(&[u8])] = decoders! {
     requests: Identify, Renew, aggregator::Introduce, aggregator::RunTask,
         job::Greet, job::JoinTree, job::Attach, job::Arrive, job::Describe, job::Enter, job::CallStarted,
-        job::TakeCensus, job::RunLost, job::Leave, job::List, job::Pull, job::Deliver, job::PingRanks,
-        job::PullWindow, job::DeliverWindow, job::CopyShared, job::Reattach, job::PingLeader,
+        job::TakeCensus, job::RunLost, job::Leave, job::List, share::Pull, share::Deliver, job::PingRanks,
+        share::TakePacket, share::GivePacket, share::CopyShared, job::Reattach, job::PingLeader,
         job::RollCall, job::FetchPage, rank::OfferCores, rank::RunStrand, rank::StrandProgress, rank::FillWindow,
         aggregator::Appoint, aggregator::IntroduceMember, aggregator::PassOn, aggregator::FindMembersLateFile,
         aggregator::FindLateFile,

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use sheaf::{CallArguments, Domains, Member, RankMemory, Settings};
 use sheaf_catalog::{Ledger, Swap, embedded};
 use sheaf_coordinator::{Context, StoreClient};
-use sheaf_core::message::{Request as _, aggregator, job, server};
+use sheaf_core::message::{Request as _, aggregator, job, server, share};
 use sheaf_core::{Checkpoint, Cluster, FileName, Piece, Rank, SheafError};
 use sheaf_net::{Host, JoinHandle};
 use sheaf_server::MemoryDisk;
@@ -34,7 +34,7 @@ pub fn tree(choices: &mut Choices) {
 }
 
 pub fn exchange(choices: &mut Choices) {
-    live(choices, job::List::KIND..=job::CopyShared::KIND);
+    live(choices, job::List::KIND..=share::CopyShared::KIND);
 }
 
 pub fn aggregator(choices: &mut Choices) {

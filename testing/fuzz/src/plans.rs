@@ -154,9 +154,9 @@ pub fn walks(choices: &mut Choices) {
 fn move_parcels(window: &Window, limits: Limits) {
     assert!((1..=limits.bytes).contains(&window.extents.bytes()));
     let mut buffer = vec![0; window.extents.bytes() as usize];
-    for parcel in window.parcels(100, 0) {
+    for parcel in window.parcels(None, 100, 0) {
         let mut bytes = vec![0; parcel.bytes];
         parcel.gather(&buffer, &mut bytes);
-        parcel.for_each_piece(|from, to| buffer[to].copy_from_slice(&bytes[from]));
+        parcel.place(&bytes, &mut buffer);
     }
 }

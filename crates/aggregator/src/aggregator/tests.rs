@@ -8,11 +8,10 @@ use futures::future::join_all;
 use sheaf_core::band::Band;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Blob, Group, Index, Manifest, Stripe};
+use sheaf_core::memory::MemoryPlan;
 use sheaf_core::message::aggregator::Cell;
-use sheaf_core::message::job::{
-    CopyResult, Deliver, DeliverWindow, List, ListVersion, Listed, Listing, Node, NotMoved, Pull,
-    Stale,
-};
+use sheaf_core::message::job::{List, ListVersion, Listed, Listing, Node, Stale};
+use sheaf_core::message::share::{Deliver, NotMoved, Pull, Share};
 use sheaf_core::message::watch::TaskKind;
 use sheaf_core::plan::NodeSet;
 use sheaf_core::testing::{attempt, cluster, object, segment};
@@ -100,7 +99,7 @@ fn taking_parcels(router: Router<Leader>) -> Router<Leader> {
             Ok(())
         }
     };
-    router.on(take).on(async |_, _: Incoming<DeliverWindow>| Ok(CopyResult::Unavailable))
+    router.on(take)
 }
 
 fn start_aggregator() -> Host {
@@ -288,8 +287,9 @@ async fn six_crawling_jobs_hold_up_no_large_call() {
 async fn a_job_with_a_slow_node_gives_up_its_windows_once_and_then_holds_up_no_other() {
     let host = start_aggregator();
     let load = |cell| Task::Load(Cell { range: ByteRange::new(0, 128 << 20), ..cell });
-    let slow = Run { goal: 1 << 40, ..Run::on(&host, &[Leader::Takes(400)]).await };
-    let quick = Run { goal: 1 << 40, ..Run::on(&host, &[Leader::Takes(8)]).await };
+    // Each job has two nodes, since one alone would be sent whole windows.
+    let slow = Run { goal: 1 << 40, ..Run::on(&host, &[Leader::Takes(400); 2]).await };
+    let quick = Run { goal: 1 << 40, ..Run::on(&host, &[Leader::Takes(8); 2]).await };
     let slow_call = async {
         assert_eq!(slow.task(1, load).await.unwrap_err(), AggregatorError::Busy);
         slow.task(1, load).await.unwrap();
@@ -403,13 +403,13 @@ fn lendable(memory: &MemoryBudgets) -> usize {
 async fn links_to_thousands_of_nodes_come_out_of_the_budgets_for_data() {
     let host = Host::new(TestMachine::new(1));
     let cluster = Cluster { stripe: 1 << 20, ..cluster(3, 1) };
-    let memory = MemoryBudgets::within(256, &cluster);
+    let memory = MemoryBudgets::new(MemoryPlan::within(256, &cluster));
     for (count, expected) in [(500, 128..=128), (2048, 80..=88), (6250, 30..=32)] {
         let node = |index| Node { name: format!("node{index}"), address: format!("n{index}:2") };
         let all = Vec::from_iter((0..count).map(node));
         let nodes = Nodes::new(&host, &cluster, &all, &HomeNode::default(), &memory.overhead);
         for node in 0..count {
-            let request = Pull { attempt: attempt(1), ranks: Vec::new() };
+            let request = Pull(Share::packed(attempt(1), &[]));
             nodes.ask(NodeId(node), request, Vec::new()).await.unwrap_err();
         }
         assert!(expected.contains(&lendable(&memory)), "{count}: {}", lendable(&memory));
@@ -425,7 +425,7 @@ async fn an_aggregator_keeps_no_more_links_than_it_has_memory_for() {
     const NODES: u32 = 10_000;
     let host = Host::new(TestMachine::new(1));
     let cluster = Cluster { stripe: 1 << 20, ..cluster(3, 1) };
-    let memory = MemoryBudgets::within(256, &cluster);
+    let memory = MemoryBudgets::new(MemoryPlan::within(256, &cluster));
     let links = Arc::new(Mutex::new(Vec::new()));
     let note = async |links: Arc<Mutex<Vec<Link>>>, incoming: Incoming<Pull>| {
         links.lock().push(incoming.link);
@@ -444,7 +444,7 @@ async fn an_aggregator_keeps_no_more_links_than_it_has_memory_for() {
     let all = Vec::from_iter((0..NODES).map(node));
     let nodes = Nodes::new(&host, &cluster, &all, &HomeNode::default(), &memory.overhead);
     for node in 0..NODES {
-        let request = Pull { attempt: attempt(1), ranks: Vec::new() };
+        let request = Pull(Share::packed(attempt(1), &[]));
         nodes.ask(NodeId(node), request, Vec::new()).await.unwrap();
     }
     let kept = open_links().await;

@@ -7,10 +7,11 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use sheaf_core::AttemptId;
 use sheaf_core::message::aggregator::AggregatorError;
-use sheaf_core::message::job::{List, Listed, NotMoved, Stale};
+use sheaf_core::message::job::{List, Listed, Stale};
 use sheaf_core::message::post::{
     Content, Delivery, HandOver, Letter, MAX_MESSAGE_PIECES, PaintRank, Relay, Reply,
 };
+use sheaf_core::message::share::NotMoved;
 use sheaf_net::{Incoming, Router, Service};
 
 use super::outbox::Leg;

@@ -5,8 +5,6 @@
 //!
 //! A request from one leader to another may arrive more than once, and must then do no harm.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -17,9 +15,7 @@ use crate::memory::NoMemory;
 use crate::plan::Census;
 use crate::records::RunOutcomes;
 use crate::summary::SummaryResult;
-use crate::{
-    AttemptId, ByteRange, Call, Cluster, NodeId, Outcome, Rank, RunId, SheafError, requests,
-};
+use crate::{AttemptId, ByteRange, Call, NodeId, Outcome, Rank, RunId, SheafError, requests};
 
 /// The most leaders that one leader has as children. The tree is filled level by level.
 pub const FAN_IN: u32 = 32;
@@ -235,110 +231,6 @@ impl Listing {
     }
 }
 
-/// All that one rank holds in a range.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RankRanges {
-    /// The rank.
-    pub rank: Rank,
-    /// The range.
-    pub range: ByteRange,
-    /// How many bytes the rank must have in that range.
-    pub bytes: u32,
-}
-
-/// Asks a node, and then each of its ranks, for bytes. They come as bulk, rank after rank.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-#[serde(remote = "Self")]
-pub struct Pull {
-    /// The call that they are for.
-    pub attempt: AttemptId,
-    /// Which bytes: one entry for each rank that has any, in the order of the ranks.
-    #[serde(deserialize_with = "at_most::<MAX_NODE_RANKS, _, _>")]
-    pub ranks: Vec<RankRanges>,
-}
-
-checked! {
-    /// No rank is named twice, so one request to a leader cannot become a flood on a rank's link.
-    pull: Pull => pull.ranks.is_sorted_by(|a, b| a.rank < b.rank)
-}
-
-impl Pull {
-    /// How many bytes it is for, which is never more than a stripe's worth.
-    pub fn length(&self) -> Result<usize, Stale> {
-        let length: u64 = self.ranks.iter().map(|ranges| u64::from(ranges.bytes)).sum();
-        (length <= Cluster::MAX_STRIPE).then_some(length as usize).ok_or(Stale)
-    }
-}
-
-/// The reverse of [`Pull`].
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Deliver(pub Pull);
-
-/// One rank's bytes of a window, and where they lie in it.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct RankPlaces {
-    /// The bytes.
-    pub ranges: RankRanges,
-    /// Their positions in the window, in the same order.
-    pub places: Arc<Extents>,
-}
-
-/// All that one node holds of a window.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-#[serde(remote = "Self")]
-pub struct WindowMap {
-    /// The call that it is for.
-    pub attempt: AttemptId,
-    /// The window's length.
-    pub length: u32,
-    /// Each rank that has any bytes in it, in order.
-    #[serde(deserialize_with = "at_most::<MAX_NODE_RANKS, _, _>")]
-    pub ranks: Vec<RankPlaces>,
-}
-
-checked! {
-    /// No rank is named twice, and every place is in the window.
-    map: WindowMap => map.ranks.is_sorted_by(|a, b| a.ranges.rank < b.ranges.rank)
-        && map.ranks.iter().all(|rank| rank.places.hull().end <= map.length.into())
-}
-
-impl WindowMap {
-    /// How many bytes the ranks copy. In a load, several may copy the same one.
-    pub fn bytes(&self) -> usize {
-        self.ranks.iter().map(|rank| rank.ranges.bytes as usize).sum()
-    }
-}
-
-/// Asks a node for a window of which it holds every byte. The window comes as bulk, in file order.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct PullWindow(pub WindowMap);
-
-/// The reverse of [`PullWindow`].
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct DeliverWindow(pub WindowMap);
-
-/// A leader asks a rank to copy between its buffer and a window in shared memory.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct CopyShared {
-    /// The call that it is for.
-    pub attempt: AttemptId,
-    /// Which way.
-    pub direction: Direction,
-    /// The memory, at whose start the window lies.
-    pub memory: SharedName,
-    /// Which bytes.
-    pub rank_places: RankPlaces,
-}
-
-/// Which way a rank copies.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Direction {
-    /// In a save.
-    ToWindow,
-    /// In a load.
-    FromWindow,
-}
-
 /// Where a process can find memory that another on its machine shares.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SharedName {
@@ -350,15 +242,6 @@ pub struct SharedName {
     pub token: u64,
     /// How many bytes it has.
     pub length: u32,
-}
-
-/// Whether a window was moved through shared memory.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum CopyResult {
-    /// It was.
-    Copied,
-    /// The node cannot share memory, so the window must be moved in parcels.
-    Unavailable,
 }
 
 /// Asks a leader to reply once each of its ranks has replied to the same. If this comes down the
@@ -390,17 +273,6 @@ impl From<Stale> for SheafError {
     }
 }
 
-/// Why a node or a rank did not give or take bytes.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum NotMoved {
-    /// The request does not fit the call.
-    #[error(transparent)]
-    Stale(#[from] Stale),
-    /// It has no buffer for them, which fails the call.
-    #[error(transparent)]
-    NoMemory(#[from] NoMemory),
-}
-
 requests! {
     32: Greet => Result<Welcome, SheafError>;
     33: JoinTree => Option<TreePosition>;
@@ -417,10 +289,5 @@ requests! {
     45: RollCall => Result<(), Stale>;
     46: FetchPage => Option<Bytes>;
     48: List => Result<Listed, Stale>;
-    49: Pull => Result<(), NotMoved>;
-    50: Deliver => Result<(), NotMoved>;
     51: PingRanks => Result<(), Stale>;
-    56: PullWindow => Result<CopyResult, Stale>;
-    57: DeliverWindow => Result<CopyResult, Stale>;
-    58: CopyShared => Result<CopyResult, Stale>;
 }

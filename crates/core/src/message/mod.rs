@@ -10,6 +10,7 @@ pub mod job;
 pub mod post;
 pub mod rank;
 pub mod server;
+pub mod share;
 pub mod watch;
 
 /// Raised whenever a message changes. Processes that differ in it refuse each other.

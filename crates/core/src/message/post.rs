@@ -6,7 +6,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::aggregator::AggregatorError;
-use super::job::{Listing, NotMoved, Stale};
+use super::job::Listing;
+use super::share::NotMoved;
 use crate::codec::at_most;
 use crate::extents::Extents;
 use crate::{AttemptId, ByteRange, NodeId, Rank, requests};
@@ -164,5 +165,5 @@ requests! {
     90: HandOver => Result<Vec<Delivery>, AggregatorError>;
     91: Relay => Result<Vec<Delivery>, AggregatorError>;
     92: PaintRank => Result<(), NotMoved>;
-    93: ClearRank => Result<(u64, u64), Stale>;
+    93: ClearRank => Result<(u64, u64), NotMoved>;
 }

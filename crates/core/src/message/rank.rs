@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::aggregator::TaskResult;
-use super::job::SharedName;
+use super::share::SlotName;
 use crate::codec::checked;
 use crate::extents::Extents;
 use crate::image::{Entry, Segment};
@@ -62,27 +62,34 @@ pub enum StrandWork {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct StrandProgress(pub ObjectId);
 
+/// Where the bytes of a window are stored.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct StoredAt {
+    /// The checkpoint's directory.
+    pub dir: String,
+    /// The bytes of the file that the window has.
+    pub wanted: Extents,
+    /// The entries that have those, the oldest layer first. Each counts only within its range.
+    pub entries: Vec<(Entry, ByteRange)>,
+    /// Whether the entries are of one layer, so that no two have the same byte.
+    pub is_one_layer: bool,
+}
+
 /// Has a rank read a window of a folder's checkpoint into shared memory. The reply is the bytes fetched.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct FillWindow {
     /// The call that it is for.
     pub attempt: AttemptId,
-    /// The checkpoint's directory.
-    pub dir: String,
-    /// The memory, at whose start the window lies.
-    pub memory: SharedName,
-    /// The bytes of the file that the window has.
-    pub wanted: Extents,
-    /// Where those are stored, the oldest layer first. Each entry counts only within its range.
-    pub entries: Vec<(Entry, ByteRange)>,
-    /// Whether the entries are of one layer, so that no two have the same byte.
-    pub is_one_layer: bool,
+    /// Where the window is to lie.
+    pub slot: SlotName,
+    /// Where it is stored.
+    pub stored: StoredAt,
 }
 
 checked! {
-    /// The window fits in the memory.
-    fill: FillWindow => fill.wanted.bytes() <= fill.memory.length.into()
+    /// The window fills the slot.
+    fill: FillWindow => fill.stored.wanted.bytes() == u64::from(fill.slot.length)
 }
 
 requests! {

@@ -47,7 +47,7 @@ const MAX_WINDOWS: u32 = 4;
 const LATE: f64 = 4.0;
 /// The longest index that a rank reads.
 const MAX_INDEX: u64 = 512 << 10;
-/// The most ranks of a node that fill windows. There are no slots for more.
+/// The most ranks of a node that fill windows. The leader could not keep more busy.
 const MAX_FILLERS: usize = 15;
 /// How many cores a leader's own threads can keep busy.
 const LEADER_CORES: u32 = 4;

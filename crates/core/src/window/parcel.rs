@@ -10,7 +10,8 @@ use std::sync::Arc;
 use super::{Holder, Window};
 use crate::ByteRange;
 use crate::extents::Extents;
-use crate::message::job::RankRanges;
+use crate::listing::NodeLists;
+use crate::message::share::{RankPlaces, RankRanges, Share};
 
 /// One message's worth of a window: some of what one node holds, rank by rank.
 #[derive(Debug, Default)]
@@ -27,21 +28,17 @@ pub struct Parcel {
 }
 
 impl Window {
-    /// Everything that the ranks hold, in parcels of at most `limit` bytes. `turn` says which node
-    /// comes first, so that aggregators that walk in step do not all ask the same one.
-    pub fn parcels(&self, limit: usize, turn: u64) -> impl Iterator<Item = Parcel> + Send + '_ {
-        self.parcels_of(|_| true, limit, turn)
-    }
-
-    /// As [`Self::parcels`], for only the sources that are `wanted`.
-    pub fn parcels_of<F: Fn(usize) -> bool>(
+    /// Everything that the ranks hold, in parcels of at most `limit` bytes, except that of the source
+    /// `at_home`. `turn` says which node comes first, so that aggregators that walk in step do not all ask
+    /// the same one.
+    pub fn parcels(
         &self,
-        wanted: F,
+        at_home: Option<usize>,
         limit: usize,
         turn: u64,
-    ) -> impl Iterator<Item = Parcel> + Send + use<'_, F> {
+    ) -> impl Iterator<Item = Parcel> + Send + '_ {
         let nodes = self.holdings.chunk_by(|a, b| a.0.source == b.0.source);
-        let mut nodes: Vec<_> = nodes.filter(|ranks| wanted(ranks[0].0.source)).collect();
+        let mut nodes: Vec<_> = nodes.filter(|ranks| Some(ranks[0].0.source) != at_home).collect();
         let first = (turn % nodes.len().max(1) as u64) as usize;
         nodes.rotate_left(first);
         let parcels =
@@ -83,8 +80,26 @@ impl Iterator for Parcels<'_> {
 }
 
 impl Parcel {
+    /// All of `share` in *packets*: parcels of one rank each, and of at most `limit` bytes. The ranks take
+    /// turns, so that all are busy. `lists` has their pieces.
+    pub fn packets_of(share: &Share, lists: &NodeLists, limit: usize) -> Vec<Self> {
+        let packet = |turn: u64, RankPlaces { ranges, places }: &RankPlaces| {
+            let all = ByteRange::at(0, places.bytes());
+            let part = ByteRange::at(turn * limit as u64, limit as u64).intersect(all)?;
+            let range = if part == all { ranges.range } else { lists.part_of(*ranges, part) };
+            Some(Self {
+                source: 0,
+                ranks: vec![RankRanges { range, bytes: part.len() as u32, ..*ranges }],
+                bytes: part.len() as usize,
+                places: vec![(places.clone(), places.unpack(part))],
+            })
+        };
+        let of_turn = |turn| Vec::from_iter(share.ranks.iter().filter_map(|it| packet(turn, it)));
+        (0..).map(of_turn).take_while(|packets| !packets.is_empty()).flatten().collect()
+    }
+
     /// Gives `copy` each piece's range of the parcel, and its range of the window.
-    pub fn for_each_piece(&self, mut copy: impl FnMut(Range<usize>, Range<usize>)) {
+    fn for_each_piece(&self, mut copy: impl FnMut(Range<usize>, Range<usize>)) {
         let mut packed = ByteRange::default();
         for (places, covered) in &self.places {
             places.within(*covered).for_each(|placed| {
@@ -92,6 +107,11 @@ impl Parcel {
                 copy(packed.indices(), placed.indices());
             });
         }
+    }
+
+    /// Copies the parcel's bytes to their places in the window.
+    pub fn place(&self, parcel: &[u8], window: &mut [u8]) {
+        self.for_each_piece(|packed, placed| window[placed].copy_from_slice(&parcel[packed]));
     }
 
     /// Copies the parcel's bytes from their places in the window.

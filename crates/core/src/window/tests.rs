@@ -113,7 +113,7 @@ impl Case {
         let expected =
             expected.map(|offset| if gaps.contains(&offset) { 0 } else { content(offset) });
         let mut buffer = vec![0; window.extents.bytes() as usize];
-        for parcel in window.parcels(self.parcel, window.extents.bytes()) {
+        for parcel in window.parcels(None, self.parcel, window.extents.bytes()) {
             let mut packed = Vec::new();
             for ranges in &parcel.ranks {
                 let rank = ranges.rank.0 as usize;
@@ -126,12 +126,33 @@ impl Case {
                 packed.extend(held.copied().map(content));
             }
             assert!(packed.len() == parcel.bytes && parcel.bytes <= self.parcel);
-            parcel.for_each_piece(|from, to| buffer[to].copy_from_slice(&packed[from]));
+            parcel.place(&packed, &mut buffer);
             let mut gathered = vec![0; parcel.bytes];
             parcel.gather(&buffer, &mut gathered);
             assert_eq!(gathered, packed);
         }
         assert_eq!(buffer, expected.collect::<Vec<_>>());
+        assert_eq!(self.take_in_packets(window), buffer);
+    }
+
+    /// Fills a window as the leaders would, if each were lent it and had no slot.
+    fn take_in_packets(&self, window: &Window) -> Vec<u8> {
+        let mut lists = NodeLists::default();
+        for (rank, offsets) in (0..).map(Rank).zip(&self.ranks) {
+            assert!(lists.describe(rank, true, extents(offsets)));
+        }
+        let mut buffer = vec![0; window.extents.bytes() as usize];
+        for share in (0..NODES).map(|node| window.share_of(node, crate::testing::attempt(1))) {
+            for packet in Parcel::packets_of(&share, &lists, self.parcel) {
+                let [ranges] = packet.ranks[..] else { panic!("{packet:?}") };
+                let offsets = &self.ranks[ranges.rank.0 as usize];
+                let held = offsets.range(ranges.range.start..ranges.range.end);
+                let packed = Vec::from_iter(held.copied().map(content));
+                assert!(packed.len() == packet.bytes && packet.bytes <= self.parcel);
+                packet.place(&packed, &mut buffer);
+            }
+        }
+        buffer
     }
 
     fn check(&self, windows: &[Window]) {

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{AbortHandle, AbortRegistration, Abortable, OptionFuture};
+use futures::future::{AbortHandle, AbortRegistration, Abortable};
 use sheaf_core::codec::Malformed;
 use sheaf_core::memory::NoMemory;
 
@@ -100,14 +100,13 @@ impl Link {
         let apart = service.admission_apart.as_ref().filter(|(wanted, _)| *wanted == kind);
         let budget = apart.map_or(budget, |(_, budget)| budget);
         self.0.admitting.store(true, Relaxed);
-        let arena = service.arena.as_ref().filter(|(wanted, _)| *wanted == kind);
-        let shared = OptionFuture::from(arena.map(|(_, arena)| arena.buffer(length))).await;
-        let buffer = match shared.flatten() {
-            Some(buffer) => Ok(buffer),
-            None => budget.buffer(length).await,
-        };
+        let permit = budget.reserve(Buffer::footprint(length)).await;
         self.0.admitting.store(false, Relaxed);
-        buffer
+        let buffer = match service.arena.as_ref().filter(|(wanted, _)| *wanted == kind) {
+            Some((_, arena)) => arena.buffer(length, length)?,
+            None => Buffer::new(length)?,
+        };
+        Ok(buffer.holding(permit))
     }
 
     /// Fails the request to which a frame with `bytes` of bulk data belonged.

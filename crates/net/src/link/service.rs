@@ -66,7 +66,7 @@ pub struct Service {
     handlers: Arc<BTreeMap<u8, Handler>>,
     /// Bulk data waits in the socket until this has room for it.
     pub(crate) admission: Option<Budget>,
-    /// The bulk data of this kind of request goes into this arena instead, unless it is closed.
+    /// The bulk data of this kind of request lies in this arena, if that has a slot for it.
     pub(crate) arena: Option<(u8, Arena)>,
     /// The bulk data of this kind of request waits for this budget instead.
     pub(crate) admission_apart: Option<(u8, Budget)>,
@@ -155,8 +155,7 @@ impl<S: Send + Sync + 'static> Router<S> {
         Self { admission: Some(budget), ..self }
     }
 
-    /// As [`Self::admitting`], for one kind of request, whose bulk data is received into `arena`
-    /// if that can take it.
+    /// Has the bulk data of one kind of request received into `arena`, once it has been admitted.
     pub fn sharing<R: Request>(self, arena: Arena) -> Self {
         Self { arena: Some((R::KIND, arena)), ..self }
     }

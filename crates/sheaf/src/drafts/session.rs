@@ -267,7 +267,8 @@ impl Session {
     ) -> Outcome {
         let build = |size, overlaps| Table::new(batch.spans(), batch.count, size, overlaps);
         let arguments = CallArguments::Draft(intent);
-        let call = member.call_with(arguments, batch.digest(), batch.count, build, memory);
+        let call =
+            member.call_with(arguments, batch.digest(), batch.count, build, Arc::new(memory));
         self.permits.calls.update(|calls| *calls += 1);
         let outcome = self.wait(call);
         self.permits.calls.update(|calls| *calls -= 1);

@@ -203,5 +203,5 @@ async unsafe fn call_with_buffer(
         let why = format!("its pieces have {needed} bytes, but its buffer has {length}");
         return member.refuse(Status::Invalid.because(why)).await;
     }
-    member.call(arguments, pieces, Arc::new(Borrowed { start })).await
+    member.call_on(arguments, pieces, Arc::new(Borrowed { start })).await
 }

@@ -30,7 +30,7 @@ impl JobTree for Leader {
     }
 
     fn has_memory_to_scatter(&self) -> bool {
-        self.settings.memory_group.is_none()
+        !self.memory.plan.is_shared
     }
 
     fn renewers(&self, id: AttemptId) -> Vec<Proxy<'_>> {

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::FutureExt;
-use futures::channel::oneshot;
-use sheaf_core::Rank;
+use parking_lot::Mutex;
+use sheaf_aggregator::Filled;
 use sheaf_core::message::Request;
 use sheaf_core::message::job::Stale;
-use sheaf_core::message::rank::{FillWindow, OfferCores};
+use sheaf_core::message::rank::{FillWindow, OfferCores, StoredAt};
 use sheaf_core::strands::{Crew, fillers};
-use sheaf_net::{Incoming, Link, SlotGuard};
+use sheaf_core::{AttemptId, Rank};
+use sheaf_net::{Buffer, Incoming};
 
 use super::state::{Leader, LeaderState};
 
@@ -24,16 +24,24 @@ impl LeaderState {
 #[derive(Default)]
 pub struct Fillers {
     pub ranks: Vec<Rank>,
-    pub busy: BTreeSet<Rank>,
+    busy: BTreeSet<Rank>,
 }
 
 impl Fillers {
     pub fn idle(&self) -> Option<Rank> {
         self.ranks.iter().copied().find(|rank| !self.busy.contains(rank))
     }
+}
 
-    fn engage(&mut self) -> Option<Rank> {
-        self.idle().filter(|rank| self.busy.insert(*rank))
+/// Keeps a rank from other windows until this is dropped.
+struct Engaged {
+    rank: Rank,
+    fillers: Arc<Mutex<Fillers>>,
+}
+
+impl Drop for Engaged {
+    fn drop(&mut self) {
+        self.fillers.lock().busy.remove(&self.rank);
     }
 }
 
@@ -65,35 +73,31 @@ impl Leader {
         rank: Rank,
         request: &R,
     ) -> Result<R::Reply, Stale> {
-        self.link_to(rank)?.call(request).await.map_err(|_| Stale)
+        let link = self.state.read(|state| state.ranks.get(&rank).cloned()).ok_or(Stale)?;
+        link.call(request).await.map_err(|_| Stale)
     }
 
-    fn link_to(&self, rank: Rank) -> Result<Link, Stale> {
-        self.state.read(|state| state.ranks.get(&rank).cloned()).ok_or(Stale)
+    fn engage(&self) -> Option<Engaged> {
+        let mut fillers = self.fillers.lock();
+        let rank = fillers.idle()?;
+        fillers.busy.insert(rank);
+        Some(Engaged { rank, fillers: self.fillers.clone() })
     }
 
-    /// Has an idle rank fill a slot. As with a [copy](super::windows), the request is never withdrawn.
+    /// Has an idle rank read a window into `buffer`, if that lies in a slot.
     pub(super) async fn have_rank_fill(
         &self,
-        request: FillWindow,
-        slot_guard: SlotGuard,
-    ) -> Result<Option<u64>, Stale> {
-        let Some(rank) = self.fillers.lock().engage() else { return Ok(None) };
-        let link = self.link_to(rank)?;
-        let fillers = self.fillers.clone();
-        let arenas = self.arenas.clone();
-        let (sender, outcome) = oneshot::channel();
-        let fill = async move {
-            let answer = link.call(&request).await;
-            if answer.is_err() {
-                arenas.close();
-            }
-            drop(slot_guard);
-            fillers.lock().busy.remove(&rank);
-            // The leader reads for itself what the rank could not, and so finds out whose fault that was.
-            sender.send(answer.map(Result::ok).map_err(|_| Stale)).ok();
+        attempt: AttemptId,
+        stored: StoredAt,
+        buffer: Buffer,
+    ) -> Result<Filled, Stale> {
+        let (Some(slot), Some(engaged)) = (self.memory.arena.name_of(&buffer), self.engage())
+        else {
+            return Ok(Filled { buffer, fetched: None });
         };
-        self.context.host.spawn(fill.boxed());
-        outcome.await.unwrap_or(Err(Stale))
+        let request = (self.link_to(engaged.rank, attempt)?, FillWindow { attempt, slot, stored });
+        let ((buffer, _engaged), mut replies) = self.lend((buffer, engaged), vec![request]).await?;
+        // The leader reads for itself what the rank could not, and so finds out whose fault that was.
+        Ok(Filled { buffer, fetched: replies.pop().and_then(Result::ok) })
     }
 }

@@ -1,6 +1,6 @@
 //! The node's side of the exchange. The leader holds its ranks' piece lists in compact form and
-//! answers for all of them in one message. It does not hold their bytes: each rank packs those when
-//! it is asked, and the leader passes them on.
+//! answers for all of them in one message. It does not hold their bytes: each rank copies its own
+//! [when it is asked](super::shares).
 //!
 //! The leader also hosts an aggregator, which is idle unless the cluster file lists none.
 
@@ -9,58 +9,49 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
-use sheaf_aggregator::{LocalNode, Size};
+use sheaf_aggregator::{Filled, LocalNode};
 use sheaf_coordinator::Context;
 use sheaf_core::memory::NoMemory;
 use sheaf_core::message::aggregator::TaskResult;
-use sheaf_core::message::job::{
-    CopyResult, Deliver, DeliverWindow, Describe, Direction, List, Listed, NotMoved, PingRanks,
-    Pull, RankRanges, Stale, WindowMap,
-};
+use sheaf_core::message::job::{Describe, List, Listed, PingRanks, Stale};
 use sheaf_core::message::post::{ClearRank, PaintRank, Pass, Relay};
-use sheaf_core::message::rank::{FillWindow, RunStrand, StrandProgress};
+use sheaf_core::message::rank::{RunStrand, StoredAt, StrandProgress};
+use sheaf_core::message::share::{Deliver, NotMoved, Pull, Share};
 use sheaf_core::strands::Crew;
 use sheaf_core::{AttemptId, ObjectId, Rank, timeouts};
-use sheaf_net::{
-    Answer, Arena, Budget, Buffer, Incoming, Link, LinkError, Permit, Router, Service, SlotGuard,
-    ensure_room,
-};
+use sheaf_net::{Answer, Budget, Buffer, Incoming, Link, Router, Service, ensure_room};
 
-use super::arenas::ReleaseSlots;
 use super::census::ping_all;
+use super::shares::not_moved;
 use super::state::{Leader, LeaderState};
 use crate::permits::{PermitHolder, TransferPermits};
 
 /// The most pieces that one listing has, however many are asked for.
 const MAX_LISTED: u32 = 1 << 16;
-/// How many stripes' worth of other nodes' bytes a leader may be relaying at a time.
-const STRIPES_RELAYED: usize = 16;
 
 impl Leader {
     pub(super) fn exchange_service(self: &Arc<Self>) -> Service {
         let Context { host, cluster, .. } = &self.context;
-        let size = if self.settings.memory_group.is_some() { Size::Small } else { Size::Full };
+        let plan = self.memory.plan;
         let aggregator = sheaf_aggregator::in_leader(
             host,
             cluster.clone(),
             self.node.clone(),
             self.clone(),
-            size,
+            plan,
         );
         Router::new(self.clone())
             .on(async |leader, asked: Incoming<List>| leader.list(asked.request).await)
             .on(Self::on_pull)
             .on(async |leader, asked: Incoming<Deliver>| {
-                leader.deliver(asked.request, asked.bulk).await
+                leader.give_share(&asked.request.0, asked.bulk).await
             })
             .on(async |leader, _: Incoming<PingRanks>| leader.ping_ranks().await)
-            .on(Self::on_pull_window)
-            .on(Self::on_deliver_window)
-            .sharing::<DeliverWindow>(self.arenas.remote.clone())
+            .sharing::<Deliver>(self.memory.arena.clone())
             .including(&aggregator)
             .including(&sheaf_coordinator::deputy_service(&self.context))
-            .admitting(self.budget.clone())
-            .admitting_apart::<Relay>(Budget::new(STRIPES_RELAYED * cluster.stripe as usize))
+            .admitting(self.memory.parcels.clone())
+            .admitting_apart::<Relay>(Budget::new(plan.relayed))
             .build()
     }
 
@@ -83,51 +74,22 @@ impl Leader {
         room
     }
 
-    /// The request for each of the ranks that `request` names, and the link to it.
-    fn split(&self, request: &Pull) -> Result<Vec<(Link, Pull)>, Stale> {
-        request.length()?;
-        self.state.read(|state| {
-            let for_one = |ranges: &RankRanges| {
-                let link = state.ranks.get(&ranges.rank).ok_or(Stale)?;
-                Ok((link.clone(), Pull { attempt: request.attempt, ranks: vec![*ranges] }))
-            };
-            state
-                .is_in(request.attempt)
-                .then(|| request.ranks.iter().map(for_one).collect())
-                .ok_or(Stale)?
-        })
-    }
-
-    /// Each rank's bytes, and the permit for the memory that they take.
-    async fn pull_from_ranks(&self, request: &Pull) -> Result<(Vec<Bytes>, Permit), NotMoved> {
-        let pulls = self.split(request)?;
-        let room = request.ranks.iter().map(|rank| Buffer::footprint(rank.bytes as usize)).sum();
-        let permit = self.budget.reserve(room).await;
-        let pull = async |(link, pull): &(Link, Pull)| -> Result<Bytes, NotMoved> {
-            let (reply, bytes) = link.exchange(pull, Vec::new()).await.map_err(not_moved)?;
-            reply.map(|()| bytes)
-        };
-        Ok((try_join_all(pulls.iter().map(pull)).await?, permit))
-    }
-
-    async fn on_pull(
-        self: Arc<Self>,
-        Incoming { request, .. }: Incoming<Pull>,
-    ) -> Answer<Result<(), NotMoved>> {
-        match self.pull_from_ranks(&request).await {
-            Ok((bulk, permit)) => {
-                Answer { reply: Ok(()), bulk, checksum: None, permit: Some(permit) }
-            }
+    async fn on_pull(self: Arc<Self>, asked: Incoming<Pull>) -> Answer<Result<(), NotMoved>> {
+        match self.fill_parcel(&asked.request.0).await {
+            Ok(parcel) => Answer::with_bulk(Ok(()), parcel.freeze()),
             Err(refusal) => Err(refusal).into(),
         }
     }
-}
 
-/// What it means for an aggregator that a request to a rank got no reply.
-fn not_moved(error: LinkError) -> NotMoved {
-    match error {
-        LinkError::NoMemory(error) | LinkError::PeerHasNoMemory(error) => error.into(),
-        _ => Stale.into(),
+    async fn fill_parcel(&self, share: &Share) -> Result<Buffer, NotMoved> {
+        let length = share.length as usize;
+        // Any other byte of the buffer would be what its last user left there.
+        if share.bytes() != length {
+            return Err(Stale.into());
+        }
+        let room = self.memory.parcels.reserve(Buffer::footprint(length)).await;
+        let parcel = self.buffer(length, Some(share))?.holding(room);
+        self.take_share(share, parcel).await
     }
 }
 
@@ -144,28 +106,17 @@ impl LocalNode for Leader {
         Ok(Listed::Changed(lists.version(), listing))
     }
 
-    async fn pull(&self, request: Pull) -> Result<Bytes, NotMoved> {
-        let (parts, _room) = self.pull_from_ranks(&request).await?;
-        if let [only] = &parts[..] {
-            return Ok(only.clone());
-        }
-        let mut parcel = Buffer::new(parts.iter().map(Bytes::len).sum())?;
-        parts.iter().fold(0, |start, part| {
-            parcel[start..][..part.len()].copy_from_slice(part);
-            start + part.len()
-        });
-        Ok(parcel.freeze())
+    fn buffer(&self, length: usize, share: Option<&Share>) -> Result<Buffer, NoMemory> {
+        let in_slot = share.filter(|share| !share.has_tiny_places(self.context.cluster.stripe));
+        self.memory.arena.buffer(length, in_slot.map_or(0, Share::bytes))
     }
 
-    async fn deliver(&self, Deliver(request): Deliver, mut bytes: Bytes) -> Result<(), NotMoved> {
-        if request.length()? != bytes.len() {
-            return Err(Stale.into());
-        }
-        let deliveries = self.split(&request)?.into_iter().map(|(link, pull)| {
-            let bytes = bytes.split_to(pull.ranks[0].bytes as usize);
-            async move { link.exchange(&Deliver(pull), vec![bytes]).await.map_err(not_moved)?.0 }
-        });
-        try_join_all(deliveries).await.map(drop)
+    async fn take(&self, share: Share, buffer: Buffer) -> Result<Buffer, NotMoved> {
+        self.take_share(&share, buffer).await
+    }
+
+    async fn give(&self, share: Share, bytes: Bytes) -> Result<(), NotMoved> {
+        self.give_share(&share, bytes).await
     }
 
     async fn paint(
@@ -174,51 +125,22 @@ impl LocalNode for Leader {
         request: PaintRank,
         bytes: Vec<Bytes>,
     ) -> Result<(), NotMoved> {
-        let link = self
-            .state
-            .read(|state| state.ranks.get(&rank).filter(|_| state.is_in(request.attempt)).cloned());
-        link.ok_or(Stale)?.exchange(&request, bytes).await.map_err(not_moved)?.0
+        let link = self.link_to(rank, request.attempt)?;
+        link.exchange(&request, bytes).await.map_err(not_moved)?.0
     }
 
-    async fn clear(&self, attempt: AttemptId, pass: Pass) -> Result<u64, Stale> {
+    async fn clear(&self, attempt: AttemptId, pass: Pass) -> Result<u64, NotMoved> {
         let links = self.state.read(|state| state.is_in(attempt).then(|| state.rank_links()));
         let clear = |link: Link| async move {
             let mut request = ClearRank { attempt, pass, from: 0 };
             let mut cleared = 0;
-            while let (bytes @ 1.., next) = link.call(&request).await.unwrap_or(Err(Stale))? {
+            while let (bytes @ 1.., next) = link.call(&request).await.map_err(not_moved)?? {
                 cleared += bytes;
                 request.from = next;
             }
-            Ok::<u64, Stale>(cleared)
+            Ok::<u64, NotMoved>(cleared)
         };
         Ok(try_join_all(links.ok_or(Stale)?.into_iter().map(clear)).await?.into_iter().sum())
-    }
-
-    fn shared_buffer(&self, length: usize) -> Option<(Buffer, SlotGuard)> {
-        // In a memory group a small task runs without a permit, so it must not take a slot, which
-        // is much larger than the task needs.
-        let is_small = length as u64 <= self.context.cluster.stripe / 2;
-        if is_small && self.settings.memory_group.is_some() {
-            return None;
-        }
-        let take_from = |arena: &Arena| {
-            let buffer = arena.try_buffer(length)?;
-            arena.slot_guard(&buffer).map(|slot_guard| (buffer, slot_guard))
-        };
-        let are_ranks_filling = !self.fillers.lock().busy.is_empty();
-        take_from(&self.arenas.own).or_else(|| {
-            (are_ranks_filling && self.has_spare_fillers())
-                .then(|| take_from(&self.arenas.filled))?
-        })
-    }
-
-    async fn copy_shared(
-        &self,
-        map: WindowMap,
-        direction: Direction,
-        slot_guard: SlotGuard,
-    ) -> Result<CopyResult, Stale> {
-        self.have_ranks_copy(map, direction, Some(slot_guard)).await
     }
 
     fn crew(&self, attempt: AttemptId) -> Result<Crew, Stale> {
@@ -226,8 +148,7 @@ impl LocalNode for Leader {
     }
 
     fn release_idle_memory(&self) {
-        sheaf_net::release_buffers();
-        self.arenas.release();
+        self.memory.release();
     }
 
     async fn run_strand(&self, rank: Rank, request: &RunStrand) -> TaskResult {
@@ -238,23 +159,22 @@ impl LocalNode for Leader {
         self.ask_rank(rank, &StrandProgress(id)).await.unwrap_or(0)
     }
 
-    fn has_spare_fillers(&self) -> bool {
-        const USUAL_WINDOWS: usize = 9;
-        // With other nodes, the leader needs that memory for their parcels and slots.
-        let is_alone = self.state.read(|state| state.ranks.len() == self.settings.size as usize);
-        is_alone && self.fillers.lock().ranks.len() > USUAL_WINDOWS
+    fn fillers(&self) -> usize {
+        self.fillers.lock().ranks.len()
     }
 
-    fn has_idle_filler(&self) -> bool {
-        self.fillers.lock().idle().is_some()
+    fn can_fill(&self, buffer: &Buffer) -> bool {
+        let has_idle_filler = self.fillers.lock().idle().is_some();
+        has_idle_filler && self.memory.arena.name_of(buffer).is_some()
     }
 
-    async fn fill_shared(
+    async fn fill(
         &self,
-        request: FillWindow,
-        slot_guard: SlotGuard,
-    ) -> Result<Option<u64>, Stale> {
-        self.have_rank_fill(request, slot_guard).await
+        attempt: AttemptId,
+        stored: StoredAt,
+        buffer: Buffer,
+    ) -> Result<Filled, Stale> {
+        self.have_rank_fill(attempt, stored, buffer).await
     }
 
     async fn wait_for_memory(&self) -> Box<dyn Send + Sync> {
@@ -262,10 +182,7 @@ impl LocalNode for Leader {
         let (host, timeout) =
             (self.context.host.clone(), timeouts::memory_holder_answer(&self.context.cluster));
         let permits = TransferPermits::new(host, name, timeout);
-        Box::new((
-            ReleaseSlots(self.arenas.clone()),
-            permits.take_or_spare(PermitHolder::Alone).await,
-        ))
+        Box::new(permits.take_or_spare(PermitHolder::Alone).await)
     }
 
     async fn ping_ranks(&self) -> Result<(), Stale> {

@@ -10,25 +10,25 @@
 //! - [`calls`]: carrying out the protocol for each call.
 //! - [`joining`] and [`meeting`]: finding a position in the tree, by the catalog or by a folder.
 //! - [`reconnect`] and [`silence`]: staying in touch with the neighbouring leaders.
-//! - [`exchange`] and [`windows`]: serving piece lists and bytes to aggregators.
+//! - [`exchange`] and [`shares`]: serving piece lists and bytes to aggregators.
 //! - [`crew`]: giving work to the ranks that are waiting in a call.
 //! - [`census`]: counting who holds how much of each cell.
 //! - [`roll_call`]: asking every rank whether it is still waiting for the coordinator.
-//! - [`state`], [`neighbour`] and [`arenas`]: what all of those share.
+//! - [`state`], [`neighbour`] and [`memory`]: what all of those share.
 
-mod arenas;
 mod calls;
 mod census;
 mod crew;
 mod exchange;
 mod joining;
 mod meeting;
+mod memory;
 mod neighbour;
 mod reconnect;
 mod roll_call;
+mod shares;
 mod silence;
 mod state;
 mod tasks;
-mod windows;
 
 pub use self::state::Leader;

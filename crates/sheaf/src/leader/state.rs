@@ -11,11 +11,11 @@ use sheaf_core::plan::Census;
 use sheaf_core::strands::Cores;
 use sheaf_core::tree::{Arrivals, Attendance, ChildId, ChildKind, LeaderEvent, LeaderProtocol};
 use sheaf_core::{AttemptId, NodeId, Rank, RunId, SheafError};
-use sheaf_net::{Budget, Link, Watched};
+use sheaf_net::{Link, Watched};
 
-use super::arenas::Arenas;
 use super::crew::Fillers;
 use super::meeting::Meeting;
+use super::memory::LeaderMemory;
 use super::neighbour::Neighbour;
 use crate::paging::Pages;
 use crate::settings::Settings;
@@ -30,9 +30,7 @@ pub struct Leader {
     pub(super) mistake: Option<SheafError>,
     /// Where leaders find the root.
     pub(super) meeting: Box<dyn Meeting>,
-    /// Limits the bytes that are passing through the leader at a time.
-    pub(super) budget: Budget,
-    pub(super) arenas: Arc<Arenas>,
+    pub(super) memory: LeaderMemory,
     /// They change with every window, and a change of `state` wakes every request that waits.
     pub(super) fillers: Arc<Mutex<Fillers>>,
     pub(super) pages: Arc<Pages>,

@@ -11,19 +11,16 @@ use sheaf_core::message::job::{EdgeId, Node, PingLeader};
 use sheaf_core::tree::LeaderEvent;
 use sheaf_core::{NodeId, SheafError, Status, timeouts};
 use sheaf_net::{
-    Budget, Incoming, Interface, JoinHandle, Link, LinkError, Listener, Router, Service, Watched,
+    Incoming, Interface, JoinHandle, Link, LinkError, Listener, Router, Service, Watched,
 };
 
-use super::arenas::Arenas;
 use super::meeting;
+use super::memory::LeaderMemory;
 use super::neighbour::Neighbour;
 use super::reconnect::{Dialler, NO_SILENCE_LIMIT};
 use super::state::{Leader, LeaderState};
 use crate::paging::Pages;
 use crate::settings::Settings;
-
-/// How many stripes' worth of bytes may be passing through a leader at a time.
-const STRIPES_IN_TRANSIT: usize = 16;
 
 impl Leader {
     /// Starts to lead the ranks that connect to `local`. The task ends when every child is gone.
@@ -51,8 +48,6 @@ impl Leader {
             listening => (listening?, settings.mistake.clone()),
         };
         let (for_leaders, for_aggregators, host) = listening;
-        let room = STRIPES_IN_TRANSIT * context.cluster.stripe as usize;
-        sheaf_net::retain_buffers(room);
         let leader = Arc::new(Self {
             context: Context::new(&host, context.cluster.clone(), context.ledger.clone()),
             settings: settings.clone(),
@@ -63,8 +58,7 @@ impl Leader {
             tree_address: for_leaders.address().to_string(),
             mistake,
             meeting: meeting::open(&host, context.cluster.stripe, &settings.job),
-            budget: Budget::new(room),
-            arenas: Arc::new(Arenas::new(&host, &context.cluster, settings)),
+            memory: LeaderMemory::new(&host, &context.cluster, settings),
             fillers: Arc::default(),
             pages: Pages::new(&context.cluster),
             fetching: Default::default(),

@@ -3,41 +3,34 @@
 //! Only the rank's own process ever touches the buffer, and only under a lock that the call takes
 //! before it returns. So no pause, here or anywhere else, can make a copy land late.
 
+mod batches;
+#[cfg(test)]
+mod failures;
 mod painting;
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use sheaf_core::message::job::{
-    CopyResult, CopyShared, Deliver, Direction, NotMoved, PingRanks, Pull, RankPlaces, RankRanges,
-    RollCall, SharedName, Stale,
-};
+use sheaf_core::message::job::{PingRanks, RollCall, SharedName, Stale};
 use sheaf_core::message::post::Pass;
+use sheaf_core::message::share::{
+    CopyResult, CopyShared, Direction, GivePacket, NotMoved, RankPlaces, TakePacket,
+};
 use sheaf_core::table::Table;
 use sheaf_core::tree::Attendance;
 use sheaf_core::{AttemptId, ByteRange};
 use sheaf_net::{Answer, Budget, Host, Incoming, Router, Service, SharedMemory, Step};
 
-use crate::RankMemory;
-
-/// Tiny, unsorted pieces each miss the processor's cache, so each is prefetched this many pieces
-/// before it is copied.
-const AHEAD: usize = 16;
-
-/// What may be done to the buffer: a save reads it, and a load writes to it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum LoanAccess {
-    Read,
-    Write,
-}
+use self::batches::in_batches;
+use crate::memory::{RankMemory, Source};
 
 struct Loan {
     attempt: AttemptId,
     table: Arc<Table>,
-    memory: Arc<dyn RankMemory>,
-    access: LoanAccess,
+    source: Arc<dyn Source>,
+    /// What may be done to the buffer: a save only takes from it, and a load only gives to it.
+    direction: Direction,
 }
 
 /// Answers the node leader's requests for this rank's bytes.
@@ -46,14 +39,14 @@ pub struct Lender {
     /// Held for reading during each copy, so that a rank with many cores can make several at once.
     loan: RwLock<Option<Loan>>,
     budget: Budget,
-    /// The leader's slots that this rank has mapped so far.
-    slots: Mutex<Vec<SharedMemory>>,
+    /// The leader's memory that this rank has mapped so far.
+    slabs: Mutex<Vec<SharedMemory>>,
     /// The latest pass of which the rank has taken bytes, and its call.
     newest_pass: Mutex<Option<(AttemptId, Pass)>>,
     pub attendance: Mutex<Attendance>,
 }
 
-/// Ends a loan when it is dropped.
+/// Ends a loan when it is dropped, once every copy that has begun has ended.
 pub struct LoanGuard<'a>(&'a Lender);
 
 impl Drop for LoanGuard<'_> {
@@ -70,7 +63,7 @@ impl Lender {
             host: host.clone(),
             loan: RwLock::default(),
             budget: Budget::new(room),
-            slots: Mutex::default(),
+            slabs: Mutex::default(),
             newest_pass: Mutex::default(),
             attendance: Mutex::default(),
         })
@@ -79,11 +72,11 @@ impl Lender {
     /// Answers the requests for this rank's bytes, and whatever `other` does.
     pub fn service(self: &Arc<Self>, other: &Service) -> Service {
         Router::new(self.clone())
-            .on(Self::pull)
-            .on(Self::deliver)
+            .on(Self::on_take_packet)
+            .on(Self::on_give_packet)
             .on(Self::paint)
             .on(Self::clear)
-            .on(Self::copy_shared)
+            .on(Self::on_copy_shared)
             .on(Self::ping)
             .on(Self::answer_roll_call)
             .including(other)
@@ -95,89 +88,93 @@ impl Lender {
         &self,
         attempt: AttemptId,
         table: Arc<Table>,
-        memory: Arc<dyn RankMemory>,
-        access: LoanAccess,
+        source: Arc<dyn Source>,
+        direction: Direction,
     ) -> LoanGuard<'_> {
-        *self.loan.write() = Some(Loan { attempt, table, memory, access });
+        *self.loan.write() = Some(Loan { attempt, table, source, direction });
         LoanGuard(self)
     }
 
-    async fn pull(
+    /// Fills `places` with all that the rank holds of `range`, in a save.
+    pub fn take<'a>(
+        &self,
+        attempt: AttemptId,
+        range: ByteRange,
+        places: impl IntoIterator<Item = &'a mut [u8]>,
+    ) -> Result<(), NotMoved> {
+        self.with_loan(attempt, Direction::Take, |Loan { table, source, .. }| {
+            in_batches(table, [range], places, |batch| source.take(batch))
+        })
+    }
+
+    /// The reverse of [`Self::take`], in a load.
+    pub fn give<'a>(
+        &self,
+        attempt: AttemptId,
+        ranges: impl IntoIterator<Item = ByteRange>,
+        places: impl IntoIterator<Item = &'a [u8]>,
+    ) -> Result<(), NotMoved> {
+        self.with_loan(attempt, Direction::Give, |Loan { table, source, .. }| {
+            in_batches(table, ranges, places, |batch| source.give(batch))
+        })
+    }
+
+    fn with_loan(
+        &self,
+        attempt: AttemptId,
+        direction: Direction,
+        copy: impl FnOnce(&Loan) -> Result<(), NotMoved>,
+    ) -> Result<(), NotMoved> {
+        let loan = self.loan.read();
+        let is_for = |loan: &&Loan| loan.attempt == attempt && loan.direction == direction;
+        copy(loan.as_ref().filter(is_for).ok_or(Stale)?)
+    }
+
+    async fn on_take_packet(
         self: Arc<Self>,
-        Incoming { request, .. }: Incoming<Pull>,
+        asked: Incoming<TakePacket>,
     ) -> Answer<Result<(), NotMoved>> {
-        match self.pack(&request).await {
+        match self.pack(asked.request).await {
             Ok(bytes) => Answer::with_bulk(Ok(()), bytes),
             Err(refusal) => Err(refusal).into(),
         }
     }
 
-    async fn pack(&self, request: &Pull) -> Result<Bytes, NotMoved> {
-        let mut bytes = self.budget.buffer(request.length()?).await?;
+    async fn pack(&self, TakePacket { attempt, ranges }: TakePacket) -> Result<Bytes, NotMoved> {
+        let mut packet = self.budget.buffer(ranges.bytes as usize).await?;
         self.host.step(Step::RankCopying).await;
-        self.copy(
-            request.attempt,
-            request.ranks.iter().map(range_and_length),
-            LoanAccess::Read,
-            |memory, position, range| {
-                memory.read(position, &mut bytes[range]);
-            },
-        )?;
-        Ok(bytes.freeze())
+        self.take(attempt, ranges.range, [&mut packet[..]])?;
+        Ok(packet.freeze())
     }
 
-    async fn deliver(
-        self: Arc<Self>,
-        Incoming { request, bulk, .. }: Incoming<Deliver>,
-    ) -> Result<(), NotMoved> {
-        if request.0.length()? != bulk.len() {
+    async fn on_give_packet(self: Arc<Self>, asked: Incoming<GivePacket>) -> Result<(), NotMoved> {
+        let GivePacket(TakePacket { attempt, ranges }) = asked.request;
+        if ranges.bytes as usize != asked.bulk.len() {
             return Err(Stale.into());
         }
         self.host.step(Step::RankCopying).await;
-        self.copy(
-            request.0.attempt,
-            request.0.ranks.iter().map(range_and_length),
-            LoanAccess::Write,
-            |memory, position, range| memory.write(position, &bulk[range]),
-        )?;
-        Ok(())
+        self.give(attempt, [ranges.range], [&asked.bulk[..]])
     }
 
-    async fn copy_shared(
+    async fn on_copy_shared(
         self: Arc<Self>,
-        Incoming { request, .. }: Incoming<CopyShared>,
-    ) -> Result<CopyResult, Stale> {
-        let CopyShared { attempt, direction, memory, rank_places } = request;
+        asked: Incoming<CopyShared>,
+    ) -> Result<CopyResult, NotMoved> {
+        let CopyShared { attempt, direction, slot, rank_places } = asked.request;
         let RankPlaces { ranges, places } = rank_places;
-        if places.bytes() != u64::from(ranges.bytes) || places.hull().end > memory.length.into() {
-            return Err(Stale);
-        }
-        let Some(mut window) = self.map(memory) else { return Ok(CopyResult::Unavailable) };
+        let Some(mut slab) = self.map(slot.memory) else { return Ok(CopyResult::Unavailable) };
         self.host.step(Step::RankCopying).await;
-        let access =
-            if direction == Direction::ToWindow { LoanAccess::Read } else { LoanAccess::Write };
-        let (mut places, mut place) = (places.iter(), ByteRange::default());
-        self.copy(attempt, [range_and_length(&ranges)], access, |memory, position, packed| {
-            // A piece may span several places, and a place several pieces.
-            let mut rest = ByteRange::at(position, packed.len() as u64);
-            while !rest.is_empty() {
-                if place.is_empty() {
-                    place = places.next().expect("the places have as many bytes as the ranges");
+        let start = slot.start as usize;
+        #[allow(unsafe_code)]
+        // SAFETY: the leader has lent these places to this rank until it answers.
+        unsafe {
+            match direction {
+                Direction::Take => {
+                    self.take(attempt, ranges.range, slab.places_mut(start, &places))
                 }
-                let now = ByteRange::at(place.start, place.len().min(rest.len()));
-                #[allow(unsafe_code)]
-                // SAFETY: the leader has lent these places to this rank until it answers.
-                unsafe {
-                    match access {
-                        LoanAccess::Read => {
-                            memory.read(rest.start, window.bytes_mut(now.indices()))
-                        }
-                        LoanAccess::Write => memory.write(rest.start, window.bytes(now.indices())),
-                    }
-                }
-                (place.start, rest.start) = (now.end, rest.start + now.len());
-            }
-        })?;
+                Direction::Give => self.give(attempt, [ranges.range], slab.places(start, &places)),
+            }?
+        }
         Ok(CopyResult::Copied)
     }
 
@@ -190,31 +187,11 @@ impl Lender {
             .ok_or(Stale)
     }
 
-    /// Fills `packed` with all that the rank holds of `range`, in a save.
-    pub fn take(
-        &self,
-        attempt: AttemptId,
-        range: ByteRange,
-        packed: &mut [u8],
-    ) -> Result<(), Stale> {
-        let wanted = [(range, packed.len())];
-        self.copy(attempt, wanted, LoanAccess::Read, |memory, position, range| {
-            memory.read(position, &mut packed[range]);
-        })
-    }
-
-    /// The reverse of [`Self::take`], in a load.
-    pub fn give(&self, attempt: AttemptId, range: ByteRange, packed: &[u8]) -> Result<(), Stale> {
-        self.copy(attempt, [(range, packed.len())], LoanAccess::Write, |memory, position, range| {
-            memory.write_past_cache(position, &packed[range]);
-        })
-    }
-
-    /// One of the leader's slots.
+    /// One of the leader's slabs.
     pub fn map(&self, name: SharedName) -> Option<SharedMemory> {
-        let mut slots = self.slots.lock();
-        let known = slots.iter().find(|slot| slot.name() == name).cloned();
-        known.or_else(|| self.host.map_shared(name).inspect(|slot| slots.push(slot.clone())))
+        let mut slabs = self.slabs.lock();
+        let known = slabs.iter().find(|slab| slab.name() == name).cloned();
+        known.or_else(|| self.host.map_shared(name).inspect(|slab| slabs.push(slab.clone())))
     }
 
     async fn ping(self: Arc<Self>, _: Incoming<PingRanks>) -> Result<(), Stale> {
@@ -224,41 +201,6 @@ impl Lender {
     async fn answer_roll_call(self: Arc<Self>, asked: Incoming<RollCall>) -> Result<(), Stale> {
         self.attendance.lock().answer(asked.request)
     }
-
-    /// Gives `copy` each position in memory, and the range of the message that goes with it.
-    fn copy(
-        &self,
-        attempt: AttemptId,
-        wanted: impl IntoIterator<Item = (ByteRange, usize)>,
-        access: LoanAccess,
-        mut copy: impl FnMut(&dyn RankMemory, u64, Range<usize>),
-    ) -> Result<(), Stale> {
-        let loan = self.loan.read();
-        let is_for = |loan: &&Loan| loan.attempt == attempt && loan.access == access;
-        let Loan { table, memory, .. } = loan.as_ref().filter(is_for).ok_or(Stale)?;
-        let mut next = 0;
-        for (range, bytes) in wanted {
-            let end = next + bytes;
-            let mut ahead = table.within(range).skip(AHEAD);
-            for placed in table.within(range) {
-                ahead.next().inspect(|soon| memory.anticipate(soon.position));
-                let length = placed.range.len() as usize;
-                if length > end - next {
-                    return Err(Stale);
-                }
-                copy(&**memory, placed.position, next..next + length);
-                next += length;
-            }
-            if next != end {
-                return Err(Stale);
-            }
-        }
-        Ok(())
-    }
-}
-
-fn range_and_length(ranges: &RankRanges) -> (ByteRange, usize) {
-    (ranges.range, ranges.bytes as usize)
 }
 
 /// Completes a read in which pieces overlap, by copying each such byte to its other places.

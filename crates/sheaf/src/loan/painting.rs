@@ -5,12 +5,13 @@
 
 use std::sync::Arc;
 
-use sheaf_core::message::job::{NotMoved, Stale};
+use sheaf_core::message::job::Stale;
 use sheaf_core::message::post::{ClearRank, PaintRank, Pass};
+use sheaf_core::message::share::NotMoved;
 use sheaf_core::{AttemptId, ByteRange, MAX_FILE_SIZE};
 use sheaf_net::{Incoming, Step};
 
-use super::{Lender, LoanAccess};
+use super::Lender;
 
 /// The most that one request clears, in units of the lender's budget. The rank answers no ping meanwhile.
 const BUDGETS_CLEARED: u64 = 16;
@@ -29,12 +30,8 @@ impl Lender {
         self.host.step(Step::RankCopying).await;
         for stroke in strokes {
             let bytes = bulk.split_to(stroke.extents.bytes() as usize);
-            let wanted = stroke.extents.iter().map(with_length);
-            self.in_pass(attempt, stroke.pass, || {
-                self.copy(attempt, wanted, LoanAccess::Write, |memory, position, range| {
-                    memory.write(position, &bytes[range]);
-                })
-            })?;
+            let give = || self.give(attempt, stroke.extents.iter(), [&bytes[..]]);
+            self.in_pass(attempt, stroke.pass, give)?;
         }
         Ok(())
     }
@@ -42,20 +39,15 @@ impl Lender {
     pub(super) async fn clear(
         self: Arc<Self>,
         Incoming { request: ClearRank { attempt, pass, from }, .. }: Incoming<ClearRank>,
-    ) -> Result<(u64, u64), Stale> {
+    ) -> Result<(u64, u64), NotMoved> {
         self.host.step(Step::RankCopying).await;
         let rest = ByteRange::new(from, MAX_FILE_SIZE);
         let most = BUDGETS_CLEARED * self.budget.total() as u64;
         let extents = self.table(attempt)?.first_extents(rest, most, MAX_CLEARED_PIECES);
-        let wanted = extents.iter().map(with_length);
-        self.in_pass(attempt, pass, || {
-            self.copy(attempt, wanted, LoanAccess::Write, |memory, position, range| {
-                for done in (0..range.len()).step_by(ZEROS.len()) {
-                    let length = ZEROS.len().min(range.len() - done);
-                    memory.write(position + done as u64, &ZEROS[..length]);
-                }
-            })
-        })?;
+        let length = extents.bytes() as usize;
+        let zeros_from = |start: usize| &ZEROS[..ZEROS.len().min(length - start)];
+        let zeros = (0..length).step_by(ZEROS.len()).map(zeros_from);
+        self.in_pass(attempt, pass, || self.give(attempt, extents.iter(), zeros))?;
         Ok((extents.bytes(), extents.hull().end))
     }
 
@@ -64,8 +56,8 @@ impl Lender {
         &self,
         attempt: AttemptId,
         pass: Pass,
-        write: impl FnOnce() -> Result<(), Stale>,
-    ) -> Result<(), Stale> {
+        write: impl FnOnce() -> Result<(), NotMoved>,
+    ) -> Result<(), NotMoved> {
         // The lock is held while writing, or a paused thread could still write after a later pass.
         let mut newest = self.newest_pass.lock();
         // A request of another call must not make the rank forget this one's pass.
@@ -76,8 +68,4 @@ impl Lender {
         *newest = Some((attempt, pass));
         write()
     }
-}
-
-fn with_length(range: ByteRange) -> (ByteRange, usize) {
-    (range, range.len() as usize)
 }

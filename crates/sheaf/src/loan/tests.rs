@@ -1,7 +1,9 @@
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use sheaf_core::message::post::{ClearRank, PaintRank, Stroke};
+use sheaf_core::message::share::RankRanges;
 use sheaf_core::table::Overlaps;
 use sheaf_core::{Call, Piece, Rank, RunId};
 use sheaf_net::testing::TestMachine;
@@ -25,9 +27,9 @@ fn table(pieces: &[(u64, u64)]) -> Table {
     Table::of_buffer(&pieces, 100, Overlaps::Allow).unwrap()
 }
 
-fn wanted(attempt: AttemptId, range: Range<u64>, bytes: u32) -> Pull {
+fn wanted(attempt: AttemptId, range: Range<u64>, bytes: u32) -> TakePacket {
     let range = ByteRange::new(range.start, range.end);
-    Pull { attempt, ranks: vec![RankRanges { rank: Rank(0), range, bytes }] }
+    TakePacket { attempt, ranges: RankRanges { rank: Rank(0), range, bytes } }
 }
 
 impl Rig {
@@ -46,24 +48,25 @@ impl Rig {
         Self { machine, lender, memory: Arc::new(Mutex::new(b"klmnab".into())), link }
     }
 
-    fn lend(&self, access: LoanAccess) -> LoanGuard<'_> {
-        self.lender.lend(ATTEMPT, Arc::new(table(&[(10, 4), (0, 2)])), self.memory.clone(), access)
+    fn lend(&self, direction: Direction) -> LoanGuard<'_> {
+        let source = Arc::new(self.memory.clone() as Arc<dyn RankMemory>);
+        self.lender.lend(ATTEMPT, Arc::new(table(&[(10, 4), (0, 2)])), source, direction)
     }
 
-    async fn pull(&self, request: Pull) -> Result<Bytes, NotMoved> {
+    async fn pull(&self, request: TakePacket) -> Result<Bytes, NotMoved> {
         let (reply, bytes) = self.link.exchange(&request, Vec::new()).await.unwrap();
         reply.map(|()| bytes)
     }
 
-    async fn deliver(&self, request: Pull, bytes: &'static str) -> Result<(), NotMoved> {
-        self.link.exchange(&Deliver(request), vec![Bytes::from(bytes)]).await.unwrap().0
+    async fn deliver(&self, request: TakePacket, bytes: &'static str) -> Result<(), NotMoved> {
+        self.link.exchange(&GivePacket(request), vec![Bytes::from(bytes)]).await.unwrap().0
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_save_gives_its_bytes_in_file_order_and_cannot_be_written_to() {
     let rig = Rig::new().await;
-    let _loan = rig.lend(LoanAccess::Read);
+    let _loan = rig.lend(Direction::Take);
     assert_eq!(rig.pull(wanted(ATTEMPT, 1..12, 3)).await.unwrap(), "bkl");
     assert_eq!(rig.deliver(wanted(ATTEMPT, 1..12, 3), "XYZ").await, Err(Stale.into()));
     assert_eq!(*rig.memory.lock(), b"klmnab");
@@ -72,7 +75,7 @@ async fn a_save_gives_its_bytes_in_file_order_and_cannot_be_written_to() {
 #[tokio::test(start_paused = true)]
 async fn a_load_puts_each_byte_in_its_place_and_cannot_be_read() {
     let rig = Rig::new().await;
-    let _loan = rig.lend(LoanAccess::Write);
+    let _loan = rig.lend(Direction::Give);
     assert_eq!(rig.deliver(wanted(ATTEMPT, 1..12, 3), "XYZ").await, Ok(()));
     assert_eq!(*rig.memory.lock(), b"YZmnaX");
     assert_eq!(rig.pull(wanted(ATTEMPT, 1..12, 3)).await, Err(Stale.into()));
@@ -81,7 +84,7 @@ async fn a_load_puts_each_byte_in_its_place_and_cannot_be_read() {
 #[tokio::test(start_paused = true)]
 async fn a_request_for_another_attempt_or_with_the_wrong_length_is_stale() {
     let rig = Rig::new().await;
-    let _loan = rig.lend(LoanAccess::Read);
+    let _loan = rig.lend(Direction::Take);
     let earlier = AttemptId { call: Call(0), ..ATTEMPT };
     for request in [wanted(earlier, 0..2, 2), wanted(ATTEMPT, 0..2, 1), wanted(ATTEMPT, 0..2, 3)] {
         assert_eq!(rig.pull(request).await, Err(Stale.into()));
@@ -93,7 +96,7 @@ async fn a_request_for_another_attempt_or_with_the_wrong_length_is_stale() {
 #[tokio::test(start_paused = true)]
 async fn a_copy_that_was_paused_until_its_call_had_returned_touches_nothing() {
     let rig = Rig::new().await;
-    let loan = rig.lend(LoanAccess::Write);
+    let loan = rig.lend(Direction::Give);
     rig.machine.held.update(|held| *held = Some(Step::RankCopying));
     let return_from_the_call = async {
         tokio::time::sleep(Duration::from_secs(1)).await;
@@ -116,7 +119,7 @@ fn bytes_that_a_read_asks_for_twice_are_copied_to_their_second_place() {
 #[tokio::test(start_paused = true)]
 async fn late_bytes_of_an_earlier_pass_do_not_cover_those_of_a_later_one() {
     let rig = Rig::new().await;
-    let _loan = rig.lend(LoanAccess::Write);
+    let _loan = rig.lend(Direction::Give);
     let paint = async |attempt, pass, start, bytes: &'static str| {
         let extents = [ByteRange::at(start, bytes.len() as u64)].into_iter().collect();
         let request = PaintRank { attempt, strokes: vec![Stroke { pass: Pass(pass), extents }] };

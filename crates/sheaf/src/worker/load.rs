@@ -6,17 +6,18 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use sheaf_aggregator::Pipeline;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Segment};
-use sheaf_core::message::aggregator::{Done, TaskResult};
+use sheaf_core::message::aggregator::{AggregatorError, Done};
 use sheaf_core::{ByteRange, SheafError, Status};
 use sheaf_net::Step;
 use sheaf_store::SegmentReader;
 
 use super::RunningStrand;
 
-fn other_bytes() -> SheafError {
-    Status::Invalid.because("the segments hold other bytes than it asks for")
+fn other_bytes() -> AggregatorError {
+    Status::Invalid.because("the segments hold other bytes than it asks for").into()
 }
 
 impl RunningStrand {
@@ -24,14 +25,13 @@ impl RunningStrand {
         self: Arc<Self>,
         reader: Arc<dyn SegmentReader>,
         segments: &[Arc<Segment>],
-    ) -> TaskResult {
+    ) -> Result<Done, AggregatorError> {
         let mut rest = self.range;
         for segment in segments {
             let entries = reader.entries(segment).await?;
             let first = entries.first().ok_or_else(other_bytes)?;
-            let is_copied = reader.is_copied(&first.data).await;
-            let window = self.window_bytes(is_copied);
-            let mut windows = Vec::new();
+            let (overlap, window) = self.pace(reader.is_copied(&first.data).await);
+            let mut pipeline = Pipeline::new(&self.host, overlap);
             for entry in entries.into_iter().map(Arc::new) {
                 let extents: Extents = entry.extents.within(self.range).collect();
                 let hull = extents.hull();
@@ -44,12 +44,13 @@ impl RunningStrand {
                 let end = first + extents.bytes();
                 for start in (first..end).step_by(window as usize) {
                     let span = ByteRange::new(start, end.min(start + window));
-                    windows.push(self.clone().load_window(reader.clone(), entry.clone(), span));
+                    let stages = self.clone().load_window(reader.clone(), entry.clone(), span);
+                    pipeline.push(stages).await?;
                 }
             }
-            self.move_windows(windows, is_copied).await?;
+            pipeline.drain().await?;
         }
-        if self.has_bytes_in(rest) {
+        if self.table.within(rest).next().is_some() {
             return Err(other_bytes());
         }
         let mut done = Done { bytes: self.moved.load(Relaxed), ..Done::default() };
@@ -62,16 +63,14 @@ impl RunningStrand {
         reader: Arc<dyn SegmentReader>,
         entry: Arc<Entry>,
         span: ByteRange,
-    ) -> Result<(), SheafError> {
+    ) -> Result<(), AggregatorError> {
         let chunks = reader.read_entry(&entry, span, None).await?;
         self.host.step(Step::WindowFilled).await;
         self.host.step(Step::RankCopying).await;
-        let mut packed = ByteRange::at(span.start, 0);
-        for chunk in chunks.iter().filter(|chunk| !chunk.is_empty()) {
-            packed = ByteRange::at(packed.end, chunk.len() as u64);
-            self.lender.give(self.id.attempt, entry.extents.unpack(packed), chunk)?;
-            self.moved.fetch_add(packed.len(), Relaxed);
-        }
+        let range = entry.extents.unpack(span);
+        let places = chunks.iter().map(|chunk| &chunk[..]);
+        self.lender.give(self.id.attempt, [range], places).map_err(SheafError::from)?;
+        self.moved.fetch_add(span.len(), Relaxed);
         Ok(())
     }
 }

@@ -6,24 +6,27 @@
 
 mod load;
 mod save;
-mod strand;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use sheaf_core::message::aggregator::TaskResult;
+use sheaf_aggregator::Overlap;
+use sheaf_core::message::aggregator::{AggregatorError, TaskResult};
 use sheaf_core::message::job::Stale;
 use sheaf_core::message::rank::{FillWindow, RunStrand, StrandProgress, StrandWork};
-use sheaf_core::strands::servers_checksum;
-use sheaf_core::{AttemptId, Cluster, ObjectId, SheafError};
+use sheaf_core::strands::{Room, servers_checksum};
+use sheaf_core::table::Table;
+use sheaf_core::{AttemptId, ByteRange, Cluster, ObjectId, SheafError};
 use sheaf_net::{ExtraBuffers, Host, Incoming, Router, Service};
 use sheaf_store::{Folder, SegmentReader, Servers, WriteOptions, open_storage};
 
-use self::strand::RunningStrand;
 use crate::Format;
 use crate::loan::Lender;
+
+/// A window that the page cache copies has this part of a stripe. See journal/strands.md.
+const COPIED_WINDOWS_A_STRIPE: u64 = 2;
 
 pub struct Worker {
     host: Host,
@@ -31,6 +34,31 @@ pub struct Worker {
     lender: Arc<Lender>,
     strands: Mutex<BTreeMap<ObjectId, Weak<RunningStrand>>>,
     filling: Mutex<Option<Arc<Filling>>>,
+}
+
+/// What the windows of one strand share.
+struct RunningStrand {
+    host: Host,
+    cluster: Arc<Cluster>,
+    lender: Arc<Lender>,
+    table: Arc<Table>,
+    id: ObjectId,
+    range: ByteRange,
+    room: Room,
+    moved: AtomicU64,
+    _buffers: ExtraBuffers,
+}
+
+impl RunningStrand {
+    /// How its windows follow each other, and the most bytes in each. If the file `is_copied` through the
+    /// page cache, they are small enough for a core's cache. Otherwise they fill the strand's room.
+    fn pace(&self, is_copied: bool) -> (Overlap, u64) {
+        let most = u64::from(self.room.window);
+        match is_copied {
+            true => (Overlap::InTurn, most.min(self.cluster.stripe / COPIED_WINDOWS_A_STRIPE)),
+            false => (Overlap::AtMost(self.room.windows as usize), most),
+        }
+    }
 }
 
 /// What is kept from one window that the rank fills to the next, until the call ends.
@@ -92,7 +120,7 @@ impl Worker {
         });
         self.strands.lock().retain(|_, other| other.strong_count() > 0);
         self.strands.lock().insert(id, Arc::downgrade(&strand));
-        match work {
+        let done = match work {
             StrandWork::Save { parity, shared_domains, may_narrow, restarting } => {
                 let format = Format::Segments;
                 let options = WriteOptions {
@@ -110,7 +138,8 @@ impl Worker {
             StrandWork::Load(segments) => {
                 strand.load(storage.task_reader(&dir, avoid, Arc::new(|| false)), &segments).await
             }
-        }
+        };
+        done.map_err(AggregatorError::into_sheaf_error)
     }
 
     /// The cluster, whose file is read again only if the aggregator has other servers.
@@ -130,30 +159,28 @@ impl Worker {
         self: Arc<Self>,
         Incoming { request, .. }: Incoming<FillWindow>,
     ) -> Result<u64, SheafError> {
-        let filling = self.filling_for(&request)?;
-        let mut slot = self.lender.map(request.memory).ok_or(Stale)?;
+        let FillWindow { attempt, slot, stored } = request;
+        let filling = self.filling_for(attempt, &stored.dir)?;
+        let mut slab = self.lender.map(slot.memory).ok_or(Stale)?;
         #[allow(unsafe_code)]
-        // SAFETY: the leader has lent the whole window to this rank until it answers.
-        let window = unsafe { slot.bytes_mut(0..request.wanted.bytes() as usize) };
+        // SAFETY: the leader has lent the whole slot to this rank until it answers.
+        let window = unsafe { slab.bytes_mut(slot.indices()) };
         let before = filling.reader.traffic();
-        sheaf_store::fill_window(&*filling.reader, request, window).await?;
+        sheaf_store::fill_window(&*filling.reader, stored, window).await?;
         Ok(filling.reader.traffic() - before)
     }
 
-    fn filling_for(
-        &self,
-        FillWindow { attempt, dir, .. }: &FillWindow,
-    ) -> Result<Arc<Filling>, Stale> {
+    fn filling_for(&self, attempt: AttemptId, dir: &str) -> Result<Arc<Filling>, Stale> {
         let mut kept = self.filling.lock();
         // Under the lock, or a late request could leave files open after the end of its call.
-        self.lender.table(*attempt)?;
-        if let Some(filling) = kept.as_ref().filter(|it| it.attempt == *attempt && it.dir == *dir) {
+        self.lender.table(attempt)?;
+        if let Some(filling) = kept.as_ref().filter(|it| it.attempt == attempt && it.dir == dir) {
             return Ok(filling.clone());
         }
         let stripe = self.cluster.stripe;
         let filling = Filling {
-            attempt: *attempt,
-            dir: dir.clone(),
+            attempt,
+            dir: dir.into(),
             reader: Folder::of(&self.host, stripe).ok_or(Stale)?.reader(dir),
             _buffers: ExtraBuffers::of(sheaf_store::filling_footprint(stripe)),
         };

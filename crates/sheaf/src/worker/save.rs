@@ -1,59 +1,69 @@
-//! Saving a strand: each window is taken from the buffer, and given to a writer that protects and writes it.
+//! Saving a strand: the windows that a rank cuts from its own table.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use sheaf_core::SheafError;
-use sheaf_core::extents::Extents;
-use sheaf_core::image::Entry;
-use sheaf_core::message::aggregator::{Done, TaskResult};
-use sheaf_core::window::{IndexRoom, Limits};
+use futures::FutureExt;
+use sheaf_aggregator::{CutWindow, Feed, Saving};
+use sheaf_core::message::aggregator::{AggregatorError, Done};
+use sheaf_core::window::Limits;
+use sheaf_core::{ByteRange, ObjectId, SheafError};
 use sheaf_net::{Buffer, Step};
-use sheaf_store::{SegmentWriter, Storage, WriteOptions};
+use sheaf_store::{Storage, WriteOptions};
 
 use super::RunningStrand;
+
+struct StrandFeed {
+    strand: Arc<RunningStrand>,
+    /// What is in no window yet.
+    rest: ByteRange,
+    limits: Limits,
+}
+
+impl Feed for StrandFeed {
+    async fn next(&mut self) -> Result<Option<CutWindow>, AggregatorError> {
+        let Limits { bytes, extents: count, .. } = self.limits;
+        let extents = self.strand.table.first_extents(self.rest, bytes, count);
+        if extents.count() == 0 {
+            return Ok(None);
+        }
+        self.rest.start = extents.hull().end;
+        let take = self.strand.clone().take(extents.hull(), extents.bytes());
+        Ok(Some(CutWindow { extents, take: take.boxed() }))
+    }
+}
 
 impl RunningStrand {
     pub(super) async fn save(
         self: Arc<Self>,
         storage: &dyn Storage,
         options: WriteOptions,
-    ) -> TaskResult {
-        let most_extents = Limits::of(&self.cluster).extents;
-        let mut done = Done::default();
-        let mut rest = self.range;
-        let mut object = self.id;
-        while self.has_bytes_in(rest) {
-            let writer = storage.writer(object, options.clone());
-            let is_copied = writer.is_copying().await?;
-            let mut index_room = IndexRoom::of(&self.cluster);
-            let mut windows = Vec::new();
-            while !index_room.is_used_up() && self.has_bytes_in(rest) {
-                let extents =
-                    self.table.first_extents(rest, self.window_bytes(is_copied), most_extents);
-                index_room.take(&extents);
-                rest.start = extents.hull().end;
-                windows.push(self.clone().save_window(writer.clone(), extents));
-            }
-            let entries = self.move_windows(windows, is_copied).await?;
-            done.segments.push(writer.finish(&entries, &[]).await?);
-            done.traffic.storage += writer.traffic();
-            object.serial += 1;
-        }
+    ) -> Result<Done, AggregatorError> {
+        let first = storage.writer(self.id, options.clone());
+        let (overlap, window) = self.pace(first.is_copying().await?);
+        // The first writer's file is open already. It must close with its segment, as the others do.
+        let first = parking_lot::Mutex::new(Some(first));
+        let new_writer = |number| {
+            let object = ObjectId { serial: self.id.serial + number, ..self.id };
+            first.lock().take().unwrap_or_else(|| storage.writer(object, options.clone()))
+        };
+        let saving =
+            Saving { host: &self.host, cluster: &self.cluster, overlap, new_writer: &new_writer };
+        let limits = Limits { bytes: window, ..Limits::of(&self.cluster) };
+        let done =
+            saving.run(StrandFeed { strand: self.clone(), rest: self.range, limits }).await?;
         Ok(Done { bytes: self.moved.load(Relaxed), ..done })
     }
 
-    async fn save_window(
+    async fn take(
         self: Arc<Self>,
-        writer: Arc<dyn SegmentWriter>,
-        extents: Extents,
-    ) -> Result<Entry, SheafError> {
-        let mut packed = Buffer::new(extents.bytes() as usize)?;
+        range: ByteRange,
+        bytes: u64,
+    ) -> Result<Buffer, AggregatorError> {
+        let mut buffer = Buffer::new(bytes as usize)?;
         self.host.step(Step::RankCopying).await;
-        self.lender.take(self.id.attempt, extents.hull(), &mut packed)?;
-        self.host.step(Step::WindowFilled).await;
-        let data = writer.put_window(&extents, packed.freeze()).await?;
-        self.moved.fetch_add(extents.bytes(), Relaxed);
-        Ok(Entry { extents, data })
+        self.lender.take(self.id.attempt, range, [&mut buffer[..]]).map_err(SheafError::from)?;
+        self.moved.fetch_add(bytes, Relaxed);
+        Ok(buffer)
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_core::extents::Extents;
 use sheaf_core::image::Entry;
-use sheaf_core::message::rank::FillWindow;
+use sheaf_core::message::rank::StoredAt;
 use sheaf_core::{ByteRange, SheafError};
 
 use super::{EntryRange, Image, Output, indexes, slices_meeting};
@@ -18,11 +18,12 @@ const READS_A_STRIPE: u64 = 2;
 const READS_AT_ONCE: usize = 4;
 
 impl Image {
-    /// The entries that have the `wanted` bytes, as a [`FillWindow`] names them, unless they are too many.
+    /// Where the `wanted` bytes of the checkpoint in `dir` are, unless that is in too many entries.
     pub async fn entries_with(
         &self,
         wanted: &Extents,
-    ) -> Result<Option<Vec<(Entry, ByteRange)>>, SheafError> {
+        dir: &str,
+    ) -> Result<Option<StoredAt>, SheafError> {
         let mut entries = Vec::new();
         let mut footprint = wanted.footprint();
         for layer in self.manifest.layers.iter().rev() {
@@ -39,7 +40,8 @@ impl Image {
                 }
             }
         }
-        Ok(Some(entries))
+        let is_one_layer = self.depth() == 1;
+        Ok(Some(StoredAt { dir: dir.into(), wanted: wanted.clone(), entries, is_one_layer }))
     }
 }
 
@@ -51,7 +53,7 @@ pub fn filling_footprint(stripe: u64) -> usize {
 /// Fills `window` as [`Image::read`] would.
 pub async fn fill_window(
     reader: &dyn SegmentReader,
-    FillWindow { wanted, entries, is_one_layer, .. }: FillWindow,
+    StoredAt { wanted, entries, is_one_layer, .. }: StoredAt,
     window: &mut [u8],
 ) -> Result<(), SheafError> {
     let step = reader.stripe() / READS_A_STRIPE;

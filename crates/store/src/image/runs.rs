@@ -23,6 +23,34 @@ struct Run {
 }
 
 impl Image {
+    /// Fills `window` as [`Self::read`] would. Bytes that are stored as they are wanted are received straight
+    /// into it. The result may be another buffer.
+    pub async fn read_window(
+        &self,
+        wanted: &Extents,
+        mut window: Buffer,
+        memory: &Budget,
+    ) -> Result<Buffer, SheafError> {
+        let start = window.as_ptr().addr();
+        if let Some((chunks, _permit)) = self.read_runs(wanted, Some(&mut window), memory).await? {
+            let strays = not_in_place(chunks, start);
+            if window.rejoin() {
+                for (position, chunk) in strays {
+                    window[position..][..chunk.len()].copy_from_slice(&chunk);
+                }
+                return Ok(window);
+            }
+        }
+        if window.len() as u64 == wanted.bytes() {
+            self.read(wanted, &mut window, memory).await?;
+            return Ok(window);
+        }
+        // A stripe was rebuilt, and its server's late answer is still landing in the window.
+        let mut other = window.replaced()?;
+        self.read(wanted, &mut other, memory).await?;
+        Ok(other)
+    }
+
     /// The `wanted` bytes in order, and the room that they take, unless they are not a few runs.
     ///
     /// They are received into their places in `window` if that is possible. Those are split off it, and
@@ -66,6 +94,21 @@ impl Image {
         let next = |end, run: &Run| (run.position == end).then(|| end + run.span.len());
         Ok((runs.iter().try_fold(0, next) == Some(wanted.bytes())).then_some(runs))
     }
+}
+
+/// Those of `chunks`, which follow each other from the address `start` on, that lie elsewhere. Each comes
+/// with its position.
+fn not_in_place(chunks: Vec<Bytes>, start: usize) -> Vec<(usize, Bytes)> {
+    let mut strays = Vec::new();
+    let mut position = 0;
+    for chunk in chunks {
+        let next = position + chunk.len();
+        if chunk.as_ptr().addr() != start + position {
+            strays.push((position, chunk));
+        }
+        position = next;
+    }
+    strays
 }
 
 impl EntryRange {

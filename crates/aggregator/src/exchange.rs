@@ -1,0 +1,138 @@
+//! The ranks' end of an aggregator's windows: taking their bytes in a save, and giving them in a load.
+//!
+//! The leader in this process is lent the window itself. Every other node's bytes cross a link, in
+//! *parcels*. If such a node holds the whole window, that is its one parcel, and needs no copy here.
+
+use bytes::Bytes;
+use futures::future::try_join;
+use sheaf_core::memory::{NoMemory, most_in_packet};
+use sheaf_core::message::aggregator::AggregatorError;
+use sheaf_core::message::share::{Deliver, Pull, Share};
+use sheaf_core::window::{Parcel, Window};
+use sheaf_net::{Buffer, Bulk, Permit};
+
+use crate::nodes::wrong_length;
+use crate::pipeline::few_at_a_time;
+use crate::walker::Walker;
+
+impl Walker {
+    /// What the ranks of this process's node hold of `window`, if anything.
+    pub fn home_share(&self, window: &Window) -> Option<Share> {
+        let share = window.share_of(self.home?, self.attempt);
+        (!share.ranks.is_empty()).then_some(share)
+    }
+
+    /// A buffer for `window`. The leader in this process provides it, so that its ranks may map it.
+    pub fn buffer_for(&self, window: &Window, home: Option<&Share>) -> Result<Buffer, NoMemory> {
+        let length = window.extents.bytes() as usize;
+        match self.nodes.own_leader() {
+            Some(leader) => leader.buffer(length, home),
+            None => Buffer::new(length),
+        }
+    }
+
+    /// Every byte of `window`: the gaps from the layers that are compacted, and the rest from the ranks.
+    /// The buffer keeps its `room`, unless the caller does.
+    pub async fn take(
+        &self,
+        window: &Window,
+        room: Option<Permit>,
+    ) -> Result<Buffer, AggregatorError> {
+        let home_share = self.home_share(window);
+        let mut buffer = self.buffer_for(window, home_share.as_ref())?;
+        if let Some(room) = room {
+            buffer = buffer.holding(room);
+        }
+        if let Some((source, share)) = self.whole_parcel(window) {
+            return self.pull(source, share, buffer).await;
+        }
+        let transit = &self.resources.memory.transit;
+        self.image.read_over(&window.gaps, &window.extents, &mut buffer, transit).await?;
+        self.counter.note_progress(window.gaps.bytes());
+        if let (Some(home), Some(share)) = (self.home, home_share) {
+            let bytes = share.bytes();
+            let node = self.holders[home];
+            buffer = self.nodes.ask_local(node, |leader| leader.take(share, buffer)).await?;
+            self.count(node, bytes, 0);
+        }
+        let pull = async |parcel: Parcel| {
+            let packed = transit.buffer(parcel.bytes).await?;
+            let share = Share::packed(self.attempt, &parcel.ranks);
+            Ok((self.pull(parcel.source, share, packed).await?, parcel))
+        };
+        let place = |(packed, parcel): (Buffer, Parcel)| parcel.place(&packed, &mut buffer);
+        few_at_a_time(self.parcels(window).map(pull), place).await?;
+        Ok(buffer)
+    }
+
+    /// Gives the ranks their `bytes` of `window`.
+    pub async fn give(
+        &self,
+        window: &Window,
+        home_share: Option<Share>,
+        bytes: Bytes,
+    ) -> Result<(), AggregatorError> {
+        if let Some((source, share)) = self.whole_parcel(window) {
+            return self.deliver(source, share, bytes).await;
+        }
+        let to_home = async {
+            let (Some(home), Some(share)) = (self.home, home_share) else { return Ok(()) };
+            let given = share.bytes();
+            let node = self.holders[home];
+            self.nodes.ask_local(node, |leader| leader.give(share, bytes.clone())).await?;
+            self.count(node, given, 0);
+            Ok(())
+        };
+        let deliver = async |parcel: Parcel| {
+            let mut packed = self.resources.memory.transit.buffer(parcel.bytes).await?;
+            parcel.gather(&bytes, &mut packed);
+            let share = Share::packed(self.attempt, &parcel.ranks);
+            self.deliver(parcel.source, share, packed.freeze()).await
+        };
+        try_join(to_home, few_at_a_time(self.parcels(window).map(deliver), drop)).await.map(drop)
+    }
+
+    /// The source in another process that holds all of `window`, and its share, if that can be sent.
+    fn whole_parcel(&self, window: &Window) -> Option<(usize, Share)> {
+        let source = window.sole_source().filter(|source| Some(*source) != self.home)?;
+        let share = window.share_of(source, self.attempt);
+        (!share.has_tiny_places(self.resources.cluster.stripe)).then_some((source, share))
+    }
+
+    /// What the other nodes hold of `window`, rank after rank.
+    fn parcels<'a>(&self, window: &'a Window) -> impl Iterator<Item = Parcel> + Send + use<'a> {
+        let limit = most_in_packet(&self.resources.cluster);
+        window.parcels(self.home, limit, self.resources.host.random())
+    }
+
+    /// Has the node of `source` fill all of `buffer`.
+    async fn pull(
+        &self,
+        source: usize,
+        share: Share,
+        mut buffer: Buffer,
+    ) -> Result<Buffer, AggregatorError> {
+        let node = self.holders[source];
+        let length = buffer.len();
+        let bulk = Bulk { reply_into: buffer.split_to(length), ..Bulk::default() };
+        let received = self.nodes.ask(node, Pull(share), bulk).await?.1.len();
+        if received != length || !buffer.rejoin() {
+            return Err(wrong_length(node));
+        }
+        self.count(node, length, 0);
+        Ok(buffer)
+    }
+
+    async fn deliver(
+        &self,
+        source: usize,
+        share: Share,
+        bytes: Bytes,
+    ) -> Result<(), AggregatorError> {
+        let node = self.holders[source];
+        let given = share.bytes();
+        self.nodes.ask(node, Deliver(share), vec![bytes]).await?;
+        self.count(node, given, 0);
+        Ok(())
+    }
+}

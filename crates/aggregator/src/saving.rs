@@ -1,0 +1,89 @@
+//! The stages of a save: each window is *taken* from the ranks, and given to a writer, which protects and
+//! writes it while the next ones are taken.
+//!
+//! A rank runs this for its strand, and an aggregator for its cell. They differ only in their [`Feed`].
+//! Nothing here counts until it is committed.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use sheaf_core::Cluster;
+use sheaf_core::extents::Extents;
+use sheaf_core::image::Entry;
+use sheaf_core::message::aggregator::{AggregatorError, Done};
+use sheaf_core::window::IndexRoom;
+use sheaf_net::{Buffer, Host, Step};
+use sheaf_store::SegmentWriter;
+
+use crate::pipeline::{Overlap, Pipeline};
+
+/// A window that has been cut, and whose bytes have yet to be taken.
+pub struct CutWindow {
+    /// The bytes of the file that it has.
+    pub extents: Extents,
+    /// Fills a buffer with all of those, back to back.
+    pub take: BoxFuture<'static, Result<Buffer, AggregatorError>>,
+}
+
+/// Where the windows of a save come from, in file order.
+pub trait Feed: Send {
+    /// The next window, once there is room for it.
+    fn next(&mut self) -> impl Future<Output = Result<Option<CutWindow>, AggregatorError>> + Send;
+}
+
+/// What the windows of one save share.
+pub struct Saving<'a> {
+    /// Where they run.
+    pub host: &'a Host,
+    /// The cluster.
+    pub cluster: &'a Cluster,
+    /// How they follow each other.
+    pub overlap: Overlap,
+    /// Makes the writer of each segment, counted from zero.
+    pub new_writer: &'a (dyn Fn(u32) -> Arc<dyn SegmentWriter> + Sync),
+}
+
+impl Saving<'_> {
+    /// Stores all the windows of `feed`. Gives the segments, and the bytes that were sent to storage.
+    pub async fn run(&self, mut feed: impl Feed) -> Result<Done, AggregatorError> {
+        let mut done = Done::default();
+        loop {
+            let writer = (self.new_writer)(done.segments.len() as u32);
+            let entries = self.fill_segment(&mut feed, &writer).await?;
+            if entries.is_empty() {
+                return Ok(done);
+            }
+            done.segments.push(writer.finish(&entries, &[]).await?);
+            done.traffic.storage += writer.traffic();
+        }
+    }
+
+    /// Stores windows until the feed ends, or the index is as large as a reader should have to hold.
+    async fn fill_segment(
+        &self,
+        feed: &mut impl Feed,
+        writer: &Arc<dyn SegmentWriter>,
+    ) -> Result<Vec<Entry>, AggregatorError> {
+        let mut pipeline =
+            Pipeline::new(self.host, self.overlap).trusting(writer.windows_on_trust());
+        let mut index_room = IndexRoom::of(self.cluster);
+        while !index_room.is_used_up()
+            && let Some(window) = feed.next().await?
+        {
+            index_room.take(&window.extents);
+            pipeline.push(save_window(self.host.clone(), window, writer.clone())).await?;
+        }
+        pipeline.drain().await
+    }
+}
+
+async fn save_window(
+    host: Host,
+    CutWindow { extents, take }: CutWindow,
+    writer: Arc<dyn SegmentWriter>,
+) -> Result<Entry, AggregatorError> {
+    let buffer = take.await?;
+    host.step(Step::WindowFilled).await;
+    let data = writer.put_window(&extents, buffer.freeze()).await?;
+    Ok(Entry { extents, data })
+}
