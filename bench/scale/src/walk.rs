@@ -38,7 +38,7 @@ impl Walked {
                 Next::Done => return,
                 Next::Window(window) => {
                     self.windows += 1;
-                    for parcel in window.parcels(cluster.stripe as usize / 2, 0) {
+                    for parcel in window.parcels(None, cluster.stripe as usize / 2, 0) {
                         self.pulls += 1;
                         self.bytes += parcel.bytes as u64;
                     }
