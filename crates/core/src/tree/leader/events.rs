@@ -56,7 +56,6 @@ pub enum LeaderEvent<S = SummaryResult> {
 
 /// Something that a leader must do.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
-#[allow(clippy::large_enum_variant, reason = "each action is given once, and none is queued")]
 pub enum LeaderAction<S = SummaryResult> {
     /// No call is in progress. Stop watching for late children.
     AwaitCall,
