@@ -78,6 +78,9 @@ in_both_formats! {
         checkpoints_that_were_gone_back_over_were_never_committed,
         a_number_that_is_used_again_is_another_checkpoint,
         going_back_needs_a_checkpoint_that_is_kept;
+    compression:
+        compressed_saves_are_read_on_every_path,
+        a_series_of_fields_is_restarted_on_either_grid;
     long_lists:
         a_long_list_is_kept_with_each_of_many_checkpoints,
         ranks_that_give_different_long_attributes_save_them_all;

@@ -14,6 +14,7 @@ mod clients;
 mod cluster;
 mod commands;
 mod components;
+mod compression;
 mod copies;
 mod damage;
 mod descriptors;

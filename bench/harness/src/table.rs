@@ -74,7 +74,7 @@ impl Series {
                 writeln!(out, "With {fault}: {seconds:.3} s, which adds {:.3}", seconds - median)?;
             }
             if let Some(report) = timing.report.as_ref().filter(|report| report.shrinkage > 0) {
-                let stored = si(report.bytes.saturating_sub(report.shrinkage));
+                let stored = si(report.stored_bytes());
                 writeln!(out, "In {call}, {} were COMPRESSED to {stored}", si(report.bytes))?;
             }
             if self.machines > 1 {

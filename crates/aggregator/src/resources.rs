@@ -6,8 +6,8 @@ use sheaf_core::message::aggregator::RunTask;
 use sheaf_core::{Cluster, RunId};
 use sheaf_net::Host;
 use sheaf_store::{
-    OthersWait, Reader, SegmentReader, SegmentWriter, Servers, Storage, WriteOptions, Writer,
-    open_storage,
+    Encoder, OthersWait, Reader, SegmentReader, SegmentWriter, Servers, Storage, WriteOptions,
+    Writer, open_storage,
 };
 
 use crate::memory::MemoryBudgets;
@@ -20,6 +20,7 @@ pub struct Resources {
     pub memory: MemoryBudgets,
     /// Which writer this aggregator is, of how many. Writers start at different servers.
     pub writer: (usize, usize),
+    pub encoder: Encoder,
     servers: Arc<Servers>,
     storage: Arc<dyn Storage>,
 }
@@ -33,7 +34,8 @@ impl Resources {
     ) -> Self {
         let servers = Servers::new(host, &cluster, writer.0, writer.1);
         let storage = open_storage(host, &servers);
-        Self { host: host.clone(), cluster, memory, writer, servers, storage }
+        let encoder = Encoder::new(host);
+        Self { host: host.clone(), cluster, memory, writer, encoder, servers, storage }
     }
 
     /// The same resources with the servers that the cluster file has now, if those have changed.

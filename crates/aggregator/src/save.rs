@@ -39,6 +39,7 @@ pub async fn save(
         host: &resources.host,
         cluster: &resources.cluster,
         overlap: Overlap::BY_BUDGET,
+        encoder: resources.encoder.with(request.compression),
         new_writer: &|number| resources.writer(request, first_serial + number),
     };
     let feed = CellFeed { walker: walker.clone(), walk: walker.walk(Overlaps::Refuse) };

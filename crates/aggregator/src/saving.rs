@@ -1,5 +1,5 @@
-//! The stages of a save: each window is *taken* from the ranks, and given to a writer, which protects and
-//! writes it while the next ones are taken.
+//! The stages of a save: each window is *taken* from the ranks, *encoded*, and given to a writer, which
+//! protects and writes it while the next ones are taken.
 //!
 //! A rank runs this for its strand, and an aggregator for its cell. They differ only in their [`Feed`].
 //! Nothing here counts until it is committed.
@@ -13,7 +13,7 @@ use sheaf_core::image::Entry;
 use sheaf_core::message::aggregator::{AggregatorError, Done};
 use sheaf_core::window::IndexRoom;
 use sheaf_net::{Buffer, Host, Step};
-use sheaf_store::SegmentWriter;
+use sheaf_store::{Encoder, SegmentWriter};
 
 use crate::pipeline::{Overlap, Pipeline};
 
@@ -39,6 +39,8 @@ pub struct Saving<'a> {
     pub cluster: &'a Cluster,
     /// How they follow each other.
     pub overlap: Overlap,
+    /// Compresses them, if the save asks for that.
+    pub encoder: Encoder,
     /// Makes the writer of each segment, counted from zero.
     pub new_writer: &'a (dyn Fn(u32) -> Arc<dyn SegmentWriter> + Sync),
 }
@@ -53,7 +55,7 @@ impl Saving<'_> {
             if entries.is_empty() {
                 return Ok(done);
             }
-            done.segments.push(writer.finish(&entries, &[]).await?);
+            done.segments.push(self.encoder.finish(&*writer, &entries).await?);
             done.traffic.storage += writer.traffic();
         }
     }
@@ -71,7 +73,9 @@ impl Saving<'_> {
             && let Some(window) = feed.next().await?
         {
             index_room.take(&window.extents);
-            pipeline.push(save_window(self.host.clone(), window, writer.clone())).await?;
+            let stages =
+                save_window(self.host.clone(), window, self.encoder.clone(), writer.clone());
+            pipeline.push(stages).await?;
         }
         pipeline.drain().await
     }
@@ -80,10 +84,11 @@ impl Saving<'_> {
 async fn save_window(
     host: Host,
     CutWindow { extents, take }: CutWindow,
+    encoder: Encoder,
     writer: Arc<dyn SegmentWriter>,
 ) -> Result<Entry, AggregatorError> {
     let buffer = take.await?;
     host.step(Step::WindowFilled).await;
-    let data = writer.put_window(&extents, buffer.freeze()).await?;
+    let data = encoder.put_window(&*writer, &extents, buffer).await?;
     Ok(Entry { extents, data })
 }

@@ -157,13 +157,19 @@ impl<'a> StrandedTask<'a> {
     }
 
     fn request_for(&self, strand: &Strand) -> RunStrand {
-        let RunTask { parity, may_narrow, .. } = *self.request;
+        let RunTask { parity, may_narrow, compression, .. } = *self.request;
         let (work, dir) = match *self.request.task {
             Task::Save(_) => {
                 let shared_domains = self.request.shared_domains.clone();
                 let restarting = self.request.restarting.clone();
                 (
-                    StrandWork::Save { parity, shared_domains, may_narrow, restarting },
+                    StrandWork::Save {
+                        parity,
+                        shared_domains,
+                        may_narrow,
+                        restarting,
+                        compression,
+                    },
                     &self.request.target,
                 )
             }

@@ -82,6 +82,8 @@ struct ListedCheckpoint {
     number: Checkpoint,
     size: u64,
     declared: u64,
+    /// What the declared bytes take once they are compressed, without parity.
+    stored: u64,
     committed: String,
     report: Report,
     #[serde(flatten, serialize_with = "as_arrays_and_attributes")]
@@ -156,6 +158,7 @@ impl ListedCheckpoint {
             number: kept.number,
             size: kept.size,
             declared: kept.declared,
+            stored: kept.declared.saturating_sub(kept.report.shrinkage),
             committed: humantime::format_rfc3339_seconds(show::date(kept.time)).to_string(),
             report: kept.report.clone(),
             arrays_unreadable: contents.as_ref().err().map(|why| why.message.clone()),
@@ -211,10 +214,11 @@ impl fmt::Display for Listing {
                     Size(checkpoint.size).to_string(),
                     Size(checkpoint.declared).to_string(),
                     checkpoint.committed.clone(),
+                    Size(checkpoint.stored).to_string(),
                 ]
             })
         });
-        show::table(["FILE", "CHECKPOINT", "SIZE", "DECLARED", "COMMITTED"], rows)
+        show::table(["FILE", "CHECKPOINT", "SIZE", "DECLARED", "COMMITTED", "STORED"], rows)
             .fmt(formatter)?;
         for DamagedCheckpoint { reason, .. } in self.files.iter().flat_map(|file| &file.damaged) {
             write!(formatter, "\nWarning: {reason}")?;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use sheaf_core::arrays::Contents;
 use sheaf_core::catalog_log::Policy;
+use sheaf_core::encoded::Compression;
 use sheaf_core::folder::{FilePolicy, Format};
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::numbers::Confirmers;
@@ -62,6 +63,8 @@ pub struct Attempt<'a> {
     /// Set if its checkpoint must have a copy of all that it inherits. Writers share no stripe of
     /// this size.
     pub copies_inherited: Option<u64>,
+    /// What its job's `SHEAF_COMPRESS` says.
+    pub asked_compression: Compression,
     /// The encoded list of arrays that goes with each manifest that it stores. None, unless they are set.
     pub lists: Vec<Bytes>,
     /// The highest epoch that has been granted or written under.
@@ -104,6 +107,7 @@ impl<'a> Attempt<'a> {
             last_read: None,
             target: String::new(),
             copies_inherited: None,
+            asked_compression: Compression::Off,
             lists: Vec::new(),
             yielding,
             last_epoch,
@@ -201,6 +205,11 @@ impl<'a> Attempt<'a> {
     /// The format in which the attempt writes.
     pub fn format(&self) -> Format {
         self.file_policy.map(|policy| policy.format).unwrap_or_default()
+    }
+
+    /// Whether its tasks compress. In a flat image every byte must be at its own offset.
+    pub fn compression(&self) -> Compression {
+        if self.format() == Format::Flat { Compression::Off } else { self.asked_compression }
     }
 
     /// Runs `step` until it succeeds, or its error cannot pass or has lasted too long.

@@ -42,6 +42,14 @@ async fn keep_pinging(context: &Context, tree: &dyn JobTree, retry: RetryPolicy<
     }
 }
 
+/// By how much the `declared` bytes have shrunk in tasks that are `done`. Those also store what they compact.
+fn shrinkage_of(declared: u64, done: &[Done]) -> u64 {
+    let segments = done.iter().flat_map(|done| &done.segments);
+    let plain: u128 = segments.clone().map(|segment| u128::from(segment.bytes)).sum();
+    let shrinkage: u128 = segments.map(|segment| u128::from(segment.shrinkage)).sum();
+    (shrinkage * u128::from(declared) / plain.max(1)) as u64
+}
+
 /// What a run keeps in order to recognise lists of pieces.
 pub struct Fingerprints {
     /// Drawn when the run began, and the same in every call, so that nodes can reuse their census.
@@ -236,8 +244,7 @@ impl<'a> RunningCall<'a> {
         let ahead = self.attempt.context.backend.while_writing(self.attempt.id, &old);
         let (done, ()) = try_join(self.transfer(&tasks, Moves::All), ahead.map(Ok)).await?;
         self.fingerprints.checked = fingerprint;
-        let segments = done.iter().flat_map(|done| &done.segments);
-        self.attempt.report.shrinkage = segments.map(|segment| segment.shrinkage).sum();
+        self.attempt.report.shrinkage = shrinkage_of(self.attempt.report.bytes, &done);
         self.attempt.context.host.step(Step::Written).await;
 
         let saved = tasks.iter().zip(done).filter_map(|(task, done)| Some((task.cell()?, done)));
@@ -283,8 +290,7 @@ impl<'a> RunningCall<'a> {
         self.attempt.report.saved_by = Some(kept.attempt);
         summary.check_size(kept.size)?;
         if summary.bytes == 0 {
-            // Ranks that name the attempt have found the checkpoint before, and have its arrays.
-            if matches!(summary.intent, Intent::Load { saved_by: Some(_), .. }) {
+            if !self.attempt.only_finds {
                 return Ok(Contents::default());
             }
             self.attempt.report.has_list = kept.has_list();

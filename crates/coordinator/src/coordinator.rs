@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use sheaf_core::arrays::SavedReplicas;
+use sheaf_core::encoded::Compression;
 use sheaf_core::fingerprint::FingerprintKey;
 use sheaf_core::message::job::Node;
 use sheaf_core::plan::Domains;
@@ -23,6 +24,7 @@ pub struct Coordinator {
     pool: AggregatorPool,
     silence: Duration,
     domains: Domains,
+    compression: Compression,
     fingerprints: Fingerprints,
     replicas: SavedReplicas,
     /// The wait for a rank in the last call, if the library is to make that call again.
@@ -43,10 +45,16 @@ impl Coordinator {
             pool,
             silence,
             domains,
+            compression: Compression::Off,
             fingerprints,
             replicas: SavedReplicas::default(),
             carried_wait: None,
         }
+    }
+
+    /// The same coordinator, whose saves have this `compression`.
+    pub fn compressing(self, compression: Compression) -> Self {
+        Self { compression, ..self }
     }
 
     /// Brings a call to an outcome that the catalog has recorded.
@@ -62,6 +70,7 @@ impl Coordinator {
         self.pool.dial_all();
         let mut attempt = Attempt::new(&self.context, &self.pool, id, self.silence);
         attempt.report.last_rank = last_rank;
+        attempt.asked_compression = self.compression;
         let every = attempt.lease().every;
         let mut call = RunningCall::new(attempt, tree, self.domains, &mut self.fingerprints);
         let outcome = tokio::select! {
@@ -88,6 +97,7 @@ impl Coordinator {
     async fn follow_cluster_file(&mut self) {
         if let Some(context) = self.context.renewed().await {
             let renewed = Self::new(context, self.pool.nodes(), self.silence, self.domains);
+            let renewed = renewed.compressing(self.compression);
             *self = Self { replicas: std::mem::take(&mut self.replicas), ..renewed };
         }
     }

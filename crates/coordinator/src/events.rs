@@ -33,6 +33,7 @@ fn succeeded(event: &str, attempt: AttemptId, file: &FileName, report: &Report) 
         checkpoint = report.checkpoint.0,
         file_size = report.file_size,
         bytes = report.bytes,
+        shrinkage = report.shrinkage,
         pieces = report.pieces,
         plan_seconds = phases.plan.as_secs_f64(),
         transfer_seconds = phases.transfer.as_secs_f64(),

@@ -20,7 +20,7 @@ pub struct Report {
     pub file_size: u64,
     /// The attempt that saved it. Unlike its number, this never recurs.
     pub saved_by: Option<AttemptId>,
-    /// Its arrays, if the call was a read of no bytes. They are never stored with the report.
+    /// Its arrays, if the call only looked for the checkpoint. They are never stored with the report.
     pub arrays: Contents,
     /// Whether the call has found any [`Self::arrays`] or attributes. A rank that learns the outcome from
     /// the catalog has only this.
@@ -60,6 +60,11 @@ pub struct Report {
 pub type ReportLists = (Contents, Option<Arc<Inventory>>);
 
 impl Report {
+    /// What a save's [bytes](Self::bytes) take in storage, without parity.
+    pub fn stored_bytes(&self) -> u64 {
+        self.bytes.saturating_sub(self.shrinkage)
+    }
+
     /// Leaves it without its lists.
     #[doc(hidden)]
     pub fn take_lists(&mut self) -> ReportLists {

@@ -57,6 +57,7 @@ pub use settings::Settings;
 pub use sheaf_core::arrays::{
     Array, ArrayMetadata, Attributes, Block, Contents, Element, Metadata, Order, Value,
 };
+pub use sheaf_core::encoded::Compression;
 pub use sheaf_core::folder::{FolderOptions, Format};
 pub use sheaf_core::plan::Domains;
 pub use sheaf_core::{Checkpoint, Outcome, Piece, Rank, Report, SheafError, Status};

@@ -6,6 +6,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use sheaf_core::encoded::Compression;
 use sheaf_core::plan::Domains;
 use sheaf_core::{Rank, SheafError, Status, timeouts};
 use sheaf_net::Interface;
@@ -36,6 +37,8 @@ pub struct Settings {
     pub lateness: Duration,
     /// `SHEAF_DOMAINS`: how a call is split among aggregators. Rank zero's node decides.
     pub domains: Domains,
+    /// `SHEAF_COMPRESS`: whether saves are compressed. Rank zero's node decides.
+    pub compression: Compression,
     /// Jobs with the same number here share their node's limit on memory, as MPI-IO's do. If they
     /// run their own aggregators, those are small, and only a few do large tasks at once.
     pub memory_group: Option<u128>,
@@ -83,6 +86,7 @@ impl Settings {
             silence: timeouts::DEFAULT_SILENCE,
             lateness: timeouts::DEFAULT_LATENESS,
             domains: Domains::default(),
+            compression: Compression::default(),
             memory_group: None,
             shared_windows: true,
             interface: None,
@@ -162,6 +166,7 @@ impl Settings {
         let silence = variables::time(variable, "SHEAF_SILENCE");
         let lateness = variables::time(variable, "SHEAF_LATENESS");
         let domains = variables::word(variable, "SHEAF_DOMAINS");
+        let compression = variables::word(variable, "SHEAF_COMPRESS");
         let shared_windows = variables::switch(variable, "SHEAF_SHARED_WINDOWS");
         let interface = variables::parsed(variable, "SHEAF_INTERFACE");
         let settings = Self {
@@ -169,6 +174,7 @@ impl Settings {
             silence: unless_wrong(silence, &mut mistake).unwrap_or(defaults.silence),
             lateness: unless_wrong(lateness, &mut mistake).unwrap_or(defaults.lateness),
             domains: unless_wrong(domains, &mut mistake).unwrap_or(defaults.domains),
+            compression: unless_wrong(compression, &mut mistake).unwrap_or_default(),
             shared_windows: unless_wrong(shared_windows, &mut mistake).unwrap_or(true),
             interface: unless_wrong(interface, &mut mistake),
             ..defaults
@@ -377,6 +383,7 @@ mod tests {
             "SHEAF_SILENCE=-1",
             "SHEAF_LATENESS=inf",
             "SHEAF_DOMAINS=any",
+            "SHEAF_COMPRESS=zstd",
             "SHEAF_SHARED_WINDOWS=2",
             "SHEAF_STORE=as-well",
         ] {

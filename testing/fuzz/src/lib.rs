@@ -45,6 +45,7 @@ targets! {
     plans::plans within 32;
     plans::walks within 8;
     stored::images within 32;
+    stored::blocks within 32;
     stored::folders within 32;
     stored::records within 8;
     live::server within 32;

@@ -120,6 +120,7 @@ async fn join(context: &Context, rank: Rank) -> Result<Member, SheafError> {
     let (location, domains) = ("".into(), Domains::Contiguous);
     let (memory_group, shared_windows) = (None, true);
     let settings = Settings {
+        compression: Default::default(),
         location,
         job,
         rank,

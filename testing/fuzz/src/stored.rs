@@ -5,19 +5,21 @@ use std::time::Duration;
 
 use sheaf_catalog::{Catalog, Ledger, MemoryCatalog, Selector, Swap};
 use sheaf_coordinator::Context;
+use sheaf_core::Status;
 use sheaf_core::band::Band;
 use sheaf_core::codec::checksum;
+use sheaf_core::encoded::Compression;
 use sheaf_core::extents::Extents;
-use sheaf_core::image::{Entry, Index, LostParts, Manifest, Root, Segment};
+use sheaf_core::image::{Blob, Entry, Index, LostParts, Manifest, Root, Segment};
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{
     AttemptId, ByteRange, Call, Checkpoint, FileName, Report, RunId, ServerId, SheafError,
 };
 use sheaf_format::{Stored, checked};
-use sheaf_net::{Budget, Host, JoinHandle};
+use sheaf_net::{Budget, Buffer, Host, JoinHandle};
 use sheaf_server::format::record::{self, FOOTER, FORMAT_VERSION};
 use sheaf_server::{Disk, MemoryDisk};
-use sheaf_store::{Image, Reader, SegmentReader, SegmentWriter, Writer, rebuild_segment};
+use sheaf_store::{Encoder, Image, Reader, SegmentReader, SegmentWriter, Writer, rebuild_segment};
 
 use crate::choices::Choices;
 use crate::live::{settle, start_servers};
@@ -115,6 +117,40 @@ pub fn images(choices: &mut Choices) {
         store.reader().manifest(&choices.corrupt(&root)).await.ok();
         let stored = Manifest::decode(&choices.mangle(&manifest.encode())).ok();
         store.consume(stored.unwrap_or_else(|| choices.corrupt(&manifest)), &lost).await;
+        Ok(())
+    });
+}
+
+/// A window that is compressed, and whose blocks or table are then changed in ways that their stripes' checksums
+/// do not show. Here alone a wrong answer is a failure, unless the table was forged.
+pub fn blocks(choices: &mut Choices) {
+    run_scenario(async |host| {
+        let store = Store::start(host, choices).await?;
+        let mut plain = Vec::new();
+        for _ in 0..=choices.below(5) {
+            let word = [&choices.take(8)[..], &[1]].concat();
+            plain.extend(word.repeat(1 + choices.below(200)));
+        }
+        let all = ByteRange::at(0, plain.len() as u64);
+        let extents = Extents::from_iter([all]);
+        let mut window = Buffer::new(plain.len())?;
+        window.copy_from_slice(&plain);
+        let encoder = Encoder::new(host).with(Compression::On);
+        let data = encoder.put_window(&store.writer(0), &extents, window).await?;
+        let mut entry = Entry { extents, data };
+        let reader = store.reader();
+        assert!(reader.read_entry(&entry, all, None).await?.concat() == plain);
+
+        let mangled = choices.mangle(&reader.read(&entry.data, ByteRange::ALL).await?.concat());
+        if let Blob::Encoded(encoded) = &mut entry.data {
+            encoded.stored = store.writer(1).put(mangled.into()).await?;
+        }
+        let span = ByteRange::new(choices.below(plain.len()) as u64, all.end);
+        match reader.read_entry(&entry, span, None).await {
+            Ok(chunks) => assert!(chunks.concat() == plain[span.indices()]),
+            Err(error) => assert_eq!(error.status, Status::Corrupt),
+        }
+        reader.read_entry(&choices.corrupt(&entry), span, None).await.ok();
         Ok(())
     });
 }

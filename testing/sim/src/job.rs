@@ -7,7 +7,8 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use sheaf::{CallArguments, Domains, Member, Settings};
 use sheaf_coordinator::Context;
-use sheaf_core::arrays::{Array, Contents, Element, Order};
+use sheaf_core::arrays::{Array, Contents, Element, Metadata, Order};
+use sheaf_core::encoded::Compression;
 use sheaf_core::summary::Intent;
 use sheaf_core::{Checkpoint, Outcome, Rank, SheafError, Status};
 use sheaf_net::{Host, Watched};
@@ -39,6 +40,7 @@ pub struct Job {
     /// The node of each rank.
     nodes: Vec<usize>,
     domains: Domains,
+    compression: Compression,
     script: Script,
     calls: Mutex<Vec<Arc<Call>>>,
     processes: Mutex<Vec<Arc<Process>>>,
@@ -121,6 +123,7 @@ impl Job {
         );
         let domains = if world.has_large_shares() { Domains::Local } else { domains };
         let domains = if world.has_many_nodes() { Domains::Gather } else { domains };
+        let compression = rng.pick(&[Compression::Auto, Compression::On, Compression::Off]);
         tracing::info!("lane {lane} starts a job, with ranks on nodes {nodes:?}");
         let world = world.clone();
         let job = Arc::new(Self {
@@ -129,6 +132,7 @@ impl Job {
             began,
             nodes,
             domains,
+            compression,
             script,
             calls,
             processes,
@@ -199,6 +203,7 @@ impl Job {
             silence: SILENCE,
             lateness: self.lateness(),
             domains: self.domains,
+            compression: self.compression,
             shared_windows: true,
             interface: None,
             mistake: None,
@@ -274,6 +279,9 @@ impl Job {
         let request = self.request(plan, rank, on_draft.as_ref());
         let outcome = member.call(request, &pieces, loan.clone()).await;
         tracing::info!("call {} returns {outcome:?}", call.attempt);
+        if rank == 0 && outcome.as_ref().is_ok_and(|report| report.shrinkage > 0) {
+            world.count("compressed saves");
+        }
         let is_first_success = outcome.is_ok() && call.status().is_none();
         world.history.returned(world, &call, rank, &outcome, &loan.end());
         self.check_time(&call, entered, &outcome);
@@ -436,11 +444,16 @@ fn intent_with_array(plan: &Plan) -> Option<Intent> {
     let Verb::Save { number, inherit } = plan.verb else { return None };
     let name = plan.array()?.to_owned();
     let array = Array { name, element: Element::ALL[0], order: Order::C, shape: vec![1] };
+    let mut metadata = Metadata::default();
+    if plan.salt.is_multiple_of(5) {
+        // This takes two pages on its way through the tree.
+        metadata.attributes.set("history", "x".repeat(9000).as_str());
+    }
     Some(Intent::Save {
         file: plan.file.key(),
         number,
         size: plan.file.size(plan.size),
         inherit,
-        arrays: Contents::new([array]).ok()?,
+        arrays: Contents::new([array]).ok()?.with_metadata(metadata).ok()?,
     })
 }

@@ -117,6 +117,7 @@ fn request_for(attempt: AttemptId, task: Task, goal: u64) -> RunTask {
         restarting: Default::default(),
         parity: 1,
         shared_domains: Default::default(),
+        compression: Default::default(),
         may_narrow: false,
         format: Default::default(),
         source: String::new(),

@@ -176,6 +176,7 @@ impl Dispatch<'_, '_> {
             shared_domains: self.attempt.policy.roster.shared_domains(),
             may_narrow: self.attempt.cleanup.has_run(),
             format: self.attempt.format(),
+            compression: self.attempt.compression(),
             source: self.attempt.source.clone(),
             target: self.attempt.target.clone(),
             task: self.tasks[grant.task].task.clone(),

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::job::Node;
 use super::post::Pass;
 use crate::codec::{at_most, checked};
+use crate::encoded::Compression;
 use crate::folder::Format;
 use crate::image::{LostParts, Manifest, Segment};
 use crate::memory::NoMemory;
@@ -52,6 +53,8 @@ pub struct RunTask {
     pub may_narrow: bool,
     /// How it writes, if it writes to a folder.
     pub format: Format,
+    /// Whether it compresses what it saves.
+    pub compression: Compression,
     /// In a folder, the directory of the checkpoint that it reads.
     pub source: String,
     /// In a folder, the directory in which it writes.
@@ -64,8 +67,9 @@ pub struct RunTask {
 }
 
 checked! {
-    /// Its parity is one that a group can have.
+    /// Its parity is one that a group can have, and it compresses nothing into a flat image.
     request: RunTask => matches!(request.parity, 1 | 2)
+        && (request.format != Format::Flat || request.compression == Compression::Off)
 }
 
 impl RunTask {

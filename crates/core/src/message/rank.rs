@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::aggregator::TaskResult;
 use super::share::SlotName;
 use crate::codec::checked;
+use crate::encoded::Compression;
 use crate::extents::Extents;
 use crate::image::{Entry, Segment};
 use crate::roster::Roster;
@@ -53,7 +54,13 @@ checked! {
 pub enum StrandWork {
     /// Into new segments. The fields are those of the task.
     #[allow(missing_docs)]
-    Save { parity: u8, shared_domains: Roster, may_narrow: bool, restarting: BTreeSet<ServerId> },
+    Save {
+        parity: u8,
+        shared_domains: Roster,
+        may_narrow: bool,
+        restarting: BTreeSet<ServerId>,
+        compression: Compression,
+    },
     /// Out of these segments, in file order. The strand fails unless they hold just the rank's bytes.
     Load(Vec<Arc<Segment>>),
 }

@@ -20,6 +20,7 @@ const SETTINGS: &[&str] = &[
     "SHEAF_FORMAT",
     "SHEAF_KEEP",
     "SHEAF_FROM",
+    "SHEAF_COMPRESS",
     "SHEAF_FILES",
     "SHEAF_PATHS",
     "SHEAF_EVERY_RANK",

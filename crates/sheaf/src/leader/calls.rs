@@ -129,7 +129,8 @@ impl Leader {
             let context = self.context.with_ledger(ledger.clone());
             let joined = self.wait_for_all_ranks(id.run).await.map(|nodes| {
                 let (silence, domains) = (self.settings.silence, self.settings.domains);
-                *slot = Some(Coordinator::new(context.clone(), nodes, silence, domains));
+                let coordinator = Coordinator::new(context.clone(), nodes, silence, domains);
+                *slot = Some(coordinator.compressing(self.settings.compression));
                 Report::default()
             });
             context.decide_joining(id, joined).await

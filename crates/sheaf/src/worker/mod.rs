@@ -20,7 +20,7 @@ use sheaf_core::strands::{Room, servers_checksum};
 use sheaf_core::table::Table;
 use sheaf_core::{AttemptId, ByteRange, Cluster, ObjectId, SheafError};
 use sheaf_net::{ExtraBuffers, Host, Incoming, Router, Service};
-use sheaf_store::{Folder, SegmentReader, Servers, WriteOptions, open_storage};
+use sheaf_store::{Encoder, Folder, SegmentReader, Servers, WriteOptions, open_storage};
 
 use crate::Format;
 use crate::loan::Lender;
@@ -32,6 +32,7 @@ pub struct Worker {
     host: Host,
     cluster: Arc<Cluster>,
     lender: Arc<Lender>,
+    encoder: Encoder,
     strands: Mutex<BTreeMap<ObjectId, Weak<RunningStrand>>>,
     filling: Mutex<Option<Arc<Filling>>>,
 }
@@ -73,6 +74,7 @@ impl Worker {
     pub fn new(host: &Host, cluster: Arc<Cluster>, lender: Arc<Lender>) -> Arc<Self> {
         let host = host.clone();
         Arc::new(Self {
+            encoder: Encoder::new(&host),
             host,
             cluster,
             lender,
@@ -121,7 +123,7 @@ impl Worker {
         self.strands.lock().retain(|_, other| other.strong_count() > 0);
         self.strands.lock().insert(id, Arc::downgrade(&strand));
         let done = match work {
-            StrandWork::Save { parity, shared_domains, may_narrow, restarting } => {
+            StrandWork::Save { parity, shared_domains, may_narrow, restarting, compression } => {
                 let format = Format::Segments;
                 let options = WriteOptions {
                     dir,
@@ -133,7 +135,7 @@ impl Worker {
                     restarting,
                     may_abandon: true,
                 };
-                strand.save(&*storage, options).await
+                strand.save(&*storage, options, self.encoder.with(compression)).await
             }
             StrandWork::Load(segments) => {
                 strand.load(storage.task_reader(&dir, avoid, Arc::new(|| false)), &segments).await

@@ -9,7 +9,7 @@ use sheaf_core::message::aggregator::{AggregatorError, Done};
 use sheaf_core::window::Limits;
 use sheaf_core::{ByteRange, ObjectId, SheafError};
 use sheaf_net::{Buffer, Step};
-use sheaf_store::{Storage, WriteOptions};
+use sheaf_store::{Encoder, Storage, WriteOptions};
 
 use super::RunningStrand;
 
@@ -38,6 +38,7 @@ impl RunningStrand {
         self: Arc<Self>,
         storage: &dyn Storage,
         options: WriteOptions,
+        encoder: Encoder,
     ) -> Result<Done, AggregatorError> {
         let first = storage.writer(self.id, options.clone());
         let (overlap, window) = self.pace(first.is_copying().await?);
@@ -47,8 +48,13 @@ impl RunningStrand {
             let object = ObjectId { serial: self.id.serial + number, ..self.id };
             first.lock().take().unwrap_or_else(|| storage.writer(object, options.clone()))
         };
-        let saving =
-            Saving { host: &self.host, cluster: &self.cluster, overlap, new_writer: &new_writer };
+        let saving = Saving {
+            host: &self.host,
+            cluster: &self.cluster,
+            overlap,
+            encoder,
+            new_writer: &new_writer,
+        };
         let limits = Limits { bytes: window, ..Limits::of(&self.cluster) };
         let done =
             saving.run(StrandFeed { strand: self.clone(), rest: self.range, limits }).await?;

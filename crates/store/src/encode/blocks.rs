@@ -11,7 +11,7 @@ use sheaf_core::memory::NoMemory;
 use sheaf_core::{ByteRange, SheafError, Status};
 use sheaf_net::Buffer;
 
-use super::planes::{CONTEXT_BYTES, Compressor, Decompressor, zeros};
+use super::planes::{Aim, CONTEXT_BYTES, Compressor, Decompressor, zeros};
 use crate::SegmentReader;
 
 /// Blocks in a stripe. A small read decodes one, and each takes 11 bytes of index.
@@ -36,9 +36,13 @@ pub struct Shrunk {
 }
 
 /// Replaces the start of `window` by its blocks. If none of them shrinks, the window is left as it was.
-pub fn encode_in_place(window: &mut [u8], stripe: u64) -> Result<Option<Shrunk>, NoMemory> {
+pub fn encode_in_place(
+    window: &mut [u8],
+    stripe: u64,
+    aim: Aim,
+) -> Result<Option<Shrunk>, NoMemory> {
     let block_length = block_length(stripe);
-    let mut compressor = Compressor::new(block_length.min(window.len()))?;
+    let mut compressor = Compressor::new(block_length.min(window.len()), aim)?;
     let mut blocks = Vec::with_capacity(window.len().div_ceil(block_length));
     let mut end = 0;
     for start in (0..window.len()).step_by(block_length) {

@@ -24,7 +24,7 @@ use sheaf_net::{Buffer, Host};
 use self::blocks::{Shrunk, block_length, encode_in_place};
 pub(crate) use self::blocks::{encoded_footprint, read_encoded};
 use self::pacing::{Advice, LOOK_EVERY, Pacing};
-use self::planes::Compressor;
+use self::planes::{Aim, Compressor};
 use crate::SegmentWriter;
 
 static THREADS: AtomicU64 = AtomicU64::new(0);
@@ -107,6 +107,10 @@ impl Encoder {
         segment
     }
 
+    fn aim(&self) -> Aim {
+        if self.compression == Compression::On { Aim::Size } else { Aim::Speed }
+    }
+
     fn time_write(&self) -> TimedWrite<'_> {
         self.pacing.lock().begin_write(self.host.now());
         TimedWrite { encoder: self, stored: 0 }
@@ -118,7 +122,7 @@ impl Encoder {
         }
         let began = self.host.now();
         // Memory is asked for before any byte changes, so without it the window is stored as it is.
-        let shrunk = encode_in_place(window, stripe).ok().flatten();
+        let shrunk = encode_in_place(window, stripe, self.aim()).ok().flatten();
         let stored = shrunk.as_ref().map_or(window.len(), |shrunk| shrunk.length);
         self.pacing.lock().note_encoded(window.len(), stored, self.host.now() - began, stripe);
         shrunk
@@ -147,7 +151,7 @@ impl Encoder {
     fn probe(&self, window: &[u8], stripe: u64) {
         let length = block_length(stripe).min(window.len());
         let block = &window[(window.len() - length) / 2..][..length];
-        let mut compressor = Compressor::new(length).ok();
+        let mut compressor = Compressor::new(length, self.aim()).ok();
         let began = self.host.now();
         let stored =
             compressor.as_mut().and_then(|it| it.compress(block)).map_or(length, <[u8]>::len);

@@ -19,17 +19,27 @@ const ZSTD: u8 = 2;
 const ZSTD_OF_DIFFERENCES: u8 = 3;
 const FRAME_HEADER: usize = 5;
 
-const ZSTD_LEVEL: i32 = 1;
 /// About what one of zstd's contexts takes for a plane.
 pub const CONTEXT_BYTES: usize = 256 << 10;
 /// What shrinks by less than this part is not worth decoding.
 const LEAST_GAIN: usize = 32;
 
-/// A sample has so many runs of so many bytes, spread evenly.
+/// A sample has so many runs, spread evenly.
 const SAMPLE_RUNS: usize = 16;
-const SAMPLE_RUN: usize = 16;
-/// A sample of noise has 128 pairs of equal bytes. One with fewer than this is taken for noise.
-const NOISY_PAIRS: u32 = 320;
+/// The bytes in each run of a block's sample, and of a plane's.
+const BLOCK_RUN: usize = 16;
+const PLANE_RUN: usize = 8;
+/// A plane's sample of noise has 32 pairs of equal bytes. One with fewer than this is taken for noise.
+const NOISY_PAIRS: u32 = 80;
+
+/// What matters more in compressing. Each is one of zstd's levels.
+#[derive(Debug, Clone, Copy)]
+pub enum Aim {
+    /// Only repeats are found. That takes about half the time to encode and decode, and 8% more room.
+    Speed = -2,
+    /// What is left of a plane then gets a Huffman code.
+    Size = 1,
+}
 
 /// Two buffers of a block's length, between which bytes are shuffled.
 struct Scratch {
@@ -53,19 +63,25 @@ impl Scratch {
     }
 }
 
-/// Encodes blocks. The result depends only on the block.
+/// Encodes blocks.
 pub struct Compressor {
-    context: CCtx<'static>,
+    zstd: Zstd,
     scratch: Scratch,
     encoded: Vec<u8>,
 }
 
+struct Zstd {
+    context: CCtx<'static>,
+    aim: Aim,
+}
+
 impl Compressor {
     /// For blocks of up to `block` bytes.
-    pub fn new(block: usize) -> Result<Self, NoMemory> {
+    pub fn new(block: usize, aim: Aim) -> Result<Self, NoMemory> {
         let context = CCtx::try_create().ok_or(NoMemory { bytes: CONTEXT_BYTES })?;
         // Room for planes that are all raw, each after the byte that says so.
-        Ok(Self { context, scratch: Scratch::new(block)?, encoded: try_vec(block + 16)? })
+        let encoded = try_vec(block + 16)?;
+        Ok(Self { zstd: Zstd { context, aim }, scratch: Scratch::new(block)?, encoded })
     }
 
     /// The encoding of `block`, if that is notably shorter.
@@ -92,9 +108,9 @@ impl Compressor {
             } else if !looks_noisy && pairs_of_differences > pairs + pairs / 4 {
                 let differences = &mut spare[..plane.len()];
                 take_differences(plane, differences);
-                add_frame(&mut self.context, ZSTD_OF_DIFFERENCES, differences, &mut self.encoded)
+                add_frame(&mut self.zstd, ZSTD_OF_DIFFERENCES, differences, &mut self.encoded)
             } else {
-                add_frame(&mut self.context, ZSTD, plane, &mut self.encoded)
+                add_frame(&mut self.zstd, ZSTD, plane, &mut self.encoded)
             };
             if !has_shrunk {
                 may_noise_shrink &= !looks_noisy;
@@ -108,12 +124,12 @@ impl Compressor {
 }
 
 /// Adds `plane` as a frame of this `method`, and says so, if it shrinks notably.
-fn add_frame(context: &mut CCtx<'_>, method: u8, plane: &[u8], encoded: &mut Vec<u8>) -> bool {
+fn add_frame(zstd: &mut Zstd, method: u8, plane: &[u8], encoded: &mut Vec<u8>) -> bool {
     let start = encoded.len();
     encoded.resize(start + (plane.len() - plane.len() / LEAST_GAIN).max(FRAME_HEADER), 0);
     let (header, room) = encoded[start..].split_at_mut(FRAME_HEADER);
     // This also fails if zstd cannot get memory, and the plane is then stored raw.
-    let Ok(length) = context.compress(room, plane, ZSTD_LEVEL) else {
+    let Ok(length) = zstd.context.compress(room, plane, zstd.aim as i32) else {
         encoded.truncate(start);
         return false;
     };
@@ -123,28 +139,29 @@ fn add_frame(context: &mut CCtx<'_>, method: u8, plane: &[u8], encoded: &mut Vec
     true
 }
 
-/// The runs of a sample of `bytes`, each with the `overlap` bytes that follow it.
-fn sample(bytes: &[u8], overlap: usize) -> impl Iterator<Item = &[u8]> {
-    let step = (bytes.len() / SAMPLE_RUNS).max(SAMPLE_RUN);
-    bytes.windows(SAMPLE_RUN + overlap).step_by(step).take(SAMPLE_RUNS)
+/// A sample of `bytes` in runs of this `length`, each with the `overlap` bytes that follow it.
+fn sample(bytes: &[u8], length: usize, overlap: usize) -> impl Iterator<Item = &[u8]> {
+    let step = (bytes.len() / SAMPLE_RUNS).max(length);
+    bytes.windows(length + overlap).step_by(step).take(SAMPLE_RUNS)
 }
 
 /// Four or eight, by which distance has more equal bytes. It is `None` if the block is too short to tell.
 fn word_size(block: &[u8]) -> Option<usize> {
     let equal_at = |distance: usize| {
-        let pairs = sample(block, 8).flat_map(|run| run[..SAMPLE_RUN].iter().zip(&run[distance..]));
+        let pairs = sample(block, BLOCK_RUN, 8)
+            .flat_map(|run| run[..BLOCK_RUN].iter().zip(&run[distance..]));
         pairs.filter(|(one, other)| one == other).count()
     };
     // Words of four bytes repeat at eight too, and those of eight at four only where they are zero.
     let word = if 8 * equal_at(4) > 7 * equal_at(8) { 4 } else { 8 };
-    (block.len() >= SAMPLE_RUN + 8).then_some(word)
+    (block.len() >= BLOCK_RUN + 8).then_some(word)
 }
 
 /// How many pairs of equal bytes a sample of `plane` has, and how many the differences of neighbours have.
 fn equal_pairs(plane: &[u8]) -> (u32, u32) {
     let mut seen = [[0_u16; 256]; 2];
     let mut pairs = [0; 2];
-    for neighbours in sample(plane, 1).flat_map(|run| run.windows(2)) {
+    for neighbours in sample(plane, PLANE_RUN, 1).flat_map(|run| run.windows(2)) {
         let difference = neighbours[1].wrapping_sub(neighbours[0]);
         for (kind, byte) in [neighbours[0], difference].into_iter().enumerate() {
             let count = &mut seen[kind][usize::from(byte)];

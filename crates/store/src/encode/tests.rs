@@ -30,7 +30,7 @@ fn words<const N: usize>(length: usize, word: impl Fn(usize) -> [u8; N]) -> Vec<
 
 /// The length of the encoding of `block`, which must give the block back, and the word size that was found.
 fn round_trip(block: &[u8]) -> Option<(usize, u8)> {
-    let encoded = Compressor::new(block.len()).unwrap().compress(block)?.to_vec();
+    let encoded = Compressor::new(block.len(), Aim::Size).unwrap().compress(block)?.to_vec();
     let mut decoded = vec![0xa5; block.len()];
     Decompressor::new(block.len()).unwrap().decompress(&encoded, &mut decoded).unwrap();
     assert!(decoded == block);
@@ -59,7 +59,7 @@ fn noise_is_left_alone_unless_it_repeats() {
     assert_eq!(round_trip(&noise(BLOCK)), None);
     assert!(round_trip(&noise(BLOCK / 16).repeat(16)).unwrap().0 < BLOCK / 12);
     let mut window = noise(3 * BLOCK);
-    assert!(encode_in_place(&mut window, 1 << 20).unwrap().is_none());
+    assert!(encode_in_place(&mut window, 1 << 20, Aim::Speed).unwrap().is_none());
     assert!(window == noise(3 * BLOCK));
 }
 
@@ -67,7 +67,8 @@ fn noise_is_left_alone_unless_it_repeats() {
 fn a_window_is_stored_in_whole_pages() {
     let mut window =
         [words(BLOCK, |at| field(at).to_le_bytes()), noise(BLOCK), vec![0; 77]].concat();
-    let Shrunk { blocks, length } = encode_in_place(&mut window, 1 << 20).unwrap().unwrap();
+    let Shrunk { blocks, length } =
+        encode_in_place(&mut window, 1 << 20, Aim::Speed).unwrap().unwrap();
     let codecs = Vec::from_iter(blocks.iter().map(|block| block.codec));
     assert_eq!(codecs, [Codec::Planes, Codec::Plain, Codec::Planes]);
     assert!(length.is_multiple_of(4096) && length < 2 * BLOCK);
@@ -101,7 +102,7 @@ proptest! {
     #[test]
     fn any_block_comes_back_and_no_damage_makes_decoding_panic(block in mixture(), at: usize, byte: u8) {
         round_trip(&block);
-        let mut compressor = Compressor::new(block.len()).unwrap();
+        let mut compressor = Compressor::new(block.len(), Aim::Size).unwrap();
         let mut encoded = compressor.compress(&block).unwrap_or(&block).to_vec();
         let at = at % encoded.len();
         encoded[at] = byte;
