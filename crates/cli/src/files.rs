@@ -157,7 +157,7 @@ impl ListedCheckpoint {
             size: kept.size,
             declared: kept.declared,
             committed: humantime::format_rfc3339_seconds(show::date(kept.time)).to_string(),
-            report: kept.report.clone(),
+            report: *kept.report.clone(),
             arrays_unreadable: contents.as_ref().err().map(|why| why.message.clone()),
             contents: contents.unwrap_or_default(),
         }

@@ -41,7 +41,7 @@ impl Attempt<'_> {
             size,
             declared,
             time,
-            report,
+            report: Box::new(report),
             root,
             arrays: Default::default(),
             replaces: 0,

@@ -17,7 +17,7 @@ use crate::codec::at_most;
 use crate::image::{Blob, FileSpan, Root};
 use crate::records::{File, KeptCheckpoint};
 use crate::{AttemptId, Checkpoint, Epoch, FileName, MAX_FILE_SIZE, ObjectId};
-use crate::{Report, RunId, SheafError, Status};
+use crate::{RunId, SheafError, Status};
 
 /// The number of a draft's first revision.
 pub const FIRST_REVISION: Checkpoint = Checkpoint(1);
@@ -344,7 +344,7 @@ impl KeptCheckpoint {
             size: 0,
             declared: 0,
             time: 0,
-            report: Report::default(),
+            report: Box::default(),
             root,
             arrays: Default::default(),
             replaces: 0,

@@ -206,7 +206,7 @@ pub struct KeptCheckpoint {
     /// When it was committed, in seconds since 1970. No decision rests on it.
     pub time: u64,
     /// Where the time of its save went. No decision rests on it.
-    pub report: Report,
+    pub report: Box<Report>,
     /// Its manifest and its list of arrays. Repair replaces this with one that describes the same.
     pub root: Root,
     /// Its arrays, if an earlier version saved it.

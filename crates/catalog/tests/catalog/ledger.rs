@@ -132,7 +132,7 @@ pub async fn a_commit_that_may_not_be_durable_is_not_read_without_a_quorum(rig: 
     let (ledger, id) = (with_the_first_call_open(rig).await, AttemptId { run: RUN, call: Call(1) });
     let (name, kept) = (FileName::new("f").unwrap(), first_checkpoint(id));
     let add = |file: &mut File, _| {
-        file.commit(&name, None, kept.clone(), 1, |_| 0).map(|()| kept.report.clone())
+        file.commit(&name, None, kept.clone(), 1, |_| 0).map(|()| *kept.report.clone())
     };
     ledger.commit(id, &name, add).await.unwrap();
 
@@ -156,7 +156,7 @@ pub async fn a_conflict_with_such_a_commit_does_not_wait_for_a_quorum(rig: &Rig)
     ledger.open(loser, &name, Purpose::Save(Checkpoint(1)), Duration::from_secs(30)).await.unwrap();
     let add = |id, file: &mut File| {
         let kept = first_checkpoint(id);
-        file.commit(&name, None, kept.clone(), 1, |_| 0).map(|()| kept.report)
+        file.commit(&name, None, kept.clone(), 1, |_| 0).map(|()| *kept.report)
     };
     ledger.commit(winner, &name, |file, _| add(winner, file)).await.unwrap();
 
@@ -187,7 +187,7 @@ pub async fn nor_is_such_a_commit_read_through_a_draft(rig: &Rig) {
     };
     ledger.start_draft(early, &start).await.unwrap();
     let add = |file: &mut File, _| {
-        file.commit(&name, None, kept.clone(), 1, |_| 0).map(|()| kept.report.clone())
+        file.commit(&name, None, kept.clone(), 1, |_| 0).map(|()| *kept.report.clone())
     };
     ledger.commit(id, &name, add).await.unwrap();
 
@@ -244,7 +244,7 @@ pub async fn a_close_that_loses_its_race_does_not_wait_for_a_quorum(rig: &Rig) {
     let revision = ledger.start_draft(loser, &start).await.unwrap();
     fn add(id: AttemptId, file: &mut File) -> sheaf_core::Outcome {
         let kept = first_checkpoint(id);
-        file.commit(&FileName::new("f")?, None, kept.clone(), 1, |_| 0).map(|()| kept.report)
+        file.commit(&FileName::new("f")?, None, kept.clone(), 1, |_| 0).map(|()| *kept.report)
     }
     let (others, file) = (ledger.clone(), name.clone());
     *catalog.rival.lock() = Some(Box::pin(async move {
@@ -265,7 +265,7 @@ fn first_checkpoint(attempt: AttemptId) -> KeptCheckpoint {
         size,
         declared,
         time,
-        report,
+        report: Box::new(report),
         root,
         arrays,
         replaces: 0,

@@ -155,7 +155,7 @@ pub fn kept(number: u64) -> KeptCheckpoint {
         size: 1 << 42,
         declared: 1 << 31,
         time: 1_800_000_000,
-        report: report(),
+        report: Box::new(report()),
         root: Root {
             blob: blob(4, 900),
             parts: parts(4),

@@ -36,7 +36,7 @@ async fn commit(site: &Site, attempt: AttemptId, number: u64, base: Option<Attem
         size: STRIPE,
         declared: STRIPE,
         time: 0,
-        report: Report::default(),
+        report: Box::default(),
         root: Default::default(),
         arrays: Default::default(),
         replaces: 0,

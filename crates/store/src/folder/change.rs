@@ -479,7 +479,7 @@ impl Change {
         let Some(newest) = newest else { return Ok(None) };
         if let Ok(description) = newest.description {
             let is_own = description.checkpoint.attempt == self.ticket.attempt;
-            let success = Verdict::Decided(Ok(description.checkpoint.report));
+            let success = Verdict::Decided(Ok(*description.checkpoint.report));
             return Ok(is_own.then_some((success, description.policy.format)));
         }
         // This is read second. If it is still there, nobody else has committed since the check.

@@ -168,7 +168,7 @@ impl Folder {
             };
             let revision = draft.with_record(number, &bytes)?.record.checkpoints.pop();
             if let Some(revision) = revision.filter(|revision| revision.attempt == id) {
-                return Ok(Some(revision.report));
+                return Ok(Some(*revision.report));
             }
         }
         Ok(None)

@@ -186,7 +186,7 @@ impl Save {
     /// Writes the `description`, and makes every name in the directory durable.
     pub async fn describe(&self, description: &Description) -> Result<(), SheafError> {
         let Change { folder, ticket, .. } = &self.change;
-        let success = Verdict::Decided(Ok(description.checkpoint.report.clone()));
+        let success = Verdict::Decided(Ok(*description.checkpoint.report.clone()));
         if let Err(why) = self.clear_staying_of_doubt(description).await {
             tracing::info!("a checkpoint may not count as one of those that are kept: {why}");
         }
@@ -329,7 +329,7 @@ impl Save {
             Due::Now(numbers) => self.change.expire_or_leave(numbers).map(|()| None).await,
             Due::AfterOutcome(numbers) => Some((description.clone(), numbers)),
         };
-        let success = Verdict::Decided(Ok(description.checkpoint.report.clone()));
+        let success = Verdict::Decided(Ok(*description.checkpoint.report.clone()));
         let proposal = self.progress.lock().success.take();
         let verdict = match proposal {
             Some(proposal) => folder.record_proposed(*ticket, &proposal).await.ok(),

@@ -72,7 +72,7 @@ impl InFolder {
             Ok(Some(revised)) => {
                 self.folder.note_may_commit(id);
                 revised.free_replaced_soon(draft.record.checkpoints[0].root.clone());
-                Ok(new.report)
+                Ok(*new.report)
             }
             Ok(None) => Err(revised_by_another()),
             Err(error) => {

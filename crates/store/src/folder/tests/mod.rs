@@ -75,7 +75,7 @@ impl TempFolder {
             size: number,
             declared: 0,
             time: 0,
-            report: Report { checkpoint: Checkpoint(number), ..Report::default() },
+            report: Box::new(Report { checkpoint: Checkpoint(number), ..Report::default() }),
             root: writer
                 .root_with(&Manifest::default(), crate::encode_list(&arrays))
                 .await
