@@ -160,7 +160,7 @@ impl ListedCheckpoint {
             declared: kept.declared,
             stored: kept.declared.saturating_sub(kept.report.shrinkage),
             committed: humantime::format_rfc3339_seconds(show::date(kept.time)).to_string(),
-            report: kept.report.clone(),
+            report: *kept.report.clone(),
             arrays_unreadable: contents.as_ref().err().map(|why| why.message.clone()),
             contents: contents.unwrap_or_default(),
         }
