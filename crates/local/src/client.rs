@@ -7,6 +7,7 @@ use sheaf_coordinator::StoreClient;
 use sheaf_core::folder::FolderOptions;
 use sheaf_core::records::File;
 use sheaf_core::{FileName, Rank, timeouts};
+use sheaf_net::os::variables::{self, environment};
 use sheaf_net::os::{Runtime, Site};
 
 use crate::fresh_job_name;
@@ -57,6 +58,8 @@ impl CommandClient {
     /// A job in which this process is the only rank. In a folder it has the `options` that are set.
     pub fn join_alone(&self, options: impl FnOnce(&mut FolderOptions)) -> Result<Job> {
         let location = self.site.location().with_options(options);
-        Ok(Job::join_with(&Settings::new(location, &fresh_job_name(), Rank(0), 1))?)
+        let mut settings = Settings::new(location, &fresh_job_name(), Rank(0), 1);
+        settings.compression = variables::word(&environment, "SHEAF_COMPRESS")?.unwrap_or_default();
+        Ok(Job::join_with(&settings)?)
     }
 }

@@ -43,6 +43,7 @@ runs! {
     plans: 3000,
     walks: 5000,
     images: 3000,
+    blocks: 1000,
     folders: 2000,
     records: 3000,
     server: 1000,
