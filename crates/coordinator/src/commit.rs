@@ -1,7 +1,6 @@
 //! Recording an attempt's outcome in the catalog. The catalog's answer is the outcome, whatever was
 //! proposed: a rank that gave up may have recorded another one first.
 
-use sheaf_core::arrays::Contents;
 use sheaf_core::image::Root;
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{AttemptId, FileName, Outcome, Report, SheafError};
@@ -22,7 +21,8 @@ impl Attempt<'_> {
         apply: impl Fn(&mut File, u32) -> Result<(), SheafError> + Sync,
     ) -> Outcome {
         let apply = |record: &mut File, keep| apply(record, keep).map(|()| self.report.clone());
-        self.context.ledger.counting_on(&self.confirmers).commit(self.id, file, apply).await
+        let ledger = self.context.ledger.having_lacked(self.retry.time_since_first_lack());
+        ledger.counting_on(&self.confirmers).commit(self.id, file, apply).await
     }
 
     /// Commits the checkpoint that the report describes, if `base` is still the newest of `file`.
@@ -32,7 +32,6 @@ impl Attempt<'_> {
         file: &FileName,
         base: Option<AttemptId>,
         root: Root,
-        arrays: Contents,
     ) -> Outcome {
         let Report { checkpoint: number, file_size: size, bytes: declared, .. } = self.report;
         let (time, report) = (self.context.host.date(), self.report.clone());
@@ -42,10 +41,11 @@ impl Attempt<'_> {
             size,
             declared,
             time,
-            report,
+            report: Box::new(report),
             root,
-            arrays,
+            arrays: Default::default(),
             replaces: 0,
+            lineage: None,
         };
         let report = self.context.backend.commit(self, file, base, new).await?;
         events::committed(self.id, file, &report);

@@ -37,6 +37,7 @@ mod restarts;
 mod retry;
 mod roster;
 mod runs;
+mod slow_disk;
 mod space;
 mod task;
 #[cfg(test)]
@@ -44,7 +45,7 @@ mod testing;
 mod tree;
 
 pub use client::{
-    AsideSurvey, Departure, Draft, DraftAccess, DraftChange, DraftSegment, DraftTicket,
+    AsideSurvey, Departure, Draft, DraftAccess, DraftChange, DraftSegment, DraftTicket, Enrolment,
     OpenCheckpoint, RecoveryReport, StoreClient, VerifyReport, Vouching,
 };
 pub use context::Context;

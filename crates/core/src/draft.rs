@@ -13,12 +13,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::arrays::Contents;
 use crate::codec::at_most;
 use crate::image::{Blob, FileSpan, Root};
 use crate::records::{File, KeptCheckpoint};
 use crate::{AttemptId, Checkpoint, Epoch, FileName, MAX_FILE_SIZE, ObjectId};
-use crate::{Report, RunId, SheafError, Status};
+use crate::{RunId, SheafError, Status};
 
 /// The number of a draft's first revision.
 pub const FIRST_REVISION: Checkpoint = Checkpoint(1);
@@ -34,9 +33,41 @@ pub struct DraftRecord {
     pub committed: Checkpoint,
     /// Whether a member has synced, which lets the job's read-only opens see the draft.
     pub is_synced: bool,
+    /// Whether an open of HDF5's has ended unfinished. The other members go on writing, so that nothing
+    /// is lost, but must not commit. It outlasts that member.
+    pub is_abandoned: bool,
+    /// That of its revisions and commits. Absent if it is no job's.
+    pub lineage: Option<Lineage>,
     /// The opens that use it.
     #[serde(deserialize_with = "at_most::<MAX_MEMBERS, _, _>")]
     pub members: Vec<DraftMember>,
+}
+
+/// What all the versions of a file have in common that one job has made in a row. It outlasts the job's
+/// draft, so a reader can tell its job's writes from those of another, and from writes on top of those.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The [name](JobDraft::id) of the job's drafts of the file.
+    pub job: RunId,
+    /// The attempt that saved the checkpoint before the first of them, if there was one.
+    pub after: Option<AttemptId>,
+}
+
+impl Lineage {
+    /// That of what a `job` writes on top of `base`.
+    fn on_top_of(base: Option<&KeptCheckpoint>, job: JobDraft) -> Self {
+        let own = base.and_then(|base| base.lineage).filter(|lineage| lineage.job == job.id);
+        own.unwrap_or(Self { job: job.id, after: base.map(|base| base.attempt) })
+    }
+}
+
+/// Whose writes a read-only open may move on to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Writers {
+    /// Its program has asked for the newest version, and knows that the file may change.
+    AnyJob,
+    /// Its program has not, and would mix another job's file with what it has read so far.
+    OwnJob,
 }
 
 /// The checkpoint that a draft's next commit follows. The default is that of a new file.
@@ -117,6 +148,11 @@ pub enum Stage {
 }
 
 impl Stage {
+    /// Whether it is in use by HDF5.
+    pub fn is_hdf5s(self) -> bool {
+        matches!(self, Self::Withholding | Self::Showing)
+    }
+
     /// Whether its program is ending.
     pub fn is_ending(self) -> bool {
         matches!(self, Self::Finished | Self::Unfinished)
@@ -146,6 +182,10 @@ pub struct Revision {
     pub stage: Stage,
     /// Whether the real file has these bytes.
     pub is_committed: bool,
+    /// See [`DraftRecord::is_abandoned`].
+    pub is_abandoned: bool,
+    /// See [`DraftRecord::lineage`].
+    pub lineage: Option<Lineage>,
 }
 
 /// How an open finds the other opens of its job.
@@ -250,10 +290,13 @@ impl DraftStart<'_> {
         let first = inherited.or(self.blank).expect("a file that may be new has a blank image");
         let damaged = real.damaged.last().map(|(number, _)| *number);
         let number = base.map(|base| base.number).or(damaged).unwrap_or_default();
+        let of_job = current.and(shared.draft.as_ref()).and_then(|record| record.lineage);
         let record = DraftRecord {
             base: DraftBase { number, attempt: base.map(|base| base.attempt), closes: 0 },
             committed: inherited.map_or(Checkpoint(0), |_| FIRST_REVISION),
             is_synced: false,
+            is_abandoned: false,
+            lineage: of_job.or(self.job.map(|job| Lineage::on_top_of(base, job))),
             members: vec![member],
         };
         let id = self.job.filter(|job| job.writes).map_or(owner, |job| job.id);
@@ -265,7 +308,8 @@ impl DraftStart<'_> {
     fn first_stage(&self, current: Option<&DraftRecord>) -> Stage {
         let has = |stage| current.is_some_and(|record| record.has_member_at(stage));
         let must_see = self.flags.is_hdf5 || self.job.is_some_and(|job| !job.writes);
-        match must_see && (has(Stage::Withholding) || has(Stage::Showing)) {
+        let is_abandoned = current.is_some_and(|record| record.is_abandoned);
+        match must_see && (has(Stage::Withholding) || has(Stage::Showing) || is_abandoned) {
             true => Stage::Showing,
             false if self.flags.is_hdf5 => Stage::Withholding,
             false => Stage::InUse,
@@ -300,10 +344,11 @@ impl KeptCheckpoint {
             size: 0,
             declared: 0,
             time: 0,
-            report: Report::default(),
+            report: Box::default(),
             root,
-            arrays: Contents::default(),
+            arrays: Default::default(),
             replaces: 0,
+            lineage: None,
         }
     }
 
@@ -322,7 +367,7 @@ impl KeptCheckpoint {
     }
 
     fn as_revision(&self, number: Checkpoint) -> Self {
-        Self { number, replaces: 0, ..self.clone() }
+        Self { number, replaces: 0, lineage: None, ..self.clone() }
     }
 }
 
@@ -336,6 +381,8 @@ impl File {
             overlay: member.overlay,
             stage: member.stage,
             is_committed: checkpoint.number <= record.committed,
+            is_abandoned: record.is_abandoned,
+            lineage: record.lineage,
             checkpoint,
         })
     }
@@ -372,8 +419,11 @@ impl File {
 
     /// Notes that the member `owner` has reached a `stage`.
     pub fn note_stage(&mut self, owner: RunId, stage: Stage) {
-        let members = self.draft.iter_mut().flat_map(|record| &mut record.members);
-        members.filter(|member| member.owner == owner).for_each(|member| member.stage = stage);
+        let Some(record) = &mut self.draft else { return };
+        for member in record.members.iter_mut().filter(|member| member.owner == owner) {
+            record.is_abandoned |= member.stage.is_hdf5s() && stage == Stage::Unfinished;
+            member.stage = stage;
+        }
     }
 
     /// Replaces the revision `old` with the one that `owner` has made, unless another has replaced it.
@@ -394,16 +444,33 @@ impl File {
     }
 
     /// Moves the draft of a read-only open on to what its job has synced in the `shared` draft, or
-    /// else to the `real` file's newest checkpoint.
-    pub fn follow(&mut self, shared: &Self, real: &Self) {
+    /// else to the newest checkpoint of the `real` file, named `name`.
+    ///
+    /// # Errors
+    /// [`outdated`], if that has the bytes of other `writers`. The draft then stays as it is.
+    pub fn follow(
+        &mut self,
+        (job, shared): (JobDraft, &Self),
+        (name, real): (&FileName, &Self),
+        writers: Writers,
+    ) -> Result<(), SheafError> {
         let source = if shared.is_synced_over(real) { shared } else { real };
         if let (Some(new), [old], Some(record)) =
             (source.checkpoints.last(), &mut self.checkpoints[..], &mut self.draft)
             && !new.root.is_same_manifest(&old.root)
         {
+            let lineage = match &source.draft {
+                Some(shared) => shared.lineage,
+                None => Some(Lineage::on_top_of(Some(new), job)),
+            };
+            if writers == Writers::OwnJob && lineage != record.lineage {
+                return Err(outdated(name));
+            }
+            record.lineage = lineage;
             record.committed = Checkpoint(old.number.0 + 1);
             *old = new.as_revision(record.committed);
         }
+        Ok(())
     }
 
     /// Ends a draft that has a member which is not open, since it may have only half of that
@@ -603,11 +670,32 @@ mod tests {
         let old = draft.revision(JOB.id, RunId(1)).unwrap();
         draft.revise(RunId(1), &old, &next(&old, 8), false);
         let (_, mut own) = open(3, reader, &real(5), &draft);
-        own.follow(&draft, &real(5));
+        own.follow((reader, &draft), (&file_name(), &real(5)), Writers::OwnJob).unwrap();
         assert_eq!(own.checkpoints[0].attempt, attempt(5));
         draft.note_sync(true);
-        own.follow(&draft, &real(5));
+        own.follow((reader, &draft), (&file_name(), &real(5)), Writers::OwnJob).unwrap();
         assert_eq!(own.checkpoints[0].attempt, attempt(8));
+    }
+
+    #[test]
+    fn a_reader_follows_its_jobs_commits_until_another_job_has_come_between() {
+        let (reader, no_draft) = (JobDraft { writes: false, ..JOB }, File::default());
+        let closed_on = |base: &File, number| {
+            let lineage = open(1, JOB, base, &no_draft).1.draft.unwrap().lineage;
+            let checkpoints = vec![KeptCheckpoint { lineage, ..checkpoint(number, &[]) }];
+            File { checkpoints, ..File::default() }
+        };
+        let (_, mut own) = open(3, reader, &real(5), &no_draft);
+        let mut follow = |real: &File, writers| {
+            let followed = own.follow((reader, &no_draft), (&file_name(), real), writers);
+            (followed.is_ok(), own.checkpoints[0].attempt)
+        };
+        let second = closed_on(&closed_on(&real(5), 6), 7);
+        assert_eq!(follow(&second, Writers::OwnJob), (true, attempt(7)));
+        assert_eq!(follow(&real(8), Writers::OwnJob), (false, attempt(7)));
+        assert_eq!(follow(&closed_on(&real(8), 9), Writers::OwnJob), (false, attempt(7)));
+        assert_eq!(follow(&real(8), Writers::AnyJob), (true, attempt(8)));
+        assert_eq!(follow(&closed_on(&real(8), 9), Writers::OwnJob), (true, attempt(9)));
     }
 
     #[test]
@@ -618,6 +706,20 @@ mod tests {
         assert!(has(&draft, Stage::InUse));
         draft.leave(RunId(2), false);
         assert!(!has(&draft, Stage::InUse) && has(&draft, Stage::Unfinished));
+    }
+
+    #[test]
+    fn a_draft_stays_abandoned_after_hdf5s_unfinished_open_has_left() {
+        let is_abandoned_from = |stage| {
+            let mut draft = shared();
+            draft.note_stage(RunId(1), stage);
+            draft.note_stage(RunId(1), Stage::Unfinished);
+            draft.leave(RunId(1), false);
+            let (_, joined) = open(3, JOB, &real(5), &draft);
+            joined.revision(JOB.id, RunId(3)).unwrap().is_abandoned
+        };
+        assert!(is_abandoned_from(Stage::Showing) && is_abandoned_from(Stage::Withholding));
+        assert!(!is_abandoned_from(Stage::InUse));
     }
 
     #[test]

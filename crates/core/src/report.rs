@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::arrays::{Contents, Inventory};
-use crate::{AttemptId, Checkpoint, SheafError};
+use crate::{AttemptId, Checkpoint, Rank, ServerId, SheafError, timeouts};
 
 /// How a collective call ended. It is the same on every rank.
 pub type Outcome = Result<Report, SheafError>;
@@ -20,10 +20,16 @@ pub struct Report {
     pub file_size: u64,
     /// The attempt that saved it. Unlike its number, this never recurs.
     pub saved_by: Option<AttemptId>,
-    /// Its arrays, if the call was a read of no bytes.
+    /// Its arrays, if the call only looked for the checkpoint. They are never stored with the report.
     pub arrays: Contents,
+    /// Whether the call has found any [`Self::arrays`] or attributes. A rank that learns the outcome from
+    /// the catalog has only this.
+    #[doc(hidden)]
+    pub has_list: bool,
     /// Bytes moved from or to the ranks.
     pub bytes: u64,
+    /// How many fewer bytes a save has stored than it was given, by compressing them.
+    pub shrinkage: u64,
     /// In how many pieces, once each rank had merged its own.
     pub pieces: u64,
     /// Time by phase, from the last rank's entry until just before the outcome was recorded.
@@ -37,10 +43,58 @@ pub struct Report {
     pub rebuilt: u32,
     /// The node of the aggregator that worked at the lowest rate, and that rate in bytes a second.
     pub slowest: Option<(String, u64)>,
+    /// The last rank to enter the call, and for how long the first had then been waiting. That time is in
+    /// none of the [`Self::phases`].
+    pub last_rank: Option<(Rank, Duration)>,
+    /// The server that held a save up for longest, and about how long, if any was notably late.
+    pub late_server: Option<(ServerId, Duration)>,
+    /// The same for a file in a folder, which was then given up for a new one.
+    pub late_file: Option<(String, Duration)>,
     /// What the whole job lists, if a save of arrays must be called again. The library does that, so
     /// no application sees this. It is never stored.
     #[doc(hidden)]
     pub inventory: Option<Arc<Inventory>>,
+}
+
+/// The parts of a report that may be too long for one message.
+pub type ReportLists = (Contents, Option<Arc<Inventory>>);
+
+impl Report {
+    /// What a save's [bytes](Self::bytes) take in storage, without parity.
+    pub fn stored_bytes(&self) -> u64 {
+        self.bytes.saturating_sub(self.shrinkage)
+    }
+
+    /// Leaves it without its lists.
+    #[doc(hidden)]
+    pub fn take_lists(&mut self) -> ReportLists {
+        (std::mem::take(&mut self.arrays), self.inventory.take())
+    }
+
+    /// Whether the call has found arrays which have not reached this process.
+    #[doc(hidden)]
+    pub fn lacks_list(&self) -> bool {
+        self.has_list && self.arrays == Contents::default()
+    }
+}
+
+impl Report {
+    /// Notes that the call has `waited` so long for `server` alone, or has spent that on doing without it.
+    pub fn note_late_server(&mut self, server: ServerId, waited: Duration) {
+        match &mut self.late_server {
+            Some((known, so_far)) if *known == server => *so_far += waited,
+            Some((_, so_far)) if *so_far >= waited => {}
+            late if waited >= timeouts::NOTABLE_SERVER_LATENESS => *late = Some((server, waited)),
+            _ => {}
+        }
+    }
+
+    /// Notes that the call has `waited` so long for one write or sync of the file at `path`.
+    pub fn note_late_file(&mut self, path: &str, waited: Duration) {
+        if self.late_file.as_ref().is_none_or(|(_, so_far)| *so_far < waited) {
+            self.late_file = Some((path.to_owned(), waited));
+        }
+    }
 }
 
 /// Time by phase, as the coordinator saw it.

@@ -46,6 +46,7 @@ pub fn segment(serial: u32, hull: ByteRange, bytes: u64) -> Arc<Segment> {
         id,
         hull,
         bytes,
+        shrinkage: 0,
         index: Index::Inline(Default::default()),
         parts: Vec::new(),
     })
@@ -73,7 +74,18 @@ pub fn checkpoint(number: u64, data: &[ObjectId]) -> KeptCheckpoint {
         Root { parts: vec![Part::in_folder(object(number, 1), 1)], attempts, ..Root::default() };
     let (size, declared, time, report, arrays) = Default::default();
     let (attempt, number) = (attempt(number), Checkpoint(number));
-    KeptCheckpoint { number, attempt, size, declared, time, report, root, arrays, replaces: 0 }
+    KeptCheckpoint {
+        number,
+        attempt,
+        size,
+        declared,
+        time,
+        report,
+        root,
+        arrays,
+        replaces: 0,
+        lineage: None,
+    }
 }
 
 /// An attempt on [`file_name`], with a lease of 30 s.

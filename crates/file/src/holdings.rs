@@ -59,8 +59,10 @@ pub enum Need {
     ReadStored,
     /// It asks only how long the file is.
     Size,
-    /// The job has another open, to which they must show all their writes.
+    /// The job has another open. Writers must show it all their writes, and readers must follow it.
     Show,
+    /// It reads a snapshot, and asks rank zero whether the open is still enrolled.
+    Enrolment,
 }
 
 impl Need {
@@ -108,6 +110,14 @@ pub struct Recall {
     pub range: ByteRange,
     /// The part of `range` in which the holder has claims.
     pub claimed: ByteRange,
+}
+
+impl Recall {
+    /// It concerns no claim, and so belongs to no round.
+    pub fn of_open(need: Need) -> Self {
+        let claimed = ByteRange::default();
+        Self { round: 0, rank: 0, serial: 0, need, range: ByteRange::ALL, claimed }
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]

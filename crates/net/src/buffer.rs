@@ -1,20 +1,18 @@
-//! Memory for bulk data: budgets that bound it, and buffers that are used again.
+//! Memory for bulk data: buffers that are used again.
 //!
 //! The first touch of fresh memory is slower than the network, and an allocator may keep what it
 //! is given back. So large buffers come straight from the kernel, and are recycled here.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::{Deref, DerefMut, Range};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::ops::{Deref, DerefMut};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sheaf_core::memory::{NoMemory, try_vec};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::Permit;
 use crate::pages::{HUGE_PAGE, Pages};
-use crate::slot_bytes::SlotBytes;
+use crate::unique_bytes::{Owner, UniqueBytes};
 
 /// What a small buffer starts out with. Not zero in tests, so that nothing comes to rely on it.
 const FRESH: u8 = if cfg!(debug_assertions) { 0xa5 } else { 0 };
@@ -60,6 +58,14 @@ pub fn release_buffers() {
     drop((pool, idle));
 }
 
+/// Keeps fewer idle buffers, because a budget or an arena withholds `now` what it withheld `before`.
+pub(crate) fn withhold(before: usize, now: usize) {
+    let mut pool = POOL.lock();
+    pool.withheld = pool.withheld - before + now;
+    let evicted = pool.evict();
+    drop((pool, evicted));
+}
+
 struct Pool {
     /// By size, and then the longest idle first.
     idle: BTreeMap<usize, VecDeque<Pages>>,
@@ -69,7 +75,7 @@ struct Pool {
     retained: usize,
     /// See [`ExtraBuffers`].
     extra: usize,
-    /// What all budgets together [withhold](Budget::withhold).
+    /// What all budgets together [withhold](crate::Budget::withhold), and what arenas have in their place.
     withheld: usize,
 }
 
@@ -128,18 +134,23 @@ impl Pool {
     }
 }
 
-/// Bytes to fill. **It starts out with whatever its last user left in it.**
-pub struct Buffer {
-    memory: Storage,
-    length: usize,
-    permit: Option<Permit>,
+/// Pages that go back to the pool when they are dropped.
+pub(crate) struct PooledPages(Option<Pages>);
+
+impl PooledPages {
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        self.0.as_deref_mut().unwrap_or_default()
+    }
 }
 
-enum Storage {
-    Small(Vec<u8>),
-    Large(Pages),
-    Shared(SlotBytes),
+impl Drop for PooledPages {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Pool::give_back);
+    }
 }
+
+/// Bytes to fill. **It starts out with whatever its last user left in it.**
+pub struct Buffer(UniqueBytes);
 
 impl Buffer {
     /// A buffer of at least this many bytes starts on a page boundary, as direct I/O needs.
@@ -152,43 +163,36 @@ impl Buffer {
             return Self::from_allocator(length);
         }
         let pages = Pool::take(Self::footprint(length))?;
-        Ok(Self { memory: Storage::Large(pages), length, permit: None })
+        Ok(Self::of(Owner::Pool(PooledPages(Some(pages))), length))
     }
 
     /// A buffer that may use the process's [headroom](crate::headroom).
     pub fn from_allocator(length: usize) -> Result<Self, NoMemory> {
         let mut bytes = try_vec(length)?;
         bytes.resize(length, FRESH);
-        Ok(Self { memory: Storage::Small(bytes), length, permit: None })
+        Ok(Self::of(Owner::Heap(bytes), length))
     }
 
-    pub(crate) fn shared(bytes: SlotBytes) -> Self {
-        Self { length: bytes.len(), memory: Storage::Shared(bytes), permit: None }
+    pub(crate) fn of(owner: Owner, length: usize) -> Self {
+        Self(UniqueBytes::new(owner, length))
     }
 
-    /// Takes its first `length` bytes away, if it has as many and is in shared memory.
+    /// Takes its first `length` bytes away, if it has as many.
     pub fn split_to(&mut self, length: usize) -> Option<Self> {
-        let Storage::Shared(bytes) = &mut self.memory else { return None };
-        self.length = self.length.checked_sub(length)?;
-        Some(Self::shared(bytes.split_to(length)))
+        self.0.split_to(length).map(Self)
     }
 
     /// Takes back all that was split off, unless some of that is still alive. Says whether it is whole.
     #[must_use]
     pub fn rejoin(&mut self) -> bool {
-        let Storage::Shared(bytes) = &mut self.memory else { return true };
-        let is_whole = bytes.rejoin();
-        self.length = bytes.len();
-        is_whole
+        self.0.rejoin()
     }
 
-    /// The bytes in `range`. Unlike indexing, this borrows no others, which ranks may be filling.
-    pub fn range_mut(&mut self, range: Range<usize>) -> &mut [u8] {
-        match &mut self.memory {
-            Storage::Small(bytes) => &mut bytes[range],
-            Storage::Large(pages) => &mut pages[..self.length][range],
-            Storage::Shared(bytes) => bytes.get_mut(range),
-        }
+    /// A new buffer of its whole length, under the same permit, in place of one that cannot be rejoined.
+    pub fn replaced(self) -> Result<Self, NoMemory> {
+        let new = Self::new(self.0.whole_length())?;
+        new.0.share_permit_of(&self.0);
+        Ok(new)
     }
 
     /// The memory that a buffer of `length` bytes takes.
@@ -196,9 +200,9 @@ impl Buffer {
         if length < Self::LARGE { length } else { length.next_power_of_two() }
     }
 
-    /// Keeps `permit` until the buffer, and every share of it, is gone.
-    pub fn holding(mut self, permit: Permit) -> Self {
-        self.permit = Some(permit);
+    /// Keeps `permit` until the buffer, and every part and share of it, is gone.
+    pub fn holding(self, permit: Permit) -> Self {
+        self.0.hold(permit);
         self
     }
 
@@ -212,113 +216,18 @@ impl Deref for Buffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        match &self.memory {
-            Storage::Small(bytes) => bytes,
-            Storage::Large(pages) => &pages[..self.length],
-            Storage::Shared(bytes) => bytes.get(),
-        }
+        self.0.get()
     }
 }
 
 impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
-        self.range_mut(0..self.length)
+        self.0.get_mut()
     }
 }
 
 impl AsRef<[u8]> for Buffer {
     fn as_ref(&self) -> &[u8] {
         self
-    }
-}
-
-impl Drop for Buffer {
-    fn drop(&mut self) {
-        if let Storage::Large(pages) =
-            std::mem::replace(&mut self.memory, Storage::Small(Vec::new()))
-        {
-            Pool::give_back(pages);
-        }
-    }
-}
-
-/// A number of bytes, lent first come, first served.
-///
-/// Whoever holds a permit must not wait for another from the same budget.
-#[derive(Clone)]
-pub struct Budget {
-    free: Arc<Semaphore>,
-    total: usize,
-    withheld: Arc<AtomicUsize>,
-}
-
-/// Bytes borrowed from a [`Budget`], and returned when this is dropped.
-pub struct Permit {
-    _bytes: OwnedSemaphorePermit,
-}
-
-impl Permit {
-    /// The same `bytes`, which keep this permit until every share of them is gone.
-    pub fn cover(self, bytes: Bytes) -> Bytes {
-        struct Covered(Bytes, #[expect(dead_code)] Permit);
-        impl AsRef<[u8]> for Covered {
-            fn as_ref(&self) -> &[u8] {
-                &self.0
-            }
-        }
-        Bytes::from_owner(Covered(bytes, self))
-    }
-}
-
-impl Budget {
-    /// A budget of `total` bytes.
-    pub fn new(total: usize) -> Self {
-        let total = total.min(u32::MAX as usize);
-        Self { free: Arc::new(Semaphore::new(total)), total, withheld: Arc::default() }
-    }
-
-    /// How many bytes it was made with.
-    pub fn total(&self) -> usize {
-        self.total
-    }
-
-    /// From now on lends `bytes` fewer than its total, and has the process keep that much less in
-    /// idle buffers. What has been lent stays so. Set it back to zero before the budget is dropped.
-    pub fn withhold(&self, bytes: usize) {
-        let mut pool = POOL.lock();
-        pool.withheld = pool.withheld - self.withheld.swap(bytes, Relaxed) + bytes;
-        let evicted = pool.evict();
-        drop((pool, evicted));
-    }
-
-    /// What is withheld raises the price of the rest. If it were taken out of the semaphore, somebody
-    /// who is already waiting for more than the rest would wait for ever.
-    fn price(&self, bytes: usize) -> usize {
-        let rest = self.total.saturating_sub(self.withheld.load(Relaxed));
-        if rest == self.total { bytes } else { bytes.saturating_mul(self.total) / rest.max(1) }
-    }
-
-    /// Waits for `bytes`. Asking for more than there is waits for all of it.
-    pub async fn reserve(&self, bytes: usize) -> Permit {
-        let price = self.price(bytes).min(self.total);
-        let permit = self.free.clone().acquire_many_owned(price as u32).await;
-        Permit { _bytes: permit.expect("a budget is never closed") }
-    }
-
-    /// Takes `bytes` if they are free now.
-    pub fn try_reserve(&self, bytes: usize) -> Option<Permit> {
-        let permit = self.free.clone().try_acquire_many_owned(self.price(bytes).try_into().ok()?);
-        Some(Permit { _bytes: permit.ok()? })
-    }
-
-    /// Whether nothing is free. That is so whenever somebody is waiting.
-    pub fn is_exhausted(&self) -> bool {
-        self.free.available_permits() == 0
-    }
-
-    /// Waits for room, and gives a buffer that is charged to this budget for as long as it lives.
-    pub async fn buffer(&self, length: usize) -> Result<Buffer, NoMemory> {
-        let permit = self.reserve(Buffer::footprint(length)).await;
-        Ok(Buffer::new(length)?.holding(permit))
     }
 }

@@ -6,6 +6,7 @@
 //! always `biased`, nothing iterates over a hash map, and all randomness comes from the host.
 
 mod arena;
+mod budget;
 mod buffer;
 mod fault;
 mod headroom;
@@ -18,14 +19,14 @@ mod pages;
 mod peer;
 mod pipe;
 mod shared;
-mod slot_bytes;
-mod slot_guard;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod unique_bytes;
 mod watched;
 
 pub use arena::Arena;
-pub use buffer::{Budget, Buffer, ExtraBuffers, Permit, release_buffers, retain_buffers};
+pub use budget::{Budget, Permit};
+pub use buffer::{Buffer, ExtraBuffers, release_buffers, retain_buffers};
 pub use fault::{DiskAccess, InjectedBug, Step};
 pub use headroom::{SpareMemory, ensure_room};
 pub use host::{Backoff, Host, JoinHandle, Machine, Secret};
@@ -35,5 +36,4 @@ pub use mount::Mount;
 pub use peer::Peer;
 pub use pipe::{Address, Bulk, Frame, Listener, MAX_BULK, MAX_HEAD, Pipe, Receiver, Sender};
 pub use shared::{SharedMemory, before_sharing};
-pub use slot_guard::SlotGuard;
 pub use watched::Watched;

@@ -37,6 +37,7 @@ mod loan;
 mod log;
 mod member;
 mod memory;
+mod paging;
 mod permits;
 mod pinned;
 mod settings;
@@ -50,12 +51,13 @@ pub use blocks::ensure_room_for_blocks;
 pub use job::Job;
 pub use log::log_to_stderr;
 pub use member::{Member, list_with_room_for};
-pub use memory::RankMemory;
+pub use memory::{RankMemory, Source, Span};
 pub use pinned::Pinned;
 pub use settings::Settings;
 pub use sheaf_core::arrays::{
     Array, ArrayMetadata, Attributes, Block, Contents, Element, Metadata, Order, Value,
 };
+pub use sheaf_core::encoded::Compression;
 pub use sheaf_core::folder::{FolderOptions, Format};
 pub use sheaf_core::plan::Domains;
 pub use sheaf_core::{Checkpoint, Outcome, Piece, Rank, Report, SheafError, Status};

@@ -14,22 +14,24 @@ use sheaf_core::digest::Digest;
 use sheaf_core::memory::{NoMemory, try_vec};
 use sheaf_core::message::job::{Arrive, Describe, Enter, Greet, Leave, Welcome};
 use sheaf_core::message::rank::OfferCores;
+use sheaf_core::message::share::Direction;
 use sheaf_core::strands::{Cores, least_to_offer};
 use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
 use sheaf_core::table::{BadPiece, Overlaps, Table};
 use sheaf_core::tree::{RankAction, RankEvent, RankProtocol};
 use sheaf_core::{
-    AttemptId, MAX_FILE_SIZE, Outcome, Piece, Rank, RunId, SheafError, Status, timeouts,
+    AttemptId, Call, MAX_FILE_SIZE, Outcome, Piece, Rank, RunId, SheafError, Status, timeouts,
 };
 use sheaf_net::{Backoff, InjectedBug, JoinHandle, Link, LinkError, Service, Step, ensure_room};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::leader::Leader;
 use crate::leader_names::LeaderNames;
-use crate::loan::{Lender, LoanAccess, copy_overlaps};
+use crate::loan::{Lender, copy_overlaps};
 use crate::log::warn_of_short_lease;
+use crate::paging::{Pages, receive_outcome};
 use crate::worker::Worker;
-use crate::{CallArguments, RankMemory, Settings};
+use crate::{CallArguments, RankMemory, Settings, Source};
 
 /// The pieces of the last call. An application usually repeats them, and then they are neither
 /// sorted nor sent to the leader again.
@@ -55,6 +57,7 @@ pub struct Member {
     link: Link,
     lender: Arc<Lender>,
     worker: Arc<Worker>,
+    pages: Arc<Pages>,
     /// Whether its job has a whole aggregator on each node, whose work and memory its ranks can share.
     may_work: bool,
     /// Whether the application goes on computing during calls, and so needs its cores.
@@ -84,8 +87,10 @@ impl Member {
         let worker = Worker::new(&context.host, context.cluster.clone(), lender.clone());
         let name = sheaf_core::codec::encode(&(scope, &settings.job, &settings.node));
         let names = LeaderNames::new(xxh3_128(&name));
+        let pages = Pages::new(&context.cluster);
+        let service = lender.service(&pages.service(&worker.service()));
         let (link, Welcome { run, file_settings }, leader) =
-            greet_leader(&context, settings, names, lender.service(&worker.service())).await?;
+            greet_leader(&context, settings, names, service).await?;
         let Settings { rank, size, .. } = *settings;
         let mut member = Self {
             may_work: context.cluster.aggregators.is_empty() && settings.memory_group.is_none(),
@@ -96,6 +101,7 @@ impl Member {
             link,
             lender,
             worker,
+            pages,
             is_in_background: false,
             offered: None,
             last_pieces: None,
@@ -133,9 +139,19 @@ impl Member {
         pieces: &[Piece],
         memory: Arc<dyn RankMemory>,
     ) -> Outcome {
+        self.call_on(arguments, pieces, Arc::new(memory)).await
+    }
+
+    /// As [`Self::call`], with `pieces` whose positions in `source` follow each other from zero.
+    pub async fn call_on(
+        &mut self,
+        arguments: CallArguments<'_>,
+        pieces: &[Piece],
+        source: Arc<dyn Source>,
+    ) -> Outcome {
         let digest = Digest::of_bytes(bytemuck::cast_slice(pieces));
         let build = |size, overlaps| Table::of_buffer(pieces, size, overlaps);
-        self.call_with(arguments, digest, pieces.len(), build, memory).await
+        self.call_with(arguments, digest, pieces.len(), build, source).await
     }
 
     /// Makes a collective call with the table of `count` pieces that `build` gives. If the last
@@ -146,27 +162,30 @@ impl Member {
         digest: Digest,
         count: usize,
         build: impl FnOnce(u64, Overlaps) -> Result<Table, BadPiece>,
-        memory: Arc<dyn RankMemory>,
+        source: Arc<dyn Source>,
     ) -> Outcome {
         let build = |size, overlaps| {
             ensure_room(Table::footprint(count))?;
             build(size, overlaps)
         };
-        let (summary, table) = match self.describe(arguments, digest, build).await {
+        let (summary, table) = match self.describe(arguments, digest, build, &*source).await {
             Ok(described) => described,
             Err(error) => return self.enter(Some(Err(error))).await,
         };
-        let access = match summary.intent {
-            Intent::Save { .. } | Intent::SaveArrays { .. } => LoanAccess::Read,
-            Intent::Load { .. } => LoanAccess::Write,
+        let direction = match summary.intent {
+            Intent::Save { .. } | Intent::SaveArrays { .. } | Intent::Barrier => Direction::Take,
+            Intent::Load { .. } => Direction::Give,
         };
         self.offer_cores(summary.bytes).await;
         let lender = self.lender.clone();
-        let loan = lender.lend(self.next_attempt(), table.clone(), memory.clone(), access);
+        let loan = lender.lend(self.next_attempt(), table.clone(), source.clone(), direction);
         let outcome = self.enter(Some(Ok(summary))).await;
         drop(loan);
         self.worker.end_call();
-        outcome.inspect(|_| copy_overlaps(&table, &*memory))
+        if let (Ok(_), Some(memory)) = (&outcome, source.infallible()) {
+            copy_overlaps(&table, memory);
+        }
+        outcome
     }
 
     /// Tells the leader whether this rank can work in a call in which it has so many `bytes`.
@@ -195,12 +214,16 @@ impl Member {
         arguments: CallArguments<'_>,
         digest: Digest,
         build: impl FnOnce(u64, Overlaps) -> Result<Table, BadPiece>,
+        source: &dyn Source,
     ) -> Result<(CallSummary, Arc<Table>), SheafError> {
         let intent = arguments.check().map_err(|error| self.name_rank_in(error))?;
         let (size, overlaps) = match intent {
             Intent::Save { size, .. } => (size, Overlaps::Refuse),
             Intent::SaveArrays { .. } => (MAX_FILE_SIZE, Overlaps::Refuse),
-            Intent::Load { .. } => (MAX_FILE_SIZE, Overlaps::Allow),
+            Intent::Load { .. } if source.infallible().is_none() => {
+                (MAX_FILE_SIZE, Overlaps::Refuse)
+            }
+            Intent::Load { .. } | Intent::Barrier => (MAX_FILE_SIZE, Overlaps::Allow),
         };
         // The old table is dropped before a new one is built.
         let repeated = self
@@ -266,7 +289,7 @@ impl Member {
                     return outcome;
                 }
                 RankAction::AskLeader(call) => {
-                    let answer = self.link.call(&Enter { call, summary: summary.take() }).await;
+                    let answer = self.ask_leader(call, summary.take()).await;
                     let lost =
                         |error| format!("rank {} lost its node's leader: {error}", self.rank);
                     answer
@@ -291,6 +314,18 @@ impl Member {
             };
             action = self.protocol.handle(event)?;
         }
+    }
+
+    async fn ask_leader(
+        &self,
+        call: Call,
+        summary: Option<SummaryResult>,
+    ) -> Result<Outcome, LinkError> {
+        let summary = summary.map(|summary| self.pages.send_summary(call, summary));
+        let sent = self.link.call(&Enter { call, summary }).await;
+        self.pages.clear();
+        let ask = |page| async move { self.link.call(&page).await.ok().flatten() };
+        Ok(receive_outcome(call, sent?, ask).await)
     }
 
     /// Leaves the job. If other ranks go on to make a call, it fails with [`Status::PeerLost`].

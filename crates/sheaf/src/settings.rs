@@ -6,6 +6,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use sheaf_core::encoded::Compression;
 use sheaf_core::plan::Domains;
 use sheaf_core::{Rank, SheafError, Status, timeouts};
 use sheaf_net::Interface;
@@ -36,11 +37,13 @@ pub struct Settings {
     pub lateness: Duration,
     /// `SHEAF_DOMAINS`: how a call is split among aggregators. Rank zero's node decides.
     pub domains: Domains,
+    /// `SHEAF_COMPRESS`: whether saves are compressed. Rank zero's node decides.
+    pub compression: Compression,
     /// Jobs with the same number here share their node's limit on memory, as MPI-IO's do. If they
     /// run their own aggregators, those are small, and only a few do large tasks at once.
     pub memory_group: Option<u128>,
-    /// `SHEAF_SHARED_WINDOWS`, `true` or `false`: whether ranks copy straight to and from shared
-    /// memory where they can, instead of using local sockets. Each node's leader decides.
+    /// `SHEAF_SHARED_WINDOWS`, `true` or `false`: whether a node's ranks may map shared memory. It is
+    /// for batch systems that count such memory once for each rank. Each node's leader decides.
     pub shared_windows: bool,
     /// `SHEAF_INTERFACE`: the network on which a node's leader listens. By default it chooses.
     pub interface: Option<Interface>,
@@ -83,6 +86,7 @@ impl Settings {
             silence: timeouts::DEFAULT_SILENCE,
             lateness: timeouts::DEFAULT_LATENESS,
             domains: Domains::default(),
+            compression: Compression::default(),
             memory_group: None,
             shared_windows: true,
             interface: None,
@@ -101,11 +105,6 @@ impl Settings {
             "SHEAF_JOB" => Some("alone".into()),
             "SHEAF_RANK" => Some("0".into()),
             "SHEAF_SIZE" => Some("1".into()),
-            // Shared windows spare copies: outside MPI-IO a save took 1.00 processor seconds a GB
-            // against 2.34. Their gain through MPI-IO was not measured. They are off here because
-            // MPI-IO frees its slots after each call, and a slot takes 6 ms to make. Turn them on
-            // if each collective call moves much data. See journal/shared-windows.md.
-            "SHEAF_SHARED_WINDOWS" => environment(name).or(Some("false".into())),
             _ => environment(name),
         })
     }
@@ -167,6 +166,7 @@ impl Settings {
         let silence = variables::time(variable, "SHEAF_SILENCE");
         let lateness = variables::time(variable, "SHEAF_LATENESS");
         let domains = variables::word(variable, "SHEAF_DOMAINS");
+        let compression = variables::word(variable, "SHEAF_COMPRESS");
         let shared_windows = variables::switch(variable, "SHEAF_SHARED_WINDOWS");
         let interface = variables::parsed(variable, "SHEAF_INTERFACE");
         let settings = Self {
@@ -174,6 +174,7 @@ impl Settings {
             silence: unless_wrong(silence, &mut mistake).unwrap_or(defaults.silence),
             lateness: unless_wrong(lateness, &mut mistake).unwrap_or(defaults.lateness),
             domains: unless_wrong(domains, &mut mistake).unwrap_or(defaults.domains),
+            compression: unless_wrong(compression, &mut mistake).unwrap_or_default(),
             shared_windows: unless_wrong(shared_windows, &mut mistake).unwrap_or(true),
             interface: unless_wrong(interface, &mut mistake),
             ..defaults
@@ -382,6 +383,7 @@ mod tests {
             "SHEAF_SILENCE=-1",
             "SHEAF_LATENESS=inf",
             "SHEAF_DOMAINS=any",
+            "SHEAF_COMPRESS=zstd",
             "SHEAF_SHARED_WINDOWS=2",
             "SHEAF_STORE=as-well",
         ] {

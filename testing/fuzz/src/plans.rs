@@ -10,7 +10,7 @@ use sheaf_core::image::{Index, Manifest, Segment};
 use sheaf_core::layers::{plan_compactions, stack};
 use sheaf_core::listing::NodeLists;
 use sheaf_core::plan::{Census, Domains, Schedule, Sketch, assign_domains, cost, cut, gather};
-use sheaf_core::summary::{CallSummary, Intent};
+use sheaf_core::summary::{CallSummary, Intent, LastEntry};
 use sheaf_core::table::Overlaps;
 use sheaf_core::window::{Limits, Next, Walk, Window};
 use sheaf_core::{ByteRange, Checkpoint, Epoch, FileName, NodeId, Rank};
@@ -33,6 +33,7 @@ fn node(choices: &mut Choices) -> NodeLists {
 fn segment(serial: u32, hull: ByteRange) -> Arc<Segment> {
     let index = Index::Inline(Default::default());
     Arc::new(Segment {
+        shrinkage: 0,
         id: object(serial),
         hull,
         bytes: hull.len().min(4096),
@@ -75,6 +76,11 @@ fn demand(choices: &mut Choices) -> Option<CallSummary> {
         rank: Rank(0),
         intent,
         furthest: None,
+        last_entry: LastEntry {
+            rank: Rank(0),
+            waited: Default::default(),
+            heard_at: Default::default(),
+        },
         bytes: 1,
         pieces: 1,
         sketch,
@@ -153,9 +159,9 @@ pub fn walks(choices: &mut Choices) {
 fn move_parcels(window: &Window, limits: Limits) {
     assert!((1..=limits.bytes).contains(&window.extents.bytes()));
     let mut buffer = vec![0; window.extents.bytes() as usize];
-    for parcel in window.parcels(100, 0) {
+    for parcel in window.parcels(None, 100, 0) {
         let mut bytes = vec![0; parcel.bytes];
         parcel.gather(&buffer, &mut bytes);
-        parcel.for_each_piece(|from, to| buffer[to].copy_from_slice(&bytes[from]));
+        parcel.place(&bytes, &mut buffer);
     }
 }

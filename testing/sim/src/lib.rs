@@ -100,8 +100,10 @@ pub enum Scenario {
     DeadAndCrawling,
     /// As `TooFew`, where a server whose disk hangs is also paused.
     HungAndPaused,
-    /// As `TooFew`, where the coordinator is paused as it refuses a save.
+    /// As `TooFew`, where a rank is paused before a save is refused, or just as it is.
     PausedRefusal,
+    /// Faults strike between the last steps of a call that commits nothing.
+    LateEnds,
     /// A call first waits for servers, and then finds no aggregator.
     TwoLacks,
     /// As `Crawling`, where disks stall briefly beside an aggregator that reaches no server.
@@ -142,6 +144,10 @@ pub enum Scenario {
     Flat,
     /// As `Segments` or `Flat`, on Lustre.
     Lustre,
+    /// A storage target of a folder with segments stops, and saves go on.
+    StuckTarget,
+    /// As `StuckTarget`, where each task writes dozens of files.
+    StuckLongTasks,
     /// Two jobs save over one checkpoint in a folder, and one is paused when it gets the turn.
     Rivals,
     /// Jobs open a file several times at once, as MPI-IO does, and are killed, on servers.
@@ -289,6 +295,8 @@ pub fn simulate(
         | Scenario::Rivals
         | Scenario::SegmentsCloses
         | Scenario::FailingTwice
+        | Scenario::StuckTarget
+        | Scenario::StuckLongTasks
         | Scenario::PurgedClose
         | Scenario::PurgedSave
         | Scenario::PurgedBase => cluster = folder::draw_cluster(&rng, Format::Segments),
@@ -328,6 +336,9 @@ pub fn simulate(
         }
         Scenario::HungAndPaused | Scenario::PausedRefusal => {
             cluster = world::plain_cluster(2, 1, 1, 256)
+        }
+        Scenario::LateEnds => {
+            cluster = world::plain_cluster(scripted::late_ends::SERVERS, 1, 1, 256)
         }
         Scenario::TwoLacks => cluster = world::plain_cluster(8, 1, 1, 256),
         Scenario::ShortStall => cluster = world::plain_cluster(4, 2, 1, 4096),

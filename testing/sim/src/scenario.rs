@@ -73,6 +73,10 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
         return crate::folder::troubled_closes::write_late(&world).await;
     }
     match scenario {
+        Scenario::StuckTarget | Scenario::StuckLongTasks => {
+            let has_long_tasks = scenario == Scenario::StuckLongTasks;
+            return crate::folder::stuck_target::play(&world, &host, has_long_tasks).await;
+        }
         Scenario::NewWay => return surroundings::new_way(&world).await,
         Scenario::Privacy => return privacy::play(&world).await,
         Scenario::EarlyReader => return surroundings::early_reader(&world).await,
@@ -137,6 +141,7 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::HungAndPaused => return too_few::pause_hung_server(world).await,
         Scenario::TwoLacks => return too_few::lack_servers_then_aggregators(world).await,
         Scenario::PausedRefusal => return too_few::pause_at_refusal(world).await,
+        Scenario::LateEnds => return crate::scripted::late_ends::play(world, host).await,
         Scenario::ShortStall => return crawling::stall_briefly(world).await,
         Scenario::Crawling => return crawling::play(world).await,
         Scenario::Closes => return crate::closes::play(world, host, false).await,

@@ -118,6 +118,21 @@ fn a_save_outlasts_two_spells_of_errors_that_are_each_too_short_for_a_refusal() 
 }
 
 #[test]
+fn saves_go_on_whichever_files_a_stuck_target_holds() {
+    common::holds(
+        Scenario::StuckTarget,
+        300,
+        "stuck calls on old files, revoked, expiries after the outcome",
+    );
+}
+
+#[test]
+#[should_panic(expected = "it hangs")]
+fn open_bug_a_task_of_many_files_keeps_meeting_a_stuck_target() {
+    common::holds(Scenario::StuckLongTasks, 10, "revoked");
+}
+
+#[test]
 fn going_back_that_has_lost_its_turn_disowns_no_later_image() {
     common::holds(Scenario::LateGoingBack, 50, "overtaken changes, checkpoints removed by hand");
 }

@@ -8,8 +8,10 @@ use futures::future::join_all;
 use sheaf_core::band::Band;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Blob, Group, Index, Manifest, Stripe};
+use sheaf_core::memory::MemoryPlan;
 use sheaf_core::message::aggregator::Cell;
-use sheaf_core::message::job::{List, ListVersion, Listed, Listing, Node, NotMoved, Pull, Stale};
+use sheaf_core::message::job::{List, ListVersion, Listed, Listing, Node, Stale};
+use sheaf_core::message::share::{Deliver, NotMoved, Pull, Share};
 use sheaf_core::message::watch::TaskKind;
 use sheaf_core::plan::NodeSet;
 use sheaf_core::testing::{attempt, cluster, object, segment};
@@ -35,6 +37,8 @@ enum Leader {
     Crawls,
     /// As slow to answer, but it lists 64 MiB at a time.
     Strides,
+    /// Its one rank has every byte, and takes parcels one at a time, so many milliseconds apart.
+    Takes(u64),
     Paused,
     HasLeftTheCall,
     Dead,
@@ -51,6 +55,13 @@ impl Leader {
                 let mut extents = Extents::default();
                 extents.push(ByteRange::new(start, until));
                 let listing = Listing { until, ranks: vec![(Rank(0), extents)] };
+                return Ok(Listed::Changed(ListVersion(1), listing));
+            }
+            Self::Takes(_) => {
+                let mut extents = Extents::default();
+                extents.push(incoming.request.range);
+                let ranks = vec![(Rank(0), extents)];
+                let listing = Listing { until: incoming.request.range.end, ranks };
                 return Ok(Listed::Changed(ListVersion(1), listing));
             }
             Self::Paused => pending().await,
@@ -76,6 +87,21 @@ impl Leader {
     }
 }
 
+/// Lets `router` take parcels, if its leader does.
+fn taking_parcels(router: Router<Leader>) -> Router<Leader> {
+    let wire = Arc::new(tokio::sync::Mutex::new(()));
+    let take = move |leader: Arc<Leader>, _: Incoming<Deliver>| {
+        let wire = wire.clone();
+        async move {
+            let Leader::Takes(milliseconds) = *leader else { return Err(NotMoved::from(Stale)) };
+            let _wire = wire.lock().await;
+            tokio::time::sleep(Duration::from_millis(milliseconds)).await;
+            Ok(())
+        }
+    };
+    router.on(take)
+}
+
 fn start_aggregator() -> Host {
     let host = Host::new(TestMachine::new(1));
     let own = host.clone();
@@ -91,6 +117,7 @@ fn request_for(attempt: AttemptId, task: Task, goal: u64) -> RunTask {
         restarting: Default::default(),
         parity: 1,
         shared_domains: Default::default(),
+        compression: Default::default(),
         may_narrow: false,
         format: Default::default(),
         source: String::new(),
@@ -125,7 +152,7 @@ impl Run {
             if !matches!(leader, Leader::Dead) {
                 let listener = host.listen(&Address::Network(address.clone())).unwrap();
                 let router = Router::new(Arc::new(*leader)).on(Leader::list).on(Leader::pull);
-                let (service, host) = (router.build(), host.clone());
+                let (service, host) = (taking_parcels(router).build(), host.clone());
                 tokio::spawn(
                     async move { sheaf_net::serve(&host, listener, service, MINUTE).await },
                 );
@@ -258,6 +285,30 @@ async fn six_crawling_jobs_hold_up_no_large_call() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_job_with_a_slow_node_gives_up_its_windows_once_and_then_holds_up_no_other() {
+    let host = start_aggregator();
+    let load = |cell| Task::Load(Cell { range: ByteRange::new(0, 128 << 20), ..cell });
+    // Each job has two nodes, since one alone would be sent whole windows.
+    let slow = Run { goal: 1 << 40, ..Run::on(&host, &[Leader::Takes(400); 2]).await };
+    let quick = Run { goal: 1 << 40, ..Run::on(&host, &[Leader::Takes(8); 2]).await };
+    let slow_call = async {
+        assert_eq!(slow.task(1, load).await.unwrap_err(), AggregatorError::Busy);
+        slow.task(1, load).await.unwrap();
+    };
+    let quick_calls = async {
+        for call in 1..=3 {
+            host.sleep(Duration::from_secs(5)).await;
+            let began = host.now();
+            quick.task(call, load).await.unwrap();
+            let took = host.now() - began;
+            // Its 256 parcels alone take over 2 s.
+            assert!(took < Duration::from_secs(4), "call {call} took {took:?}");
+        }
+    };
+    tokio::join!(slow_call, quick_calls);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_check_that_moves_no_bytes_keeps_its_only_turn() {
     let host = start_aggregator();
     let call = async |_| {
@@ -353,13 +404,13 @@ fn lendable(memory: &MemoryBudgets) -> usize {
 async fn links_to_thousands_of_nodes_come_out_of_the_budgets_for_data() {
     let host = Host::new(TestMachine::new(1));
     let cluster = Cluster { stripe: 1 << 20, ..cluster(3, 1) };
-    let memory = MemoryBudgets::within(256, &cluster);
+    let memory = MemoryBudgets::new(MemoryPlan::within(256, &cluster));
     for (count, expected) in [(500, 128..=128), (2048, 80..=88), (6250, 30..=32)] {
         let node = |index| Node { name: format!("node{index}"), address: format!("n{index}:2") };
         let all = Vec::from_iter((0..count).map(node));
         let nodes = Nodes::new(&host, &cluster, &all, &HomeNode::default(), &memory.overhead);
         for node in 0..count {
-            let request = Pull { attempt: attempt(1), ranks: Vec::new() };
+            let request = Pull(Share::packed(attempt(1), &[]));
             nodes.ask(NodeId(node), request, Vec::new()).await.unwrap_err();
         }
         assert!(expected.contains(&lendable(&memory)), "{count}: {}", lendable(&memory));
@@ -375,7 +426,7 @@ async fn an_aggregator_keeps_no_more_links_than_it_has_memory_for() {
     const NODES: u32 = 10_000;
     let host = Host::new(TestMachine::new(1));
     let cluster = Cluster { stripe: 1 << 20, ..cluster(3, 1) };
-    let memory = MemoryBudgets::within(256, &cluster);
+    let memory = MemoryBudgets::new(MemoryPlan::within(256, &cluster));
     let links = Arc::new(Mutex::new(Vec::new()));
     let note = async |links: Arc<Mutex<Vec<Link>>>, incoming: Incoming<Pull>| {
         links.lock().push(incoming.link);
@@ -394,7 +445,7 @@ async fn an_aggregator_keeps_no_more_links_than_it_has_memory_for() {
     let all = Vec::from_iter((0..NODES).map(node));
     let nodes = Nodes::new(&host, &cluster, &all, &HomeNode::default(), &memory.overhead);
     for node in 0..NODES {
-        let request = Pull { attempt: attempt(1), ranks: Vec::new() };
+        let request = Pull(Share::packed(attempt(1), &[]));
         nodes.ask(NodeId(node), request, Vec::new()).await.unwrap();
     }
     let kept = open_links().await;

@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
 use sheaf_core::draft::{
-    DraftBase, DraftRecord, DraftStart, FIRST_REVISION, JobDraft, Revision, Stage, given_up,
+    DraftBase, DraftRecord, DraftStart, FIRST_REVISION, JobDraft, Revision, Stage, Writers,
+    given_up,
 };
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, Purpose};
@@ -126,6 +127,15 @@ impl Ledger {
         self.change_draft((owner, draft), &[], rule).await
     }
 
+    /// The record of a draft, if there is one. Whoever asks need not be a member.
+    pub async fn peek_draft(&self, draft: RunId) -> Result<Option<DraftRecord>, SheafError> {
+        self.change_or_refuse(&[key_of(draft).into()], |transaction| {
+            transaction.needs = Some(Copies::Quorum);
+            Ok(Ok(record_of(transaction, draft)?.draft))
+        })
+        .await
+    }
+
     /// Notes that `owner` has reached a `stage`.
     pub async fn note_stage(
         &self,
@@ -166,15 +176,20 @@ impl Ledger {
         owner: AttemptId,
         real: &FileName,
         job: JobDraft,
+        writers: Writers,
     ) -> Result<Revision, SheafError> {
         let keys = [Key::file(real).into(), key_of(job.id).into()];
-        let rule = |transaction: &mut Transaction, own: &mut File| {
-            let real = transaction.get(&Key::file(real))?.unwrap_or_default();
-            let shared = record_of(transaction, job.id)?;
-            own.follow(&shared, &real);
-            Ok(())
+        let follow = |transaction: &Transaction, own: &mut File| {
+            let found = transaction.get(&Key::file(real))?.unwrap_or_default();
+            Ok(own.follow((job, &record_of(transaction, job.id)?), (real, &found), writers))
         };
-        self.change_draft((owner, owner.run), &keys, rule).await
+        let rule =
+            |transaction: &mut Transaction, own: &mut File| follow(transaction, own).map(drop);
+        // A refusal has changed nothing, so the rule gives it again.
+        let answer = |transaction: &Transaction, own: &File, newest| {
+            Ok(follow(transaction, &mut own.clone())?.map(|()| newest))
+        };
+        self.change_draft_and_answer((owner, owner.run), &keys, rule, answer).await
     }
 
     /// As [`Self::draft`], and adds it to what `owner` holds, since a repair may yet replace it.

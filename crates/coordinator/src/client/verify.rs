@@ -122,12 +122,16 @@ impl StoreClient {
         };
         let (reader, root) = (self.context.server_reader(), &checkpoint.root);
         let mut report = VerifyReport { checkpoint: checkpoint.number, ..VerifyReport::default() };
-        let (bad, _) = self.check(roster, &reader, &root.parts, &[&root.blob]).await;
+        let (bad, _) =
+            self.check(roster, &reader, &root.parts, &Vec::from_iter(root.blobs())).await;
         report.add(&root.parts, &bad);
         let manifest = reader.manifest(root).await.unwrap_or_else(|error| {
             report.unreadable = Some(error);
             Manifest::default()
         });
+        if report.unreadable.is_none() {
+            report.unreadable = reader.arrays(checkpoint).await.err();
+        }
         note(report.unreadable.as_ref())?;
         let total =
             report.stored_bytes + manifest.parts().iter().map(|part| part.bytes).sum::<u64>();
@@ -157,7 +161,13 @@ impl StoreClient {
         if let Index::Stored(index) = &segment.index {
             blobs.push(index);
         }
-        let (bad, unreadable) = self.check(roster, reader, &segment.parts, &blobs).await;
+        let (bad, mut unreadable) = self.check(roster, reader, &segment.parts, &blobs).await;
+        // Servers know only the stored bytes, and so cannot tell whether those give what was saved.
+        for entry in entries.iter().flatten() {
+            if matches!(entry.data, Blob::Encoded(_)) && unreadable.is_none() {
+                unreadable = reader.read_entry(entry, ByteRange::ALL, None).await.err();
+            }
+        }
         (bad, entries.err().or(unreadable))
     }
 

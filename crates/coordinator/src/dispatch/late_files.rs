@@ -61,7 +61,9 @@ impl Dispatch<'_, '_> {
         let mut saves = Vec::from_iter(self.schedule.running().filter_map(with_bytes));
         let bytes = saves.iter().map(|(_, bytes)| *bytes).fold(0, u64::saturating_add);
         files.running = Running { tasks: saves.len(), bytes };
-        saves.retain(|(grant, bytes)| now - grant.since >= files.rule.limit(*bytes, files.running));
+        saves.retain(|(grant, bytes)| {
+            now - grant.since >= files.rule.limit(grant.task, *bytes, files.running)
+        });
         let grants = saves.into_iter().map(|(grant, _)| grant);
         grants.filter(|grant| files.asked.insert(grant.epoch)).collect()
     }
@@ -72,13 +74,14 @@ impl Dispatch<'_, '_> {
         files.asked.remove(&grant.epoch);
         if let Some((object, waited)) = answer
             && let Some(bytes) = bytes_to_write(&self.tasks[grant.task])
-            && waited >= files.rule.limit(bytes, files.running)
+            && waited >= files.rule.limit(grant.task, bytes, files.running)
             && let Some(grant) = self.schedule.restart(grant.epoch)
         {
             files.rule.restarted(grant.task);
             let node = &self.attempt.context.cluster.aggregators[grant.aggregator].node;
             let path = object_path(&self.attempt.target, object);
             events::late_file(self.attempt.id, node, &path, waited);
+            self.attempt.report.note_late_file(&path, waited);
             self.revoke(vec![grant], None);
         }
     }

@@ -36,10 +36,11 @@ async fn commit(site: &Site, attempt: AttemptId, number: u64, base: Option<Attem
         size: STRIPE,
         declared: STRIPE,
         time: 0,
-        report: Report::default(),
+        report: Box::default(),
         root: Default::default(),
         arrays: Default::default(),
         replaces: 0,
+        lineage: None,
     };
     let add = |record: &mut File, _| {
         record.commit(&file, base, new.clone(), 1, |_| 0).map(|()| Report::default())

@@ -12,7 +12,9 @@ use sheaf_aggregator::LocalNode;
 use sheaf_catalog::{Ledger, Recollection};
 use sheaf_coordinator::{Context, Coordinator};
 use sheaf_core::message::Request;
-use sheaf_core::message::job::{CallStarted, Enter, Leave, RunLost};
+use sheaf_core::message::job::{
+    CallStarted, Enter, Leave, Paged, RunLost, SentOutcome, SentSummary,
+};
 use sheaf_core::records::RunOutcomes;
 use sheaf_core::summary::SummaryResult;
 use sheaf_core::tree::{LeaderAction, LeaderEvent, SignOff, describe_late};
@@ -21,6 +23,7 @@ use sheaf_net::{Incoming, Link, Step};
 
 use super::neighbour::{Neighbour, or_wait_forever};
 use super::state::{Leader, LeaderState};
+use crate::paging::{fetch, receive_outcome};
 
 /// After this long without a call, the node's aggregator gives its buffers back to the kernel.
 /// Mapping them again takes some tens of milliseconds, which is little after such a pause.
@@ -87,9 +90,8 @@ impl Leader {
         let (Context { host, cluster, .. }, lateness) = (&self.context, self.settings.lateness);
         let _pinging: Vec<_> =
             self.state.read(|state| state.ranks.values().map(Link::keep_alive).collect());
-        let logging = host.timeout(lateness, self.log_last_child(call));
         let telling = self.tell_neighbours(CallStarted(call));
-        tokio::join!(biased; telling, host.sleep(lateness), logging);
+        tokio::join!(biased; telling, host.sleep(lateness));
         if self.state.read(|state| state.protocol.defers_lateness(call)) {
             host.sleep(timeouts::late_leader_delay(cluster)).await;
         }
@@ -104,26 +106,13 @@ impl Leader {
         std::future::pending().await
     }
 
-    /// Logs which child was the last to enter `call`, which has just started, if it was notably late.
-    async fn log_last_child(&self, call: Call) {
-        let host = &self.context.host;
-        let began = host.now();
-        host.sleep(timeouts::NOTABLE_LATENESS).await;
-        let mut last = None;
-        while let Some(name) = self.state.read(|state| state.protocol.late_names(call).pop()) {
-            self.state.wait_until(|state| !state.protocol.late_names(call).contains(&name)).await;
-            last = Some(name);
-        }
-        if let Some(late) = last {
-            let seconds = (host.now() - began).as_secs_f64();
-            tracing::info!(event = "late_entry", call = call.0, late, seconds, "a call has waited");
-        }
-    }
-
     async fn enter_at_parent(&self, call: Call, summary: Option<SummaryResult>) {
         let parent = self.state.wait_for(|state| state.parent.clone()).await;
-        let outcome = or_wait_forever(parent.call(&Enter { call, summary }).await).await;
-        self.report_outcome(call, outcome).await;
+        let summary = summary.map(|summary| self.pages.send_summary(call, summary));
+        let sent = or_wait_forever(parent.call(&Enter { call, summary }).await).await;
+        let parent = &parent;
+        let ask = |page| async move { parent.call(&page).await.ok().flatten() };
+        self.report_outcome(call, receive_outcome(call, sent, ask).await).await;
     }
 
     async fn decide(
@@ -140,7 +129,8 @@ impl Leader {
             let context = self.context.with_ledger(ledger.clone());
             let joined = self.wait_for_all_ranks(id.run).await.map(|nodes| {
                 let (silence, domains) = (self.settings.silence, self.settings.domains);
-                *slot = Some(Coordinator::new(context.clone(), nodes, silence, domains));
+                let coordinator = Coordinator::new(context.clone(), nodes, silence, domains);
+                *slot = Some(coordinator.compressing(self.settings.compression));
                 Report::default()
             });
             context.decide_joining(id, joined).await
@@ -155,6 +145,7 @@ impl Leader {
         if outcome.as_ref().is_err_and(|error| error.status == Status::NoMemory) {
             self.state.update(|state| state.lists.clear());
         }
+        self.pages.note_outcome(call, &outcome);
         self.report(LeaderEvent::Decided(call, outcome));
     }
 
@@ -196,8 +187,12 @@ impl Leader {
         }
     }
 
-    async fn spread_loss(&self, outcomes: RunOutcomes, slot: &CoordinatorSlot) {
+    async fn spread_loss(&self, mut outcomes: RunOutcomes, slot: &CoordinatorSlot) {
         *slot.lock().await = None;
+        if let Some((_, Ok(report))) = &mut outcomes.decided {
+            // They may not fit in the message, and no call can follow that would use them.
+            report.take_lists();
+        }
         self.tell_neighbours(RunLost(outcomes)).await;
     }
 
@@ -217,15 +212,46 @@ impl Leader {
         }
     }
 
-    pub(super) async fn on_enter(self: Arc<Self>, incoming: Incoming<Enter>) -> Outcome {
-        let Enter { call, summary } = incoming.request;
-        self.report_for(&incoming.link, |child| LeaderEvent::ChildEntered { child, call, summary });
+    pub(super) async fn on_enter(self: Arc<Self>, incoming: Incoming<Enter>) -> SentOutcome {
+        let Incoming { request: Enter { call, summary }, link, .. } = incoming;
+        match summary {
+            None => self.report_entry(&link, call, None),
+            Some(SentSummary::Whole(summary)) => self.report_entry(&link, call, Some(*summary)),
+            Some(SentSummary::InPages(length)) => self.fetch_entry(&link, call, length).await,
+        }
         // A program may fork as soon as it has joined, and the child would keep the listener's name.
         let may_answer =
             |state: &LeaderState| state.has_freed_name || !state.has_finished_joining();
-        self.state
-            .wait_for(|state| state.protocol.outcome(call).filter(|_| may_answer(state)))
-            .await
+        let outcome =
+            self.state.wait_for(|state| state.protocol.outcome(call).filter(|_| may_answer(state)));
+        self.pages.send_outcome(call, outcome.await)
+    }
+
+    fn report_entry(&self, link: &Link, call: Call, mut summary: Option<SummaryResult>) {
+        if let Some(Ok(summary)) = &mut summary {
+            summary.last_entry.heard_at = self.context.host.now();
+        }
+        self.report_for(link, |child| LeaderEvent::ChildEntered { child, call, summary });
+    }
+
+    /// Reports the entry of the child at `link`, whose summary has `length` bytes. A child that gives
+    /// no page is lost, or has left the call.
+    async fn fetch_entry(&self, link: &Link, call: Call, length: u32) {
+        let _alone = self.fetching.lock().await;
+        // A leader is asked over its newest link. One that is stuck would hold up all other children.
+        let leader =
+            self.state.read(LeaderState::leaders_below).into_iter().find(|it| it.owns(link));
+        let leader = &leader;
+        let ask = |page| async move {
+            match leader {
+                Some(leader) => leader.call(&page).await.ok().flatten(),
+                None => link.call(&page).await.ok().flatten(),
+            }
+        };
+        let fetched = fetch(Paged::Summary(call), length, ask).await;
+        if let Some(summary) = fetched.unwrap_or_else(|error| Some(Err(error))) {
+            self.report_entry(link, call, Some(summary));
+        }
     }
 
     pub(super) async fn on_call_started(self: Arc<Self>, incoming: Incoming<CallStarted>) {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use sheaf_core::draft::{DraftBase, DraftOrigin, DraftRecord, DraftStart};
+use sheaf_core::draft::{DraftBase, DraftOrigin, DraftRecord, DraftStart, Writers};
 use sheaf_core::draft::{JobDraft, Revision, Stage, given_up};
 use sheaf_core::folder::{Format, Found, record_of};
 use sheaf_core::image::{Part, Root};
@@ -222,7 +222,11 @@ impl InFolder {
             owner.target = draft.dir().into();
             let source = owner.manifest(&first.root).await?;
             let copy = owner.flatten(&first.root, source, first.size, Format::Segments).await?;
-            first.root = self.store_manifest(owner, &copy, None).await?;
+            owner.carry_list(&first.root).await?;
+            let stored = self.store_manifest(owner, &copy, None).await;
+            // A later revision has other bytes, which the list does not describe.
+            owner.lists.clear();
+            first.root = stored?;
         } else if let Err(why) = self.inherit(start.real, start.held, &first.root, draft).await {
             let writes = start.job.is_none_or(|job| job.writes);
             let is_base = |held: &&KeptCheckpoint| held.root == first.root;
@@ -306,6 +310,7 @@ impl InFolder {
         owner: &Attempt<'_>,
         file: &FileName,
         job: JobDraft,
+        writers: Writers,
     ) -> Result<Try, SheafError> {
         let own = self.draft_of(owner, owner.id.run).await?;
         let shared = owner.retrying(|| self.folder.draft(job.id)).await?;
@@ -319,7 +324,7 @@ impl InFolder {
             whole => whole?,
         };
         let mut record = own.record.clone();
-        record.follow(&shared, &newest.record);
+        record.follow((job, &shared), (file, &newest.record), writers)?;
         if record == own.record {
             return Ok(Try::Done(own.into()));
         }
@@ -418,10 +423,11 @@ impl Drafts for InFolder {
         owner: &Attempt<'_>,
         file: &FileName,
         job: JobDraft,
+        writers: Writers,
     ) -> Result<Revision, SheafError> {
         let mut retries = owner.retry.start("link");
         loop {
-            match self.try_follow(owner, file, job).await? {
+            match self.try_follow(owner, file, job, writers).await? {
                 Try::Done(draft) => return revision_of(owner, owner.id.run, Some(&draft)),
                 Try::Overtaken => {}
                 Try::Unlinked(why) => retries.wait_or_fail(why).await?,

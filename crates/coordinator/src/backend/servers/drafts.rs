@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::FutureExt;
-use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage};
+use sheaf_core::draft::{DraftBase, DraftRecord, DraftStart, JobDraft, Revision, Stage, Writers};
 use sheaf_core::image::{Manifest, Part, Root};
 use sheaf_core::numbers::is_out_of_service;
 use sheaf_core::records::{File, KeptCheckpoint, next_number};
@@ -26,6 +26,7 @@ async fn make_durable_copy(
     checkpoint: &KeptCheckpoint,
 ) -> Result<Root, SheafError> {
     let manifest = attempt.manifest(&checkpoint.root).await?;
+    attempt.carry_list(&checkpoint.root).await?;
     // The draft's own writes are read too. A file may be open for hours, and they can rot meanwhile.
     attempt.inherits_from = checkpoint.root.attempts.clone();
     // No rank has a draft's bytes any more, so a segment that cannot be rebuilt cannot be redone.
@@ -45,6 +46,7 @@ async fn commit_revision(
         declared: owner.report.bytes,
         time: context.host.date(),
         root,
+        lineage: revision.lineage,
         ..revision.checkpoint.clone()
     };
     let add = |record: &mut File, base: DraftBase, keep| {
@@ -52,7 +54,8 @@ async fn commit_revision(
         let number = next_number(base.number, file)?;
         let report = Report { checkpoint: number, ..owner.report.clone() };
         let replaces = replaced_by_close(context, base);
-        let new = KeptCheckpoint { number, replaces, report: report.clone(), ..new.clone() };
+        let new =
+            KeptCheckpoint { number, replaces, report: Box::new(report.clone()), ..new.clone() };
         record.commit(file, base.attempt, new, keep, File::stored_size).map(|()| report)
     };
     let ledger = context.ledger.counting_on(&owner.confirmers);
@@ -115,8 +118,9 @@ impl Drafts for OnServers {
         owner: &Attempt<'_>,
         file: &FileName,
         job: JobDraft,
+        writers: Writers,
     ) -> Result<Revision, SheafError> {
-        owner.context.ledger.follow_draft(owner.id, file, job).await
+        owner.context.ledger.follow_draft(owner.id, file, job, writers).await
     }
 
     /// Only a folder starts from another.

@@ -75,10 +75,14 @@ impl TempFolder {
             size: number,
             declared: 0,
             time: 0,
-            report: Report { checkpoint: Checkpoint(number), ..Report::default() },
-            root: writer.root(&Manifest::default()).await.unwrap(),
-            arrays,
+            report: Box::new(Report { checkpoint: Checkpoint(number), ..Report::default() }),
+            root: writer
+                .root_with(&Manifest::default(), crate::encode_list(&arrays))
+                .await
+                .unwrap(),
+            arrays: Default::default(),
             replaces: 0,
+            lineage: None,
         };
         let description = Description {
             origin: None,

@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use sheaf_core::folder::{FromSight, Stamp};
 use sheaf_core::{Checkpoint, RunId, SheafError, Status};
 use sheaf_fs::{
-    Data, FileKind, FileSystem, LateRights, Names, OpenFile, OpenMode, Readers, Rights,
+    Data, FileKind, FileSystem, Names, OpenFile, OpenMode, Readers, Rights, TakenRights,
 };
 
 use super::file;
@@ -102,6 +102,7 @@ forward! {
     set_dir_mark(dir: &str, mark: [Vec<u8>]) -> ();
     dir_mark(dir: &str) -> Vec<u8>;
     sync_way_to(path: &str) -> ();
+    find_name(path: &str) -> ();
 }
 
 forward! {
@@ -111,7 +112,7 @@ forward! {
     close_like(dir: &str, goal: &str) -> ();
     write_closed_like(path: &str, goal: &str, contents: [Vec<u8>]) -> ();
     restrict_like(path: &str, model: &str) -> ();
-    take_rights(path: &str, model: &str) -> Option<LateRights>;
+    take_rights(path: &str, model: &str) -> TakenRights;
     write_like(path: &str, model: &str, contents: [Vec<u8>]) -> ();
     write_private(path: &str, contents: [Vec<u8>]) -> ();
     read_private(path: &str) -> Vec<u8>;
