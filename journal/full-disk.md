@@ -75,6 +75,21 @@ had between none and two whole files, and `sheaf rm` failed in about one run of 
 The same quarter leaked in two more ways. Jobs that started at once each saw a file to spare, and took different ones: all now spare the same 16.
 And a job of several ranks whose run had been refused still took a file in order to leave its address.
 
+## What a dead job was saving
+
+A job that is killed leaves its attempt open for a lease of 30 s, and nothing of an open attempt is reclaimed. Its restart came sooner, found the
+disks full, and was refused after 12 s.
+
+| option | why not, or why |
+| --- | --- |
+| end an attempt when its job's name is used again | two live runs may have one name |
+| end it when its root refuses connections | only reasoned about. It would help only where the node is still up, and a wrong guess fails a live job |
+| refuse only after 30 s | every save on full disks would wait so long, and one whose tasks are long would be refused all the same |
+| **wait until each other open attempt has renewed its lease or has ended** | `coordinator/reclaim/silent.rs`. A live one costs 4 s at most |
+
+The first round of reclaiming waits only if it has found no garbage, so a save that merely comes before maintenance waits for nobody.
+The restart's save now succeeds, after 31 s. The wait is 34 s at most, so a dead job with a longer `SHEAF_SILENCE` can still get it refused.
+
 ## Wrong guesses
 
 - That a reserve of 2 GiB is nothing on a large disk. On a busy development machine it refused saves of a few

@@ -85,8 +85,22 @@ not found. With the later changes to [refusing](refusing.md) it is refused after
 
 Three or more disks that stall together do not count as down for 40 s, since they may only be overloaded. Reads keep their turns for that long.
 
-A job that crawls, with some answer in every half second, is never preempted. Others still get their turn, first come
-first served, but only as its tasks end. Equal shares among running jobs would fix that.
+## A job whose node is only slow
+
+A job that crawls has some answer in every half second, and so is never preempted. It held every window, and budgets lent first come, first
+served, so each window that another job gave back went to the slow one. Beside a node of 10 Mbit/s, a save of 128 MiB took over 60 s.
+
+| option | |
+| --- | --- |
+| A fixed share for each job that has tasks | Only reasoned about. Five small saves would leave a large one a sixth |
+| Keep one window for a newcomer | Only reasoned about. The second slow job takes it |
+| **Lend first to the job that holds least** (`net/budget.rs`) | Built. Shares even out, but only as fast as the slow job gives windows back |
+| End the tasks of whoever holds most | Only reasoned about. A slow job would begin again for every newcomer, and never finish. And if the disks are what is slow, nobody gains |
+| **That, once a call, and only if it waits for its own nodes. The call then keeps to one turn's share** | Built, in `aggregator/stall.rs`. Slow nodes cannot use more |
+
+With both rules, that save takes 1.5 s beside the slow job, and 1.1 s alone: one run of `one_slow_job_holds_up_a_large_save`, at a load of 230.
+They were not timed apart. In the unit test, a call that needs only one window at a time got it from the first rule, and the second never fired.
+A server's memory for reads is lent by the same first rule. Its disk is shared by [another](sharing-a-disk.md).
 
 ## A limit that the script's own load could pass
 

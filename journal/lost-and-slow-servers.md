@@ -56,7 +56,7 @@ disk already. The seal was only waiting behind 32 writes that had since been sen
 | --- | --- |
 | a fixed depth of 4 | A distant disk, with 50 ms to answer, would do 80 MB/s. By reasoning |
 | give no write while the oldest is overdue | Alone it oscillates: when the queue has drained, all that waited are let in at once. By reasoning |
-| **that, and a depth that grows only while it is used up and writes are quick** | Built, in `server/write_queue.rs` |
+| **that, and a depth that grows only while it is used up and writes are quick** | Built, in `server/disk_queue.rs` |
 
 With 16 GB to 16 servers, where a healthy save takes 5.3 s ([every call](results/machines/slow-disk.txt)):
 
