@@ -2,14 +2,13 @@
 //!
 //! Enough of its heartbeats get through for it to stay the leader, and every call to the catalog then
 //! waits for retransmissions. So a follower asks both other members how they are, several times a
-//! second. If the leader keeps lagging while the other follower never does, that follower takes over.
+//! second. If the leader keeps lagging while the other follower never does, a follower takes over.
 //!
 //! - A follower whose own link is bad finds that both lag, and does nothing. So does one in a cluster
 //!   that is overloaded.
 //! - Only one of the two followers watches. Two requests to hand over would cancel each other.
 
 use std::convert::Infallible;
-use std::time::Duration;
 
 use futures::future::{join, join_all};
 use sheaf_core::timeouts;
@@ -56,7 +55,8 @@ pub async fn replace_lagging_leaders(address: &str, others: &Others<'_>) -> Infa
         host.timeout(timeouts::ETCD_LAG, channel.call(&AskStatus {})).await?.ok()
     };
     let mut lags = [Lags::default(); 2];
-    let mut rest = Duration::ZERO;
+    // The leader that was last asked to hand over, and how often in a row.
+    let mut asked = (0, 0);
     let mut turn = 0;
     loop {
         turn = (turn + 1) % CONNECTIONS;
@@ -70,27 +70,41 @@ pub async fn replace_lagging_leaders(address: &str, others: &Others<'_>) -> Infa
         }
         let Some(laggard) = sole_laggard(lags) else { continue };
         let ours = ask(&own).await;
-        let Some(successor) = successor(ours.as_ref(), theirs[1 - laggard].as_ref()) else {
+        let Some(Roles { leader, followers }) = roles(ours.as_ref(), theirs[1 - laggard].as_ref())
+        else {
             continue;
         };
+        let failures: u32 = if asked.0 == leader { asked.1 } else { 0 };
+        asked = (leader, failures.saturating_add(1));
+        // The leader's connection to one follower may be silent for seconds, so they take turns.
+        let successor = followers[failures as usize % 2];
         let leader = &channels[laggard];
         tracing::warn!("etcd at {} leads and lags, so it is asked to hand over", leader[0].address);
         let request = MoveLeader { successor };
         let requests = leader.iter().map(|channel| channel.call(&request));
         host.timeout(timeouts::ETCD_HAND_OVER, join_all(requests)).await;
         // A leader takes no changes while it tries to hand over, so it must not do so all the time.
-        host.sleep(rest).await;
-        rest = (rest * 2 + timeouts::ETCD_LAG).min(timeouts::ETCD_LEADERLESS);
-        lags = Default::default();
+        if failures > 0 {
+            host.sleep(timeouts::ETCD_LAG * 2u32.pow(failures.min(6))).await;
+        }
     }
 }
 
-/// The `other` member, if both follow the third and it is for this one to ask.
-fn successor(own: Option<&EtcdStatus>, other: Option<&EtcdStatus>) -> Option<u64> {
+/// The members, by etcd's numbers.
+struct Roles {
+    leader: u64,
+    /// The one that does not ask comes first, since the trouble may lie between the asker and the leader.
+    followers: [u64; 2],
+}
+
+/// The roles, if this member and the `other` both follow the third, and it is for this one to ask.
+fn roles(own: Option<&EtcdStatus>, other: Option<&EtcdStatus>) -> Option<Roles> {
     let (own, other) = own.zip(other)?;
     let follow_third = own.leader != 0 && own.leader == other.leader;
     let are_followers = !own.is_leader() && !other.is_leader();
-    other.member().filter(|_| follow_third && are_followers && own.member() > other.member())
+    let followers = [other.member()?, own.member()?];
+    (follow_third && are_followers && followers[0] < followers[1])
+        .then_some(Roles { leader: own.leader, followers })
 }
 
 #[cfg(test)]

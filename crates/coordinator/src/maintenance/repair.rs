@@ -33,7 +33,7 @@ const COMPARE_TICKS: u32 = 10;
 /// Carries out rounds of repair. Each is [`Self::check_files`] and then [`Self::repair_files`].
 pub struct Repairer<'a> {
     client: &'a StoreClient,
-    /// While this is set, a repair runs only one task at a time.
+    /// While this is set, a repair runs only a share of its tasks at a time.
     jobs_are_busy: &'a AtomicBool,
     snapshot: Snapshot,
     degraded: DegradedFiles,

@@ -23,6 +23,8 @@ use crate::{Buffer, MAX_HEAD, Receiver, Service};
 const MAX_UNANSWERED: usize = 1 << 14;
 /// And the most bytes of head that those may have between them.
 const MAX_UNANSWERED_BYTES: usize = 4 * MAX_HEAD;
+/// Bulk data that is shorter than this takes turns with longer, and does not queue behind all of it.
+const SHORT_BULK: usize = 128 << 10;
 
 impl Link {
     pub(super) async fn receive_all(
@@ -100,6 +102,8 @@ impl Link {
         let apart = service.admission_apart.as_ref().filter(|(wanted, _)| *wanted == kind);
         let budget = apart.map_or(budget, |(_, budget)| budget);
         self.0.admitting.store(true, Relaxed);
+        // Or a small save would wait for a stripe from each of the hundreds of links of a large one.
+        let budget = budget.lent_to((length < SHORT_BULK).into());
         let permit = budget.reserve(Buffer::footprint(length)).await;
         self.0.admitting.store(false, Relaxed);
         let buffer = match service.arena.as_ref().filter(|(wanted, _)| *wanted == kind) {
