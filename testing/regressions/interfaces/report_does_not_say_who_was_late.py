@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A save's report says how long it waited for which rank, also for one far down the tree, and which server held it up.
-Rank 39 of 40 nodes enters 5 s late. Then server 1 of three, which every group needs, gets a slow disk."""
+Rank 39 of 40 nodes enters 5 s late. Then server 1 of two, which every group needs, gets a slow disk."""
 import json
 import os
 import sys
@@ -11,7 +11,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "outages"))
 from by_hand import HERE, OK, SCRATCH, ClusterByHand, Job, MiB, deal, layout, require, shim, verdict
 
 RANKS = 40
-SIZE = 120 * MiB
+SIZE = 80 * MiB
 whole = layout(deal(SIZE, MiB, RANKS), SIZE)
 log = SCRATCH / "log"
 
@@ -23,7 +23,7 @@ def late_in(cluster, field):
     return who, waited["secs"]
 
 
-with ClusterByHand(3, 1) as cluster, Job(cluster, RANKS, RANKS, log=log, SHEAF_LOG="info") as job:
+with ClusterByHand(2, 1) as cluster, Job(cluster, RANKS, RANKS, log=log, SHEAF_LOG="info") as job:
     job.call("load", whole)
     job.call("fill", 1)
     for rank in job.ranks[:-1]:
