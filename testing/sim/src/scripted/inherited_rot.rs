@@ -1,5 +1,6 @@
 //! A few bits rot on one disk, where a sample is unlikely to find them. A save or a close then inherits
-//! them, and its checkpoint must survive the loss of another server. So it must if that disk's stamp has rotted too.
+//! them, and its checkpoint must survive the loss of another server. So must a whole save after a disk's
+//! stamp has rotted.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +19,11 @@ use crate::world::{Site, World};
 pub async fn play(world: &Arc<World>) {
     let file = File::dense("climate", 48 * world.cluster.stripe);
     save(world, &file, 1).await;
+    if world.rng.one_in(4) {
+        rot_stamp(world).await;
+        // A save that inherits has the servers scrub, which would mend the stamp anyway.
+        return update(world, &file, file.limit).await;
+    }
     if world.rng.one_in(2) {
         rot(world).await;
         return update(world, &file, 8).await;
@@ -38,12 +44,16 @@ async fn rot(world: &World) {
             world.fault_log.note_rotted_stamp(Site::Server(id));
         }
     }
-    if rng.one_in(4) {
-        world.count("both stamps rotted");
-        world.disk(id).rot_every_byte(STAMP);
-        (0..2).for_each(|_| world.fault_log.note_rotted_stamp(Site::Server(id)));
-    }
     world.sleep(SECOND).await;
+}
+
+async fn rot_stamp(world: &World) {
+    let id = world.rng.pick(&world.cluster.servers).id;
+    world.count("both stamps rotted");
+    world.fault_log.add(Site::Server(id), Effect::Rotted, world.now(), Duration::ZERO);
+    world.disk(id).rot_every_byte(STAMP);
+    (0..2).for_each(|_| world.fault_log.note_rotted_stamp(Site::Server(id)));
+    world.sleep(SECOND / 10).await;
 }
 
 /// Saves the first `bytes` of a `file` or a draft, and inherits the rest.
