@@ -32,8 +32,9 @@ Only the last was built.
 - The look for a quorum is made again if the roll call or the catalog has taken longer than four such looks and 250 ms. The copies get as long, where they had 4 s.
 - A warning always follows a plain roll call at once.
 - A commit that does not fit records nothing, and no longer counts as a proposal. So rank 0 knows that the call has no outcome, although it was warned.
+- Once the copies are there, the coordinator says so in the catalog before it tells anybody. Without that, one fresh seed of `jobs` in 37,000 lost rank 0 and the quorum just then.
 
-Each window now needs two independent faults, the first of them within a few round trips. A healthy call sends nothing more.
+Each window now needs two independent faults, the first of them within a few round trips. A healthy save sends nothing more. A join, a read and a failure make one more swap.
 
 ## Slack in a refusal
 
@@ -50,9 +51,17 @@ A server that crawls still has 40 s in which to show it, which the model needs.
 - Tasks that fail after the attempt has stood still for hung disks get 4 s, not 24.
 - A conflict waits for its quorum only for what is left of 24 s since the attempt first lacked anything, and for two tries at least.
 
+The shorter limit exposed another fault. Until its attempt was open, a coordinator did not notice that it was cut off from the catalog, and took its own cut for a lack of servers.
+
 ## The slow aggregator
 
 Promise 7 gives a time to an error "once too few servers are left", and to an outcome after a death. It gives none to a call that succeeds, or loses a race, through a slow aggregator which nothing can replace.
 The checker already allowed for slow servers. It now allows for an aggregator too, only for the time in which every listed one was slow or out, and never for a refusal.
 
-The scenario `late-ends` plays the first three rows and the last. The fourth is a test in `core/retry/tests.rs`.
+With a larger file, about one such call in 200 is refused after minutes, when the aggregator's links keep falling silent. That is open: see the scenario `crawling-aggregator`.
+
+The scenario `late-ends` plays the first three rows and the last. Before these changes its three cases failed in 99 of 101 seeds. The fourth row is a test in `core/retry/tests.rs`.
+
+## The simulator's own time
+
+A profile is flat: a seed of `jobs` takes 0.08 to 0.11 s, a fifth of it in the allocator, and no function has over 5%. mimalloc, together with not setting a timer anew at each poll, saved 4%. Only the second was kept.

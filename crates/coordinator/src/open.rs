@@ -59,8 +59,9 @@ impl Attempt<'_> {
         let open = async {
             let mut retries = self.retry.start("open");
             loop {
-                let answer =
-                    ledger.open(self.id, file, purpose, timeouts::lease(self.silence)).await;
+                let opening = ledger.open(self.id, file, purpose, timeouts::lease(self.silence));
+                // No lease is renewed yet, so nothing else shows that this node is what is cut off.
+                let answer = self.retry.watch_change(opening).await;
                 // Otherwise the wait for aggregators would begin only after this one for servers.
                 self.retry.note_aggregators_down(self.pool.are_all_down());
                 match answer {

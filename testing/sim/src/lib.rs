@@ -104,6 +104,8 @@ pub enum Scenario {
     PausedRefusal,
     /// Faults strike between the last steps of a call that commits nothing.
     LateEnds,
+    /// The only aggregator crawls, and three jobs need it for minutes.
+    CrawlingAggregator,
     /// A call first waits for servers, and then finds no aggregator.
     TwoLacks,
     /// As `Crawling`, where disks stall briefly beside an aggregator that reaches no server.
@@ -331,7 +333,7 @@ pub fn simulate(
         Scenario::HungAndPaused | Scenario::PausedRefusal => {
             cluster = world::plain_cluster(2, 1, 1, 256)
         }
-        Scenario::LateEnds => {
+        Scenario::LateEnds | Scenario::CrawlingAggregator => {
             cluster = world::plain_cluster(scripted::late_ends::SERVERS, 1, 1, 256)
         }
         Scenario::TwoLacks => cluster = world::plain_cluster(8, 1, 1, 256),

@@ -138,6 +138,9 @@ async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::TwoLacks => return too_few::lack_servers_then_aggregators(world).await,
         Scenario::PausedRefusal => return too_few::pause_at_refusal(world).await,
         Scenario::LateEnds => return crate::scripted::late_ends::play(world, host).await,
+        Scenario::CrawlingAggregator => {
+            return crate::scripted::late_ends::crawl_through_aggregators(world).await;
+        }
         Scenario::ShortStall => return crawling::stall_briefly(world).await,
         Scenario::Crawling => return crawling::play(world).await,
         Scenario::Closes => return crate::closes::play(world, host, false).await,

@@ -146,6 +146,13 @@ impl Ledger {
                 // The rule may need copies after all, and slow servers must then get their time.
                 *is_hurried.lock() &= !warns;
             }
+            if let (Ok(Progress::Decided(_)), Some(limit)) =
+                (&progress, self.limit_for_copies(chosen))
+            {
+                // The news may be slow to spread. A rank that it misses must not need the quorum again.
+                let durable = *self.seen_durable.lock();
+                self.host.timeout(limit, self.record_durable(durable, 0)).await;
+            }
             progress
         };
         loop {

@@ -246,7 +246,7 @@ impl Ledger {
     }
 
     /// Records that the log is durable up to `position`, and removes its entries up to `trim_to`.
-    async fn record_durable(
+    pub(super) async fn record_durable(
         &self,
         position: LogPosition,
         trim_to: u64,

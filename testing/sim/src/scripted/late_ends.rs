@@ -8,7 +8,7 @@ use sheaf_coordinator::StoreClient;
 use sheaf_core::Checkpoint;
 use sheaf_net::{DiskAccess, Host, Step};
 
-use super::lost_changes::{SETTLING, reach};
+use super::lost_changes::{SETTLING, reach, stop};
 use super::{in_blocks, save};
 use crate::Promise;
 use crate::fault_log::Effect;
@@ -29,13 +29,19 @@ enum Case {
     WarnedRoot,
     /// A save waits long for its syncs, and then finds that a change without a quorum has overtaken it.
     LateConflict,
+    /// The quorum goes and rank 0 dies, once a failure has its copies and before anybody is told.
+    UntoldFailure,
+    /// A job's only node is cut off for long before its call is opened, and is slow afterwards.
+    CutWhileOpening,
     /// Every aggregator is slow, and three jobs need them.
     SlowAggregators,
 }
 
 pub async fn play(world: &Arc<World>, host: &Host) {
-    use Case::{LateConflict, SlowAggregators, StaleLook, WarnedRoot};
-    let case = world.rng.pick(&[StaleLook, WarnedRoot, LateConflict, SlowAggregators]);
+    use Case::*;
+    let cases =
+        [StaleLook, WarnedRoot, LateConflict, UntoldFailure, CutWhileOpening, SlowAggregators];
+    let case = world.rng.pick(&cases);
     tracing::info!("the case is {case:?}");
     world.count(format!("case {case:?}"));
     let file = File::dense("climate", 12 * world.cluster.stripe);
@@ -45,6 +51,8 @@ pub async fn play(world: &Arc<World>, host: &Host) {
         StaleLook => stale_look(world, &file).await,
         WarnedRoot => warned_root(world, host, &file).await,
         LateConflict => late_conflict(world, host, &file).await,
+        UntoldFailure => untold_failure(world, &file).await,
+        CutWhileOpening => cut_while_opening(world, &file).await,
         SlowAggregators => slow_aggregators(world, &file).await,
     }
 }
@@ -104,6 +112,38 @@ async fn late_conflict(world: &Arc<World>, host: &Host, file: &File) {
     tokio::join!(biased; world.sleep(STALL), remove(world, host, file));
     drop(hung);
     job.has_returned().await;
+}
+
+async fn untold_failure(world: &Arc<World>, file: &File) {
+    let job = start(world, 0, file, Verb::Load(Some(Checkpoint(7))));
+    let coordinator = reach(world, Step::Decided).await;
+    let _down = stop(world, &world.servers()[2..]);
+    world.fault_log.add(coordinator.site, Effect::Fatal, world.now(), Duration::ZERO);
+    coordinator.kill(Death::Killed);
+    require_return(world, &job, OUTCOME_AFTER_DEATH).await;
+}
+
+async fn cut_while_opening(world: &Arc<World>, file: &File) {
+    let node = Site::Node { lane: 0, node: 0 };
+    let verb = Verb::Save { number: Checkpoint(2), inherit: true };
+    let job = Job::start(world, 0, Script::Fixed(vec![Plan { verb, ..in_blocks(world, file, 2) }]));
+    job.set_computing(true);
+    world.sleep(SETTLING).await;
+    let length = Duration::from_millis(world.rng.within(35_000..=50_000));
+    world.fault_log.add(node, Effect::Impaired, world.now(), length);
+    let cut = world.impose(&[Condition::Cut(Some(node), None)]);
+    job.set_computing(false);
+    world.sleep(length).await;
+    drop(cut);
+    let delay = SECOND / 4;
+    world.fault_log.add(node, Effect::Slowed(delay), world.now(), FOR_EVER);
+    let _slow = world.impose(&[Condition::Slow(node, delay)]);
+    job.has_returned().await;
+}
+
+/// The same for a file that takes them minutes.
+pub async fn crawl_through_aggregators(world: &Arc<World>) {
+    slow_aggregators(world, &File::dense("climate", 96 * world.cluster.stripe)).await;
 }
 
 async fn slow_aggregators(world: &Arc<World>, file: &File) {

@@ -57,7 +57,7 @@ impl Backend for OnServers {
                 answer => answer,
             }
         };
-        attempt.retrying(|| ledger.retry_forever(ask)).await
+        attempt.retrying(|| attempt.retry.watch_change(ledger.retry_forever(ask))).await
     }
 
     /// Nobody can put anything on servers but through Sheaf.
