@@ -50,6 +50,7 @@ pub async fn save(
 /// Adds what one `part` of a task has done to `all` that it has.
 pub fn add(all: &mut Done, part: Done) {
     all.segments.extend(part.segments);
+    all.sealed.extend(part.sealed);
     all.bytes += part.bytes;
     all.traffic += part.traffic;
 }

@@ -53,7 +53,9 @@ impl Saving<'_> {
             if entries.is_empty() {
                 return Ok(done);
             }
-            done.segments.push(writer.finish(&entries, &[]).await?);
+            let segment = writer.finish(&entries, &[]).await?;
+            done.sealed.extend(writer.seal_if_at_risk(&segment.parts).await);
+            done.segments.push(segment);
             done.traffic.storage += writer.traffic();
         }
     }

@@ -18,7 +18,7 @@ use sheaf_core::{
 use crate::context::Context;
 use crate::lease::Lease;
 use crate::pool::AggregatorPool;
-use crate::restarts::Restarts;
+use crate::restarts::Seals;
 use crate::retry::RetryPolicy;
 use crate::space::Cleanup;
 
@@ -68,7 +68,7 @@ pub struct Attempt<'a> {
     pub last_epoch: Epoch,
     /// Servers that answer, but get no more writes because their syncs have failed or been late.
     pub avoided: BTreeSet<ServerId>,
-    pub restarts: Restarts,
+    pub seals: Seals,
     pub report: Report,
     pub retry: RetryPolicy<'a>,
     pub cleanup: Cleanup,
@@ -108,7 +108,7 @@ impl<'a> Attempt<'a> {
             yielding,
             last_epoch,
             avoided,
-            restarts: Restarts::default(),
+            seals: Seals::default(),
             report,
             retry,
             cleanup: Cleanup::new(context, id),
@@ -137,11 +137,20 @@ impl<'a> Attempt<'a> {
         &(&self.context.servers.down() | &self.avoided) | &self.retired
     }
 
+    /// Those of them that a task must not write to. One that has just gone may well be back before the task
+    /// ends, and another gone instead. Meanwhile it costs a writer only a refused connection.
+    pub fn servers_for_tasks_to_avoid(&self) -> BTreeSet<ServerId> {
+        let Context { cluster, servers, .. } = self.context;
+        let mut just_gone = self.restarting_servers();
+        just_gone.retain(|it| servers.away_for(*it) < Some(timeouts::restart_patience(cluster)));
+        &self.servers_to_avoid() - &just_gone
+    }
+
     /// Those of them that have nothing against them but that they may be restarting.
     pub fn restarting_servers(&self) -> BTreeSet<ServerId> {
         let servers = &self.context.servers;
         let mut down = &(&servers.down() - &self.avoided) - &self.retired;
-        down.retain(|server| servers.may_be_restarting(*server));
+        down.retain(|server| servers.away_for(*server).is_some());
         down
     }
 

@@ -7,23 +7,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use sheaf_catalog::CatalogError;
-use sheaf_core::durable::{
-    Action, Event, Headway, MakeDurable, Origin, SavedCell, UnconfirmedParts,
-};
-use sheaf_core::image::{LostParts, Manifest, Part, Root, Segment};
+use sheaf_core::durable::{Action, Event, MakeDurable, Origin, SavedCell, UnconfirmedParts};
+use sheaf_core::image::{Manifest, Part, Root, Segment};
 use sheaf_core::message::aggregator::Done;
 use sheaf_core::message::server::ServerError;
+use sheaf_core::numbers::Confirmers;
 use sheaf_core::plan::Domains;
 use sheaf_core::retry::may_pass;
 use sheaf_core::{ObjectId, SheafError, Status, timeouts};
-use sheaf_net::{InjectedBug, Step};
-use sheaf_store::{SegmentWriter, Writer};
+use sheaf_net::{Budget, InjectedBug, Step};
+use sheaf_store::{Reader, Rebuild, SegmentWriter, Writer};
 
 use crate::attempt::Attempt;
 use crate::context::Context;
 use crate::events;
-use crate::restarts::all_lacking;
+use crate::late_seal::{Findings, Overtaken, Question, Round, does_parity_cover_absent};
 use crate::task::PlannedTask;
 
 /// One after another, each group of a manifest would wait for the slowest server.
@@ -84,34 +84,43 @@ impl Attempt<'_> {
         let began = self.context.host.now();
         let mut found_intact = BTreeSet::new();
         let mut is_failure_noted = false;
-        let mut headway = Headway::default();
-        let mut lacking = UnconfirmedParts::new();
+        let mut findings = Findings::default();
+        let mut rounds = 0;
         loop {
             // This grows with each round, so a server that is only slow is in time in the end.
             let spent = self.report.phases.transfer + (self.context.host.now() - began);
             self.avoided = &avoided_before | &machine.servers_to_avoid();
-            let event = match machine.action() {
-                Action::Store(manifests) => self.store(manifests).await.map(Event::Stored),
-                Action::Seal { parts, may_hedge } => {
-                    Ok(self.seal(machine, parts, may_hedge, spent).await)
+            let mut round = Round { machine, saves, findings: &mut findings, spent };
+            let event = match round.machine.action() {
+                Action::Store(manifests) => {
+                    rounds += 1;
+                    // The first round has one seal for all, since most saves need no other.
+                    let seals_at_once = rounds > 1 && !machine.is_repair();
+                    self.store(manifests, seals_at_once).await.map(Event::Stored)
                 }
-                // The round has failed already, and the next restart may come at any moment.
-                Action::Confirm(_) if !lacking.is_empty() && self.restarts.has_seen_restart() => {
-                    Ok(self.confirmed_but_for(lacking.clone()))
+                Action::Seal(parts) => {
+                    round.findings.begin_round();
+                    let lacking = self.seal(&mut round, &parts).await;
+                    Ok(lacking.map_or_else(Event::from, Event::Sealed))
+                }
+                // The round has failed already, and would wait for a server that is only restarting.
+                Action::Confirm(_)
+                    if round.findings.has_failed && round.findings.has_seen_restart =>
+                {
+                    Ok(self.confirmed_but_for(UnconfirmedParts::new(), &findings))
                 }
                 Action::Confirm(parts) => {
-                    Ok(self.confirm(machine, parts, &mut found_intact, spent).await)
+                    match self.confirm(&mut round, &parts, &mut found_intact).await {
+                        Ok(lacking) => Ok(self.confirmed_but_for(lacking, &findings)),
+                        Err(overtaken) => Ok(overtaken.into()),
+                    }
                 }
                 Action::CheckQuorum => self.check_quorum().await.map(|()| Event::HasQuorum),
                 Action::Rebuild { lost, reason } => {
-                    if headway.note_round(&lacking) && self.does_parity_cover_absent().await {
-                        retries = self.retry.start_rounds();
-                    } else {
-                        retries.note_or_fail(reason.clone())?;
-                    }
+                    retries.note_or_fail(reason.clone())?;
                     is_failure_noted = true;
                     events::rebuilding(self.id, lost.len(), reason);
-                    self.rebuild(machine.rebuild_tasks(lost)).await.map(Event::Rebuilt)
+                    self.rebuild(machine, lost, saves).await.map(Event::Rebuilt)
                 }
                 Action::Redo(cells) => self.redo(cells, saves).await.map(Event::Redone),
                 Action::Retry(error) => {
@@ -128,11 +137,6 @@ impl Attempt<'_> {
                 Action::Commit(roots) => return Ok(roots.to_vec()),
             };
             is_failure_noted &= event.is_ok();
-            match &event {
-                Ok(Event::Sealed(unsealed)) => lacking = unsealed.clone(),
-                Ok(Event::Confirmed { lacking: more, .. }) => lacking.extend(more.clone()),
-                _ => {}
-            }
             let notes = machine.handle(event.unwrap_or_else(Event::Failed))?;
             self.report.rebuilt += notes.rebuilt;
             notes
@@ -142,7 +146,11 @@ impl Attempt<'_> {
         }
     }
 
-    async fn store(&mut self, manifests: &[Manifest]) -> Result<Vec<Root>, SheafError> {
+    async fn store(
+        &mut self,
+        manifests: &[Manifest],
+        seals_at_once: bool,
+    ) -> Result<Vec<Root>, SheafError> {
         // A server that this host's file has in service may have joined since the attempt was opened.
         if self.find_retired().iter().any(|server| !self.context.is_retired(*server)) {
             // The round that a new list calls for is only just beginning.
@@ -156,12 +164,24 @@ impl Attempt<'_> {
                 .manifest_writer(object)
                 .root_with(manifest, self.list(serial as usize))
                 .await?;
-            roots.push(self.seal_root_ahead(root).await);
+            roots.push(if seals_at_once { self.sealed(root).await? } else { root });
         }
         Ok(roots)
     }
 
-    pub(crate) fn manifest_writer(&self, object: ObjectId) -> Writer {
+    /// Seals the manifest at `root`, and mends what it has lost to restarts meanwhile. A new round would write
+    /// all of it again, and lose another part in that time.
+    async fn sealed(&mut self, root: Root) -> Result<Root, SheafError> {
+        let object = self.new_object();
+        let reader = Reader::new(&self.context.servers, BTreeSet::new());
+        let writer = |serial| self.manifest_writer(ObjectId { serial, ..object });
+        let memory = Budget::new(usize::MAX);
+        let mended = Rebuild::new(&reader, &writer, &memory).sealed_root(root).await?;
+        self.seals.note_sealed(&mended.sealed);
+        Ok(mended.stored)
+    }
+
+    fn manifest_writer(&self, object: ObjectId) -> Writer {
         Writer::new(&self.context.servers, object, &self.avoided | &self.retired)
             .with_parity(self.policy.parity)
             .with_groups_at_once(MANIFEST_GROUPS_AT_ONCE)
@@ -170,101 +190,110 @@ impl Attempt<'_> {
 
     async fn seal(
         &mut self,
-        machine: &MakeDurable,
-        parts: Vec<&Part>,
-        may_hedge: bool,
-        spent: Duration,
-    ) -> Event {
-        let event = if self.context.host.has_bug(InjectedBug::CommitBeforeSync) {
-            self.seal_too_late(parts.into_iter().copied().collect());
-            Event::Sealed(UnconfirmedParts::new())
-        } else if may_hedge {
-            let rebuild_tasks = |late: &LostParts| machine.rebuild_tasks(late);
-            self.seal_or_rebuild(&parts, spent, rebuild_tasks).await
-        } else {
-            let parts = parts.into_iter().copied().collect();
-            let answers = self.restarts.clone().seal_each(&self.context.servers, parts, spent);
-            Event::Sealed(all_lacking(answers).await)
-        };
-        match event {
-            Event::Sealed(lacking) => Event::Sealed(self.unless_ignored(lacking)),
-            other => other,
+        round: &mut Round<'_>,
+        parts: &[&Part],
+    ) -> Result<UnconfirmedParts, Overtaken> {
+        let Context { host, servers, .. } = self.context;
+        if host.has_bug(InjectedBug::CommitBeforeSync) {
+            self.seal_too_late(parts.iter().copied().copied().collect());
+            return Ok(UnconfirmedParts::new());
         }
+        let (seals, spent) = (self.seals.clone(), round.spent);
+        let seal = |parts| seals.seal(servers, parts, spent);
+        let lacking = self.ask_each(round, Question::Seal, parts, seal).await?;
+        let lacking = self.unless_ignored(lacking);
+        round.findings.has_failed = !lacking.is_empty();
+        Ok(lacking)
     }
 
     /// Inherited parts are also read, unless an earlier round has put them in `found_intact`.
     async fn confirm(
         &mut self,
-        machine: &MakeDurable,
-        parts: Vec<&Part>,
+        round: &mut Round<'_>,
+        parts: &[&Part],
         found_intact: &mut BTreeSet<Part>,
-        spent: Duration,
-    ) -> Event {
-        let Context { host, servers, .. } = self.context;
+    ) -> Result<UnconfirmedParts, Overtaken> {
+        let context @ Context { host, .. } = self.context;
+        if host.has_bug(InjectedBug::CommitBeforeSync) {
+            return Ok(UnconfirmedParts::new());
+        }
+        host.step(Step::Sealed).await;
+        let mut unread = parts.to_vec();
+        unread.retain(|part| self.inherits_from.contains(&part.object.attempt));
+        unread.retain(|part| !found_intact.contains(part));
+        if host.has_bug(InjectedBug::InheritsUnread) {
+            unread.clear();
+        }
         let mut lacking = UnconfirmedParts::new();
-        if !host.has_bug(InjectedBug::CommitBeforeSync) {
-            host.step(Step::Sealed).await;
-            let (mut unconfirmed, confirmers) = self.confirm_patiently(&parts, spent).await;
-            if unconfirmed.is_empty() {
-                unconfirmed = self.crowded(machine, &parts).await;
-                unconfirmed.extend(self.count_on(confirmers, &parts, machine.is_repair()).await);
-            }
-            let is_inherited = |part: &Part| self.inherits_from.contains(&part.object.attempt);
-            let mut unread = Vec::from_iter(parts.iter().map(|part| **part).filter(is_inherited));
-            unread.retain(|part| !found_intact.contains(part));
-            if host.has_bug(InjectedBug::InheritsUnread) {
-                unread.clear();
-            }
-            // Reading may take minutes, for which a save that lacks servers must not wait.
-            if unconfirmed.is_empty() && !unread.is_empty() {
-                let read = async {
-                    let damaged = self
-                        .patiently(unread.clone(), |parts| servers.scrub(parts.into_iter()))
-                        .await;
-                    let is_intact =
-                        |part: &&Part| !damaged.contains_key(&(part.server, part.object));
-                    found_intact.extend(unread.iter().filter(is_intact));
-                    damaged
-                };
-                // Nor must a save that loses its servers meanwhile.
-                unconfirmed = tokio::select! {
-                    biased;
-                    damaged = read => damaged,
-                    lost = self.until_too_few_servers(&parts, spent) => lost,
-                };
-                // A server may have lost its disk while the others were reading.
-                if unconfirmed.is_empty() {
-                    let (refused, confirmers) = self.confirm_patiently(&parts, spent).await;
-                    unconfirmed = self.count_on(confirmers, &parts, machine.is_repair()).await;
-                    unconfirmed.extend(refused);
-                }
-            }
-            lacking = self.unless_ignored(unconfirmed);
+        // Reading may take minutes, for which a save that lacks servers must not wait. While servers restart,
+        // asking first would only wait for one more of them.
+        let confirms_first = unread.is_empty() || !round.findings.has_seen_restart;
+        if confirms_first {
+            lacking = self.have_confirmed(round, parts, true).await?;
         }
-        self.confirmed_but_for(lacking)
-    }
-
-    fn confirmed_but_for(&self, lacking: UnconfirmedParts) -> Event {
-        let down = &self.context.servers.down() | &self.restarts.take_found_away();
-        Event::Confirmed { lacking, down }
-    }
-
-    /// Ends only once more servers are out than parity covers, with the `parts` that are then lacking.
-    async fn until_too_few_servers(&self, parts: &[&Part], spent: Duration) -> UnconfirmedParts {
-        let Context { host, cluster, servers, .. } = self.context;
-        let tick = timeouts::stuck_attempt_tick(cluster);
-        loop {
-            host.sleep(tick).await;
-            // A server that has done its reading is asked nothing else, so its death would not show.
-            host.timeout(tick, servers.health()).await;
-            if servers.are_short(self.policy.parity) {
-                let (lacking, _) =
-                    servers.confirm_after(parts.iter().map(|part| **part), spent).await;
-                if !lacking.is_empty() {
-                    return lacking;
-                }
+        if lacking.is_empty() && !unread.is_empty() {
+            // Nor must a save that loses its servers meanwhile.
+            let too_few = until_too_few_servers(context, self.policy.parity, parts, round.spent);
+            lacking = tokio::select! {
+                biased;
+                damaged = self.have_read(round, &unread, found_intact) => damaged?,
+                lost = too_few => lost,
+            };
+            // A server may have lost its disk while the others were reading.
+            if lacking.is_empty() {
+                lacking = self.have_confirmed(round, parts, !confirms_first).await?;
             }
         }
+        Ok(self.unless_ignored(lacking))
+    }
+
+    /// Gives those of `parts` that their servers do not confirm, or that may not stay where they are. Failure
+    /// domains need checking only if it `is_first` in its round.
+    async fn have_confirmed(
+        &mut self,
+        round: &mut Round<'_>,
+        parts: &[&Part],
+        is_first: bool,
+    ) -> Result<UnconfirmedParts, Overtaken> {
+        let (servers, spent) = (&self.context.servers, round.spent);
+        let confirmers = &Mutex::new(Confirmers::new());
+        let confirm = |parts: Vec<Part>| async move {
+            let (refused, answered) = servers.confirm_after(parts.into_iter(), spent).await;
+            confirmers.lock().extend(answered);
+            refused
+        };
+        let mut lacking = self.ask_each(round, Question::Confirm, parts, confirm).await?;
+        if lacking.is_empty() {
+            if is_first {
+                lacking = self.crowded(round.machine, parts).await;
+            }
+            let confirmers = std::mem::take(&mut *confirmers.lock());
+            lacking.extend(self.count_on(confirmers, parts, round.machine.is_repair()).await);
+        }
+        Ok(lacking)
+    }
+
+    /// Gives those of `parts` that their servers cannot read, and adds the others to `found_intact`.
+    async fn have_read(
+        &mut self,
+        round: &mut Round<'_>,
+        parts: &[&Part],
+        found_intact: &mut BTreeSet<Part>,
+    ) -> Result<UnconfirmedParts, Overtaken> {
+        let servers = &self.context.servers;
+        let found_intact = &Mutex::new(found_intact);
+        let read = |mut parts: Vec<Part>| async move {
+            let damaged = servers.scrub(parts.iter().copied()).await;
+            parts.retain(|part| !damaged.contains_key(&(part.server, part.object)));
+            found_intact.lock().extend(parts);
+            damaged
+        };
+        self.ask_each(round, Question::Read, parts, read).await
+    }
+
+    fn confirmed_but_for(&self, lacking: UnconfirmedParts, findings: &Findings) -> Event {
+        let down = &self.context.servers.down() | &findings.away;
+        Event::Confirmed { lacking, down, passed_over: findings.passed_over.clone() }
     }
 
     /// Those of the sorted `parts` that share a failure domain with others of their groups.
@@ -325,6 +354,28 @@ impl Attempt<'_> {
             UnconfirmedParts::new()
         } else {
             lacking
+        }
+    }
+}
+
+/// Ends only once more servers are out than `parity` covers, with the `parts` that are then lacking.
+async fn until_too_few_servers(
+    context: &Context,
+    parity: u8,
+    parts: &[&Part],
+    spent: Duration,
+) -> UnconfirmedParts {
+    let Context { host, cluster, servers, .. } = context;
+    let tick = timeouts::stuck_attempt_tick(cluster);
+    loop {
+        host.sleep(tick).await;
+        // A server that has done its reading is asked nothing else, so its death would not show.
+        host.timeout(tick, servers.health()).await;
+        if !does_parity_cover_absent(context, parity).await {
+            let (lacking, _) = servers.confirm_after(parts.iter().map(|part| **part), spent).await;
+            if !lacking.is_empty() {
+                return lacking;
+            }
         }
     }
 }

@@ -63,7 +63,7 @@ impl<'a> Hold<'a> {
         };
         let segments = manifest.segments();
         match &*task {
-            Task::Rebuild(segment, _) => !segments.contains_key(&segment.id),
+            Task::Rebuild(segment, ..) => !segments.contains_key(&segment.id),
             task => task.cell().is_some_and(|cell| {
                 cell.image.segments().keys().any(|id| !segments.contains_key(id))
             }),

@@ -18,6 +18,7 @@ use sheaf_core::message::aggregator::{
     NotPassedOn, PassOn, RunTask,
 };
 use sheaf_core::message::job::Node;
+use sheaf_core::message::watch::ProbeAggregator;
 use sheaf_core::scatter::{Groups, straight_peers};
 use sheaf_core::{AggregatorId, NodeId, ObjectId, timeouts};
 use sheaf_net::{Budget, Link, LinkError, Peer};
@@ -52,6 +53,8 @@ pub struct AggregatorLink {
     /// The link on which its leader has been made a deputy.
     appointed_on: Mutex<Option<Link>>,
     has_lost_deputy: AtomicBool,
+    /// Whether it has been slow to answer a probe, and has answered none since.
+    pub is_quiet: AtomicBool,
 }
 
 impl AggregatorLink {
@@ -63,6 +66,7 @@ impl AggregatorLink {
             introduced_on: Mutex::default(),
             appointed_on: Mutex::default(),
             has_lost_deputy: AtomicBool::new(false),
+            is_quiet: AtomicBool::new(false),
         }
     }
 }
@@ -142,6 +146,11 @@ impl AggregatorPool {
     pub async fn any_answers(&self) -> bool {
         let links = self.aggregators.iter().map(|aggregator| aggregator.peer.link());
         links.collect::<FuturesUnordered<_>>().any(|link| std::future::ready(link.is_ok())).await
+    }
+
+    /// Whether the aggregator at `index` answers before its link fails.
+    pub async fn answers_probe(&self, index: usize) -> bool {
+        self.aggregators[index].peer.call(&ProbeAggregator).await.is_ok()
     }
 
     /// Has the aggregator at `index` run a task. Dropping the future withdraws the task.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sheaf_core::durable::SavedCell;
 use sheaf_core::fingerprint::Fingerprint;
-use sheaf_core::image::Manifest;
+use sheaf_core::image::{LostParts, Manifest, Segment};
 use sheaf_core::message::aggregator::{Cell, Task};
 use sheaf_core::plan::gather::NodeCell;
 use sheaf_core::plan::{self, CellStats};
@@ -56,11 +56,26 @@ impl PlannedTask {
         ranges.into_iter().map(part).collect()
     }
 
-    /// A task that needs no node, as a rebuild does not.
+    /// A task that needs no node.
     pub fn on_servers(task: Task) -> Self {
-        let bytes = if let Task::Rebuild(segment, _) = &task { segment.bytes } else { 0 };
+        let bytes = if let Task::Rebuild(segment, ..) = &task { segment.bytes } else { 0 };
         let stats = CellStats { bytes, ..CellStats::default() };
         Self { task: Arc::new(task), stats, owner: None }
+    }
+
+    /// A task that takes what `segment` has `lost` from the ranks again, if this one has saved it.
+    pub fn mending(&self, segment: &Arc<Segment>, lost: &LostParts) -> Option<Self> {
+        let Task::Save(saved) = &*self.task else { return None };
+        let range = saved.range.intersect(segment.hull)?;
+        let image = saved.image.cut_to(range);
+        let cell = Cell { range, nodes: saved.nodes.clone(), image, in_strands: false };
+        let parts = segment.parts.iter().filter(|part| lost.contains(&(part.server, part.object)));
+        let lost_bytes = parts.map(|part| part.bytes).fold(0, u64::saturating_add);
+        // The same nodes hold most, so the task goes where the save went. It moves far fewer bytes.
+        let all = ByteRange::at(0, self.stats.bytes.max(1));
+        let stats = self.stats.share(all, ByteRange::at(0, lost_bytes));
+        let task = Arc::new(Task::Rebuild(segment.clone(), lost.clone(), Some(cell)));
+        Some(Self { task, stats, owner: self.owner })
     }
 
     /// The bytes that the task writes, if it is a save.

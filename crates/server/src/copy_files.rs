@@ -356,7 +356,9 @@ impl Records<'_> {
     fn read_ahead(&mut self, wanted: u64) -> io::Result<()> {
         let start = self.unread.start - self.ahead.len() as u64;
         if (self.unread.start + 1..=self.unread.end).contains(&(start + wanted)) {
-            let length = wanted.max(STEP as u64).min(self.unread.end - start);
+            // Most of a file is room for later changes, and a server that starts would wait for its zeros.
+            let ahead = wanted.max((start / 4).min(STEP as u64));
+            let length = ahead.next_multiple_of(self.disk.alignment()).min(self.unread.end - start);
             self.ahead = self.disk.read(self.name, start, length)?;
             self.unread.start = start + length;
         }

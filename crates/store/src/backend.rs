@@ -116,6 +116,12 @@ pub trait SegmentWriter: Send + Sync {
     /// durable. On servers they are not until the coordinator has had them sealed.
     async fn close(&self) -> Result<Vec<Part>, SheafError>;
 
+    /// Has the `parts` that it has written sealed now, if servers are restarting and would lose them before
+    /// the coordinator does so. Gives those that are.
+    async fn seal_if_at_risk(&self, _parts: &[Part]) -> Vec<Part> {
+        Vec::new()
+    }
+
     /// The bytes in a stripe, by which limits on memory are scaled.
     fn stripe(&self) -> u64;
 

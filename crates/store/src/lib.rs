@@ -25,6 +25,6 @@ pub use folder::{Checkpoints, Folder, JobFile, JobFiles, Refusal, Save, StoredDr
 pub use folder::{is_incomplete_array_list, read_array_list, write_array_list};
 pub use image::{Image, StoredWindow, fill_window, filling_footprint};
 pub use refused_reads::RefusedReads;
-pub use servers::{OthersWait, Reader, Remote, Servers, Writer, rebuild_root, rebuild_segment};
+pub use servers::{Originals, OthersWait, Reader, Rebuild, Rebuilt, Remote, Servers, Writer};
 pub use sheaf_core::durable::UnconfirmedParts;
 pub use storage::{Storage, WriteOptions, open_storage};

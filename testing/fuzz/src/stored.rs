@@ -17,7 +17,7 @@ use sheaf_format::{Stored, checked};
 use sheaf_net::{Budget, Host, JoinHandle};
 use sheaf_server::format::record::{self, FOOTER, FORMAT_VERSION};
 use sheaf_server::{Disk, MemoryDisk};
-use sheaf_store::{Image, Reader, SegmentReader, SegmentWriter, Writer, rebuild_segment};
+use sheaf_store::{Image, Reader, Rebuild, SegmentReader, SegmentWriter, Writer};
 
 use crate::choices::Choices;
 use crate::live::{settle, start_servers};
@@ -85,7 +85,8 @@ impl Store {
             for entry in reader.entries(segment).await.unwrap_or_default() {
                 reader.mismatches(&entry.data).await;
             }
-            rebuild_segment(segment, lost, &reader, &self.writer(serial), &memory, drop).await.ok();
+            let writer = |pass| self.writer(100 * serial + pass);
+            Rebuild::new(&reader, &writer, &memory).segment(segment, lost).await.ok();
         }
     }
 }

@@ -94,21 +94,14 @@ fn a_lost_or_crawling_server_adds_little_to_a_save_whose_disks_have_long_queues(
     assert!(late.is_empty(), "known issue: {late:?}");
 }
 
-/// The next test judges how long the calls take.
 #[test]
 fn restarting_each_server_in_turn_fails_no_call() {
-    let mut sweep = sweep(Scenario::OneRoll, common::seeds(100), None, usize::MAX);
-    assert!(sweep.coverage.contains_key("rebuilt"));
-    sweep.violations.retain(|_, violation| !violation.description.starts_with("a call took"));
-    assert!(sweep.violations.is_empty(), "{:?}", sweep.violations);
+    holds(Scenario::OneRoll, 100, "rebuilt");
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn every_call_succeeds_within_30_s_even_if_the_roll_never_ends() {
-    let late = sweep(Scenario::RollingRestart, common::seeds(100), None, usize::MAX).violations;
-    assert!(late.values().all(|violation| violation.promise == Promise::Progress), "{late:?}");
-    assert!(late.is_empty(), "known issue: {late:?}");
+    holds(Scenario::RollingRestart, 100, "rebuilt, endless rolls, single rolls");
 }
 
 #[test]

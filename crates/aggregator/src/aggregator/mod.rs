@@ -1,22 +1,24 @@
 //! Answering a coordinator: admitting its tasks, running them, and preempting them.
 
+mod rebuild;
+
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use sheaf_core::image::{LostParts, Segment};
 use sheaf_core::message::aggregator::{
     AggregatorError, Done, FindLateFile, Introduce, RunTask, Task,
 };
 use sheaf_core::message::post::Pass;
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
 use sheaf_core::scatter::Groups;
-use sheaf_core::{NodeId, ObjectId, SheafError, Status, Traffic, timeouts};
-use sheaf_net::{Budget, Incoming, Link, Step};
-use sheaf_store::{OthersWait, SegmentReader, SegmentWriter};
+use sheaf_core::{NodeId, ObjectId, SheafError, Status, timeouts};
+use sheaf_net::{Incoming, Link, Step};
+use sheaf_store::OthersWait;
 
+use self::rebuild::{FromRanks, rebuild};
 use crate::local::HomeNode;
 use crate::meter::{ByteCounter, Meter};
 use crate::nodes::Nodes;
@@ -158,9 +160,10 @@ impl Aggregator {
                 Task::Clear(_, pass) => {
                     self.scattering(request, nodes, *pass, &counter)?.clear(&holders).await
                 }
-                Task::Rebuild(segment, lost) => {
-                    let room = &resources.memory.windows;
-                    self.rebuild(request, nodes, segment, lost, room, counter).await
+                Task::Rebuild(segment, lost, cell) => {
+                    let ranks = cell.as_ref().map(|cell| FromRanks::new(walker(cell)));
+                    let reader = resources.server_reader(request, self.others_have_tasks(nodes));
+                    rebuild(&resources, request, (segment, lost), &reader, ranks, &counter).await
                 }
             }
         };
@@ -261,25 +264,6 @@ impl Aggregator {
             counter: counter.clone(),
             done: Mutex::default(),
         }))
-    }
-
-    async fn rebuild(
-        &self,
-        request: &RunTask,
-        nodes: &Arc<Nodes>,
-        segment: &Arc<Segment>,
-        lost: &LostParts,
-        room: &Budget,
-        counter: ByteCounter,
-    ) -> Result<Done, AggregatorError> {
-        let reader = self.resources.server_reader(request, self.others_have_tasks(nodes));
-        let writer = self.resources.server_writer(request, 0);
-        let progress = |bytes| counter.note_progress(bytes);
-        let rebuilt =
-            sheaf_store::rebuild_segment(segment, lost, &reader, &writer, room, progress).await?;
-        counter.count(segment.bytes);
-        let traffic = Traffic { exchange: 0, storage: reader.traffic() + writer.traffic() };
-        Ok(Done { segments: vec![rebuilt], bytes: 0, traffic })
     }
 
     pub fn late_file(&self, request: &FindLateFile) -> Option<(ObjectId, Duration)> {

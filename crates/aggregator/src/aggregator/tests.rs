@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use sheaf_core::band::Band;
 use sheaf_core::extents::Extents;
-use sheaf_core::image::{Blob, Group, Index, Manifest, Stripe};
+use sheaf_core::image::{Blob, Group, Index, Manifest, Segment, Stripe};
 use sheaf_core::memory::MemoryPlan;
 use sheaf_core::message::aggregator::Cell;
 use sheaf_core::message::job::{List, ListVersion, Listed, Listing, Node, Stale};
@@ -459,7 +459,7 @@ fn read_from_servers(_: Cell) -> Task {
     let group = Group { length: 2, stripe_length: 2, stripes: vec![stripe(0), stripe(1)] };
     let index = Index::Stored(Blob::Groups(vec![group]));
     let stored = Segment { index, ..Segment::clone(&segment(0, CELL, CELL.len())) };
-    Task::Rebuild(Arc::new(stored), LostParts::new())
+    Task::Rebuild(Arc::new(stored), Default::default(), None)
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,6 +3,7 @@
 mod assign;
 mod fencer;
 mod late_files;
+mod quiet;
 #[cfg(test)]
 mod tests;
 
@@ -14,7 +15,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{AbortHandle, abortable};
 use futures::stream::FuturesUnordered;
-use sheaf_core::durable::FIRST_RANK_EPOCH;
+use sheaf_core::durable::{FIRST_RANK_EPOCH, MakeDurable};
+use sheaf_core::image::LostParts;
 use sheaf_core::message::aggregator::{
     AggregatorError, Done, FindLateFile, RunTask, Task, TaskResult,
 };
@@ -24,6 +26,7 @@ use sheaf_core::{Epoch, SheafError, Status};
 
 use self::fencer::Fencer;
 use self::late_files::LateFiles;
+use self::quiet::Probes;
 use crate::attempt::Attempt;
 use crate::events;
 use crate::task::PlannedTask;
@@ -38,6 +41,7 @@ struct Dispatch<'d, 'a> {
     withdrawals: BTreeMap<Epoch, AbortHandle>,
     fencer: Fencer,
     late_files: Option<LateFiles>,
+    probes: Option<Probes>,
     tries: TaskTries,
     /// The tasks that the servers have failed, and that must still be done.
     failed_by_servers: BTreeSet<usize>,
@@ -67,6 +71,7 @@ impl Attempt<'_> {
             goal: self.goal(tasks),
             fencer: Fencer::new(self.context, self.id),
             late_files: LateFiles::of(self, tasks),
+            probes: Probes::of(self),
             attempt: self,
             tasks,
             results: vec![None; tasks.len()],
@@ -93,17 +98,33 @@ impl Attempt<'_> {
         Ok(dispatch.finish())
     }
 
-    /// As [`Self::dispatch`], for tasks that rebuild segments.
-    pub async fn rebuild(&mut self, tasks: Vec<Task>) -> Result<Vec<TaskResult>, SheafError> {
-        let tasks: Vec<_> = tasks.into_iter().map(PlannedTask::on_servers).collect();
+    /// As [`Self::dispatch`], for the tasks that rebuild what `machine` has `lost`. What one of the `saves`
+    /// wrote is taken from the ranks again, where parity would read a whole group for each stripe.
+    pub async fn rebuild(
+        &mut self,
+        machine: &MakeDurable,
+        lost: &LostParts,
+        saves: &[PlannedTask],
+    ) -> Result<Vec<TaskResult>, SheafError> {
+        let saves: BTreeMap<_, _> = saves.iter().filter_map(|it| Some((it.cell()?, it))).collect();
+        let from_ranks = |task: &Task| {
+            let Task::Rebuild(segment, lost, _) = task else { return None };
+            saves.get(&machine.cell_that_wrote(segment)?)?.mending(segment, lost)
+        };
+        let plan = |task| from_ranks(&task).unwrap_or_else(|| PlannedTask::on_servers(task));
+        let tasks: Vec<_> = machine.rebuild_tasks(lost).into_iter().map(plan).collect();
         self.dispatch(&tasks, Domains::Local).await
     }
 
     /// The bytes that the ranks declared, or else the bytes to be rebuilt.
     fn goal(&self, tasks: &[PlannedTask]) -> u64 {
+        let bytes_of = |planned: &PlannedTask| match &*planned.task {
+            Task::Rebuild(segment, ..) => segment.bytes,
+            _ => planned.stats.bytes,
+        };
         match tasks.first().map(|first| &*first.task) {
             Some(Task::Save(_) | Task::Load(_)) => self.report.bytes,
-            _ => tasks.iter().map(|task| task.stats.bytes).sum(),
+            _ => tasks.iter().map(bytes_of).sum(),
         }
     }
 }
@@ -113,7 +134,11 @@ impl Dispatch<'_, '_> {
         let (host, pool) = (&self.attempt.context.host, self.attempt.pool);
         let mut running = FuturesUnordered::new();
         let mut questions = FuturesUnordered::new();
+        let mut probes = FuturesUnordered::new();
         while !self.schedule.is_done() && self.gave_up.is_none() {
+            for aggregator in self.aggregators_to_probe(host.now()) {
+                probes.push(async move { (aggregator, pool.answers_probe(aggregator).await) });
+            }
             while let Some(grant) = self.next_grant() {
                 let request = self.request(grant);
                 let (answer, withdrawal) = abortable(pool.run_task(grant.aggregator, request));
@@ -127,8 +152,9 @@ impl Dispatch<'_, '_> {
                 questions.push(async move { (grant, answer.await) });
             }
             let next_check = self.late_files.as_ref().map(|files| files.next_check);
-            let wake = self.schedule.next_wake(now).into_iter().chain(next_check).min();
-            let wake = wake.map_or(self.attempt.silence, |wake| wake - now);
+            let wake = self.schedule.next_wake(now).into_iter().chain(next_check);
+            let wake = wake.chain(self.probes.as_ref().map(|probes| probes.next_check)).min();
+            let wake = wake.map_or(self.attempt.silence, |wake| wake.saturating_sub(now));
             tokio::select! {
                 biased;
                 fenced = self.fencer.fenced() => {
@@ -141,6 +167,7 @@ impl Dispatch<'_, '_> {
                     }
                 }
                 Some((grant, answer)) = questions.next() => self.restart_if_late(grant, answer),
+                Some((aggregator, answered)) = probes.next() => self.probed(aggregator, answered),
                 () = host.sleep(wake) => {}
             }
         }
@@ -153,10 +180,7 @@ impl Dispatch<'_, '_> {
         let most = match self.attempt.yielding.map(|yielding| yielding.load(Relaxed)) {
             Some(true) => 1,
             Some(false) => self.attempt.pool.aggregators.len() + 1,
-            None => self
-                .attempt
-                .restarts
-                .most_tasks(&self.attempt.context.cluster, self.attempt.pool.aggregators.len()),
+            None => usize::MAX,
         };
         if self.schedule.running().len() >= most || self.attempt.cleanup.is_running() {
             return None;
@@ -170,7 +194,7 @@ impl Dispatch<'_, '_> {
         RunTask {
             attempt: self.attempt.id,
             epoch: grant.epoch,
-            avoid: self.attempt.servers_to_avoid(),
+            avoid: self.attempt.servers_for_tasks_to_avoid(),
             restarting: self.attempt.restarting_servers(),
             parity: self.attempt.policy.parity,
             shared_domains: self.attempt.policy.roster.shared_domains(),
@@ -203,7 +227,7 @@ impl Dispatch<'_, '_> {
     /// Whether the task is a rebuild that the caller has other ways to deal with. A repair leaves the
     /// segment as it is, and a save writes its own segments again. It cannot replace any other.
     fn may_do_without(&self, grant: Grant) -> bool {
-        let Task::Rebuild(segment, _) = &*self.tasks[grant.task].task else { return false };
+        let Task::Rebuild(segment, ..) = &*self.tasks[grant.task].task else { return false };
         let is_own = segment.id.attempt == self.attempt.id && segment.id.epoch < FIRST_RANK_EPOCH;
         is_own || self.attempt.yielding.is_some()
     }
@@ -215,7 +239,7 @@ impl Dispatch<'_, '_> {
             let node = self.tasks[grant.task].stats.sole_holder();
             events::task_done(self.attempt.id, grant, node, done.bytes, self.started..now);
             self.attempt.report.traffic += done.traffic;
-            self.attempt.seal_ahead(done);
+            self.attempt.seals.note_sealed(&done.sealed);
             if let Some(files) = &mut self.late_files {
                 files.finished(grant, &self.tasks[grant.task], now);
             }

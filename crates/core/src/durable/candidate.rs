@@ -120,7 +120,7 @@ impl Candidate {
         let task = |segment: Arc<Segment>| {
             let parts = segment.parts.iter().map(|part| (part.server, part.object));
             let lost = parts.filter(|part| lost.contains(part)).collect();
-            Task::Rebuild(segment, lost)
+            Task::Rebuild(segment, lost, None)
         };
         self.degraded(lost).into_iter().map(task).collect()
     }
@@ -184,7 +184,7 @@ impl Candidate {
         None
     }
 
-    fn cell_that_wrote(&self, segment: &Segment) -> Option<SavedCell> {
+    pub fn cell_that_wrote(&self, segment: &Segment) -> Option<SavedCell> {
         let Origin::Save(cells) = &self.origin else { return None };
         let top = self.manifests.first()?.layers.first()?;
         let member = top.iter().flat_map(Band::members).find(|it| it.segment.id == segment.id)?;

@@ -1,8 +1,8 @@
-//! When to hedge a late seal: a save does not wait for the last server if it can do without it.
+//! When to do without a late server: a save does not wait for the last answer if it need not.
 //!
-//! A server whose sync is much later than all others may be dead, cut off, or on a slow disk. There
-//! is no need to find out which. Its new stripes are rebuilt on other servers while its seal stays
-//! outstanding, and whichever succeeds first counts.
+//! A server that answers much later than all others may be dead, restarting, cut off, or on a slow disk.
+//! There is no need to find out which. Its stripes are rebuilt on other servers while the question stays
+//! open, and whichever succeeds first counts.
 //!
 //! - Hedging decides only where stripes lie. What was rebuilt is sealed and confirmed in a new round.
 //! - A hedge that would make groups narrower is never begun. So few hedges can win in one save.
@@ -12,66 +12,104 @@ use std::time::Duration;
 
 use super::UnconfirmedParts;
 use crate::cluster::ServerConfig;
-use crate::image::{LostParts, Part};
-use crate::{Cluster, ServerId, timeouts};
+use crate::image::Part;
+use crate::{Cluster, ServerId};
 
-/// One seal, while the servers' answers come in.
-pub struct SealProgress<'a> {
+/// What it takes to do without a server, which decides for how long that is waited for first.
+#[derive(Debug, Clone, Copy)]
+pub struct HedgeCost {
+    /// How long it took to write the new parts.
+    pub transfer_time: Duration,
+    /// Whether the ranks still have the bytes, so that nothing need be read.
+    pub is_from_ranks: bool,
+    /// Healthy servers differ by less than this.
+    pub grace: Duration,
+}
+
+/// One question to all servers about their parts, while the answers come in.
+pub struct Answers<'a> {
     cluster: &'a Cluster,
     parity: u8,
     parts: &'a [&'a Part],
-    /// How long it took to write the parts.
-    transfer_time: Duration,
-    total_bytes: u64,
-    /// The bytes of the parts on each server that has yet to answer.
-    awaited: BTreeMap<ServerId, u64>,
+    /// The bytes of the parts on each server.
+    bytes: BTreeMap<ServerId, u64>,
+    /// The servers that have yet to answer.
+    awaited: BTreeSet<ServerId>,
+    /// The servers that could not be reached, and may be restarting. They are to be asked again.
+    away: BTreeSet<ServerId>,
     lacking: UnconfirmedParts,
 }
 
-impl<'a> SealProgress<'a> {
-    /// A seal of `parts`, which were written with `parity` in `transfer_time`.
-    pub fn new(
-        cluster: &'a Cluster,
-        parity: u8,
-        parts: &'a [&'a Part],
-        transfer_time: Duration,
-    ) -> Self {
-        let mut awaited = BTreeMap::<_, u64>::new();
+impl<'a> Answers<'a> {
+    /// A question about `parts`, in a save with `parity`.
+    pub fn new(cluster: &'a Cluster, parity: u8, parts: &'a [&'a Part]) -> Self {
+        let mut bytes = BTreeMap::<_, u64>::new();
         for part in parts {
-            let bytes = awaited.entry(part.server).or_default();
-            *bytes = bytes.saturating_add(part.bytes);
+            let held = bytes.entry(part.server).or_default();
+            *held = held.saturating_add(part.bytes);
         }
-        let (total_bytes, lacking) = (sum(&awaited), UnconfirmedParts::new());
-        Self { cluster, parity, parts, transfer_time, total_bytes, awaited, lacking }
+        let awaited = bytes.keys().copied().collect();
+        let away = BTreeSet::new();
+        Self { cluster, parity, parts, bytes, awaited, away, lacking: UnconfirmedParts::new() }
     }
 
-    /// Notes that `server` has sealed all its parts but those that are `lacking`.
-    pub fn answered(&mut self, server: ServerId, lacking: UnconfirmedParts) {
-        self.awaited.remove(&server);
+    /// Notes parts that their server has said it lacks.
+    pub fn note_lacking(&mut self, lacking: UnconfirmedParts) {
         self.lacking.extend(lacking);
     }
 
-    /// How long to wait for the next answer before hedging, when the seal has taken `elapsed` so
-    /// far. `None` means that there is to be no hedge. A hedge cannot write to `unusable` servers.
-    pub fn hedge_after(
-        &self,
-        elapsed: Duration,
-        unusable: impl FnOnce() -> BTreeSet<ServerId>,
-    ) -> Option<Duration> {
-        if !self.lacking.is_empty() || !self.can_do_without_awaited(unusable) {
-            return None;
-        }
-        // A rebuild loads the whole cluster, so the more it would have to read, the later it begins.
-        let width = self.cluster.width_with(self.parity) as f64;
-        let share_to_read = width * sum(&self.awaited) as f64 / self.total_bytes.max(1) as f64;
-        let rebuild_time = self.transfer_time.mul_f64(share_to_read.min(1.0));
-        Some(elapsed.max(timeouts::LATE_SEAL_GRACE) + rebuild_time / 2)
+    /// Notes that `server` has answered for all its parts.
+    pub fn answered(&mut self, server: ServerId) {
+        self.awaited.remove(&server);
+        self.away.remove(&server);
     }
 
-    /// Whether parity covers the servers that are awaited, and the others can take full groups.
-    fn can_do_without_awaited(&self, unusable: impl FnOnce() -> BTreeSet<ServerId>) -> bool {
+    /// Notes that `server` is not waited for any longer, so that all its parts are lacking.
+    pub fn given_up(&mut self, server: ServerId) {
+        self.answered(server);
+        let own = self.parts.iter().filter(|part| part.server == server);
+        self.lacking.extend(own.map(|part| ((server, part.object), None)));
+    }
+
+    /// Notes that `server` can be reached again.
+    pub fn found_back(&mut self, server: ServerId) {
+        self.away.remove(&server);
+        self.awaited.insert(server);
+    }
+
+    /// Notes that `server` has broken or refused its connection.
+    pub fn found_away(&mut self, server: ServerId) {
+        self.awaited.remove(&server);
+        self.away.insert(server);
+    }
+
+    /// The servers that have yet to answer, and whose connections are in order.
+    pub fn awaited(&self) -> &BTreeSet<ServerId> {
+        &self.awaited
+    }
+
+    /// The servers that were [found away](Self::found_away) when they were last asked.
+    pub fn away(&self) -> &BTreeSet<ServerId> {
+        &self.away
+    }
+
+    /// The servers that are awaited or away.
+    pub fn late(&self) -> BTreeSet<ServerId> {
+        &self.awaited | &self.away
+    }
+
+    /// Whether a part is lacking on a server that is not late.
+    pub fn is_any_lacking(&self) -> bool {
+        !self.lacking.is_empty()
+    }
+
+    /// Whether some servers are late, parity covers them, and the others can take full groups. A hedge
+    /// cannot write to `unusable` servers.
+    pub fn can_do_without_late(&self, unusable: impl FnOnce() -> BTreeSet<ServerId>) -> bool {
         let (cluster, parity) = (self.cluster, usize::from(self.parity));
-        let is_late = |server: &&ServerConfig| self.awaited.contains_key(&server.id);
+        let is_late = |server: &&ServerConfig| {
+            self.awaited.contains(&server.id) || self.away.contains(&server.id)
+        };
         let late: BTreeSet<_> =
             cluster.servers.iter().filter(is_late).map(ServerConfig::domain).collect();
         if !(1..=parity).contains(&late.len()) {
@@ -83,78 +121,102 @@ impl<'a> SealProgress<'a> {
         others.len() >= cluster.width_with(self.parity) + parity
     }
 
-    /// The servers that have yet to answer.
-    pub fn awaited_servers(&self) -> Vec<ServerId> {
-        self.awaited.keys().copied().collect()
+    /// How long to wait for the next answer before hedging, when the question has taken `elapsed` so far.
+    pub fn hedge_after(&self, elapsed: Duration, cost: HedgeCost) -> Duration {
+        let width = self.cluster.width_with(self.parity) as f64;
+        let all: f64 = self.bytes.values().map(|bytes| *bytes as f64).sum();
+        let late: f64 = self.late().iter().map(|server| self.bytes[server] as f64).sum();
+        let share_of_transfer = match cost.is_from_ranks {
+            // A writer has at most one stripe of each group on the late server.
+            true => 1.0 / width,
+            // This loads the whole cluster, so the more it would have to read, the later it begins.
+            false => (width * late / all.max(1.0)).min(1.0),
+        };
+        elapsed.max(cost.grace) + cost.transfer_time.mul_f64(share_of_transfer) / 2
     }
 
-    /// The parts on the servers that have yet to answer.
-    pub fn awaited_parts(&self) -> LostParts {
-        let awaited = self.parts.iter().filter(|part| self.awaited.contains_key(&part.server));
-        awaited.map(|part| (part.server, part.object)).collect()
+    /// The parts that the answers so far have named as lacking, and all those of the late servers.
+    pub fn unconfirmed(&self) -> UnconfirmedParts {
+        let late = self.late();
+        let unanswered = self.parts.iter().filter(|part| late.contains(&part.server));
+        let unanswered = unanswered.map(|part| ((part.server, part.object), None));
+        self.lacking.clone().into_iter().chain(unanswered).collect()
     }
-
-    /// The parts that the answers so far have named as not sealed.
-    pub fn into_lacking(self) -> UnconfirmedParts {
-        self.lacking
-    }
-}
-
-fn sum(bytes: &BTreeMap<ServerId, u64>) -> u64 {
-    bytes.values().copied().fold(0, u64::saturating_add)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::Boot;
-    use crate::testing::{cluster, segment};
+    use crate::testing::{cluster, object};
 
     const SECOND: Duration = Duration::from_secs(1);
+    const FROM_PARITY: HedgeCost = HedgeCost {
+        transfer_time: Duration::from_secs(8),
+        is_from_ranks: false,
+        grace: Duration::from_millis(200),
+    };
 
-    /// Parts of equal size on the first `servers`.
-    fn parts(servers: u16) -> Vec<Part> {
-        let object = segment(0, Default::default(), 0).id;
-        (0..servers)
-            .map(|id| Part { server: ServerId(id), object, boot: Boot(0), bytes: 9 })
-            .collect()
-    }
-
-    /// The wait in a cluster of 16 servers and groups of 8+1, once all but `late` have answered.
-    fn wait(late: u16, unusable: u16, elapsed: Duration, transfer: Duration) -> Option<Duration> {
-        let (cluster, parts) = (cluster(16, 1), parts(16));
+    /// Shows `check` a question to 16 servers with groups of 8+1, once all but `late` have answered.
+    fn with_late(late: u16, check: impl FnOnce(Answers)) {
+        let cluster = cluster(16, 1);
+        let part =
+            |id| Part { server: ServerId(id), object: object(1, 1), boot: Boot(0), bytes: 9 };
+        let parts: Vec<_> = (0..16).map(part).collect();
         let parts: Vec<_> = parts.iter().collect();
-        let mut seal = SealProgress::new(&cluster, 1, &parts, transfer);
-        (late..16).for_each(|id| seal.answered(ServerId(id), UnconfirmedParts::new()));
-        assert_eq!(seal.awaited_parts().len(), late.into());
-        seal.hedge_after(elapsed, || (16 - unusable..16).map(ServerId).collect())
+        let mut answers = Answers::new(&cluster, 1, &parts);
+        (late..16).for_each(|id| answers.answered(ServerId(id)));
+        assert_eq!(answers.unconfirmed().len(), late.into());
+        check(answers);
     }
 
     #[test]
     fn the_last_server_gets_as_long_again_as_the_others_and_half_the_time_of_a_rebuild() {
-        assert_eq!(wait(1, 0, SECOND, Duration::ZERO), Some(SECOND));
-        assert_eq!(wait(1, 0, SECOND, 8 * SECOND), Some(3 * SECOND));
-        assert_eq!(wait(1, 0, Duration::ZERO, Duration::ZERO), Some(timeouts::LATE_SEAL_GRACE));
+        with_late(1, |answers| {
+            let instant = HedgeCost { transfer_time: Duration::ZERO, ..FROM_PARITY };
+            assert_eq!(answers.hedge_after(SECOND, instant), SECOND);
+            assert_eq!(answers.hedge_after(Duration::ZERO, instant), instant.grace);
+            assert_eq!(answers.hedge_after(SECOND, FROM_PARITY), 3 * SECOND);
+            let from_ranks = HedgeCost { is_from_ranks: true, ..FROM_PARITY };
+            assert_eq!(answers.hedge_after(SECOND, from_ranks), 3 * SECOND / 2);
+        });
     }
 
     #[test]
     fn more_late_servers_than_parity_covers_are_waited_for() {
-        assert_eq!(wait(2, 0, SECOND, SECOND), None);
+        with_late(2, |mut answers| {
+            assert!(!answers.can_do_without_late(BTreeSet::new));
+            answers.found_away(ServerId(1));
+            assert!(!answers.can_do_without_late(BTreeSet::new));
+        });
     }
 
     #[test]
     fn a_hedge_that_would_make_groups_narrower_is_not_begun() {
-        assert!(wait(1, 6, SECOND, SECOND).is_some());
-        assert_eq!(wait(1, 7, SECOND, SECOND), None);
+        let last = |count: u16| move || (16 - count..16).map(ServerId).collect();
+        with_late(1, |answers| {
+            assert!(answers.can_do_without_late(last(6)));
+            assert!(!answers.can_do_without_late(last(7)));
+        });
     }
 
     #[test]
-    fn there_is_no_hedge_once_another_part_is_lacking() {
-        let (cluster, parts) = (cluster(16, 1), parts(2));
-        let parts: Vec<_> = parts.iter().collect();
-        let mut seal = SealProgress::new(&cluster, 1, &parts, SECOND);
-        seal.answered(ServerId(0), [((ServerId(0), parts[0].object), None)].into());
-        assert_eq!(seal.hedge_after(SECOND, BTreeSet::new), None);
-        assert_eq!(seal.into_lacking().len(), 1);
+    fn a_server_that_is_given_up_lacks_all_its_parts() {
+        with_late(1, |mut answers| {
+            answers.given_up(ServerId(0));
+            assert!(answers.late().is_empty());
+            assert_eq!(Vec::from_iter(answers.unconfirmed().into_values()), [None]);
+        });
+    }
+
+    #[test]
+    fn a_server_that_was_away_lacks_nothing_once_it_has_answered() {
+        with_late(1, |mut answers| {
+            answers.found_away(ServerId(0));
+            assert_eq!((answers.unconfirmed().len(), answers.is_any_lacking()), (1, false));
+            answers.found_back(ServerId(0));
+            answers.answered(ServerId(0));
+            assert!(answers.unconfirmed().is_empty() && answers.late().is_empty());
+        });
     }
 }

@@ -3,9 +3,10 @@
 //! ```text
 //!   ┌─► Store ─► Seal ─► Confirm ─► CheckQuorum ─► Commit
 //!   │             │         │ parts are lacking
-//!   ├─────────────┘         ▼
-//!   │ a late seal        Rebuild ─► Redo, if parity was not enough
-//!   │ was overtaken         │         │
+//!   ├─────────────┴─────────┤
+//!   │ a late server         ▼
+//!   │ was overtaken      Rebuild ─► Redo, if parity was not enough
+//!   │                       │         │
 //!   └───────── Retry ◄──────┴─────────┘    (and after any action that fails)
 //! ```
 //!
@@ -25,7 +26,6 @@
 //! 5. Only a repair commits with a part that is lacking, and never with one that it wrote itself.
 
 mod candidate;
-mod headway;
 mod late_seal;
 mod servers;
 #[cfg(test)]
@@ -35,10 +35,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use self::candidate::Candidate;
 pub use self::candidate::{Notes, Origin, SavedCell};
-pub use self::headway::Headway;
-pub use self::late_seal::SealProgress;
+pub use self::late_seal::{Answers, HedgeCost};
 use self::servers::ServerStates;
-use crate::image::{LostParts, Manifest, Part, Root};
+use crate::image::{LostParts, Manifest, Part, Root, Segment};
 use crate::message::aggregator::{Done, Task, TaskResult};
 use crate::message::server::ServerError;
 use crate::{AttemptId, Cluster, Epoch, ObjectId, ServerId, SheafError, Status, invariant};
@@ -55,13 +54,8 @@ pub type UnconfirmedParts = BTreeMap<(ServerId, ObjectId), Option<ServerError>>;
 pub enum Action<'a> {
     /// Write the manifests as new objects. Answer with [`Event::Stored`].
     Store(&'a [Manifest]),
-    /// Have the servers sync these parts. Answer with [`Event::Sealed`].
-    Seal {
-        /// The new parts.
-        parts: Vec<&'a Part>,
-        /// Whether [`Event::RebuiltInstead`] is an answer too. See [`SealProgress`].
-        may_hedge: bool,
-    },
+    /// Have the servers sync these new parts, unless they have. Answer with [`Event::Sealed`].
+    Seal(Vec<&'a Part>),
     /// Have the servers find these parts on their disks, and read those that a save inherits against
     /// their checksums. Answer with [`Event::Confirmed`].
     Confirm(Vec<&'a Part>),
@@ -90,7 +84,8 @@ pub enum Event {
     Stored(Vec<Root>),
     /// Every server has answered or been given up on, and these parts have never been synced.
     Sealed(UnconfirmedParts),
-    /// The [`MakeDurable::rebuild_tasks`] for some parts all succeeded before those were sealed.
+    /// The [`MakeDurable::rebuild_tasks`] for some parts all succeeded before those were sealed or
+    /// confirmed. See [`MakeDurable::may_hedge`].
     RebuiltInstead {
         /// The parts on the servers that were late.
         late: LostParts,
@@ -103,6 +98,8 @@ pub enum Event {
         lacking: UnconfirmedParts,
         /// The servers that the caller has had no link to, at some time in this round.
         down: BTreeSet<ServerId>,
+        /// The late servers that it did not wait for, since the round had failed anyway.
+        passed_over: BTreeSet<ServerId>,
     },
     /// Enough servers are up to copy a commit.
     HasQuorum,
@@ -161,9 +158,7 @@ impl MakeDurable {
                 parts.retain(|Part { object, .. }| {
                     object.attempt == self.attempt && object.epoch < FIRST_RANK_EPOCH
                 });
-                // Nobody waits for a repair, so hedging would only load the cluster.
-                let may_hedge = !self.candidate.is_repair() && self.servers.may_do_without_late();
-                Action::Seal { parts, may_hedge }
+                Action::Seal(parts)
             }
             Stage::Confirming(roots, unsealed) => {
                 let mut parts = self.candidate.parts(roots);
@@ -187,6 +182,17 @@ impl MakeDurable {
     /// Whether they are those of committed checkpoints.
     pub fn is_repair(&self) -> bool {
         self.candidate.is_repair()
+    }
+
+    /// Whether a seal or a confirmation may do without a server that is late. See [`Answers`].
+    pub fn may_hedge(&self) -> bool {
+        // Nobody waits for a repair, so hedging would only load the cluster.
+        !self.candidate.is_repair() && self.servers.may_do_without_late()
+    }
+
+    /// The cell of this save that wrote `segment`, if the ranks still have its bytes.
+    pub fn cell_that_wrote(&self, segment: &Segment) -> Option<SavedCell> {
+        self.candidate.cell_that_wrote(segment)
     }
 
     /// The servers that the current action must not write to.
@@ -214,16 +220,24 @@ impl MakeDurable {
                 Stage::Sealing(roots)
             }
             (Stage::Sealing(roots), Event::Sealed(lacking)) => Stage::Confirming(roots, lacking),
-            (Stage::Sealing(_), Event::RebuiltInstead { late, rebuilt }) => {
+            (
+                Stage::Sealing(_) | Stage::Confirming(..),
+                Event::RebuiltInstead { late, rebuilt },
+            ) => {
                 let results = rebuilt.into_iter().map(Ok).collect();
                 notes = self.candidate.apply_rebuilds(&late, results)?.notes;
-                self.servers.note_late(&late);
+                self.servers.note_late(late.iter().map(|(server, _)| *server));
                 Stage::Storing
             }
-            (Stage::Confirming(roots, mut all), Event::Confirmed { lacking, down }) => {
+            (
+                Stage::Confirming(roots, mut all),
+                Event::Confirmed { lacking, down, passed_over },
+            ) => {
                 all.extend(self.parts_to_evacuate(&roots, &all));
                 all.extend(lacking);
-                self.after_confirming(roots, all, &down)
+                let stage = self.after_confirming(roots, all, &(&down | &passed_over));
+                self.servers.note_late(passed_over);
+                stage
             }
             (Stage::CheckingQuorum(roots), Event::HasQuorum) => {
                 self.candidate.check_excused_parts()?;

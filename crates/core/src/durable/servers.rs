@@ -4,7 +4,6 @@
 use std::collections::BTreeSet;
 
 use super::UnconfirmedParts;
-use crate::image::LostParts;
 use crate::message::server::ServerError;
 use crate::{AttemptId, Cluster, ServerId};
 
@@ -17,7 +16,7 @@ pub struct ServerStates {
     failed_once: BTreeSet<ServerId>,
     /// Servers that have done so in two rounds, or that the cluster file does not list.
     failing: BTreeSet<ServerId>,
-    /// Servers whose seal was overtaken by a rebuild.
+    /// Servers whose answer was overtaken by a rebuild, or not waited for.
     late: BTreeSet<ServerId>,
     /// Whether a round has failed while it did without those.
     needs_late: bool,
@@ -41,8 +40,8 @@ impl ServerStates {
         &self.failing | &self.late
     }
 
-    pub fn note_late(&mut self, parts: &LostParts) {
-        self.late.extend(parts.iter().map(|(server, _)| *server));
+    pub fn note_late(&mut self, servers: impl IntoIterator<Item = ServerId>) {
+        self.late.extend(servers);
     }
 
     /// A late server may well be in order, so it is used again as soon as anything else goes wrong.
@@ -56,7 +55,7 @@ impl ServerStates {
         self.forget_late();
     }
 
-    /// Whether a late seal is worth overtaking. If the rest cannot do without its server, every
+    /// Whether a late answer is worth overtaking. If the rest cannot do without its server, every
     /// round would give that server up and then fail, until the save was refused.
     pub fn may_do_without_late(&self) -> bool {
         !self.needs_late

@@ -85,7 +85,7 @@ impl Story {
             self.tell(Event::Waited);
         }
         self.tell(Event::Stored(vec![Root { parts: parts(&[(8, 99)]), ..Root::default() }]));
-        let Action::Seal { parts, .. } = self.0.action() else { panic!("{:?}", self.0) };
+        let Action::Seal(parts) = self.0.action() else { panic!("{:?}", self.0) };
         names(parts)
     }
 
@@ -97,7 +97,8 @@ impl Story {
     }
 
     fn confirm(&mut self, lacking: UnconfirmedParts) {
-        self.tell(Event::Confirmed { lacking, down: [ServerId(7)].into() });
+        let passed_over = BTreeSet::new();
+        self.tell(Event::Confirmed { lacking, down: [ServerId(7)].into(), passed_over });
     }
 
     /// A round whose confirming finds these parts `lacking`. Gives the parts that it asked about.
@@ -155,7 +156,7 @@ fn a_lost_inherited_part_is_rebuilt_and_the_whole_round_is_done_again() {
     save.round(missing(&[(2, 0)]));
     let Action::Rebuild { lost, .. } = save.0.action() else { panic!() };
     assert!(
-        matches!(&save.0.rebuild_tasks(lost)[..], [Task::Rebuild(it, _)] if it.id == object(0))
+        matches!(&save.0.rebuild_tasks(lost)[..], [Task::Rebuild(it, ..)] if it.id == object(0))
     );
     assert_eq!(save.tell(Event::Rebuilt(vec![Ok(done(2, &[(3, 0), (4, 2)]))])).rebuilt, 1);
     assert_eq!(save.error(), Status::Unavailable);
@@ -271,15 +272,38 @@ fn what_overtakes_a_late_seal_is_sealed_in_a_new_round_without_that_server() {
 }
 
 #[test]
+fn what_overtakes_a_late_confirmation_is_sealed_and_all_is_confirmed_again() {
+    let mut save = Story::save();
+    save.store();
+    save.seal(UnconfirmedParts::new());
+    let (late, rebuilt) = (missing(&[(2, 0)]).into_keys().collect(), done(2, &[(3, 0), (4, 2)]));
+    save.tell(Event::RebuiltInstead { late, rebuilt: vec![rebuilt] });
+    assert_eq!(save.avoided(), [2]);
+    assert_eq!(save.commit(), [(0, 1), (1, 1), (3, 0), (4, 2), (8, 99)]);
+}
+
+#[test]
+fn a_server_that_was_passed_over_is_avoided_only_until_a_round_fails_without_it() {
+    let mut save = Story::save();
+    save.store();
+    save.seal(missing(&[(0, 1)]));
+    let (lacking, passed_over) = (lacking(&[(1, 1)], None), [ServerId(1)].into());
+    save.tell(Event::Confirmed { lacking, down: BTreeSet::new(), passed_over });
+    assert_eq!(save.avoided(), [1]);
+    save.tell(Event::Failed(Status::NoSpace.because("")));
+    assert_eq!((save.avoided(), save.0.may_hedge()), (vec![], false));
+}
+
+#[test]
 fn a_late_server_is_waited_for_once_a_round_has_failed_without_it() {
     let mut save = Story::save();
     save.store();
-    assert!(matches!(save.0.action(), Action::Seal { may_hedge: true, .. }));
+    assert!(save.0.may_hedge());
     let late = missing(&[(8, 99)]).into_keys().collect();
     save.tell(Event::RebuiltInstead { late, rebuilt: Vec::new() });
     save.tell(Event::Failed(Status::NoSpace.because("")));
     save.store();
-    assert!(matches!(save.0.action(), Action::Seal { may_hedge: false, .. }));
+    assert!(!save.0.may_hedge());
 }
 
 #[test]

@@ -33,6 +33,8 @@ pub enum WriteAction {
 pub struct GroupWrite {
     began: Duration,
     hedge_at: Option<Duration>,
+    /// What that becomes, if the hedge that is due finds a server.
+    next_hedge: Option<Duration>,
     stored: Vec<Option<Stripe>>,
     /// For each stripe, how many writes of it are outstanding.
     outstanding: Vec<u32>,
@@ -48,6 +50,7 @@ impl GroupWrite {
         Self {
             began: now,
             hedge_at: (count == 1).then_some(now + lone_limit),
+            next_hedge: None,
             stored: vec![None; count],
             outstanding: vec![0; count],
             to_send: (0..count).collect(),
@@ -70,6 +73,7 @@ impl GroupWrite {
         if !self.to_send.is_empty() {
             let servers = choose(self.to_send.len(), &self.used);
             let writes: Vec<_> = self.to_send.drain(..).zip(servers).collect();
+            self.hedge_at = self.next_hedge.take().filter(|_| !writes.is_empty()).or(self.hedge_at);
             for (stripe, server) in &writes {
                 invariant!(!self.used.contains(server), "a server has one stripe of a group");
                 self.used.push(*server);
@@ -110,9 +114,12 @@ impl GroupWrite {
         Ok(())
     }
 
-    /// The time has come at which the stripes that are not yet stored are late.
-    pub fn hedge(&mut self) {
-        (self.to_send, self.hedge_at) = (self.unstored().collect(), None);
+    /// The time has come at which the stripes that are not yet stored are late. The next server
+    /// may be late too, so they are sent once more after as long again, while there are servers.
+    pub fn hedge(&mut self, now: Duration) {
+        self.to_send = self.unstored().collect();
+        self.hedge_at = None;
+        self.next_hedge = Some(now + timeouts::straggler_hedge(now.saturating_sub(self.began) / 2));
     }
 
     /// Whether the stripe at `index` has yet to be stored.
@@ -161,10 +168,23 @@ mod tests {
         let mut write = write(1);
         assert_eq!(next(&mut write, 2), Send(vec![(0, ServerId(0))]));
         assert_eq!(next(&mut write, 2), Wait(Some(SECOND)));
-        write.hedge();
+        write.hedge(SECOND);
         assert_eq!(next(&mut write, 2), Send(vec![(0, ServerId(1))]));
         write.finished(0, Some(on(1)), SECOND).unwrap();
         assert_eq!(next(&mut write, 2), Done(vec![on(1)]));
+    }
+
+    #[test]
+    fn a_hedge_that_is_late_too_is_hedged_after_as_long_again() {
+        let mut write = write(1);
+        next(&mut write, 3);
+        write.hedge(SECOND);
+        assert_eq!(next(&mut write, 3), Send(vec![(0, ServerId(1))]));
+        assert_eq!(next(&mut write, 3), Wait(Some(2 * SECOND)));
+        write.hedge(2 * SECOND);
+        assert_eq!(next(&mut write, 3), Send(vec![(0, ServerId(2))]));
+        write.hedge(4 * SECOND);
+        assert_eq!([next(&mut write, 3), next(&mut write, 3)], [Send(vec![]), Wait(None)]);
     }
 
     #[test]
@@ -175,7 +195,7 @@ mod tests {
         assert_eq!(next(&mut write, 6), Wait(None));
         write.finished(1, Some(on(1)), SECOND).unwrap();
         assert_eq!(next(&mut write, 6), Wait(Some(3 * SECOND)));
-        write.hedge();
+        write.hedge(3 * SECOND);
         assert_eq!(next(&mut write, 6), Send(vec![(2, ServerId(4)), (3, ServerId(5))]));
         for (stripe, server) in [(2, 4), (2, 2), (3, 3)] {
             write.finished(stripe, Some(on(server)), 4 * SECOND).unwrap();
@@ -188,7 +208,7 @@ mod tests {
         let mut write = write(2);
         next(&mut write, 2);
         write.finished(0, Some(on(0)), SECOND).unwrap();
-        write.hedge();
+        write.hedge(3 * SECOND);
         assert_eq!([next(&mut write, 2), next(&mut write, 2)], [Send(vec![]), Wait(None)]);
         write.finished(1, None, SECOND).unwrap();
         assert_eq!(next(&mut write, 2), TooFewServers);

@@ -13,7 +13,7 @@ use super::job::Node;
 use super::post::Pass;
 use crate::codec::{at_most, checked};
 use crate::folder::Format;
-use crate::image::{LostParts, Manifest, Segment};
+use crate::image::{LostParts, Manifest, Part, Segment};
 use crate::memory::NoMemory;
 use crate::plan::NodeSet;
 use crate::roster::Roster;
@@ -109,8 +109,9 @@ pub enum Task {
     Load(Cell),
     /// Only look for pieces in a cell that overlap.
     Check(Cell),
-    /// Make a segment with the same bytes and full redundancy, that uses no lost part.
-    Rebuild(Arc<Segment>, LostParts),
+    /// Make a segment with the same bytes and full redundancy, that uses no lost part. If there is a
+    /// cell, it is what the segment was saved from, and lost stripes are taken from there again.
+    Rebuild(Arc<Segment>, LostParts, Option<Cell>),
     /// Send what the segments of a cell's image hold within some pages to the ranks that ask for it.
     Scatter(Cell, Pass, Pages),
     /// Have the ranks of a cell's nodes fill all their pieces with zeros.
@@ -123,12 +124,12 @@ impl Task {
         self.cell().is_some_and(|cell| cell.nodes.contains(node))
     }
 
-    /// Its cell. A rebuild has none.
+    /// Its cell. A rebuild from the servers alone has none.
     pub fn cell(&self) -> Option<&Cell> {
         match self {
             Self::Save(cell) | Self::Load(cell) | Self::Check(cell) => Some(cell),
             Self::Scatter(cell, ..) | Self::Clear(cell, _) => Some(cell),
-            Self::Rebuild(..) => None,
+            Self::Rebuild(.., cell) => cell.as_ref(),
         }
     }
 }
@@ -146,12 +147,14 @@ pub struct Cell {
     pub in_strands: bool,
 }
 
-/// What a task has done. Nothing that it wrote is durable yet.
+/// What a task has done.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Done {
     /// What it wrote, in file order.
     pub segments: Vec<Arc<Segment>>,
+    /// The parts that it has had sealed itself. No other is durable yet.
+    pub sealed: Vec<Part>,
     /// Bytes taken from or given to ranks.
     pub bytes: u64,
     /// What crossed the network.

@@ -123,3 +123,9 @@ pub fn turn_wait(cluster: &Cluster) -> Duration {
 /// The last server to sync gets at least this much longer than the others, before its stripes are
 /// rebuilt elsewhere. Healthy syncs differ by less.
 pub const LATE_SEAL_GRACE: Duration = Duration::from_millis(200);
+
+/// How often a coordinator probes a separate aggregator that has a task. Two such times without an answer
+/// only start races.
+pub fn aggregator_probe(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 16
+}

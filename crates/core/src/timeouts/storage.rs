@@ -65,9 +65,15 @@ pub fn server_reconnect(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 16
 }
 
-/// How long a confirmation waits for a server that may be restarting, once another has restarted.
+/// How long a confirmation waits for a server that may be restarting, unless its parts are being rebuilt.
 pub fn restart_patience(cluster: &Cluster) -> Duration {
     suspect_after(cluster)
+}
+
+/// For how long after it has seen a server restart a writer expects others to, and has each segment sealed
+/// as it ends. That costs a sync of each server's folder, which a save otherwise needs only once.
+pub fn restart_memory(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) * 15
 }
 
 /// How often a server looks whether anybody can still want what its earlier boots left unsealed.

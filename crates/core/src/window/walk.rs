@@ -59,6 +59,8 @@ pub struct Walk {
     /// What lies below the horizon and is in no window yet, sorted by start.
     merged: VecDeque<Fragment>,
     window: Builder,
+    /// The only ranges that it takes, unless it takes all.
+    only: Option<Vec<ByteRange>>,
 }
 
 impl Walk {
@@ -73,7 +75,15 @@ impl Walk {
             holders: BTreeMap::new(),
             merged: VecDeque::new(),
             window: Builder::default(),
+            only: None,
         }
+    }
+
+    /// A new walk over the same sources, through only the `wanted` bytes. A parcel asks a rank for all that
+    /// it has in a range, so between two wanted bytes of a rank there must be none that is not.
+    pub fn only(&self, wanted: &Extents) -> Self {
+        let walk = Self::new(wanted.hull(), self.sources.len(), self.overlaps, self.limits);
+        Self { only: Some(wanted.iter().collect()), ..walk }
     }
 
     /// Takes a node's answer to [`Next::List`].
@@ -139,6 +149,9 @@ impl Walk {
             pages.iter().for_each(|page| page.append_fragments(known, &mut fragments));
             pages.retain(|page| page.range.end > known.end);
         }
+        if let Some(wanted) = &self.only {
+            fragments = fragments.into_iter().flat_map(|it| cut_to(it, wanted)).collect();
+        }
         let fragments = sorted(&fragments);
         if self.overlaps == Overlaps::Refuse {
             self.refuse_overlaps(&fragments)?;
@@ -176,6 +189,13 @@ impl ListingPage {
             extents.within(within).for_each(|range| fragments.push(Fragment { range, holder }));
         }
     }
+}
+
+/// What the sorted `wanted` ranges have of `fragment`.
+fn cut_to(fragment: Fragment, wanted: &[ByteRange]) -> impl Iterator<Item = Fragment> {
+    let first = wanted.partition_point(|range| range.end <= fragment.range.start);
+    let common = wanted[first..].iter().map_while(move |range| range.intersect(fragment.range));
+    common.map(move |range| Fragment { range, ..fragment })
 }
 
 /// `fragments` by their starts.

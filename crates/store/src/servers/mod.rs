@@ -14,9 +14,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, Stream};
 use parking_lot::Mutex;
 use sheaf_core::catalog_log::{LogPosition, Policy};
 use sheaf_core::cluster::ServerConfig;
@@ -35,7 +34,8 @@ use sheaf_core::{AttemptId, Cluster, Epoch, ServerId, SheafError, Status, timeou
 use sheaf_net::{Budget, Host, LinkError, Peer, Watched};
 
 pub use self::reader::{OthersWait, Reader};
-pub use self::rebuild::{rebuild_root, rebuild_segment};
+pub use self::rebuild::{Originals, Rebuild, Rebuilt};
+use self::remote::EarlySeal;
 pub use self::remote::Remote;
 use self::stalls::Stalls;
 pub use self::writer::Writer;
@@ -100,9 +100,10 @@ impl Servers {
         self.peer(id).map_or(true, Remote::is_down)
     }
 
-    /// Whether its connection has broken or been refused. One that is silent or hung is not restarting.
-    pub fn may_be_restarting(&self, id: ServerId) -> bool {
-        self.peer(id).is_ok_and(Remote::has_broken_link)
+    /// For how long it has broken or refused connections, if it does, and so may be restarting. One that is
+    /// silent or hung is not.
+    pub fn away_for(&self, id: ServerId) -> Option<Duration> {
+        self.peer(id).ok()?.away_for()
     }
 
     /// Dials those that may be restarting, so that the ones which are back no longer seem down.
@@ -353,17 +354,13 @@ impl Servers {
         self.check(parts, Seal, |_, errors| errors, spent).await
     }
 
-    /// As [`Self::seal_after`], but gives each server's parts and its answer as that comes.
-    pub fn seal_each(
-        &self,
-        parts: impl Iterator<Item = Part>,
-        spent: Duration,
-    ) -> impl Stream<Item = (ServerId, Vec<Part>, UnconfirmedParts)> + Unpin {
-        let seal = |(server, parts): (ServerId, Vec<Part>)| {
-            self.check_on(server, parts.clone(), &Seal, &|_, errors| errors, spent)
-                .map(move |lacking| (server, parts, lacking))
+    /// See [`Remote::seal_early`]. The `parts` are those of one object.
+    async fn seal_early(&self, parts: &[Part]) -> Vec<(Part, EarlySeal)> {
+        let seal = |&part: &Part| {
+            let outcome = self.peers.get(&part.server)?.seal_early(part);
+            Some(outcome.map(move |outcome| (part, outcome)))
         };
-        by_server(parts).into_iter().map(seal).collect::<FuturesUnordered<_>>()
+        join_all(Vec::from_iter(parts.iter().filter_map(seal))).await
     }
 
     /// Has each server confirm afresh that it holds its `parts`. Returns the parts for which that failed.

@@ -185,7 +185,10 @@ impl Reader {
         permit: &OnceLock<Permit>,
     ) -> ReadEvent {
         let direct = wanted.iter().map(|(_, range)| Buffer::footprint(range.len() as usize)).sum();
-        let one = Buffer::footprint(group.stripe_length as usize).min(direct);
+        // The last stripe may be short, and its sources are read whole if it is wanted whole.
+        let is_whole = |(index, range): &StripeRange| range.len() == group.stored_length(*index);
+        let whole = Buffer::footprint(group.stripe_length as usize);
+        let one = if wanted.iter().any(is_whole) { whole } else { whole.min(direct) };
         // Every stripe as a source, a result for each parity stripe, and two for the arithmetic.
         let most = one * (group.stripes.len() + group.parity() + 2);
         _ = permit.set(self.servers.rebuilding.reserve(most.saturating_sub(direct)).await);

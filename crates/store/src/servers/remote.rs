@@ -14,13 +14,24 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_core::hedge::LastResort;
+use sheaf_core::image::Part;
 use sheaf_core::message::Request;
-use sheaf_core::message::server::{Probe, Read};
-use sheaf_core::{Cluster, ServerId, timeouts};
+use sheaf_core::message::server::{PartErrors, Probe, Read, Seal, ServerError};
+use sheaf_core::{Boot, Cluster, ServerId, timeouts};
 use sheaf_net::{Bulk, Host, LinkError, Peer};
 
 use super::pace::Pace;
 use super::stalls::Stalls;
+
+/// What came of [`Remote::seal_early`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum EarlySeal {
+    Sealed,
+    /// The server has restarted since it took the part, or is restarting now.
+    Forgotten,
+    /// This is for the coordinator to find out, which avoids a server that keeps failing or is late.
+    Unknown,
+}
 
 /// A storage server that may come and go, and whose disk may hang.
 pub struct Remote {
@@ -38,6 +49,10 @@ pub struct Remote {
     timed_since: Mutex<Option<Duration>>,
     /// When a request last failed because its connection broke or was refused.
     broken_at: Mutex<Option<Duration>>,
+    /// When that first happened since it last answered.
+    away_since: Mutex<Option<Duration>>,
+    /// The boot that last took a write, and when that was seen to be a new one.
+    boot: Mutex<(Option<Boot>, Option<Duration>)>,
     /// When the first request was sent since it last answered any.
     quiet_since: Mutex<Option<Duration>>,
     this: Weak<Self>,
@@ -64,6 +79,8 @@ impl Remote {
             pace: Mutex::default(),
             timed_since: Mutex::default(),
             broken_at: Mutex::default(),
+            away_since: Mutex::default(),
+            boot: Mutex::default(),
             quiet_since: Mutex::default(),
             this: this.clone(),
         })
@@ -106,8 +123,10 @@ impl Remote {
             answer = self.peer.exchange(request, bulk) => {
                 unanswered.0 = None;
                 *self.quiet_since.lock() = None;
-                if matches!(answer, Err(LinkError::Broken(_))) {
-                    self.note_broken();
+                match answer {
+                    Ok(_) => *self.away_since.lock() = None,
+                    Err(LinkError::Broken(_)) => self.note_broken(),
+                    Err(_) => {}
                 }
                 answer.map_err(|error| self.hung_disk().unwrap_or(error))
             }
@@ -161,7 +180,11 @@ impl Remote {
 
     /// Whether it failed to answer last time, or its disk has hung. See [`Peer::is_down`].
     pub fn is_down(&self) -> bool {
-        self.peer.is_down() || self.is_hung()
+        let is_unreached = self.peer.is_down();
+        if !is_unreached {
+            *self.away_since.lock() = None;
+        }
+        is_unreached || self.is_hung()
     }
 
     /// If it seems down only because a connection broke, gives a new one a moment to be made.
@@ -180,6 +203,50 @@ impl Remote {
 
     fn note_broken(&self) {
         *self.broken_at.lock() = Some(self.host.now());
+        self.away_since.lock().get_or_insert(self.host.now());
+    }
+
+    /// Notes that it has taken a write in `boot`.
+    pub(super) fn note_boot(&self, boot: Boot) {
+        let (last, changed_at) = &mut *self.boot.lock();
+        if last.replace(boot).is_some_and(|earlier| earlier != boot) {
+            *changed_at = Some(self.host.now());
+        }
+    }
+
+    pub(super) fn has_restarted_lately(&self) -> bool {
+        let (_, changed_at) = *self.boot.lock();
+        changed_at.is_some_and(|at| self.host.now() < at + timeouts::restart_memory(&self.cluster))
+    }
+
+    /// Has it seal one `part` of a writer's own. A writer cannot do without a late server as the
+    /// coordinator can, so it does not wait for long.
+    pub(super) async fn seal_early(&self, part: Part) -> EarlySeal {
+        let too_late = async {
+            for _ in 0..timeouts::REQUEST_TICKS {
+                self.host.sleep(timeouts::request_tick(&self.cluster)).await;
+                if self.is_quiet(self.host.now()) {
+                    break;
+                }
+            }
+        };
+        let request = Seal(vec![part]);
+        let answer = tokio::select! {
+            biased;
+            answer = self.call(&request) => answer,
+            () = too_late => return EarlySeal::Unknown,
+        };
+        match answer.map(|PartErrors(mut errors)| errors.pop()) {
+            Ok(None) => EarlySeal::Sealed,
+            Ok(Some((_, ServerError::Missing))) | Err(LinkError::Broken(_)) => EarlySeal::Forgotten,
+            _ => EarlySeal::Unknown,
+        }
+    }
+
+    /// For how long it has broken or refused connections, if that is why it is down.
+    pub(super) fn away_for(&self) -> Option<Duration> {
+        let now = self.host.now();
+        self.has_broken_link().then(|| now - *self.away_since.lock().get_or_insert(now))
     }
 
     /// Whether a request has found its connection broken `since` then. It may be back by now.
@@ -364,7 +431,7 @@ impl Drop for MonitorOnDrop<'_> {
 
 #[cfg(test)]
 mod tests {
-    use sheaf_core::message::server::{Health, PartErrors, Seal};
+    use sheaf_core::message::server::Health;
     use sheaf_core::testing::cluster;
     use sheaf_net::testing::TestMachine;
     use sheaf_net::{Address, Incoming, Router};

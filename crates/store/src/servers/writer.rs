@@ -24,6 +24,7 @@ use sheaf_net::Bulk;
 
 use super::Servers;
 use super::parity::{ChecksummedStripe, Shape};
+use super::remote::EarlySeal;
 use crate::SegmentWriter;
 
 /// Marks a part whose server restarted between two writes. No server has this boot, so none will
@@ -158,6 +159,10 @@ impl Writer {
         count
     }
 
+    pub(super) fn servers(&self) -> &Servers {
+        &self.servers
+    }
+
     /// The data stripes of a group while all servers are up.
     pub(super) fn full_width(&self) -> usize {
         self.servers.cluster.width_with(self.parity)
@@ -227,7 +232,7 @@ impl Writer {
                     tokio::select! {
                         biased;
                         Some((index, stored)) = pending.next() => group.finished(index, stored?, host.now())?,
-                        Some(()) = OptionFuture::from(timer) => group.hedge(),
+                        Some(()) = OptionFuture::from(timer) => group.hedge(host.now()),
                     }
                 }
                 WriteAction::Done(stored) => return Ok(Some(stored)),
@@ -297,6 +302,7 @@ impl Writer {
             match reply.await {
                 Ok((Ok(boot), _)) => {
                     timed.note_answer();
+                    self.servers.peer(server).inspect(|peer| peer.note_boot(boot)).ok();
                     self.note(server, |sent| sent.note_stored(length, boot));
                     return Ok(Some(stripe));
                 }
@@ -366,6 +372,14 @@ impl SegmentWriter for Writer {
             Some(Part { server, object: self.object, boot: sent.boot?, bytes: sent.bytes })
         };
         Ok(self.sent.lock().iter().filter_map(part).collect())
+    }
+
+    async fn seal_if_at_risk(&self, parts: &[Part]) -> Vec<Part> {
+        if !self.servers.peers.values().any(|peer| peer.has_restarted_lately()) {
+            return Vec::new();
+        }
+        let outcomes = self.servers.seal_early(parts).await.into_iter();
+        outcomes.filter_map(|(part, it)| (it == EarlySeal::Sealed).then_some(part)).collect()
     }
 
     fn stripe(&self) -> u64 {

@@ -6,7 +6,7 @@ use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, LostParts};
 use sheaf_core::{ByteRange, ServerId};
 use sheaf_net::Budget;
-use sheaf_store::{SegmentReader, SegmentWriter};
+use sheaf_store::{Rebuild, SegmentReader, SegmentWriter};
 
 use crate::rig::{Rig, STRIPE, SUSPECT_AFTER, server_of};
 
@@ -43,9 +43,10 @@ async fn a_repair_waits_neither_for_the_old_server_nor_for_the_new_one() {
         let extents = Extents::from_iter([ByteRange::at(0, length)]);
         let segment = first.finish(&[Entry { extents, data }], &[]).await.unwrap();
         let (lost, memory) = ([(stripe.server, stripe.object)].into(), Budget::new(1 << 20));
-        let (reader, writer) = (rig.reader(), rig.writer(1));
-        let repair = sheaf_store::rebuild_segment(&segment, &lost, &reader, &writer, &memory, drop);
-        let rebuilt = rig.within(SUSPECT_AFTER, repair).await.unwrap();
+        let (reader, writer) = (rig.reader(), |pass| rig.writer(1 + pass));
+        let repair = Rebuild::new(&reader, &writer, &memory);
+        let rebuilt =
+            rig.within(SUSPECT_AFTER, repair.segment(&segment, &lost)).await.unwrap().stored;
         rig.check(&reader.entries(&rebuilt).await.unwrap()[0].data, 8 * STRIPE).await;
     }
 }
@@ -62,9 +63,11 @@ async fn a_repair_reports_each_group_that_it_has_rebuilt() {
         entries.push(Entry { extents, data });
     }
     let segment = rig.writer(2).finish(&entries, &[]).await.unwrap();
-    let (reader, writer, memory) = (rig.reader(), rig.writer(3), Budget::new(1 << 20));
+    let (reader, writer, memory) =
+        (rig.reader(), |pass| rig.writer(3 + pass), Budget::new(1 << 20));
     let (sender, reports) = mpsc::channel();
     let report = |bytes| sender.send(bytes).unwrap();
-    sheaf_store::rebuild_segment(&segment, &lost, &reader, &writer, &memory, report).await.unwrap();
+    let repair = Rebuild { progress: &report, ..Rebuild::new(&reader, &writer, &memory) };
+    repair.segment(&segment, &lost).await.unwrap();
     assert_eq!(Vec::from_iter(reports.try_iter()), [length; 2]);
 }

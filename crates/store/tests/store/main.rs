@@ -4,4 +4,5 @@
 
 mod hedging;
 mod hung_disks;
+mod rebuilding;
 mod rig;

@@ -9,7 +9,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use sheaf_core::cluster::ServerConfig;
 use sheaf_core::image::{Blob, Part};
-use sheaf_core::message::server::{ExpectServer, Health, PartErrors, Probe, Read, Seal, Write};
+use sheaf_core::message::server::{
+    ExpectServer, Health, PartErrors, Probe, Read, Seal, ServerError, Write,
+};
 use sheaf_core::{AttemptId, Boot, ByteRange, Call, Cluster, Epoch, ObjectId, RunId, ServerId};
 use sheaf_net::testing::TestMachine;
 use sheaf_net::{Address, Answer, Budget, Host, Incoming, JoinHandle, Router, Service, Watched};
@@ -32,6 +34,8 @@ pub struct Disk {
     host: Host,
     state: Watched<State>,
     sync_takes: Mutex<Duration>,
+    /// So many more seals find their parts missing.
+    restarts: Mutex<u32>,
     stripes: Mutex<BTreeMap<(ObjectId, u64), Bytes>>,
 }
 
@@ -52,11 +56,19 @@ impl Disk {
         *self.sync_takes.lock() = length;
     }
 
+    pub fn restart_before_seals(&self, count: u32) {
+        *self.restarts.lock() = count;
+    }
+
     async fn until_working(&self) {
         self.state.wait_until(|state| *state == State::Working).await;
     }
 
-    async fn sync(self: Arc<Self>) -> PartErrors {
+    async fn sync(self: Arc<Self>, Seal(parts): Seal) -> PartErrors {
+        if *self.restarts.lock() > 0 {
+            *self.restarts.lock() -= 1;
+            return PartErrors(parts.iter().map(|it| (it.object, ServerError::Missing)).collect());
+        }
         self.until_working().await;
         self.hang();
         let (disk, done) = (self.clone(), self.host.sleep(*self.sync_takes.lock()));
@@ -91,7 +103,7 @@ impl Disk {
                 Answer::with_bulk(Ok(()), stripe.slice(range.indices()))
             })
             .on(|_, _: Incoming<ExpectServer>| std::future::ready(Ok(())))
-            .on(|disk, _: Incoming<Seal>| disk.sync())
+            .on(|disk, asked: Incoming<Seal>| disk.sync(asked.request))
             .on(|disk, _: Incoming<Probe>| std::future::ready(disk.health()))
             .build()
     }
@@ -110,8 +122,9 @@ impl Rig {
         let (mut cluster, mut disks, mut serving) = (Cluster::default(), vec![], BTreeMap::new());
         (cluster.parity, cluster.stripe) = (parity, STRIPE as u64);
         for id in (0..count).map(ServerId) {
-            let (address, (state, sync_takes, stripes)) = (format!("s{id}:1"), Default::default());
-            let disk = Arc::new(Disk { host: host.clone(), state, sync_takes, stripes });
+            let (address, (state, sync_takes, restarts, stripes)) =
+                (format!("s{id}:1"), Default::default());
+            let disk = Arc::new(Disk { host: host.clone(), state, sync_takes, restarts, stripes });
             let listener = host.listen(&Address::Network(address.clone())).unwrap();
             let (there, service) = (host.clone(), disk.clone().service());
             let serve =
@@ -167,7 +180,7 @@ fn object(serial: u32) -> ObjectId {
     ObjectId { attempt: AttemptId { run: RunId(1), call: Call(1) }, epoch: Epoch(1), serial }
 }
 
-fn content(length: usize) -> Bytes {
+pub fn content(length: usize) -> Bytes {
     (0..length as u64).map(|at| sheaf_core::codec::scramble(at) as u8).collect()
 }
 

@@ -87,7 +87,7 @@ impl Durability {
     /// Asks the server at `index` to seal or confirm its parts.
     pub fn ask(&mut self, index: usize, server: &mut Server, scenario: &Scenario) -> Option<Next> {
         let (parts, is_seal) = match self.machine.action() {
-            Action::Seal { parts, .. } => (parts, true),
+            Action::Seal(parts) => (parts, true),
             Action::Confirm(parts) => (parts, false),
             _ => return None,
         };
@@ -109,7 +109,8 @@ impl Durability {
     /// Whether a seal is going on that may be hedged, and has found nothing lacking so far.
     pub fn may_hedge(&self) -> bool {
         self.lacking.is_empty()
-            && matches!(self.machine.action(), Action::Seal { may_hedge: true, .. })
+            && self.machine.may_hedge()
+            && matches!(self.machine.action(), Action::Seal(_))
     }
 
     /// Takes a new object, which has been `written` for a rebuild or to hedge the last server's seal.
@@ -118,7 +119,7 @@ impl Durability {
             Action::Rebuild { lost, .. } => {
                 (Remedy::Rebuild, Event::Rebuilt(self.rebuild(lost, written)))
             }
-            Action::Seal { parts, .. } => {
+            Action::Seal(parts) => {
                 let late = parts.iter().filter(|part| part.server == ServerId(SERVERS as u16 - 1));
                 let late: LostParts = late.map(|part| (part.server, part.object)).collect();
                 let rebuilt = self.rebuild(&late, written).into_iter().flatten().collect();
@@ -133,7 +134,7 @@ impl Durability {
     /// A segment can be rebuilt unless both its copies are `lost`.
     fn rebuild(&self, lost: &LostParts, written: &[Part]) -> Vec<TaskResult> {
         let result = |(serial, task)| match task {
-            Task::Rebuild(segment, lost) if lost.len() < segment.parts.len() => {
+            Task::Rebuild(segment, lost, _) if lost.len() < segment.parts.len() => {
                 Ok(done(written, serial))
             }
             _ => Err(Status::Corrupt.because("")),
@@ -151,9 +152,9 @@ impl Durability {
             }
             event = Some(match machine.action() {
                 Action::Store(manifests) => Event::Stored(manifests.iter().map(root_of).collect()),
-                Action::Seal { .. } if skips_sync => answer(true, UnconfirmedParts::new()),
+                Action::Seal(_) if skips_sync => answer(true, UnconfirmedParts::new()),
                 Action::Confirm(_) if skips_sync => answer(false, UnconfirmedParts::new()),
-                Action::Seal { .. } => return Next::Seal(0),
+                Action::Seal(_) => return Next::Seal(0),
                 Action::Confirm(_) => return Next::Confirm(0),
                 Action::CheckQuorum => Event::HasQuorum,
                 Action::Rebuild { .. } => return Next::Write,
@@ -172,7 +173,7 @@ impl Durability {
 fn answer(is_seal: bool, lacking: UnconfirmedParts) -> Event {
     match is_seal {
         true => Event::Sealed(lacking),
-        false => Event::Confirmed { lacking, down: Default::default() },
+        false => Event::Confirmed { lacking, down: [].into(), passed_over: [].into() },
     }
 }
 

@@ -291,7 +291,11 @@ impl<'a> GroupRead<'a> {
                 }
             }
             spares.pop();
-            let source = fetches.find_or_add(self.group, spare, range);
+            // What a restart has left unsealed can be checked, and so read, only a whole stripe at a time.
+            let is_whole = range.len() == self.group.stored_length(stripe);
+            let whole = ByteRange::at(0, self.group.stripe_length.into());
+            let source =
+                fetches.find_or_add(self.group, spare, if is_whole { whole } else { range });
             asked.push(source);
             if let Some(action) = fetches.send(source) {
                 return Ok(Some(action));

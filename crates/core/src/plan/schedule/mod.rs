@@ -53,6 +53,8 @@ struct AggregatorState {
     /// Errors and lost races since its last success. It is *trusted* while there are none.
     recent_failures: u32,
     rests_until: Duration,
+    /// See [`Schedule::set_quiet`].
+    is_quiet: bool,
     unreachable: UnreachableNodes,
     standing: Standing,
 }
@@ -265,7 +267,7 @@ impl Schedule {
             0 => self.max_running + usize::from(state.unreachable.trial.is_some()),
             _ => 1,
         };
-        let can_take = state.rests_until <= self.rested_until && running < room;
+        let can_take = state.rests_until <= self.rested_until && running < room && !state.is_quiet;
         let may_move = |task: &usize| recent_failures > 0 || !self.tasks[*task].is_pinned;
         let can_give = state.queue.back().is_some_and(may_move);
         let has_unreachable_nodes = !state.unreachable.is_empty();
@@ -282,6 +284,9 @@ impl Schedule {
     /// When a grant should get a rival. Each further rival takes four times as long to come.
     fn due(&self, grant: &Grant) -> Duration {
         let TaskState { cost, running, is_pinned, .. } = self.tasks[grant.task];
+        if running == 1 && self.aggregators[grant.aggregator].is_quiet {
+            return grant.since;
+        }
         let usual = self.usual_pace.map(|pace| pace * cost as f64);
         let wait = usual.map_or(timeouts::FIRST_TASK_OVERDUE, |usual| {
             Duration::from_secs_f64(usual * OVERDUE) + timeouts::TASK_GRACE
@@ -418,6 +423,24 @@ impl Schedule {
         state.recent_failures += 1;
         self.rests.insert((state.rests_until, aggregator));
         self.relist(aggregator);
+    }
+
+    /// Says which aggregators do not answer just now. They get no task, and their grants are overdue. That
+    /// holds only while another is trusted, since a quiet one may be the only one that can do the work.
+    pub fn set_quiet(&mut self, is_quiet: impl Fn(usize) -> bool) {
+        let all = 0..self.aggregators.len();
+        let can_do_without = all
+            .clone()
+            .any(|other| !is_quiet(other) && self.aggregators[other].recent_failures == 0);
+        for aggregator in all {
+            let is_quiet = can_do_without && is_quiet(aggregator);
+            if std::mem::replace(&mut self.aggregators[aggregator].is_quiet, is_quiet) != is_quiet {
+                self.relist(aggregator);
+                let own = self.running.values().filter(|grant| grant.aggregator == aggregator);
+                let own = Vec::from_iter(own.map(|grant| grant.epoch));
+                own.into_iter().for_each(|epoch| self.set_deadline(epoch));
+            }
+        }
     }
 
     fn revoke_all(&mut self, epochs: Vec<Epoch>) -> Vec<Grant> {

@@ -134,3 +134,23 @@ fn the_most_nodes_that_a_run_may_have_each_do_their_own_task_and_only_the_late_o
     let due = schedule.next_wake(at(300)).unwrap();
     assert_eq!(grants(&mut schedule, due), [(1, 0, NODES as u32 + 1)]);
 }
+
+#[test]
+fn a_quiet_aggregator_gets_no_task_and_is_raced_at_once_but_may_still_win() {
+    let mut schedule = Schedule::new(&[1; 3], vec![vec![0, 1], vec![2]], 1, Epoch(0));
+    assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1), (1, 2, 2)]);
+    schedule.set_quiet(|aggregator| aggregator == 0);
+    schedule.finished(Epoch(2), at(1000));
+    assert_eq!(grants(&mut schedule, at(1000)), [(1, 1, 3)]);
+    schedule.finished(Epoch(3), at(1001));
+    assert_eq!(grants(&mut schedule, at(1001)), [(1, 0, 4)]);
+    assert_eq!(schedule.finished(Epoch(1), at(1002)).map(|rivals| rivals.len()), Some(1));
+}
+
+#[test]
+fn a_quiet_aggregator_gets_tasks_if_all_others_have_failed() {
+    let mut schedule = Schedule::new(&[1], vec![vec![0], vec![]], 1, Epoch(0));
+    schedule.back_off(1, at(0));
+    schedule.set_quiet(|aggregator| aggregator == 0);
+    assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1)]);
+}

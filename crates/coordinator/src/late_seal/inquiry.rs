@@ -1,0 +1,222 @@
+//! Putting one question to each server, and putting it again to one that restarts.
+//!
+//! In a quick roll one server is always down, so rebuilding its parts would only lead to the next. What it
+//! had sealed is still there when it is back, and any boot can confirm that.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use sheaf_core::durable::{Answers, UnconfirmedParts};
+use sheaf_core::image::Part;
+use sheaf_core::message::server::{Probe, ServerError};
+use sheaf_core::{ServerId, timeouts};
+
+use crate::context::Context;
+
+/// While servers restart, each reads its parts in this many requests. One that took longer than a lap of
+/// the roll would never end.
+const READS_IN_A_ROLL: usize = 32;
+/// A server that comes back so often without answering anything may be crashing on the question.
+const MOST_FRUITLESS_RETURNS: u32 = 4;
+
+/// What the servers are asked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Question {
+    /// To sync parts. One that is restarting has lost those, so it is not waited for.
+    Seal,
+    /// To find parts on their disks.
+    Confirm,
+    /// To read parts against their checksums.
+    Read,
+}
+
+/// Asks one server about some of its parts, and gives those that it lacks.
+pub type Ask<'a> = &'a (dyn Fn(Vec<Part>) -> BoxFuture<'a, UnconfirmedParts> + Sync);
+
+/// What the questions of one round have found.
+#[derive(Default)]
+pub struct Findings {
+    /// Whether a server has restarted, in this round or before. One that is down then likely comes back.
+    pub has_seen_restart: bool,
+    /// Whether a part is lacking, so that the round will end in a rebuild.
+    pub has_failed: bool,
+    /// The servers whose connections broke or were refused. They may be back by now.
+    pub away: BTreeSet<ServerId>,
+    /// The other servers that were not waited for.
+    pub passed_over: BTreeSet<ServerId>,
+}
+
+impl Findings {
+    pub fn begin_round(&mut self) {
+        *self = Self { has_seen_restart: self.has_seen_restart, ..Self::default() };
+    }
+}
+
+/// Who asks, and what.
+#[derive(Clone, Copy)]
+pub struct Asking<'a> {
+    pub context: &'a Context,
+    pub parity: u8,
+    pub question: Question,
+    pub ask: Ask<'a>,
+    /// While this is set, a server that is away is waited for without a limit.
+    pub holds_on: &'a AtomicBool,
+}
+
+/// A question that some servers have yet to answer.
+pub struct Inquiry<'a> {
+    asking: Asking<'a>,
+    pub answers: Answers<'a>,
+    pub findings: &'a mut Findings,
+    shares: BTreeMap<ServerId, Share<'a>>,
+    /// One for each server that is late.
+    waits: FuturesUnordered<BoxFuture<'a, (ServerId, News)>>,
+}
+
+/// One server's part in it.
+struct Share<'a> {
+    unanswered: &'a [&'a Part],
+    /// How many parts one request has while servers restart.
+    batch: usize,
+    fruitless_returns: u32,
+}
+
+enum News {
+    /// A request about so many parts has ended, and not for a broken connection.
+    Answered(usize, UnconfirmedParts),
+    /// The connection broke or was refused, with these parts unanswered.
+    Away(UnconfirmedParts),
+    Back,
+    /// It has been away for too long.
+    Gone,
+}
+
+impl<'a> Inquiry<'a> {
+    /// Asks about the sorted `parts`.
+    pub fn begin(asking: Asking<'a>, parts: &'a [&'a Part], findings: &'a mut Findings) -> Self {
+        let mut inquiry = Self {
+            asking,
+            answers: Answers::new(&asking.context.cluster, asking.parity, parts),
+            findings,
+            shares: BTreeMap::new(),
+            waits: FuturesUnordered::new(),
+        };
+        for unanswered in parts.chunk_by(|one, next| one.server == next.server) {
+            let batch = unanswered.len().div_ceil(READS_IN_A_ROLL);
+            let server = unanswered[0].server;
+            inquiry.shares.insert(server, Share { unanswered, batch, fruitless_returns: 0 });
+            inquiry.ask(server);
+        }
+        inquiry
+    }
+
+    fn ask(&mut self, server: ServerId) {
+        let Asking { context: Context { host, servers, .. }, question, ask, .. } = self.asking;
+        let Share { unanswered, batch, .. } = self.shares[&server];
+        let is_in_batches = question == Question::Read && self.findings.has_seen_restart;
+        let count = if is_in_batches { batch.min(unanswered.len()) } else { unanswered.len() };
+        let asked = host.now();
+        let answer = ask(unanswered[..count].iter().copied().copied().collect());
+        let news = async move {
+            let lacking = answer.await;
+            let was_away = lacking.values().any(Option::is_none)
+                && servers.peer(server).is_ok_and(|peer| peer.was_away(asked));
+            (server, if was_away { News::Away(lacking) } else { News::Answered(count, lacking) })
+        };
+        self.waits.push(news.boxed());
+    }
+
+    /// Waits until some server has answered all, gone away or come back. Gives `false` if none is left to
+    /// wait for. Nothing is lost if this is dropped.
+    pub async fn advance(&mut self) -> bool {
+        while let Some((server, news)) = self.waits.next().await {
+            if self.take(server, news) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// All that the servers lack, once each has answered or been given up.
+    pub async fn finish(mut self) -> UnconfirmedParts {
+        while self.advance().await {}
+        self.answers.unconfirmed()
+    }
+
+    /// Says whether the `news` changes who is late, or why.
+    fn take(&mut self, server: ServerId, news: News) -> bool {
+        let Some(share) = self.shares.get_mut(&server) else { return false };
+        let is_seal = self.asking.question == Question::Seal;
+        match news {
+            News::Answered(count, lacking) => {
+                let has_forgotten = lacking.values().any(|why| *why == Some(ServerError::Missing));
+                self.findings.has_seen_restart |= is_seal && has_forgotten;
+                share.unanswered = &share.unanswered[count..];
+                share.fruitless_returns = 0;
+                if !share.unanswered.is_empty() && lacking.values().any(Option::is_none) {
+                    // Each further request would take as long to fail.
+                    self.answers.given_up(server);
+                    return true;
+                }
+                self.answers.note_lacking(lacking);
+                if !share.unanswered.is_empty() {
+                    self.ask(server);
+                    return false;
+                }
+                self.answers.answered(server);
+            }
+            // What it had sealed before stays where it is.
+            News::Away(unsealed) if is_seal => {
+                self.findings.away.insert(server);
+                self.answers.note_lacking(unsealed);
+                self.answers.answered(server);
+            }
+            News::Away(_) if share.fruitless_returns < MOST_FRUITLESS_RETURNS => {
+                self.findings.away.insert(server);
+                self.answers.found_away(server);
+                self.waits
+                    .push(until_back(self.asking, server).map(move |it| (server, it)).boxed());
+            }
+            News::Away(_) | News::Gone => {
+                self.findings.away.insert(server);
+                self.answers.given_up(server);
+            }
+            News::Back => {
+                share.fruitless_returns += 1;
+                self.findings.has_seen_restart = true;
+                self.answers.found_back(server);
+                self.ask(server);
+            }
+        }
+        true
+    }
+}
+
+async fn until_back(asking: Asking<'_>, server: ServerId) -> News {
+    let Asking { context, parity, holds_on, .. } = asking;
+    let Context { host, cluster, servers, .. } = context;
+    loop {
+        host.sleep(timeouts::REDIAL_PAUSE).await;
+        if servers.ask(server, Probe).await.is_some() {
+            return News::Back;
+        }
+        // Servers that restart one at a time are never more than parity covers.
+        let may_wait = holds_on.load(Relaxed)
+            || servers.away_for(server).is_some_and(|it| it < timeouts::restart_patience(cluster))
+                && does_parity_cover_absent(context, parity).await;
+        if !may_wait {
+            return News::Gone;
+        }
+    }
+}
+
+/// Whether parity covers the servers that are out, not counting those that only seem so.
+pub async fn does_parity_cover_absent(context: &Context, parity: u8) -> bool {
+    if context.servers.are_short(parity) {
+        context.servers.reconnect().await;
+    }
+    !context.servers.are_short(parity)
+}

@@ -1,0 +1,168 @@
+//! Asking the servers about their parts, without waiting long for one that is late or restarting.
+//!
+//! [`Answers`] decides when the parts of such a server are rebuilt instead. That races the server's own
+//! answer. A rebuild that fails is forgotten, and the answer is then waited for as usual.
+
+mod inquiry;
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::{BoxFuture, OptionFuture, join_all};
+use sheaf_core::durable::{Answers, Event, HedgeCost, MakeDurable, UnconfirmedParts};
+use sheaf_core::image::{LostParts, Part};
+use sheaf_core::message::aggregator::Done;
+use sheaf_core::message::server::Probe;
+use sheaf_core::{ServerId, timeouts};
+
+use self::inquiry::{Asking, Inquiry};
+pub use self::inquiry::{Findings, Question, does_parity_cover_absent};
+use crate::attempt::Attempt;
+use crate::context::Context;
+use crate::events;
+use crate::task::PlannedTask;
+
+/// The round in which a question is asked.
+pub struct Round<'r> {
+    pub machine: &'r MakeDurable,
+    /// The tasks that wrote the new segments, if the ranks still have their bytes.
+    pub saves: &'r [PlannedTask],
+    pub findings: &'r mut Findings,
+    /// See [`timeouts::commit_deadline_ticks`].
+    pub spent: Duration,
+}
+
+/// The parts on the `late` servers were `rebuilt` before those had answered.
+pub struct Overtaken {
+    pub late: LostParts,
+    pub rebuilt: Vec<Done>,
+}
+
+impl From<Overtaken> for Event {
+    fn from(Overtaken { late, rebuilt }: Overtaken) -> Self {
+        Self::RebuiltInstead { late, rebuilt }
+    }
+}
+
+impl Attempt<'_> {
+    /// Gives `ask` each server's share of the sorted `parts`, and gives all that they lack.
+    pub async fn ask_each<F: Future<Output = UnconfirmedParts> + Send>(
+        &mut self,
+        round: &mut Round<'_>,
+        question: Question,
+        parts: &[&Part],
+        ask: impl Fn(Vec<Part>) -> F + Sync,
+    ) -> Result<UnconfirmedParts, Overtaken> {
+        let (context, parity) = (self.context, self.policy.parity);
+        let began = context.host.now();
+        let cost = self.hedge_cost(round, question);
+        let ask = |parts| -> BoxFuture<'_, _> { Box::pin(ask(parts)) };
+        let holds_on = &AtomicBool::new(false);
+        let asking = Asking { context, parity, question, ask: &ask, holds_on };
+        let mut inquiry = Inquiry::begin(asking, parts, round.findings);
+        loop {
+            let Inquiry { answers, findings, .. } = &inquiry;
+            let can_hedge = round.machine.may_hedge()
+                && answers.can_do_without_late(|| self.servers_to_avoid());
+            holds_on.store(can_hedge, Relaxed);
+            let is_time = can_hedge.then(|| until_hedge(context, answers, findings, began, cost));
+            tokio::select! {
+                biased;
+                goes_on = inquiry.advance() => if !goes_on {
+                    return Ok(inquiry.answers.unconfirmed());
+                },
+                Some(()) = OptionFuture::from(is_time) => break,
+            }
+        }
+        let lacking = inquiry.answers.unconfirmed();
+        if inquiry.findings.has_failed || inquiry.answers.is_any_lacking() {
+            // There is a rebuild to come anyway, and the next round would wait for these again.
+            inquiry.findings.passed_over.extend(inquiry.answers.awaited());
+            return Ok(lacking);
+        }
+
+        let late = LostParts::from_iter(lacking.into_keys());
+        events::late_seal(self.id, late.len(), &inquiry.answers.late());
+        self.avoided.extend(inquiry.answers.late());
+        let rebuild = async {
+            let results = self.rebuild(round.machine, &late, round.saves).await;
+            holds_on.store(false, Relaxed);
+            results.ok()?.into_iter().collect::<Result<_, _>>().ok()
+        };
+        race(inquiry.finish(), rebuild).await.map_err(|rebuilt| Overtaken { late, rebuilt })
+    }
+
+    fn hedge_cost(&self, round: &Round, question: Question) -> HedgeCost {
+        let is_seal = question == Question::Seal;
+        HedgeCost {
+            transfer_time: self.report.phases.transfer,
+            is_from_ranks: is_seal && !round.saves.is_empty(),
+            grace: match is_seal {
+                true => timeouts::LATE_SEAL_GRACE,
+                // What a save inherits may be far more than it has written.
+                false => timeouts::lone_stripe_hedge(&self.context.cluster),
+            },
+        }
+    }
+}
+
+/// Gives the `answers`, unless a `rebuild` succeeds before them, or they find something lacking.
+async fn race(
+    answers: impl Future<Output = UnconfirmedParts>,
+    rebuild: impl Future<Output = Option<Vec<Done>>>,
+) -> Result<UnconfirmedParts, Vec<Done>> {
+    let (mut answers, mut rebuild) = (pin!(answers), pin!(rebuild));
+    tokio::select! {
+        biased;
+        lacking = &mut answers => match lacking.is_empty() {
+            true => Ok(lacking),
+            false => rebuild.await.map_or(Ok(lacking), Err),
+        },
+        rebuilt = &mut rebuild => match rebuilt {
+            Some(rebuilt) => Err(rebuilt),
+            None => Ok(answers.await),
+        },
+    }
+}
+
+/// Ends when it is time to do without the servers that are late with a question that `began` then.
+fn until_hedge<'c>(
+    context: &'c Context,
+    answers: &Answers,
+    findings: &Findings,
+    began: Duration,
+    cost: HedgeCost,
+) -> impl Future<Output = ()> + use<'c> {
+    let Context { host, cluster, servers, .. } = context;
+    // Until one server has come back, one that is down is more likely dead.
+    let shortest_absence =
+        answers.away().iter().map(|it| servers.away_for(*it).unwrap_or_default());
+    let shortest_absence = shortest_absence.min().filter(|_| findings.has_seen_restart);
+    let for_return =
+        shortest_absence.map(|it| timeouts::restart_patience(cluster).saturating_sub(it));
+    let for_answer = answers.hedge_after(host.now() - began, cost);
+    let awaited = answers.awaited().clone();
+    async move {
+        host.sleep(for_return.unwrap_or_default()).await;
+        if !awaited.is_empty() {
+            host.timeout(for_answer, until_unwell(context, awaited, began)).await;
+        }
+    }
+}
+
+/// Ends only if none of the `awaited` servers is just busy with the question that `began` then: each is
+/// silent, or its disk had stalled before. Waiting any longer for those would be in vain.
+async fn until_unwell(context: &Context, awaited: BTreeSet<ServerId>, began: Duration) {
+    let Context { host, servers, .. } = context;
+    let grace = (host.now() - began).max(timeouts::LATE_SEAL_GRACE);
+    host.sleep(grace / 2).await;
+    let is_unwell = |server| async move {
+        let health = host.timeout(grace, servers.ask(server, Probe)).await.flatten();
+        health.is_none_or(|health| health.disk_stall > host.now() - began)
+    };
+    if join_all(Vec::from_iter(awaited.into_iter().map(is_unwell))).await.contains(&false) {
+        std::future::pending().await
+    }
+}
