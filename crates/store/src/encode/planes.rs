@@ -19,11 +19,6 @@ const ZSTD: u8 = 2;
 const ZSTD_OF_DIFFERENCES: u8 = 3;
 const FRAME_HEADER: usize = 5;
 
-/// A trial of other codecs, which `SHEAF_TEST_CODEC` chooses for saving and reading alike: `lz4`, `pco`, or a
-/// level of zstd. `pco` takes words for big-endian doubles, as netCDF has them.
-static TRIAL: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("SHEAF_TEST_CODEC").unwrap_or_default());
-
 /// About what one of zstd's contexts takes for a plane.
 pub const CONTEXT_BYTES: usize = 256 << 10;
 /// What shrinks by less than this part is not worth decoding.
@@ -91,12 +86,6 @@ impl Compressor {
 
     /// The encoding of `block`, if that is notably shorter.
     pub fn compress(&mut self, block: &[u8]) -> Option<&[u8]> {
-        if *TRIAL == "pco" {
-            let (words, []) = block.as_chunks() else { return None };
-            let numbers = Vec::from_iter(words.iter().map(|word| f64::from_be_bytes(*word)));
-            self.encoded = pco::standalone::simpler_compress(&numbers, 4).ok()?;
-            return (self.encoded.len() < block.len()).then_some(&self.encoded);
-        }
         let word = word_size(block)?;
         let (words, tail) = block.split_at(block.len() / word * word);
         split_into_planes(words, word, &mut self.scratch);
@@ -137,21 +126,10 @@ impl Compressor {
 /// Adds `plane` as a frame of this `method`, and says so, if it shrinks notably.
 fn add_frame(zstd: &mut Zstd, method: u8, plane: &[u8], encoded: &mut Vec<u8>) -> bool {
     let start = encoded.len();
-    if *TRIAL == "lz4" {
-        let frame = lz4_flex::block::compress(plane);
-        let has_shrunk = FRAME_HEADER + frame.len() < plane.len() - plane.len() / LEAST_GAIN;
-        if has_shrunk {
-            encoded.push(method);
-            encoded.extend((frame.len() as u32).to_le_bytes());
-            encoded.extend(frame);
-        }
-        return has_shrunk;
-    }
     encoded.resize(start + (plane.len() - plane.len() / LEAST_GAIN).max(FRAME_HEADER), 0);
     let (header, room) = encoded[start..].split_at_mut(FRAME_HEADER);
     // This also fails if zstd cannot get memory, and the plane is then stored raw.
-    let Ok(length) = zstd.context.compress(room, plane, TRIAL.parse().unwrap_or(zstd.aim as i32))
-    else {
+    let Ok(length) = zstd.context.compress(room, plane, zstd.aim as i32) else {
         encoded.truncate(start);
         return false;
     };
@@ -210,12 +188,6 @@ impl Decompressor {
     /// Fills `block` from its `encoded` bytes. Fails unless those are well formed, and of just such a block.
     #[must_use]
     pub fn decompress(&mut self, mut encoded: &[u8], block: &mut [u8]) -> Option<()> {
-        if *TRIAL == "pco" {
-            let numbers: Vec<f64> = pco::standalone::simple_decompress(encoded).ok()?;
-            let words = block.as_chunks_mut().0.iter_mut();
-            words.zip(numbers).for_each(|(word, number)| *word = number.to_be_bytes());
-            return Some(());
-        }
         let word = usize::from(*encoded.split_off_first()?);
         if !matches!(word, 4 | 8) || block.len() < word {
             return None;
@@ -229,11 +201,7 @@ impl Decompressor {
                     let length = u32::from_le_bytes(encoded.split_off(..4)?.try_into().ok()?);
                     let frame = encoded.split_off(..length as usize)?;
                     // In one step, zstd uses `plane` as its window, whatever size the frame asks for.
-                    let length = match *TRIAL == "lz4" {
-                        true => lz4_flex::block::decompress_into(frame, plane).ok(),
-                        false => self.context.decompress(plane, frame).ok(),
-                    };
-                    length.filter(|it| *it == plane.len())?;
+                    self.context.decompress(plane, frame).ok().filter(|it| *it == plane.len())?;
                     if method == ZSTD_OF_DIFFERENCES {
                         add_up_differences(plane);
                     }
