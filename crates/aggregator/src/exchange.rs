@@ -2,12 +2,17 @@
 //!
 //! The leader in this process is lent the window itself. Every other node's bytes cross a link, in
 //! *parcels*. If such a node holds the whole window, that is its one parcel, and needs no copy here.
+//! A leader on this machine lends its slot instead, so that a save's bytes cross no socket.
 
 use bytes::Bytes;
 use futures::future::try_join;
+use sheaf_core::NodeId;
 use sheaf_core::memory::{NoMemory, most_in_packet};
+use sheaf_core::message::Request;
 use sheaf_core::message::aggregator::AggregatorError;
-use sheaf_core::message::share::{Deliver, Pull, Share};
+use sheaf_core::message::share::{
+    BorrowSlot, Deliver, LentSlot, NotMoved, Pull, ReturnSlot, Share,
+};
 use sheaf_core::window::{Parcel, Window};
 use sheaf_net::{Buffer, Bulk, Permit};
 
@@ -113,14 +118,49 @@ impl Walker {
         mut buffer: Buffer,
     ) -> Result<Buffer, AggregatorError> {
         let node = self.holders[source];
+        // A short one costs less in the socket than a second message does.
+        let is_long = buffer.len() >= most_in_packet(&self.resources.cluster) / 2;
+        let may_borrow = is_long && !self.nodes.is_remote(node);
+        if !(may_borrow && self.borrow(node, &share, &mut buffer).await?) {
+            let ((), is_filled) = self.receive(node, Pull(share), &mut buffer).await?;
+            is_filled.then_some(()).ok_or_else(|| wrong_length(node))?;
+        }
+        self.count(node, buffer.len(), 0);
+        Ok(buffer)
+    }
+
+    /// Fills `buffer` out of a slot of `node`, if that has one. Says whether it has.
+    async fn borrow(
+        &self,
+        node: NodeId,
+        share: &Share,
+        buffer: &mut Buffer,
+    ) -> Result<bool, AggregatorError> {
+        let (lent, _) = self.nodes.ask(node, BorrowSlot(share.clone()), Vec::new()).await?;
+        let Some(LentSlot { slot, ticket }) = lent else { return Ok(false) };
+        // This fails if the job is another user's, or in a container.
+        let is_copied =
+            slot.length as usize == buffer.len() && self.resources.host.read_shared(slot, buffer);
+        let request = ReturnSlot { ticket, is_copied };
+        match is_copied {
+            true => Ok(self.nodes.ask(node, request, Vec::new()).await?.0),
+            false => Ok(self.receive(node, request, buffer).await?.1),
+        }
+    }
+
+    /// The reply to `request`, and whether its bulk has filled `buffer`.
+    async fn receive<T, E: Into<NotMoved>>(
+        &self,
+        node: NodeId,
+        request: impl Request<Reply = Result<T, E>>,
+        buffer: &mut Buffer,
+    ) -> Result<(T, bool), AggregatorError> {
         let length = buffer.len();
         let bulk = Bulk { reply_into: buffer.split_to(length), ..Bulk::default() };
-        let received = self.nodes.ask(node, Pull(share), bulk).await?.1.len();
-        if received != length || !buffer.rejoin() {
-            return Err(wrong_length(node));
-        }
-        self.count(node, length, 0);
-        Ok(buffer)
+        let (reply, received) = self.nodes.ask(node, request, bulk).await?;
+        let is_filled = received.len() == length;
+        drop(received);
+        if buffer.rejoin() { Ok((reply, is_filled)) } else { Err(wrong_length(node)) }
     }
 
     async fn deliver(

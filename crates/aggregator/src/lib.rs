@@ -34,7 +34,7 @@ mod waiting;
 mod walker;
 
 pub use crate::hosted::{in_leader, in_server};
-pub use crate::local::{Filled, LocalNode};
+pub use crate::local::LocalNode;
 pub use crate::pipeline::{Overlap, Pipeline};
 pub use crate::saving::{CutWindow, Feed, Saving};
 pub use crate::standalone::run;

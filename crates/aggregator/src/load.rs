@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use sheaf_core::message::aggregator::{AggregatorError, Done};
 use sheaf_core::table::Overlaps;
+use sheaf_core::timeouts;
 use sheaf_core::window::Window;
 use sheaf_net::{Buffer, Permit, Step};
 
@@ -35,24 +36,23 @@ async fn load_window(
     walker.give(&window, home_share, buffer.freeze()).await
 }
 
-/// Reads `window` into `buffer`, on the core of a waiting rank if one is idle.
+/// Reads `window` into `buffer`.
 async fn fetch(
     walker: &Walker,
     window: &Window,
     mut buffer: Buffer,
 ) -> Result<Buffer, AggregatorError> {
-    if let Some(leader) = walker.leader().filter(|leader| leader.can_fill(&buffer))
-        && let Some(stored) = walker.image.entries_with(&window.extents, &walker.source).await?
-    {
-        let filled = leader.fill(walker.attempt, stored, buffer).await.map_err(|stale| {
-            AggregatorError::Node(format!("a rank of this node does not read: {stale}"))
-        })?;
-        buffer = filled.buffer;
-        if let Some(bytes) = filled.fetched {
-            walker.count_fetched(bytes);
-            return Ok(buffer);
-        }
+    let (host, transit) = (&walker.resources.host, &walker.resources.memory.transit);
+    let Some(cached) = walker.image.cached_window(&window.extents, transit).await? else {
+        return Ok(walker.image.read_window(&window.extents, buffer, transit).await?);
+    };
+    // One thread reads, checks and copies each part, so its bytes stay in one core's cache.
+    let read = async move { cached.read(&mut buffer).await.map(|()| buffer) };
+    let mut reading = host.thread(read);
+    // A thread that is stuck in a call cannot say so itself.
+    if let Some(buffer) = host.timeout(timeouts::STRAND_STALL, &mut reading).await {
+        return Ok(buffer?);
     }
-    let transit = &walker.resources.memory.transit;
-    Ok(walker.image.read_window(&window.extents, buffer, transit).await?)
+    tracing::warn!("waiting for the file system, which has not answered a read");
+    Ok(reading.await?)
 }

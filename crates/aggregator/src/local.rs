@@ -8,7 +8,7 @@ use sheaf_core::memory::NoMemory;
 use sheaf_core::message::aggregator::TaskResult;
 use sheaf_core::message::job::{List, Listed, Node, Stale};
 use sheaf_core::message::post::{PaintRank, Pass};
-use sheaf_core::message::rank::{RunStrand, StoredAt};
+use sheaf_core::message::rank::RunStrand;
 use sheaf_core::message::share::{NotMoved, Share};
 use sheaf_core::strands::Crew;
 use sheaf_core::{AttemptId, ObjectId, Rank};
@@ -57,34 +57,12 @@ pub trait LocalNode: Send + Sync {
     /// How many bytes `rank` has moved of the strand `id`.
     async fn strand_progress(&self, rank: Rank, id: ObjectId) -> u64;
 
-    /// How many ranks can fill windows.
-    fn fillers(&self) -> usize;
-
-    /// Whether some rank could fill `buffer` now.
-    fn can_fill(&self, buffer: &Buffer) -> bool;
-
-    /// Has a rank read a window into `buffer`.
-    async fn fill(
-        &self,
-        attempt: AttemptId,
-        stored: StoredAt,
-        buffer: Buffer,
-    ) -> Result<Filled, Stale>;
-
     /// Ends once every rank of the node has answered.
     async fn ping_ranks(&self) -> Result<(), Stale>;
 
     /// Waits until the node has memory for one more aggregator with large tasks, of those that share its
     /// limit. That memory is reserved until the result is dropped.
     async fn wait_for_memory(&self) -> Box<dyn Send + Sync>;
-}
-
-/// A buffer that a rank was to fill.
-pub struct Filled {
-    /// The buffer.
-    pub buffer: Buffer,
-    /// The bytes that the rank has fetched from storage, or `None` if the caller must fill it after all.
-    pub fetched: Option<u64>,
 }
 
 /// The node that an aggregator runs on.

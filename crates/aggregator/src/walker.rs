@@ -16,7 +16,6 @@ use sheaf_core::{AttemptId, ByteRange, NodeId};
 use sheaf_net::{Buffer, Permit, ensure_room};
 use sheaf_store::{Image, SegmentReader};
 
-use crate::local::LocalNode;
 use crate::meter::ByteCounter;
 use crate::nodes::Nodes;
 use crate::pipeline::few_at_a_time;
@@ -34,8 +33,6 @@ pub struct Walker {
     pub home: Option<usize>,
     /// The lists of some ranks of this node, if the walk is for those alone.
     only: Option<NodeLists>,
-    /// The directory of the image, in a folder.
-    pub source: String,
     range: ByteRange,
     is_load: bool,
     parity: u8,
@@ -68,7 +65,6 @@ impl Walker {
             holders,
             nodes: nodes.clone(),
             only: None,
-            source: request.source.clone(),
             range: cell.range,
             is_load: matches!(*request.task, Task::Load(_)),
             parity: request.parity,
@@ -84,22 +80,9 @@ impl Walker {
 
     /// A walk over the nodes' pieces and, in a save, over the layers that it compacts.
     pub fn walk(&self, overlaps: Overlaps) -> Walk {
-        let limits = Limits { bytes: self.window_bytes(), ..Limits::of(&self.resources.cluster) };
+        let limits = Limits::of(&self.resources.cluster);
         let layers = if overlaps == Overlaps::Refuse { self.image.depth() } else { 0 };
         Walk::new(self.range, self.holders.len() + layers, overlaps, limits)
-    }
-
-    /// A window has a group, or half of one if the ranks that fill windows would otherwise lack work.
-    fn window_bytes(&self) -> u64 {
-        let group = self.resources.cluster.group_bytes();
-        let fillers = self.leader().filter(|_| self.is_load).map_or(0, LocalNode::fillers);
-        let is_short = fillers as u64 * group > self.resources.memory.plan.windows as u64;
-        if is_short { group / 2 } else { group }
-    }
-
-    /// The leader in this process, if its ranks have pieces in the cell.
-    pub fn leader(&self) -> Option<&dyn LocalNode> {
-        self.home.and(self.nodes.own_leader())
     }
 
     /// The next window, once memory has been reserved for it.
@@ -169,11 +152,6 @@ impl Walker {
         if self.nodes.is_remote(node) {
             done.traffic.exchange += (bytes + overhead) as u64;
         }
-    }
-
-    /// Counts `bytes` that a rank has fetched from storage for this task.
-    pub fn count_fetched(&self, bytes: u64) {
-        self.done.lock().traffic.storage += bytes;
     }
 
     /// What has been exchanged and read.

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use sheaf_core::memory::NoMemory;
 use sheaf_core::message::share::SlotName;
 
@@ -34,7 +34,8 @@ pub struct Arena {
 
 struct State {
     slabs: Vec<Slab>,
-    most_slabs: usize,
+    /// How many more may be made.
+    unmade: usize,
     /// The bytes that slots would have spared the sockets, since a slab last got its pages.
     forgone: usize,
     is_closed: bool,
@@ -91,8 +92,8 @@ impl Arena {
     /// At most `bytes` of shared memory, for buffers of up to `longest` bytes.
     pub fn new(host: &Host, bytes: usize, longest: usize) -> Self {
         let slab_size = longest.next_power_of_two();
-        let most_slabs = bytes / slab_size;
-        let state = State { slabs: Vec::new(), most_slabs, forgone: 0, is_closed: false };
+        let state =
+            State { slabs: Vec::new(), unmade: bytes / slab_size, forgone: 0, is_closed: false };
         Self { host: host.clone(), slab_size, state: Arc::new(Mutex::new(state)) }
     }
 
@@ -111,13 +112,16 @@ impl Arena {
         if state.is_closed || !is_suited {
             return None;
         }
-        let (slab, start) = match self.find_room(&state, size) {
-            Some(found) => found,
-            None => (self.grow(&mut state, shared)?, 0),
-        };
-        state.slabs[slab].slots.insert(start, start + size);
+        if let Some((slab, start)) = self.find_room(&state, size) {
+            return Some(self.cut(&mut state, slab, start..start + size));
+        }
+        self.grow(state, size, shared)
+    }
+
+    fn cut(&self, state: &mut State, slab: usize, range: Range<usize>) -> Slot {
+        state.slabs[slab].slots.insert(range.start, range.end);
         let memory = state.slabs[slab].memory.clone();
-        Some(Slot { memory, range: start..start + size, slab, state: self.state.clone() })
+        Slot { memory, range, slab, state: self.state.clone() }
     }
 
     /// A slab that has its pages, and the start of `size` free bytes in it.
@@ -129,28 +133,29 @@ impl Arena {
         fitting.min_by_key(|(index, _)| state.slabs[*index].slots.is_empty())
     }
 
-    /// Gives one more slab its pages, if that pays.
-    fn grow(&self, state: &mut State, shared: usize) -> Option<usize> {
+    /// A slot in one more slab, if it pays to give that its pages. The lock is not held meanwhile, so that
+    /// the first windows of a call get theirs side by side.
+    fn grow(&self, mut state: MutexGuard<State>, size: usize, shared: usize) -> Option<Slot> {
         state.forgone = state.forgone.saturating_add(shared);
         if state.forgone < self.slab_size / PART_THAT_PAYS {
             return None;
         }
         state.forgone = 0;
-        let index = match state.slabs.iter().position(|slab| slab.pages.is_none()) {
-            Some(index) => {
-                state.slabs[index].memory.refill();
-                index
-            }
-            None if state.slabs.len() == state.most_slabs => return None,
-            None => {
-                let memory = self.host.share_memory(self.slab_size as u32);
-                state.is_closed = memory.is_none();
-                state.slabs.push(Slab { memory: memory?, slots: BTreeMap::new(), pages: None });
-                state.slabs.len() - 1
-            }
-        };
-        state.slabs[index].pages = Some(CountedPages::new(self.slab_size));
-        Some(index)
+        if let Some(index) = state.slabs.iter().position(|slab| slab.pages.is_none()) {
+            state.slabs[index].pages = Some(CountedPages::new(self.slab_size));
+            let slot = self.cut(&mut state, index, 0..size);
+            drop(state);
+            slot.memory.refill();
+            return Some(slot);
+        }
+        state.unmade = state.unmade.checked_sub(1)?;
+        let pages = Some(CountedPages::new(self.slab_size));
+        let make = || self.host.share_memory(self.slab_size as u32);
+        let memory = MutexGuard::unlocked(&mut state, make);
+        state.is_closed |= memory.is_none();
+        let index = state.slabs.len();
+        state.slabs.push(Slab { memory: memory?, slots: BTreeMap::new(), pages });
+        Some(self.cut(&mut state, index, 0..size))
     }
 
     /// What another process needs in order to find `bytes`, if they lie in a slot and it is open.

@@ -18,6 +18,7 @@ use sheaf_core::Cluster;
 use sheaf_core::encoded::IdleTime;
 use sheaf_core::message::Identity;
 use sheaf_core::message::job::SharedName;
+use sheaf_core::message::share::SlotName;
 use sheaf_core::strands::Cores;
 
 use crate::{
@@ -84,6 +85,12 @@ pub trait Machine: Send + Sync + 'static {
     fn map_shared(&self, _name: SharedName) -> Option<SharedMemory> {
         None
     }
+    /// Copies a `slot` of another process of this machine, if that is allowed. Says whether it has.
+    fn read_shared(&self, slot: SlotName, into: &mut [u8]) -> bool {
+        self.map_shared(slot.memory)
+            .map(|memory| memory.copy_out(slot.start as usize, into))
+            .is_some()
+    }
     /// The cores on which the calling thread may run. A simulated machine has all that anybody wants.
     fn cores(&self) -> Cores {
         Cores { first: 0, count: u32::MAX }
@@ -92,6 +99,9 @@ pub trait Machine: Send + Sync + 'static {
     fn idle_time(&self) -> IdleTime {
         IdleTime { thread_busy: Duration::ZERO, of_cores: self.now() }
     }
+    /// Lets the tasks that a leader starts from now on run on these `cores` too, in as many threads as that
+    /// makes useful. With none, all go back to the process's own.
+    fn spread_over(&self, _cores: &[u32]) {}
     /// Names the `cores` that [`Self::on_borrowed_core`] uses, each in turn.
     fn borrow_cores(&self, _cores: Vec<u32>) {}
     /// Does `work`, which blocks, on the core of another rank of this node, if any has been named.

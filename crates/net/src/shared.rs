@@ -9,7 +9,7 @@
 use std::fs::{self, File};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::{Arc, OnceLock, Weak};
 use std::{io, process, ptr, slice};
 
@@ -91,24 +91,25 @@ impl SharedMemory {
         Ok(Self(mapping))
     }
 
-    /// Maps what another process has made. In another pid namespace the name may lead to any file,
-    /// so the file is opened for access only once its token has been checked.
+    /// Maps what another process has made.
     pub(crate) fn open(name: SharedName) -> io::Result<Self> {
         let own = CREATED.lock().iter().filter_map(Weak::upgrade).find(|own| own.name == name);
         if let Some(own) = own {
             return Ok(Self(own));
         }
-        let theirs = format!("/proc/{}/fd/{}", name.pid, name.descriptor);
-        let handle = File::options().read(true).custom_flags(libc::O_PATH).open(theirs)?;
-        let ours = format!("/proc/self/fd/{}", handle.as_raw_fd());
-        let expected = format!("/memfd:{} (deleted)", label(name.token));
-        if fs::read_link(&ours)?.as_os_str() != expected.as_str()
-            || handle.metadata()?.len() < name.length.into()
-        {
-            return Err(io::ErrorKind::NotFound.into());
-        }
-        let file = File::options().read(true).write(true).open(ours)?;
+        let file = open_file(name, File::options().read(true).write(true))?;
         Ok(Self(Arc::new(Mapping::new(name, file, false)?)))
+    }
+
+    /// Copies from `start` on out of what another process has made. No page of it becomes this one's.
+    pub(crate) fn read(name: SharedName, start: u64, into: &mut [u8]) -> io::Result<()> {
+        open_file(name, File::options().read(true))?.read_exact_at(into, start)
+    }
+
+    /// Copies its bytes from `start` on, whatever they are just now.
+    pub(crate) fn copy_out(&self, start: usize, into: &mut [u8]) {
+        // SAFETY: the range is mapped, and no reference to it is made.
+        unsafe { ptr::copy(self.at(&(start..start + into.len())), into.as_mut_ptr(), into.len()) }
     }
 
     /// What another process needs in order to map it.
@@ -181,6 +182,21 @@ impl SharedMemory {
         assert!(range.start <= range.end && range.end <= self.0.name.length as usize);
         self.0.start.wrapping_add(range.start)
     }
+}
+
+/// In another pid namespace the name may lead to any file, so that is opened for access only once its
+/// token has been checked.
+fn open_file(name: SharedName, options: &fs::OpenOptions) -> io::Result<File> {
+    let theirs = format!("/proc/{}/fd/{}", name.pid, name.descriptor);
+    let handle = File::options().read(true).custom_flags(libc::O_PATH).open(theirs)?;
+    let ours = format!("/proc/self/fd/{}", handle.as_raw_fd());
+    let expected = format!("/memfd:{} (deleted)", label(name.token));
+    if fs::read_link(&ours)?.as_os_str() != expected.as_str()
+        || handle.metadata()?.len() < name.length.into()
+    {
+        return Err(io::ErrorKind::NotFound.into());
+    }
+    options.open(ours)
 }
 
 fn shifted(place: ByteRange, by: usize) -> Range<usize> {

@@ -56,9 +56,8 @@ pub struct Member {
     protocol: RankProtocol,
     link: Link,
     lender: Arc<Lender>,
-    worker: Arc<Worker>,
     pages: Arc<Pages>,
-    /// Whether its job has a whole aggregator on each node, whose work and memory its ranks can share.
+    /// Whether its job has its nodes' memory to itself, so that its ranks can share in the leader's work.
     may_work: bool,
     /// Whether the application goes on computing during calls, and so needs its cores.
     pub(crate) is_in_background: bool,
@@ -93,14 +92,13 @@ impl Member {
             greet_leader(&context, settings, names, service).await?;
         let Settings { rank, size, .. } = *settings;
         let mut member = Self {
-            may_work: context.cluster.aggregators.is_empty() && settings.memory_group.is_none(),
+            may_work: settings.memory_group.is_none(),
             context,
             rank,
             run,
             protocol: RankProtocol::default(),
             link,
             lender,
-            worker,
             pages,
             is_in_background: false,
             offered: None,
@@ -181,7 +179,6 @@ impl Member {
         let loan = lender.lend(self.next_attempt(), table.clone(), source.clone(), direction);
         let outcome = self.enter(Some(Ok(summary))).await;
         drop(loan);
-        self.worker.end_call();
         if let (Ok(_), Some(memory)) = (&outcome, source.infallible()) {
             copy_overlaps(&table, memory);
         }

@@ -23,7 +23,7 @@ pub use backend::{LIST_EXPANSION, SegmentReader, SegmentWriter, encode_list, use
 pub use encode::Encoder;
 pub use folder::{Checkpoints, Folder, JobFile, JobFiles, Refusal, Save, StoredDraft, Voucher};
 pub use folder::{is_incomplete_array_list, read_array_list, write_array_list};
-pub use image::{Image, StoredWindow, fill_window, filling_footprint};
+pub use image::{CachedWindow, Image, StoredWindow};
 pub use refused_reads::RefusedReads;
 pub use servers::{OthersWait, Reader, Remote, Servers, Writer, rebuild_root, rebuild_segment};
 pub use sheaf_core::durable::UnconfirmedParts;

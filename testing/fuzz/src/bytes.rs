@@ -89,9 +89,9 @@ macro_rules! decoders {
 const DECODERS: &[fn(&[u8])] = decoders! {
     requests: Identify, Renew, aggregator::Introduce, aggregator::RunTask,
         job::Greet, job::JoinTree, job::Attach, job::Arrive, job::Describe, job::Enter, job::CallStarted,
-        job::TakeCensus, job::RunLost, job::Leave, job::List, share::Pull, share::Deliver, job::PingRanks,
+        job::TakeCensus, job::RunLost, job::Leave, job::List, share::Pull, share::BorrowSlot, share::ReturnSlot, share::Deliver, job::PingRanks,
         share::TakePacket, share::GivePacket, share::CopyShared, job::Reattach, job::PingLeader,
-        job::RollCall, job::FetchPage, rank::OfferCores, rank::RunStrand, rank::StrandProgress, rank::FillWindow,
+        job::RollCall, job::FetchPage, rank::OfferCores, rank::RunStrand, rank::StrandProgress, server::TimeWrites,
         aggregator::Appoint, aggregator::IntroduceMember, aggregator::PassOn, aggregator::FindMembersLateFile,
         aggregator::FindLateFile,
         post::HandOver, post::Relay, post::PaintRank, post::ClearRank,

@@ -65,7 +65,7 @@ fn every_promise_holds_when_ranks_move_their_own_bytes() {
         strands saved, strands loaded, checks for overlaps, revoked, status Ok, status Invalid, \
         injected at Step(RankCopying), injected at Step(WindowFilled)";
     holds(Scenario::Strands, SEEDS / 16, &format!("{listed}, rebuilt, replaced in the job"));
-    holds(Scenario::FolderStrands, SEEDS / 16, &format!("{listed}, windows filled by ranks"));
+    holds(Scenario::FolderStrands, SEEDS / 16, listed);
 }
 
 #[test]

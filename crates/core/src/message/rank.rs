@@ -6,13 +6,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::aggregator::TaskResult;
-use super::share::SlotName;
 use crate::codec::checked;
-use crate::extents::Extents;
-use crate::image::{Entry, Segment};
+use crate::image::Segment;
 use crate::roster::Roster;
 use crate::strands::{Cores, Room};
-use crate::{AttemptId, ByteRange, ObjectId, ServerId, SheafError, requests};
+use crate::{ByteRange, ObjectId, ServerId, requests};
 
 /// A rank says on which cores it can work in its calls from now on, or that it cannot.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -62,39 +60,8 @@ pub enum StrandWork {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct StrandProgress(pub ObjectId);
 
-/// Where the bytes of a window are stored.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct StoredAt {
-    /// The checkpoint's directory.
-    pub dir: String,
-    /// The bytes of the file that the window has.
-    pub wanted: Extents,
-    /// The entries that have those, the oldest layer first. Each counts only within its range.
-    pub entries: Vec<(Entry, ByteRange)>,
-    /// Whether the entries are of one layer, so that no two have the same byte.
-    pub is_one_layer: bool,
-}
-
-/// Has a rank read a window of a folder's checkpoint into shared memory. The reply is the bytes fetched.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-#[serde(remote = "Self")]
-pub struct FillWindow {
-    /// The call that it is for.
-    pub attempt: AttemptId,
-    /// Where the window is to lie.
-    pub slot: SlotName,
-    /// Where it is stored.
-    pub stored: StoredAt,
-}
-
-checked! {
-    /// The window fills the slot.
-    fill: FillWindow => fill.stored.wanted.bytes() == u64::from(fill.slot.length)
-}
-
 requests! {
     80: OfferCores => ();
     81: RunStrand => TaskResult;
     82: StrandProgress => u64;
-    83: FillWindow => Result<u64, SheafError>;
 }

@@ -100,6 +100,29 @@ pub struct Pull(pub Share);
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Deliver(pub Share);
 
+/// As [`Pull`], for an aggregator on the same machine, which copies the buffer out of the leader's slot.
+/// The reply is `None` if the leader has no slot for it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct BorrowSlot(pub Share);
+
+/// A slot that holds what was asked for, until it is returned or its time is up.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct LentSlot {
+    /// The slot.
+    pub slot: SlotName,
+    /// What [`ReturnSlot`] names.
+    pub ticket: u64,
+}
+
+/// Ends the loan of a slot. The reply says whether that still lasted. Only then is a copy good.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ReturnSlot {
+    /// Which loan.
+    pub ticket: u64,
+    /// Whether the borrower could read the slot. If not, the bytes come as bulk.
+    pub is_copied: bool,
+}
+
 /// Where a process can find a buffer that another on its machine shares.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -207,6 +230,8 @@ impl From<NotMoved> for SheafError {
 requests! {
     49: Pull => Result<(), NotMoved>;
     50: Deliver => Result<(), NotMoved>;
+    52: BorrowSlot => Result<Option<LentSlot>, NotMoved>;
+    53: ReturnSlot => Result<bool, Stale>;
     56: TakePacket => Result<(), NotMoved>;
     57: GivePacket => Result<(), NotMoved>;
     58: CopyShared => Result<CopyResult, NotMoved>;

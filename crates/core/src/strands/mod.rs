@@ -47,10 +47,8 @@ const MAX_WINDOWS: u32 = 4;
 const LATE: f64 = 4.0;
 /// The longest index that a rank reads.
 const MAX_INDEX: u64 = 512 << 10;
-/// The most ranks of a node that fill windows. The leader could not keep more busy.
-const MAX_FILLERS: usize = 15;
-/// How many cores a leader's own threads can keep busy.
-const LEADER_CORES: u32 = 4;
+/// With fewer groups on its node, a call ends before more threads would have started.
+const GROUPS_TO_SPREAD: u64 = 4;
 
 /// The cores on which a process may run. Launchers give two ranks either the same, or none in common.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -159,6 +157,14 @@ impl Crew {
         })
     }
 
+    /// A core of each waiting rank, on which the leader's threads may move what no strand does. There are
+    /// none in a small call.
+    pub fn cores_to_lend(&self, cluster: &Cluster) -> Vec<u32> {
+        let bytes = self.lists.bytes_within(ByteRange::ALL);
+        let is_large = bytes >= GROUPS_TO_SPREAD * cluster.group_bytes();
+        self.offers.values().filter(|_| is_large).map(|cores| cores.first).collect()
+    }
+
     /// Gives `cut` the list of each rank that has enough, its bytes in `range`, and how many strands
     /// those should be.
     fn share_out(
@@ -207,17 +213,6 @@ impl Crew {
 /// The fewest bytes with which a rank offers its cores. With fewer, the message costs more than it gains.
 pub fn least_to_offer(cluster: &Cluster) -> u64 {
     if cluster.traits.has_short_strands { cluster.stripe } else { cluster.group_bytes() }
-}
-
-/// The ranks that should fill windows: one for each core that neither another nor the `leader` uses.
-pub fn fillers(offers: &BTreeMap<Rank, Cores>, leader: Cores) -> Vec<Rank> {
-    let mut in_use = BTreeMap::from([(leader, LEADER_CORES)]);
-    let takes_a_core = |(_, cores): &(&Rank, &Cores)| {
-        let used = in_use.entry(**cores).or_default();
-        *used += 1;
-        *used <= cores.count
-    };
-    offers.iter().filter(takes_a_core).map(|(rank, _)| *rank).take(MAX_FILLERS).collect()
 }
 
 /// The gathered segments of `cell` of which every byte in the cell counts, in the order of their starts.

@@ -105,14 +105,6 @@ fn a_save_is_in_strands_only_if_they_have_most_bytes_and_are_not_too_many() {
 }
 
 #[test]
-fn each_core_that_the_leader_lacks_has_one_filler() {
-    let bound = (0..6).map(|rank| (Rank(rank), core(rank % 3))).collect();
-    assert_eq!(fillers(&bound, core(1)), [Rank(0), Rank(2)]);
-    let all = Cores { first: 0, count: 6 };
-    assert_eq!(fillers(&(0..9).map(|rank| (Rank(rank), all)).collect(), all).len(), 2);
-}
-
-#[test]
 fn a_strand_is_late_only_beside_others_that_have_ended() {
     let seconds = Duration::from_secs;
     let mut finished = Finished::default();

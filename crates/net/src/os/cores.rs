@@ -1,5 +1,7 @@
 //! Which cores a thread runs on, and how idle they are.
 
+use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -74,9 +76,65 @@ impl BorrowedCores {
     }
 }
 
+thread_local! {
+    /// The version that this thread last followed.
+    static FOLLOWED: Cell<u64> = const { Cell::new(0) };
+}
+
+/// The cores on which the threads that follow it run. No thread is moved by another: each
+/// [follows](Self::follow) when it next has work.
+pub struct Spread {
+    home: CpuSet,
+    cores: Mutex<CpuSet>,
+    /// How often `cores` has changed.
+    version: AtomicU64,
+}
+
+impl Spread {
+    /// Only the cores of the calling thread.
+    pub fn at_home() -> Self {
+        let home = sched_getaffinity(THIS_THREAD).unwrap_or_default();
+        Self { home, cores: Mutex::new(home), version: AtomicU64::new(0) }
+    }
+
+    /// Makes it the home cores and these `others`. Gives how many that is.
+    pub fn set(&self, others: &[u32]) -> usize {
+        let mut wanted = self.home;
+        others.iter().for_each(|core| _ = wanted.set(*core as usize));
+        if std::mem::replace(&mut *self.cores.lock(), wanted) != wanted {
+            self.version.fetch_add(1, Relaxed);
+        }
+        (0..CpuSet::count()).filter(|core| wanted.is_set(*core) == Ok(true)).count()
+    }
+
+    /// Moves the calling thread to the cores. The kernel leaves out those that its job may not use.
+    pub fn follow(&self) {
+        let version = self.version.load(Relaxed);
+        if FOLLOWED.replace(version) != version {
+            let cores = *self.cores.lock();
+            _ = sched_setaffinity(THIS_THREAD, &cores);
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_bound_thread_follows_to_other_cores_and_back() {
+        let all = sched_getaffinity(THIS_THREAD).unwrap();
+        let all = Vec::from_iter((0..1024).filter(|core| all.is_set(*core as usize) == Ok(true)));
+        let mut one = CpuSet::new();
+        one.set(all[0] as usize).unwrap();
+        sched_setaffinity(THIS_THREAD, &one).unwrap();
+        let spread = Spread::at_home();
+        for (others, count) in [(&all[1..], all.len()), (&[], 1)] {
+            assert_eq!(spread.set(others), count);
+            spread.follow();
+            assert_eq!(own_cores().count as usize, count);
+        }
+    }
 
     #[test]
     fn idle_time_is_the_mean_of_the_wanted_cores_and_includes_waiting_for_disks() {

@@ -1,13 +1,14 @@
 //! The threads of a process, and the [`Machine`] that runs on them.
 //!
-//! A rank starts with one thread. Only if it comes to lead its node does it start a wider set.
+//! A rank starts with one thread. Only if it comes to lead its node does it start a wider set, and
+//! only for a large call a set that is [spread](Spread) over the cores of the node's other ranks.
 
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::{Duration, Instant, SystemTime};
 use std::{io, process, thread};
@@ -17,13 +18,14 @@ use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use sheaf_core::message::Identity;
 use sheaf_core::message::job::SharedName;
+use sheaf_core::message::share::SlotName;
 use sheaf_core::strands::Cores;
 use sheaf_core::{Cluster, timeouts};
 use tokio::runtime::{Builder, Handle, Runtime as Threads};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::cluster_file::{ClusterFile, Look};
-use super::cores::{BorrowedCores, own_cores};
+use super::cores::{BorrowedCores, Spread, own_cores};
 use super::credentials::Credentials;
 use super::descriptors::descriptor_limit;
 use super::frugal_threads::{FrugalThreads, Work};
@@ -39,6 +41,8 @@ use crate::{Address, Host, Interface, Listener, Machine, Mount, Pipe, Secret, Sh
 const MAX_BLOCKING_THREADS: usize = 64;
 const BLOCKING_THREAD_LINGERS: Duration = Duration::from_secs(5);
 const WIDE_THREADS: usize = 4;
+/// About as many windows as a leader has memory for.
+const MAX_SPREAD_THREADS: usize = 16;
 /// Each call that is stuck for good keeps one of these, a few pages of its stack, and up to two descriptors.
 /// Once all are taken, further calls wait for one to end, and so open nothing more.
 const MAX_ABANDONABLE_THREADS: usize = 1024;
@@ -65,6 +69,12 @@ struct RuntimeState {
     /// Held for reading while a timer is polled, since tokio panics if its threads are gone.
     stopped: RwLock<bool>,
     wide: Mutex<Option<Threads>>,
+    spread: Arc<Spread>,
+    /// Threads for [`Machine::spread_over`], once it has been given more cores than the others can use.
+    spread_threads: Mutex<Option<Threads>>,
+    spread_handle: OnceLock<Handle>,
+    /// Whether a leader's new tasks go to those.
+    is_spread: AtomicBool,
     /// Threads for [`Machine::spawn_abandonable`], once it has been called.
     abandonable: Mutex<Option<Threads>>,
     frugal: Arc<FrugalThreads>,
@@ -86,11 +96,15 @@ impl Runtime {
             started: Instant::now(),
             stopped: RwLock::new(false),
             wide: Mutex::new(None),
+            spread: Arc::new(Spread::at_home()),
+            spread_threads: Mutex::new(None),
+            spread_handle: OnceLock::new(),
+            is_spread: AtomicBool::new(false),
             abandonable: Mutex::new(None),
             frugal: Arc::default(),
             has_lacked_threads: AtomicBool::new(false),
         };
-        Ok(Self { threads: start_threads(threads.max(1))?, shared: Arc::new(shared) })
+        Ok(Self { threads: start_threads(threads.max(1), || ())?, shared: Arc::new(shared) })
     }
 
     /// The machine. Any thread may use it.
@@ -106,7 +120,14 @@ impl Runtime {
     fn machine(&self, may_widen: bool) -> Host {
         let handle = self.threads.handle().clone();
         let (shared, credentials) = (self.shared.clone(), Credentials::new(&self.shared.site));
-        Host::new(Arc::new(Os { handle, shared, may_widen, credentials, interface: None }))
+        Host::new(Arc::new(Os {
+            handle,
+            shared,
+            may_widen,
+            is_leader: false,
+            credentials,
+            interface: None,
+        }))
     }
 
     /// Runs `future` on the calling thread. Several threads may do so at once.
@@ -119,7 +140,8 @@ impl Drop for Runtime {
     fn drop(&mut self) {
         *self.shared.stopped.write() = true;
         let wide = self.shared.wide.lock().take();
-        drop(wide);
+        let spread = self.shared.spread_threads.lock().take();
+        drop((wide, spread));
         let abandonable = self.shared.abandonable.lock().take();
         if let Some(threads) = abandonable {
             threads.shutdown_timeout(timeouts::FOLDER_LATE_CALL);
@@ -134,7 +156,10 @@ fn most_abandonable_threads() -> usize {
     affordable.clamp(MAX_BLOCKING_THREADS, MAX_ABANDONABLE_THREADS)
 }
 
-fn start_threads(workers: usize) -> io::Result<Threads> {
+fn start_threads(
+    workers: usize,
+    on_waking: impl Fn() + Clone + Send + Sync + 'static,
+) -> io::Result<Threads> {
     // A thread that gets its stack, and nothing more, aborts the process as it starts.
     leaves_headroom(workers * stack_size())?;
     let mut builder = Builder::new_multi_thread();
@@ -144,7 +169,11 @@ fn start_threads(workers: usize) -> io::Result<Threads> {
         .thread_keep_alive(BLOCKING_THREAD_LINGERS)
         .thread_name("sheaf")
         .thread_stack_size(prepare_for(workers))
-        .on_thread_start(block_signals)
+        .on_thread_unpark(on_waking.clone())
+        .on_thread_start(move || {
+            block_signals();
+            on_waking();
+        })
         .enable_all();
     // tokio panics if the system will not give it a thread.
     catch_unwind(AssertUnwindSafe(|| builder.build()))
@@ -156,21 +185,30 @@ struct Os {
     handle: Handle,
     shared: Arc<RuntimeState>,
     may_widen: bool,
+    is_leader: bool,
     credentials: Credentials,
     interface: Option<Interface>,
 }
 
 impl Os {
+    /// The threads for a new task.
+    fn threads(&self) -> &Handle {
+        let is_spread = self.is_leader && self.shared.is_spread.load(Relaxed);
+        self.shared.spread_handle.get().filter(|_| is_spread).unwrap_or(&self.handle)
+    }
+
     /// Gives `work` back if there is no thread for it.
     fn offer_to_tokio(&self, work: Work) -> Option<Work> {
-        self.offer_to(&self.handle, work)
+        self.offer_to(self.threads(), work)
     }
 
     fn offer_to(&self, threads: &Handle, work: Work) -> Option<Work> {
         // tokio then panics, and keeps what it was given in its queue.
         let offered = Arc::new(Mutex::new(Some(work)));
         let queued = offered.clone();
+        let spread = self.shared.spread.clone();
         let run = move || {
+            spread.follow();
             let work = queued.lock().take();
             work.into_iter().for_each(|work| work());
         };
@@ -207,7 +245,7 @@ impl Os {
         let (stopped, mut wide) = (self.shared.stopped.read(), self.shared.wide.lock());
         if wide.is_none() && workers > 1 && !*stopped && has_ample_room(workers * thread_size()) {
             let warn = |error: &_| tracing::warn!("carrying on with few threads: {error}");
-            *wide = start_threads(workers).inspect_err(warn).ok();
+            *wide = start_threads(workers, || ()).inspect_err(warn).ok();
         }
         wide.as_ref().map(|threads| threads.handle().clone())
     }
@@ -239,7 +277,7 @@ impl Machine for Os {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.handle.spawn(task);
+        self.threads().spawn(task);
     }
 
     fn spawn_thread(&self, task: BoxFuture<'static, ()>) {
@@ -295,7 +333,7 @@ impl Machine for Os {
         };
         // As a task, so that the socket belongs to these threads whoever awaits it.
         let dial = handshake::dial(self.credentials.clone(), address.clone(), priority);
-        AbortOnDropHandle::new(self.handle.spawn(dial)).map(|dialled| dialled?).boxed()
+        AbortOnDropHandle::new(self.threads().spawn(dial)).map(|dialled| dialled?).boxed()
     }
 
     fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
@@ -318,7 +356,7 @@ impl Machine for Os {
 
     fn for_leader(&self, interface: Option<Interface>) -> Option<Host> {
         let credentials = Credentials::new(&self.shared.site);
-        Some(Host::new(Arc::new(Self { credentials, interface, ..self.clone() })))
+        Some(Host::new(Arc::new(Self { credentials, interface, is_leader: true, ..self.clone() })))
     }
 
     fn set_secret(&self, secret: &Secret) {
@@ -369,12 +407,32 @@ impl Machine for Os {
         SharedMemory::open(name).inspect_err(note).ok()
     }
 
+    fn read_shared(&self, slot: SlotName, into: &mut [u8]) -> bool {
+        let note = |error: &_| tracing::debug!("cannot read shared memory: {error}");
+        SharedMemory::read(slot.memory, slot.start.into(), into).inspect_err(note).is_ok()
+    }
+
     fn cores(&self) -> Cores {
         own_cores()
     }
 
     fn idle_time(&self) -> sheaf_core::encoded::IdleTime {
         super::cores::idle_time(self.now())
+    }
+
+    fn spread_over(&self, cores: &[u32]) {
+        let RuntimeState { spread, spread_handle, is_spread, .. } = &*self.shared;
+        // A thread for each waiting rank, as far as they have cores.
+        let workers = spread.set(cores).min(cores.len()).min(MAX_SPREAD_THREADS);
+        let is_gain = self.may_widen && workers > self.handle.metrics().num_workers();
+        let (stopped, mut threads) =
+            (self.shared.stopped.read(), self.shared.spread_threads.lock());
+        if is_gain && threads.is_none() && !*stopped && !has_limit() {
+            let spread = spread.clone();
+            *threads = start_threads(workers, move || spread.follow()).ok();
+            threads.iter().for_each(|started| _ = spread_handle.set(started.handle().clone()));
+        }
+        is_spread.store(is_gain, Relaxed);
     }
 
     fn borrow_cores(&self, cores: Vec<u32>) {

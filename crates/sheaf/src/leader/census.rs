@@ -84,8 +84,9 @@ impl Leader {
         let (own, mut total) = (own.await, total.into_inner());
         total.merge(own.census.clone());
         // Which ranks are waiting may change although their lists do not, so this is never kept.
+        let crew = self.state.read(LeaderState::crew);
+        self.context.host.spread_over(&crew.cores_to_lend(&self.context.cluster));
         if let Some(holding) = total.holdings.get_mut(&node) {
-            let crew = self.state.read(LeaderState::crew);
             holding.strands =
                 StrandTotals::of(&crew.to_save(&self.context.cluster, ByteRange::ALL));
         }

@@ -8,15 +8,18 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::future::try_join_all;
-use sheaf_aggregator::{Filled, LocalNode};
+use sheaf_aggregator::LocalNode;
 use sheaf_coordinator::Context;
 use sheaf_core::memory::NoMemory;
 use sheaf_core::message::aggregator::TaskResult;
 use sheaf_core::message::job::{Describe, List, Listed, PingRanks, Stale};
 use sheaf_core::message::post::{ClearRank, PaintRank, Pass, Relay};
-use sheaf_core::message::rank::{RunStrand, StoredAt, StrandProgress};
-use sheaf_core::message::share::{Deliver, NotMoved, Pull, Share};
+use sheaf_core::message::rank::{RunStrand, StrandProgress};
+use sheaf_core::message::share::{
+    BorrowSlot, Deliver, LentSlot, NotMoved, Pull, ReturnSlot, Share,
+};
 use sheaf_core::strands::Crew;
 use sheaf_core::{AttemptId, ObjectId, Rank, timeouts};
 use sheaf_net::{Answer, Budget, Buffer, Incoming, Link, Router, Service, ensure_room};
@@ -43,6 +46,8 @@ impl Leader {
         Router::new(self.clone())
             .on(async |leader, asked: Incoming<List>| leader.list(asked.request).await)
             .on(Self::on_pull)
+            .on(Self::on_borrow_slot)
+            .on(Self::on_return_slot)
             .on(async |leader, asked: Incoming<Deliver>| {
                 leader.give_share(&asked.request.0, asked.bulk).await
             })
@@ -75,21 +80,44 @@ impl Leader {
     }
 
     async fn on_pull(self: Arc<Self>, asked: Incoming<Pull>) -> Answer<Result<(), NotMoved>> {
-        match self.fill_parcel(&asked.request.0).await {
+        let share = &asked.request.0;
+        match self.parcel_for(share).and_then(|parcel| self.take_share(share, parcel)).await {
             Ok(parcel) => Answer::with_bulk(Ok(()), parcel.freeze()),
             Err(refusal) => Err(refusal).into(),
         }
     }
 
-    async fn fill_parcel(&self, share: &Share) -> Result<Buffer, NotMoved> {
+    async fn on_borrow_slot(
+        self: Arc<Self>,
+        asked: Incoming<BorrowSlot>,
+    ) -> Result<Option<LentSlot>, NotMoved> {
+        let share = &asked.request.0;
+        let parcel = self.parcel_for(share).await?;
+        let Some(slot) = self.memory.arena.name_of(&parcel) else { return Ok(None) };
+        let parcel = self.take_share(share, parcel).await?;
+        Ok(Some(LentSlot { slot, ticket: self.memory.lend(&self.context.host, parcel) }))
+    }
+
+    async fn on_return_slot(
+        self: Arc<Self>,
+        asked: Incoming<ReturnSlot>,
+    ) -> Answer<Result<bool, Stale>> {
+        let ReturnSlot { ticket, is_copied } = asked.request;
+        match self.memory.take_back(ticket) {
+            Some(parcel) if !is_copied => Answer::with_bulk(Ok(true), parcel.freeze()),
+            parcel => Ok(parcel.is_some()).into(),
+        }
+    }
+
+    /// A buffer that the ranks fill completely with their `share`.
+    async fn parcel_for(&self, share: &Share) -> Result<Buffer, NotMoved> {
         let length = share.length as usize;
         // Any other byte of the buffer would be what its last user left there.
         if share.bytes() != length {
             return Err(Stale.into());
         }
         let room = self.memory.parcels.reserve(Buffer::footprint(length)).await;
-        let parcel = self.buffer(length, Some(share))?.holding(room);
-        self.take_share(share, parcel).await
+        Ok(self.buffer(length, Some(share))?.holding(room))
     }
 }
 
@@ -157,24 +185,6 @@ impl LocalNode for Leader {
 
     async fn strand_progress(&self, rank: Rank, id: ObjectId) -> u64 {
         self.ask_rank(rank, &StrandProgress(id)).await.unwrap_or(0)
-    }
-
-    fn fillers(&self) -> usize {
-        self.fillers.lock().ranks.len()
-    }
-
-    fn can_fill(&self, buffer: &Buffer) -> bool {
-        let has_idle_filler = self.fillers.lock().idle().is_some();
-        has_idle_filler && self.memory.arena.name_of(buffer).is_some()
-    }
-
-    async fn fill(
-        &self,
-        attempt: AttemptId,
-        stored: StoredAt,
-        buffer: Buffer,
-    ) -> Result<Filled, Stale> {
-        self.have_rank_fill(attempt, stored, buffer).await
     }
 
     async fn wait_for_memory(&self) -> Box<dyn Send + Sync> {

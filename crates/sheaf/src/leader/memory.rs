@@ -1,8 +1,13 @@
 //! A leader's part of its node's [`MemoryPlan`], and the shared memory in which all its large buffers lie.
 
-use sheaf_core::Cluster;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
 use sheaf_core::memory::MemoryPlan;
-use sheaf_net::{Arena, Budget, Host};
+use sheaf_core::{Cluster, timeouts};
+use sheaf_net::{Arena, Budget, Buffer, Host};
 
 use crate::settings::Settings;
 
@@ -14,6 +19,8 @@ pub struct LeaderMemory {
     /// Whoever holds some of this waits only for a rank.
     pub packets: Budget,
     pub arena: Arena,
+    /// The slots that an aggregator on this node is copying, by their tickets.
+    lent: Arc<Mutex<BTreeMap<u64, Buffer>>>,
 }
 
 impl LeaderMemory {
@@ -28,7 +35,24 @@ impl LeaderMemory {
             parcels: Budget::new(plan.parcels),
             packets: Budget::new(plan.packets),
             arena: Arena::new(host, slots, cluster.group_bytes() as usize),
+            lent: Arc::default(),
         }
+    }
+
+    /// Keeps `parcel` until its ticket is returned, or its time is up. The borrower only reads, so one that
+    /// is paused can spoil nothing but its own copy.
+    pub fn lend(&self, host: &Host, parcel: Buffer) -> u64 {
+        let ticket = host.random();
+        self.lent.lock().insert(ticket, parcel);
+        let lent = Arc::downgrade(&self.lent);
+        let expire = move |()| drop(lent.upgrade().map(|lent| lent.lock().remove(&ticket)));
+        host.spawn(host.sleep(timeouts::SLOT_LOAN).map(expire).boxed());
+        ticket
+    }
+
+    /// The parcel with this `ticket`, if it is still kept.
+    pub fn take_back(&self, ticket: u64) -> Option<Buffer> {
+        self.lent.lock().remove(&ticket)
     }
 
     /// Gives idle buffers and slots back to the kernel.

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use sheaf_coordinator::Context;
 use sheaf_core::listing::NodeLists;
 use sheaf_core::message::job::{EdgeId, ListVersion, Node, TakeCensus};
@@ -13,7 +12,6 @@ use sheaf_core::tree::{Arrivals, Attendance, ChildId, ChildKind, LeaderEvent, Le
 use sheaf_core::{AttemptId, NodeId, Rank, RunId, SheafError};
 use sheaf_net::{Link, Watched};
 
-use super::crew::Fillers;
 use super::meeting::Meeting;
 use super::memory::LeaderMemory;
 use super::neighbour::Neighbour;
@@ -32,7 +30,6 @@ pub struct Leader {
     pub(super) meeting: Box<dyn Meeting>,
     pub(super) memory: LeaderMemory,
     /// They change with every window, and a change of `state` wakes every request that waits.
-    pub(super) fillers: Arc<Mutex<Fillers>>,
     pub(super) pages: Arc<Pages>,
     /// Held while a child's long summary is fetched and merged, so that only one is in memory.
     pub(super) fetching: tokio::sync::Mutex<()>,

@@ -59,7 +59,6 @@ impl Leader {
             mistake,
             meeting: meeting::open(&host, context.cluster.stripe, &settings.job),
             memory: LeaderMemory::new(&host, &context.cluster, settings),
-            fillers: Arc::default(),
             pages: Pages::new(&context.cluster),
             fetching: Default::default(),
             state: Watched::default(),

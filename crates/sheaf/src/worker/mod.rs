@@ -1,5 +1,5 @@
 //! What a rank does for its leader while it waits in a call: it moves [strands](sheaf_core::strands)
-//! of its own bytes, and fills windows for its node.
+//! of its own bytes.
 //!
 //! The application's buffer is reached only through the [`Lender`], and storage is given only copies. So a
 //! call can return while one of its writes or reads is stuck.
@@ -14,13 +14,12 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use sheaf_aggregator::Overlap;
 use sheaf_core::message::aggregator::{AggregatorError, TaskResult};
-use sheaf_core::message::job::Stale;
-use sheaf_core::message::rank::{FillWindow, RunStrand, StrandProgress, StrandWork};
+use sheaf_core::message::rank::{RunStrand, StrandProgress, StrandWork};
 use sheaf_core::strands::{Room, servers_checksum};
 use sheaf_core::table::Table;
-use sheaf_core::{AttemptId, ByteRange, Cluster, ObjectId, SheafError};
+use sheaf_core::{ByteRange, Cluster, ObjectId};
 use sheaf_net::{ExtraBuffers, Host, Incoming, Router, Service};
-use sheaf_store::{Folder, SegmentReader, Servers, WriteOptions, open_storage};
+use sheaf_store::{Servers, WriteOptions, open_storage};
 
 use crate::Format;
 use crate::loan::Lender;
@@ -33,7 +32,6 @@ pub struct Worker {
     cluster: Arc<Cluster>,
     lender: Arc<Lender>,
     strands: Mutex<BTreeMap<ObjectId, Weak<RunningStrand>>>,
-    filling: Mutex<Option<Arc<Filling>>>,
 }
 
 /// What the windows of one strand share.
@@ -61,37 +59,14 @@ impl RunningStrand {
     }
 }
 
-/// What is kept from one window that the rank fills to the next, until the call ends.
-struct Filling {
-    attempt: AttemptId,
-    dir: String,
-    reader: Arc<dyn SegmentReader>,
-    _buffers: ExtraBuffers,
-}
-
 impl Worker {
     pub fn new(host: &Host, cluster: Arc<Cluster>, lender: Arc<Lender>) -> Arc<Self> {
         let host = host.clone();
-        Arc::new(Self {
-            host,
-            cluster,
-            lender,
-            strands: Mutex::default(),
-            filling: Mutex::default(),
-        })
+        Arc::new(Self { host, cluster, lender, strands: Mutex::default() })
     }
 
     pub fn service(self: &Arc<Self>) -> Service {
-        Router::new(self.clone())
-            .on(Self::on_run_strand)
-            .on(Self::on_progress)
-            .on(Self::on_fill_window)
-            .build()
-    }
-
-    /// Closes the files, and frees the buffers, of a call whose loan has ended.
-    pub fn end_call(&self) {
-        *self.filling.lock() = None;
+        Router::new(self.clone()).on(Self::on_run_strand).on(Self::on_progress).build()
     }
 
     async fn on_run_strand(self: Arc<Self>, asked: Incoming<RunStrand>) -> TaskResult {
@@ -153,37 +128,5 @@ impl Worker {
     async fn on_progress(self: Arc<Self>, asked: Incoming<StrandProgress>) -> u64 {
         let strand = self.strands.lock().get(&asked.request.0).and_then(Weak::upgrade);
         strand.map_or(0, |strand| strand.moved.load(Relaxed))
-    }
-
-    async fn on_fill_window(
-        self: Arc<Self>,
-        Incoming { request, .. }: Incoming<FillWindow>,
-    ) -> Result<u64, SheafError> {
-        let FillWindow { attempt, slot, stored } = request;
-        let filling = self.filling_for(attempt, &stored.dir)?;
-        let mut slab = self.lender.map(slot.memory).ok_or(Stale)?;
-        #[allow(unsafe_code)]
-        // SAFETY: the leader has lent the whole slot to this rank until it answers.
-        let window = unsafe { slab.bytes_mut(slot.indices()) };
-        let before = filling.reader.traffic();
-        sheaf_store::fill_window(&*filling.reader, stored, window).await?;
-        Ok(filling.reader.traffic() - before)
-    }
-
-    fn filling_for(&self, attempt: AttemptId, dir: &str) -> Result<Arc<Filling>, Stale> {
-        let mut kept = self.filling.lock();
-        // Under the lock, or a late request could leave files open after the end of its call.
-        self.lender.table(attempt)?;
-        if let Some(filling) = kept.as_ref().filter(|it| it.attempt == attempt && it.dir == dir) {
-            return Ok(filling.clone());
-        }
-        let stripe = self.cluster.stripe;
-        let filling = Filling {
-            attempt,
-            dir: dir.into(),
-            reader: Folder::of(&self.host, stripe).ok_or(Stale)?.reader(dir),
-            _buffers: ExtraBuffers::of(sheaf_store::filling_footprint(stripe)),
-        };
-        Ok(kept.insert(Arc::new(filling)).clone())
     }
 }

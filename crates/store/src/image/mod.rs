@@ -3,7 +3,7 @@
 //! To fill a window, each layer in turn, the oldest first, copies its bytes over what is there.
 //! So nothing is built that grows with the number of pieces.
 
-mod filling;
+mod cached;
 mod indexes;
 mod runs;
 mod stored_window;
@@ -23,7 +23,7 @@ use sheaf_core::image::{Manifest, Segment};
 use sheaf_core::{ByteRange, SheafError, Status};
 use sheaf_net::{Budget, Permit};
 
-pub use self::filling::{fill_window, filling_footprint};
+pub use self::cached::CachedWindow;
 use self::indexes::{EntryRange, Indexes, Stretch};
 pub use self::stored_window::StoredWindow;
 use crate::SegmentReader;

@@ -16,7 +16,7 @@ use sheaf_core::codec::decode;
 use sheaf_core::message::Request;
 use sheaf_core::message::aggregator::{PassOn, RunTask, Task};
 use sheaf_core::message::post::Relay;
-use sheaf_core::message::rank::{FillWindow, RunStrand, StrandWork};
+use sheaf_core::message::rank::{RunStrand, StrandWork};
 use sheaf_core::plan::NodeSet;
 use sheaf_core::{AttemptId, ByteRange, Epoch, timeouts};
 use sheaf_net::Frame;
@@ -58,9 +58,6 @@ impl Fences {
         match request(frame) {
             Some(RunStrand { work: StrandWork::Save { .. }, .. }) => world.count("strands saved"),
             Some(RunStrand { work: StrandWork::Load(_), .. }) => world.count("strands loaded"),
-            None if request::<FillWindow>(frame).is_some() => {
-                world.count("windows filled by ranks")
-            }
             None => {}
         }
         if request::<Relay>(frame).is_some() {
