@@ -39,6 +39,7 @@ pub async fn save(
         host: &resources.host,
         cluster: &resources.cluster,
         overlap: Overlap::BY_BUDGET,
+        encoder: resources.encoder.with(request.compression),
         new_writer: &|number| resources.writer(request, first_serial + number),
     };
     let feed = CellFeed { walker: walker.clone(), walk: walker.walk(Overlaps::Refuse) };
@@ -50,6 +51,7 @@ pub async fn save(
 /// Adds what one `part` of a task has done to `all` that it has.
 pub fn add(all: &mut Done, part: Done) {
     all.segments.extend(part.segments);
+    all.sealed.extend(part.sealed);
     all.bytes += part.bytes;
     all.traffic += part.traffic;
 }

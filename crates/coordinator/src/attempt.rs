@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use sheaf_core::arrays::Contents;
 use sheaf_core::catalog_log::Policy;
+use sheaf_core::encoded::Compression;
 use sheaf_core::folder::{FilePolicy, Format};
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::numbers::Confirmers;
@@ -18,7 +19,7 @@ use sheaf_core::{
 use crate::context::Context;
 use crate::lease::Lease;
 use crate::pool::AggregatorPool;
-use crate::restarts::Restarts;
+use crate::restarts::Seals;
 use crate::retry::RetryPolicy;
 use crate::space::Cleanup;
 
@@ -62,13 +63,15 @@ pub struct Attempt<'a> {
     /// Set if its checkpoint must have a copy of all that it inherits. Writers share no stripe of
     /// this size.
     pub copies_inherited: Option<u64>,
+    /// What its job's `SHEAF_COMPRESS` says.
+    pub asked_compression: Compression,
     /// The encoded list of arrays that goes with each manifest that it stores. None, unless they are set.
     pub lists: Vec<Bytes>,
     /// The highest epoch that has been granted or written under.
     pub last_epoch: Epoch,
     /// Servers that answer, but get no more writes because their syncs have failed or been late.
     pub avoided: BTreeSet<ServerId>,
-    pub restarts: Restarts,
+    pub seals: Seals,
     pub report: Report,
     pub retry: RetryPolicy<'a>,
     pub cleanup: Cleanup,
@@ -104,11 +107,12 @@ impl<'a> Attempt<'a> {
             last_read: None,
             target: String::new(),
             copies_inherited: None,
+            asked_compression: Compression::Off,
             lists: Vec::new(),
             yielding,
             last_epoch,
             avoided,
-            restarts: Restarts::default(),
+            seals: Seals::default(),
             report,
             retry,
             cleanup: Cleanup::new(context, id),
@@ -137,11 +141,20 @@ impl<'a> Attempt<'a> {
         &(&self.context.servers.down() | &self.avoided) | &self.retired
     }
 
+    /// Those of them that a task must not write to. One that has just gone may well be back before the task
+    /// ends, and another gone instead. Meanwhile it costs a writer only a refused connection.
+    pub fn servers_for_tasks_to_avoid(&self) -> BTreeSet<ServerId> {
+        let Context { cluster, servers, .. } = self.context;
+        let mut just_gone = self.restarting_servers();
+        just_gone.retain(|it| servers.away_for(*it) < Some(timeouts::restart_patience(cluster)));
+        &self.servers_to_avoid() - &just_gone
+    }
+
     /// Those of them that have nothing against them but that they may be restarting.
     pub fn restarting_servers(&self) -> BTreeSet<ServerId> {
         let servers = &self.context.servers;
         let mut down = &(&servers.down() - &self.avoided) - &self.retired;
-        down.retain(|server| servers.may_be_restarting(*server));
+        down.retain(|server| servers.away_for(*server).is_some());
         down
     }
 
@@ -201,6 +214,11 @@ impl<'a> Attempt<'a> {
     /// The format in which the attempt writes.
     pub fn format(&self) -> Format {
         self.file_policy.map(|policy| policy.format).unwrap_or_default()
+    }
+
+    /// Whether its tasks compress. In a flat image every byte must be at its own offset.
+    pub fn compression(&self) -> Compression {
+        if self.format() == Format::Flat { Compression::Off } else { self.asked_compression }
     }
 
     /// Runs `step` until it succeeds, or its error cannot pass or has lasted too long.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::aggregator::TaskResult;
 use crate::codec::checked;
+use crate::encoded::Compression;
 use crate::image::Segment;
 use crate::roster::Roster;
 use crate::strands::{Cores, Room};
@@ -51,7 +52,13 @@ checked! {
 pub enum StrandWork {
     /// Into new segments. The fields are those of the task.
     #[allow(missing_docs)]
-    Save { parity: u8, shared_domains: Roster, may_narrow: bool, restarting: BTreeSet<ServerId> },
+    Save {
+        parity: u8,
+        shared_domains: Roster,
+        may_narrow: bool,
+        restarting: BTreeSet<ServerId>,
+        compression: Compression,
+    },
     /// Out of these segments, in file order. The strand fails unless they hold just the rank's bytes.
     Load(Vec<Arc<Segment>>),
 }

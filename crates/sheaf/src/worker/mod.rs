@@ -19,7 +19,7 @@ use sheaf_core::strands::{Room, servers_checksum};
 use sheaf_core::table::Table;
 use sheaf_core::{ByteRange, Cluster, ObjectId};
 use sheaf_net::{ExtraBuffers, Host, Incoming, Router, Service};
-use sheaf_store::{Servers, WriteOptions, open_storage};
+use sheaf_store::{Encoder, Servers, WriteOptions, open_storage};
 
 use crate::Format;
 use crate::loan::Lender;
@@ -31,6 +31,7 @@ pub struct Worker {
     host: Host,
     cluster: Arc<Cluster>,
     lender: Arc<Lender>,
+    encoder: Encoder,
     strands: Mutex<BTreeMap<ObjectId, Weak<RunningStrand>>>,
 }
 
@@ -62,7 +63,13 @@ impl RunningStrand {
 impl Worker {
     pub fn new(host: &Host, cluster: Arc<Cluster>, lender: Arc<Lender>) -> Arc<Self> {
         let host = host.clone();
-        Arc::new(Self { host, cluster, lender, strands: Mutex::default() })
+        Arc::new(Self {
+            encoder: Encoder::new(&host),
+            host,
+            cluster,
+            lender,
+            strands: Mutex::default(),
+        })
     }
 
     pub fn service(self: &Arc<Self>) -> Service {
@@ -96,7 +103,7 @@ impl Worker {
         self.strands.lock().retain(|_, other| other.strong_count() > 0);
         self.strands.lock().insert(id, Arc::downgrade(&strand));
         let done = match work {
-            StrandWork::Save { parity, shared_domains, may_narrow, restarting } => {
+            StrandWork::Save { parity, shared_domains, may_narrow, restarting, compression } => {
                 let format = Format::Segments;
                 let options = WriteOptions {
                     dir,
@@ -108,7 +115,7 @@ impl Worker {
                     restarting,
                     may_abandon: true,
                 };
-                strand.save(&*storage, options).await
+                strand.save(&*storage, options, self.encoder.with(compression)).await
             }
             StrandWork::Load(segments) => {
                 strand.load(storage.task_reader(&dir, avoid, Arc::new(|| false)), &segments).await
