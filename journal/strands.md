@@ -16,7 +16,7 @@ the threads gave 4.9. A probe in which each rank packed, summed and wrote its ow
 
 The first is used for saves and for restarts on the same grid, and is called a *strand*. The second is used for every other restart from a folder, where a rank is
 said to *fill* a window. Both read, so they can be compared there: see `segments` and `flat` below. The second was not built for saves. Only `flat` would use
-it, and its writers share one file's lock.
+it, and its writers share one file's lock. Filling has since been replaced by [the leader's own threads](leader-on-all-cores.md).
 
 Letting each rank read for itself on another grid was rejected on paper. A checksum covers 64 KiB, so with rows of 8 KB dealt in turn every rank would read every byte.
 

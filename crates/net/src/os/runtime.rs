@@ -72,7 +72,8 @@ struct RuntimeState {
     spread: Arc<Spread>,
     /// Threads for [`Machine::spread_over`], once it has been given more cores than the others can use.
     spread_threads: Mutex<Option<Threads>>,
-    spread_handle: OnceLock<Handle>,
+    /// Set when they are first wanted, so that a system which refuses them is asked only once.
+    spread_handle: OnceLock<Option<Handle>>,
     /// Whether a leader's new tasks go to those.
     is_spread: AtomicBool,
     /// Threads for [`Machine::spawn_abandonable`], once it has been called.
@@ -194,7 +195,8 @@ impl Os {
     /// The threads for a new task.
     fn threads(&self) -> &Handle {
         let is_spread = self.is_leader && self.shared.is_spread.load(Relaxed);
-        self.shared.spread_handle.get().filter(|_| is_spread).unwrap_or(&self.handle)
+        let spread = self.shared.spread_handle.get().and_then(Option::as_ref);
+        spread.filter(|_| is_spread).unwrap_or(&self.handle)
     }
 
     /// Gives `work` back if there is no thread for it.
@@ -427,10 +429,10 @@ impl Machine for Os {
         let is_gain = self.may_widen && workers > self.handle.metrics().num_workers();
         let (stopped, mut threads) =
             (self.shared.stopped.read(), self.shared.spread_threads.lock());
-        if is_gain && threads.is_none() && !*stopped && !has_limit() {
+        if is_gain && spread_handle.get().is_none() && !*stopped && !has_limit() {
             let spread = spread.clone();
             *threads = start_threads(workers, move || spread.follow()).ok();
-            threads.iter().for_each(|started| _ = spread_handle.set(started.handle().clone()));
+            spread_handle.get_or_init(|| threads.as_ref().map(|threads| threads.handle().clone()));
         }
         is_spread.store(is_gain, Relaxed);
     }

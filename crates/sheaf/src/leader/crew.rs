@@ -19,7 +19,7 @@ impl LeaderState {
 
 impl Leader {
     pub(super) async fn on_offer_cores(self: Arc<Self>, offer: Incoming<OfferCores>) {
-        let own_cores = self.context.host.cores();
+        let own_cores = self.own_cores;
         self.state.update(|state| {
             let Some((&rank, _)) = state.ranks.iter().find(|(_, link)| **link == offer.link) else {
                 return;

@@ -29,6 +29,8 @@ pub struct Leader {
     /// Where leaders find the root.
     pub(super) meeting: Box<dyn Meeting>,
     pub(super) memory: LeaderMemory,
+    /// Those of its rank. Its threads may be running on others.
+    pub(super) own_cores: Cores,
     /// They change with every window, and a change of `state` wakes every request that waits.
     pub(super) pages: Arc<Pages>,
     /// Held while a child's long summary is fetched and merged, so that only one is in memory.

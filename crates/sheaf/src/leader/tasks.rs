@@ -59,6 +59,7 @@ impl Leader {
             mistake,
             meeting: meeting::open(&host, context.cluster.stripe, &settings.job),
             memory: LeaderMemory::new(&host, &context.cluster, settings),
+            own_cores: host.cores(),
             pages: Pages::new(&context.cluster),
             fetching: Default::default(),
             state: Watched::default(),
