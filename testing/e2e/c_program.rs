@@ -222,8 +222,10 @@ fn crowded_node(arguments: &str) -> NodeFootprint {
 
 #[test]
 pub fn a_crowded_node_stays_within_its_memory() {
+    // Half of what each rank may take must be left over.
+    const SLACK: u64 = 96 * 2_000_000;
     let node = crowded_node("");
-    assert!(node.proportional <= node.limit, "{node:?}");
+    assert!(node.proportional + SLACK <= node.limit, "{node:?}");
 }
 
 #[test]

@@ -48,6 +48,20 @@ void *mmap(void *address, size_t length, int access, int flags, int file, off_t 
     return (void *)syscall(SYS_mmap, address, length, access, flags, file, offset);
 }
 
+/* Code is counted once for the node, and in full. What a rank first ran in a call would be counted again
+ * as its own, so all of it is made resident beforehand. */
+static void touch_code(void) {
+    FILE *maps = fopen("/proc/self/maps", "r");
+    char line[4200], access[5];
+    unsigned long start, end, inode;
+    while (fgets(line, sizeof line, maps)) {
+        assert(sscanf(line, "%lx-%lx %4s %*s %*s %lu", &start, &end, access, &inode) == 4);
+        if (!inode || access[0] != 'r' || access[1] == 'w') continue;
+        for (; start < end; start += getpagesize()) (void)*(volatile char *)start;
+    }
+    assert(fclose(maps) == 0);
+}
+
 static void waste(size_t length) {
     int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE;
     assert(munmap(mmap(NULL, length, PROT_READ | PROT_WRITE, flags, -1, 0), length) == 0);
@@ -58,6 +72,7 @@ int main(int count, char **arguments) {
     for (uint64_t index = 0; index < PIECES; index++)
         pieces[index] = (sheaf_piece){(rank * PIECES + index) * LENGTH, LENGTH};
     memset(buffer, 1, sizeof buffer);
+    touch_code();
 #ifdef WITHOUT_SHEAF
     (void)count, (void)arguments, (void)waste;
     record("bare");
