@@ -29,7 +29,7 @@ pub struct Attempt<'a> {
     pub id: AttemptId,
     /// How long a rank may be silent.
     pub silence: Duration,
-    /// Present in a repair. While it is true a call is in progress, and one task runs at a time.
+    /// Present in a repair. While it is true a call is in progress, and fewer tasks run at a time.
     pub yielding: Option<&'a AtomicBool>,
     /// Whether the catalog has opened the attempt.
     pub is_open: bool,

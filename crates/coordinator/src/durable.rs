@@ -120,7 +120,13 @@ impl Attempt<'_> {
                     retries.note_or_fail(reason.clone())?;
                     is_failure_noted = true;
                     events::rebuilding(self.id, lost.len(), reason);
-                    self.rebuild(machine, lost, saves).await.map(Event::Rebuilt)
+                    let rebuild_began = self.context.host.now();
+                    let results = self.rebuild(machine, lost, saves).await;
+                    if let Some((server, _)) = lost.first() {
+                        let took = self.context.host.now() - rebuild_began;
+                        self.report.note_late_server(*server, took);
+                    }
+                    results.map(Event::Rebuilt)
                 }
                 Action::Redo(cells) => self.redo(cells, saves).await.map(Event::Redone),
                 Action::Retry(error) => {

@@ -182,6 +182,14 @@ impl DiskQueue {
         self.users.lock().get(&User::Writer(attempt)).map_or(Duration::ZERO, |usage| usage.busy)
     }
 
+    /// Whether all the disk's work is reads and writes of clients.
+    pub fn only_moves_stripes(&self) -> bool {
+        let running = |lane: &Lane| lane.state.read(|state| state.running.len());
+        let is_scrubbing = self.users.lock().get(&User::Scrub).is_some_and(|it| it.requests > 0);
+        !is_scrubbing
+            && self.work.read(|work| *work) <= running(&self.writes) + running(&self.reads)
+    }
+
     pub fn count_work(self: &Arc<Self>) -> CountedWork {
         self.work.update(|work| *work += 1);
         CountedWork(self.clone())
@@ -399,6 +407,17 @@ mod tests {
             let stripes = disk.beside(large, small).await;
             assert!(stripes <= 16, "{stripes}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_disk_that_is_busy_with_stripes_says_whether_other_work_waits_for_it() {
+        let disk = SlowDisk::new();
+        let look = async {
+            assert!(disk.queue.only_moves_stripes());
+            let _seal = disk.queue.count_work();
+            assert!(!disk.queue.only_moves_stripes());
+        };
+        disk.beside(User::Writer(attempt(1)), look).await;
     }
 
     #[tokio::test(start_paused = true)]

@@ -176,10 +176,12 @@ impl Dispatch<'_, '_> {
 
     fn next_grant(&mut self) -> Option<Grant> {
         // A repair runs few tasks at once even on an idle cluster, so that a call that arrives soon
-        // has the aggregators to itself.
+        // has the aggregators to itself. Beside calls it keeps a quarter of those, or a cluster that is
+        // always busy would stay degraded for longer the larger it is.
+        let when_idle = self.attempt.pool.aggregators.len() + 1;
         let most = match self.attempt.yielding.map(|yielding| yielding.load(Relaxed)) {
-            Some(true) => 1,
-            Some(false) => self.attempt.pool.aggregators.len() + 1,
+            Some(true) => when_idle.div_ceil(4),
+            Some(false) => when_idle,
             None => usize::MAX,
         };
         if self.schedule.running().len() >= most || self.attempt.cleanup.is_running() {

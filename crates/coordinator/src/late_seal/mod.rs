@@ -46,6 +46,24 @@ impl From<Overtaken> for Event {
     }
 }
 
+/// One of the last few servers that a question has waited for, and since when it has waited for those alone.
+#[derive(Default)]
+struct LastLate(Option<(ServerId, Duration)>);
+
+impl LastLate {
+    fn note(&mut self, answers: &Answers, parity: u8, now: Duration) {
+        if let Some(server) = answers.one_of_last(parity.into()) {
+            self.0 = Some((server, self.0.map_or(now, |(_, since)| since)));
+        }
+    }
+
+    fn report(self, attempt: &mut Attempt) {
+        if let Some((server, since)) = self.0 {
+            attempt.report.note_late_server(server, attempt.context.host.now() - since);
+        }
+    }
+}
+
 impl Attempt<'_> {
     /// Gives `ask` each server's share of the sorted `parts`, and gives all that they lack.
     pub async fn ask_each<F: Future<Output = UnconfirmedParts> + Send>(
@@ -62,24 +80,34 @@ impl Attempt<'_> {
         let holds_on = &AtomicBool::new(false);
         let asking = Asking { context, parity, question, ask: &ask, holds_on };
         let mut inquiry = Inquiry::begin(asking, parts, round.findings);
+        let mut last_late = LastLate::default();
         loop {
             let Inquiry { answers, findings, .. } = &inquiry;
+            last_late.note(answers, self.policy.parity, context.host.now());
             let can_hedge = round.machine.may_hedge()
                 && answers.can_do_without_late(|| self.servers_to_avoid());
             holds_on.store(can_hedge, Relaxed);
             let is_time = can_hedge.then(|| until_hedge(context, answers, findings, began, cost));
+            let narrow_after = (round.machine.may_hedge() && !can_hedge).then(|| {
+                answers
+                    .narrowing_hedge_after(context.host.now() - began, || self.servers_to_avoid())
+            });
+            let is_time_to_narrow = narrow_after.flatten().map(|time| context.host.sleep(time));
             tokio::select! {
                 biased;
                 goes_on = inquiry.advance() => if !goes_on {
+                    last_late.report(self);
                     return Ok(inquiry.answers.unconfirmed());
                 },
                 Some(()) = OptionFuture::from(is_time) => break,
+                Some(()) = OptionFuture::from(is_time_to_narrow) => break,
             }
         }
         let lacking = inquiry.answers.unconfirmed();
         if inquiry.findings.has_failed || inquiry.answers.is_any_lacking() {
             // There is a rebuild to come anyway, and the next round would wait for these again.
             inquiry.findings.passed_over.extend(inquiry.answers.awaited());
+            last_late.report(self);
             return Ok(lacking);
         }
 
@@ -91,7 +119,9 @@ impl Attempt<'_> {
             holds_on.store(false, Relaxed);
             results.ok()?.into_iter().collect::<Result<_, _>>().ok()
         };
-        race(inquiry.finish(), rebuild).await.map_err(|rebuilt| Overtaken { late, rebuilt })
+        let result = race(inquiry.finish(), rebuild).await;
+        last_late.report(self);
+        result.map_err(|rebuilt| Overtaken { late, rebuilt })
     }
 
     fn hedge_cost(&self, round: &Round, question: Question) -> HedgeCost {

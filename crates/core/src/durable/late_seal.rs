@@ -5,7 +5,8 @@
 //! open, and whichever succeeds first counts.
 //!
 //! - Hedging decides only where stripes lie. What was rebuilt is sealed and confirmed in a new round.
-//! - A hedge that would make groups narrower is never begun. So few hedges can win in one save.
+//! - Narrower groups take more space for good, so a hedge that needs them begins much later.
+//! - A server that has been overtaken is not used again, so few hedges can win in one save.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use std::time::Duration;
 use super::UnconfirmedParts;
 use crate::cluster::ServerConfig;
 use crate::image::Part;
-use crate::{Cluster, ServerId};
+use crate::{Cluster, ServerId, timeouts};
 
 /// What it takes to do without a server, which decides for how long that is waited for first.
 #[derive(Debug, Clone, Copy)]
@@ -103,9 +104,31 @@ impl<'a> Answers<'a> {
         !self.lacking.is_empty()
     }
 
+    /// One of the late servers, if there are at most so `few`.
+    pub fn one_of_last(&self, few: usize) -> Option<ServerId> {
+        let are_few = self.awaited.len() + self.away.len() <= few;
+        self.awaited.first().or(self.away.first()).copied().filter(|_| are_few)
+    }
+
     /// Whether some servers are late, parity covers them, and the others can take full groups. A hedge
     /// cannot write to `unusable` servers.
     pub fn can_do_without_late(&self, unusable: impl FnOnce() -> BTreeSet<ServerId>) -> bool {
+        self.width_without_late(unusable) >= self.cluster.width_with(self.parity)
+    }
+
+    /// As [`Self::hedge_after`], for a hedge that may make groups narrower. Gives `None` if the others can
+    /// take no group at all. Nor is that done for a server that is away, which is soon back or given up.
+    pub fn narrowing_hedge_after(
+        &self,
+        elapsed: Duration,
+        unusable: impl FnOnce() -> BTreeSet<ServerId>,
+    ) -> Option<Duration> {
+        let is_possible = self.away.is_empty() && self.width_without_late(unusable) > 0;
+        is_possible.then(|| elapsed.max(timeouts::longest_hedge_delay(self.cluster)))
+    }
+
+    /// How many data stripes a group could have without the late servers, or zero unless parity covers some.
+    fn width_without_late(&self, unusable: impl FnOnce() -> BTreeSet<ServerId>) -> usize {
         let (cluster, parity) = (self.cluster, usize::from(self.parity));
         let is_late = |server: &&ServerConfig| {
             self.awaited.contains(&server.id) || self.away.contains(&server.id)
@@ -113,12 +136,12 @@ impl<'a> Answers<'a> {
         let late: BTreeSet<_> =
             cluster.servers.iter().filter(is_late).map(ServerConfig::domain).collect();
         if !(1..=parity).contains(&late.len()) {
-            return false;
+            return 0;
         }
         let unusable = unusable();
         let usable = cluster.in_service().filter(|it| !is_late(it) && !unusable.contains(&it.id));
         let others: BTreeSet<_> = usable.map(ServerConfig::domain).collect();
-        others.len() >= cluster.width_with(self.parity) + parity
+        others.len().saturating_sub(parity)
     }
 
     /// How long to wait for the next answer before hedging, when the question has taken `elapsed` so far.
@@ -132,7 +155,8 @@ impl<'a> Answers<'a> {
             // This loads the whole cluster, so the more it would have to read, the later it begins.
             false => (width * late / all.max(1.0)).min(1.0),
         };
-        elapsed.max(cost.grace) + cost.transfer_time.mul_f64(share_of_transfer) / 2
+        let for_rebuild = cost.transfer_time.mul_f64(share_of_transfer) / 2;
+        elapsed.max(cost.grace) + for_rebuild.min(timeouts::longest_hedge_delay(self.cluster))
     }
 
     /// The parts that the answers so far have named as lacking, and all those of the late servers.
@@ -179,6 +203,17 @@ mod tests {
             assert_eq!(answers.hedge_after(SECOND, FROM_PARITY), 3 * SECOND);
             let from_ranks = HedgeCost { is_from_ranks: true, ..FROM_PARITY };
             assert_eq!(answers.hedge_after(SECOND, from_ranks), 3 * SECOND / 2);
+        });
+    }
+
+    #[test]
+    fn a_long_save_begins_to_do_without_a_server_within_half_a_minute() {
+        with_late(1, |answers| {
+            let long = HedgeCost { transfer_time: 700 * SECOND, ..FROM_PARITY };
+            assert_eq!(answers.hedge_after(SECOND, long), 21 * SECOND);
+            let all_but = |others: u16| move || (1 + others..16).map(ServerId).collect();
+            assert_eq!(answers.narrowing_hedge_after(SECOND, all_but(2)), Some(20 * SECOND));
+            assert_eq!(answers.narrowing_hedge_after(SECOND, all_but(1)), None);
         });
     }
 

@@ -129,3 +129,9 @@ pub const LATE_SEAL_GRACE: Duration = Duration::from_millis(200);
 pub fn aggregator_probe(cluster: &Cluster) -> Duration {
     suspect_after(cluster) / 16
 }
+
+/// However much it costs to do without a late server, that begins after this long, or after as long
+/// again as the others took. There is then time to finish within the 60 s of promise 7.
+pub fn longest_hedge_delay(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) * 5
+}

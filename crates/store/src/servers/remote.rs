@@ -44,6 +44,8 @@ pub struct Remote {
     stalls: Arc<Mutex<Stalls>>,
     last_resort: Mutex<LastResort>,
     is_monitored: AtomicBool,
+    /// What it last said of [`Health::only_moves_stripes`](sheaf_core::message::server::Health::only_moves_stripes).
+    only_moves_stripes: AtomicBool,
     pace: Mutex<Pace>,
     /// When the timed probe began that is under way, if one is.
     timed_since: Mutex<Option<Duration>>,
@@ -76,6 +78,7 @@ impl Remote {
             stalls: stalls.clone(),
             last_resort: Mutex::default(),
             is_monitored: AtomicBool::new(false),
+            only_moves_stripes: AtomicBool::new(false),
             pace: Mutex::default(),
             timed_since: Mutex::default(),
             broken_at: Mutex::default(),
@@ -280,8 +283,8 @@ impl Remote {
     /// is asked only as a last resort, and part of that disk may still work. So the request still
     /// gets as long as it would with a silent server.
     ///
-    /// Only a disk that is at work earns a longer deadline than the `usual_ticks`. While it is idle,
-    /// the request is in no queue that could explain the wait.
+    /// Only a seal or a confirmation has a longer deadline than the `usual_ticks`, and only while its disk
+    /// has such work. Otherwise the request is in no queue that could explain the wait.
     async fn give_up(&self, deadline_ticks: u32, usual_ticks: u32) -> LinkError {
         let overdue = |ticks| {
             let waited = timeouts::request_tick(&self.cluster) * ticks;
@@ -298,7 +301,7 @@ impl Remote {
             {
                 return error;
             }
-            idle_ticks += u32::from(self.stall().is_zero());
+            idle_ticks += u32::from(self.stall().is_zero() || self.only_moves_stripes.load(SeqCst));
             if idle_ticks >= usual_ticks {
                 return overdue(ticks);
             }
@@ -405,7 +408,9 @@ impl Remote {
         };
         // If the probe has failed, the server now counts as down.
         *self.quiet_since.lock() = None;
-        Some(health.ok()?.disk_stall)
+        let health = health.ok()?;
+        self.only_moves_stripes.store(health.only_moves_stripes, SeqCst);
+        Some(health.disk_stall)
     }
 
     /// Fails all waiting requests, and frees the stripes that are stuck on their way to the socket.
@@ -444,9 +449,13 @@ mod tests {
     /// How long a save that has [`SPENT`] so long waits for a seal that never comes, from a server
     /// whose disk has always been at its current operation for `disk_stall`.
     async fn wait_for_a_seal(disk_stall: Duration) -> Duration {
+        wait_for_a_seal_from(Health { disk_stall, ..Health::default() }).await
+    }
+
+    async fn wait_for_a_seal_from(health: Health) -> Duration {
         let host = Host::new(TestMachine::new(1));
         let cluster = Arc::new(cluster(3, 1));
-        let service = Router::new(Arc::new(Health { disk_stall, ..Health::default() }))
+        let service = Router::new(Arc::new(health))
             .on(async |health, _: Incoming<Probe>| Health::clone(&health))
             .on(|_, _: Incoming<Seal>| std::future::pending::<PartErrors>())
             .build();
@@ -465,6 +474,14 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_long_save_gives_up_within_a_minute_on_an_idle_server_that_never_confirms() {
         let waited = wait_for_a_seal(Duration::ZERO).await;
+        assert!((Duration::from_secs(40)..MINUTE).contains(&waited), "{waited:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_save_gives_up_within_a_minute_on_a_busy_server_that_never_confirms() {
+        let disk_stall = Duration::from_millis(100);
+        let busy = Health { disk_stall, only_moves_stripes: true, ..Health::default() };
+        let waited = wait_for_a_seal_from(busy).await;
         assert!((Duration::from_secs(40)..MINUTE).contains(&waited), "{waited:?}");
     }
 
