@@ -75,6 +75,14 @@ servers full, and had not returned when it was stopped after 40 s. Now all 15 su
 The tests are `maintenance_after_a_commit_does_not_read_the_other_files` and
 `saves_that_come_faster_than_the_keeper_reclaims_find_room`.
 
+## Repair beside calls
+
+While any call was open, a repair ran one task, however large the cluster. It now runs a quarter of the tasks that it has on an idle one,
+and [takes turns](sharing-a-disk.md) with the calls at each disk. A budget of bytes a second was only reasoned about: nobody knows a cluster's rate.
+
+`bench/yardsticks/crowd/repair_share.py` lost one of 48 disks with 2.4 GB stored. With one task, the repair took 13.3 s, and saves went from 0.48 to 0.60 s.
+With a quarter it took 11.8 s, but on a machine so starved that saves went from 1.3 to 3.6 s. Those two runs show no gain, and need repeating.
+
 ## What is left
 
 - `status` still takes time in proportion to what is stored, and so does the reclaiming that a save does when a server is full.

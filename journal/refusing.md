@@ -130,7 +130,7 @@ real progress.
   no quorum and began its 24 s. That seed no longer replays, and such a save may still be late.
 - When many disks hang, the slack is about 4 s. They are waited for 40 s, and failing and recording the refusal take up to 16 s more.
   The longest such refusal that is known, of a save to a draft, takes 55.6 s.
-- A server that answers pings and reports no stall, but never confirms although its disk is at work, can double the time of a save that takes over 40 s.
+- A server that never confirms could double the time of a long save, if its disk was at work. Now only syncs and confirmations count as that work, and a rebuild begins beside it after 20 s.
 - A draft's ranks give their own seals only 40 s. The close rebuilds what those missed, and then waits as a save does.
 - By the sum of its waits, a call can still be refused late if one crawling server draws out its opening, each try and the record of the refusal. No seed shows it.
 - A call cannot be refused before it has tried what is lost.
