@@ -25,6 +25,7 @@ Seconds added to a save of about 3.5 s on 24 servers, struck half way, and then 
 | before | 4.4; 22.6 and 4.6; 0 |
 | one connection, and always the same successor | 4.9; 0.5 and 0.7; 0.2 and 0.3; 0.4 |
 | the request is sent on three connections | 0; 0 and 0; 0 and 4.8; 9.4 |
+| the followers take turns as the successor | 0.5; 0.1 and 0.1; 0.2 and 2.2; 0.2 |
 
 ## Wrong guesses
 
