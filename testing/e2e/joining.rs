@@ -11,7 +11,7 @@ use sheaf_net::os::Runtime;
 
 use crate::image::whole;
 use crate::rig::*;
-use crate::rollback::{back_up, restore, with_role};
+use crate::rollback::{back_up_catalog, restore, with_role};
 
 /// Starts one rank, which joins and leaves. If a peer never comes, that fails with `PeerLost`.
 fn start(share: &NodeRanks, rank: u32, silence: Duration) -> JoinHandle<Result<(), SheafError>> {
@@ -87,8 +87,11 @@ fn rank_zero_gets_the_status_of_a_rank_that_gave_up_on_the_catalog() {
 fn a_job_that_neither_the_catalog_nor_a_server_remembers_is_told_that_it_is_lost() {
     let rig = Rig::new();
     let image = rig.save_whole("f", 1, MIB);
-    let (backup, settings) = (back_up(&rig, "old"), rig.share(1).settings(Rank(0)));
+    let settings = rig.share(1).settings(Rank(0));
+    // The servers end while the catalog is down, or they could copy a change that the backup lacks.
+    let backup = back_up_catalog(&rig, "old");
     with_role(&rig, Role::Server).into_iter().for_each(|server| rig.kill(server).unwrap());
+    rig.revive(&with_role(&rig, Role::Catalog)).unwrap();
     let mut job = Job::join_with(&settings).unwrap();
     restore(&rig, &backup);
     mentions(&succeeds(&mut rig.sheaf("recover")), &["lacks nothing"]);
