@@ -4,23 +4,22 @@
 //! one open, so the first [withholds](Stage::Withholding) its writes, and a thread looks for company.
 //! A later open returns only once the first has stored all that it had, and shows each further write.
 
-use std::sync::{OnceLock, Weak};
+use std::sync::Weak;
 
 use parking_lot::Mutex;
-use sheaf::drafts::{FileName, OpenFlags, Session, encode};
+use sheaf::drafts::{FileName, OpenFlags, Session};
 use sheaf::{SheafError, Status};
 use sheaf_core::comm::Comm;
 use sheaf_core::draft::Stage;
 use sheaf_core::timeouts;
-use sheaf_net::ensure_room;
-use sheaf_net::os::{block_signals, stack_size, thread_builder};
 
 use crate::Result;
 use crate::draft::{OpenDraft, OpenOptions};
 use crate::early_reader::await_early_readers;
-use crate::holdings::{Holdings, Need, Peers, Recall, Recalled, parse};
+use crate::holdings::{Holdings, Peers};
 use crate::session::session;
 use crate::state::{Audience, FileState, SharedState};
+use crate::watching::{keep_looking, show_on_others, start_watching};
 
 /// An open that withholds its writes, as its rank zero knows it.
 struct Watched {
@@ -28,11 +27,6 @@ struct Watched {
     /// The addresses of its other ranks.
     others: Vec<Vec<u8>>,
 }
-
-/// One look for company. It says whether there must be another.
-type Look = Box<dyn Fn() -> bool + Send>;
-
-static LOOKS: Mutex<Vec<Look>> = Mutex::new(Vec::new());
 
 impl FileState {
     /// Has the job see each write without [publishing](Self::publish), if `comm` has all the open's
@@ -144,38 +138,6 @@ fn await_first_open(draft: &OpenDraft) -> Result<()> {
         std::thread::sleep(timeouts::HDF5_FIRST_OPEN_POLL);
     }
     Ok(())
-}
-
-/// Has the thread that [`start_watching`] has started repeat `look` until that gives `false`.
-pub fn keep_looking(look: impl Fn() -> bool + Send + 'static) {
-    LOOKS.lock().push(Box::new(look));
-}
-
-/// Tells the `others` of an open, by their addresses, that the job has another open of the file.
-pub fn show_on_others(peers: &Mutex<Box<dyn Peers>>, others: &[Vec<u8>]) -> Result<()> {
-    let recall = encode(&Recall::of_open(Need::Show));
-    others.iter().try_for_each(|address| {
-        parse::<Result<Recalled>>(&peers.lock().recall(address, &recall)?)?.map(drop)
-    })
-}
-
-/// Says whether the process has its thread for [`LOOKS`].
-pub fn start_watching() -> bool {
-    static HAS_STARTED: OnceLock<bool> = OnceLock::new();
-    let watch_all = || {
-        block_signals();
-        loop {
-            std::thread::sleep(timeouts::HDF5_COMPANY_POLL);
-            // A look may wait for the store, and must not hold up an open meanwhile.
-            let mut looks = std::mem::take(&mut *LOOKS.lock());
-            looks.retain(|look| look());
-            LOOKS.lock().append(&mut looks);
-        }
-    };
-    *HAS_STARTED.get_or_init(|| {
-        let thread = thread_builder().name("sheaf-company".into());
-        ensure_room(stack_size()).is_ok() && thread.spawn(watch_all).is_ok()
-    })
 }
 
 impl Watched {

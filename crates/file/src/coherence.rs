@@ -63,7 +63,11 @@ pub fn answer_claims(claims: &mut Claims, message: &[u8]) -> Option<Vec<u8>> {
 /// A rank's answer to [`Peers::recall`]. It may wait for the file's lock, and for the store.
 pub fn answer_recall(state: &SharedState, message: &[u8]) -> Vec<u8> {
     encode(&parse(message).and_then(|recall: Recall| match recall.need {
-        Need::Enrolment => confirm_enrolment(state).map(|()| Recalled::default()),
+        Need::Enrolment => {
+            // The answer may wait for the store, so the lock is let go first.
+            let reader = state.lock().early_reader.upgrade();
+            confirm_enrolment(reader).map(|()| Recalled::default())
+        }
         _ => state.lock().serve(&recall),
     }))
 }

@@ -10,7 +10,7 @@
 //! No writer waits for an enrolment that has lapsed, as that of a paused rank does. So a rank reads its
 //! snapshot only if it knows of a recent renewal, and otherwise asks first.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -21,11 +21,13 @@ use sheaf_core::comm::Comm;
 use sheaf_core::timeouts;
 
 use crate::Result;
-use crate::audience::{keep_looking, show_on_others, start_watching};
 use crate::draft::OpenDraft;
 use crate::holdings::{Need, Peers, Recall, Recalled, parse};
 use crate::session::session;
-use crate::state::{IsFollowing, SharedState};
+use crate::watching::{keep_looking, show_on_others, start_watching};
+
+/// Set once a read-only open has met one in which HDF5 writes the file. It is then no snapshot.
+pub type IsFollowing = Arc<AtomicBool>;
 
 /// A rank asks anew after so small a part of the enrolment's lease. What rank zero tells it may be as old
 /// again, which leaves half of the lease for clocks that differ in rate.
@@ -49,13 +51,13 @@ pub struct EarlyReader {
 }
 
 impl EarlyReader {
-    /// Collective. Writers wait for the open for as long as the result is kept. Without `peers`, which all
-    /// ranks have or none, each rank looks for itself.
-    pub fn enrol(
+    /// Collective. Without `peers`, which all ranks have or none, each rank looks for itself.
+    pub fn new(
         comm: Comm,
-        state: &SharedState,
+        job: JobDraft,
+        is_following: IsFollowing,
         peers: Option<Box<dyn Peers>>,
-    ) -> Result<Option<Arc<Self>>> {
+    ) -> Result<Arc<Self>> {
         let group = if peers.is_some() { comm } else { Comm::ALONE };
         let own = peers.as_ref().map(|peers| peers.address()).unwrap_or_default();
         // Before the gathering, which rank zero must finish before it enrols.
@@ -65,33 +67,39 @@ impl EarlyReader {
         let session = session()?;
         let lease = group
             .lead(|| Ok::<_, SheafError>(session.store().enrolment_lease().as_millis() as u64))?;
-        let mut locked = state.lock();
-        let reader = Arc::new(Self {
+        Ok(Arc::new(Self {
             session,
-            job: locked.draft.job_draft(),
-            is_following: locked.is_following.clone(),
+            job,
+            is_following,
             peers: peers.map(Mutex::new),
             enrolled_by: (group.rank > 0).then_some(first),
             others: addresses.into_iter().skip(1).collect(),
             enrolment: Mutex::new(None),
             confirmed_at: Mutex::new(began),
             trusted_for: Duration::from_millis(lease) / TRUSTED_PART,
-        });
-        locked.early_reader = Arc::downgrade(&reader);
-        drop(locked);
+        }))
+    }
 
-        let has_writer = if group.rank == 0 { reader.enrol_and_look() } else { Ok(false) };
+    /// Collective. Writers wait for the open for as long as the result is kept. `sync` moves the
+    /// open on to the newest version.
+    pub fn enrol(
+        self: Arc<Self>,
+        comm: Comm,
+        sync: impl FnOnce() -> Result<()>,
+    ) -> Result<Option<Arc<Self>>> {
+        let looks = self.enrolled_by.is_none();
+        let has_writer = if looks { self.enrol_and_look() } else { Ok(false) };
         if comm.any(comm.agree(has_writer)?) {
-            reader.is_following.store(true, Relaxed);
+            self.is_following.store(true, Relaxed);
             return Ok(None);
         }
         // A writer may have come and gone between the open and the enrolment.
-        state.lock().draft.sync(comm)?;
-        if group.rank == 0 {
-            let weak = Arc::downgrade(&reader);
+        sync()?;
+        if looks {
+            let weak = Arc::downgrade(&self);
             keep_looking(move || Self::look(&weak).unwrap_or(true));
         }
-        Ok(Some(reader))
+        Ok(Some(self))
     }
 
     fn enrol_and_look(&self) -> Result<bool> {
@@ -163,8 +171,7 @@ impl Drop for EarlyReader {
 }
 
 /// Rank zero's answer to [`Need::Enrolment`].
-pub fn confirm_enrolment(state: &SharedState) -> Result<()> {
-    let reader = state.lock().early_reader.upgrade();
+pub fn confirm_enrolment(reader: Option<Arc<EarlyReader>>) -> Result<()> {
     match reader.is_some_and(|reader| reader.is_enrolled()) {
         true => Ok(()),
         false => Err(Status::PeerLost.because("the open is no longer enrolled")),

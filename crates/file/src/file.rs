@@ -20,10 +20,10 @@ use crate::Result;
 use crate::audience::ask_to_be_shown;
 use crate::coherence::show_to_job;
 use crate::draft::OpenOptions;
-use crate::early_reader::EarlyReader;
+use crate::early_reader::{EarlyReader, IsFollowing};
 use crate::holdings::Peers;
 use crate::session::{delete_stored, session};
-use crate::state::{Closing, FileState, IsFollowing, SharedState, lock_together};
+use crate::state::{Closing, FileState, SharedState, lock_together};
 use sheaf_core::comm::Comm;
 
 /// The opens for writing that this process has, the oldest first.
@@ -134,7 +134,11 @@ impl OpenFile {
         // A job that has no name gets none, and so cannot write, while this handle is open.
         if self.job != 0 && self.comm.any(!self.is_following.load(Relaxed)) {
             let peers = if self.comm.size > 1 { connect(&self.state) } else { None };
-            self.early_reader = EarlyReader::enrol(self.comm, &self.state, peers)?;
+            let job = self.state.lock().draft.job_draft();
+            let reader = EarlyReader::new(self.comm, job, self.is_following.clone(), peers)?;
+            self.state.lock().early_reader = Arc::downgrade(&reader);
+            let sync = || self.state.lock().draft.sync(self.comm);
+            self.early_reader = reader.enrol(self.comm, sync)?;
         }
         Ok(())
     }

@@ -39,6 +39,7 @@ mod session;
 mod state;
 mod stored;
 mod team;
+mod watching;
 
 pub use sheaf_core::open_file::HandleId;
 

@@ -15,7 +15,7 @@ use sheaf_core::open_file::{CloseVote, HandleId, Handles};
 use crate::access::Access;
 use crate::budget::{self, BudgetUser};
 use crate::draft::{OpenDraft, OpenOptions};
-use crate::early_reader::EarlyReader;
+use crate::early_reader::{EarlyReader, IsFollowing};
 use crate::holdings::Holdings;
 use crate::team::leave_idle_jobs;
 use crate::{Result, incomplete};
@@ -73,9 +73,6 @@ pub enum Closing {
 /// Set while changes that an open has put in the draft wait for a sync. The process's later opens of
 /// the file have a copy, since a sync or a commit of theirs covers those changes too.
 pub(crate) type AwaitsSync = Arc<AtomicBool>;
-
-/// Set once a read-only open has met one in which HDF5 writes the file. It is then no snapshot.
-pub(crate) type IsFollowing = Arc<AtomicBool>;
 
 /// A method that takes a `comm` is collective over it, and fails on all its ranks or on none. The
 /// `comm` has all the ranks of the open, or is [`Comm::ALONE`].
