@@ -16,7 +16,9 @@ use sheaf_core::encoded::IdleTime;
 /// Storage that takes less than so many seconds a byte is faster than any field is compressed.
 const FAST_STORAGE: f64 = 1e-9;
 /// Compressing may take this many times what it spares storage, since the two overlap.
-const OVERLAP: f64 = 1.5;
+const OVERLAP: f64 = 3.0;
+/// But it may take no more than this part of storage's whole time. Beyond that it delays the next write.
+const MOST_OF_STORAGE: f64 = 0.6;
 /// While it does not pay, one block is tried in so many stripes.
 const STRIPES_BETWEEN_PROBES: u64 = 4;
 /// The weight of the latest window in the means of its cost and gain.
@@ -27,7 +29,7 @@ const STORAGE_MEMORY: Duration = Duration::from_secs(2);
 /// The least time between two looks at a thread's idle time. The kernel counts it in hundredths of a second.
 pub const LOOK_EVERY: Duration = Duration::from_millis(40);
 /// The part of the time that a thread is to stay idle, so that it feeds storage promptly.
-const RESERVE: f64 = 0.1;
+const RESERVE: f64 = 0.03;
 /// The seconds of credit for a second of further idleness.
 const EARNING: f64 = 8.0;
 /// The most seconds of credit, and so the most that are lost once the processor has become the limit.
@@ -114,7 +116,8 @@ impl Pacing {
         if self.recent_bytes == 0 || storage < FAST_STORAGE {
             return Advice::Skip;
         }
-        let pays = |it: Yield| it.seconds < OVERLAP * storage * it.bytes_spared;
+        let pays =
+            |it: Yield| it.seconds < storage * MOST_OF_STORAGE.min(OVERLAP * it.bytes_spared);
         if !self.recent_yield.is_some_and(pays) {
             if self.until_probe == 0 {
                 return Advice::Probe;
