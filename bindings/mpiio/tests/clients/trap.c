@@ -45,7 +45,7 @@ static enum fate reach(const char *call, int descriptor, const char *path) {
         return 0;
     if (rank != atoi(own)) return 0;
     /* The last rank to exit removes the replaced version. That must be this one, or its steps would vary. */
-    int is_meeting = strcmp(call, "symlinkat") == 0 && strstr(path, ".2-0.replaced");
+    int is_meeting = strcmp(call, "symlinkat") == 0 && strstr(path, ".close-2-0.replaced");
     while (is_meeting && syscall(SYS_readlinkat, AT_FDCWD, path, link, sizeof link) < 0) usleep(1000);
     FILE *log = fopen(getenv("TRAP_LOG"), "a");
     fprintf(log, "%s %s %d\n", call, path, getpid());
