@@ -74,7 +74,7 @@ fn is_large(request: &RunTask, stripe: u64) -> bool {
     let inherited = match &*request.task {
         Task::Save(cell) => cell.image.estimated_bytes(),
         Task::Load(_) | Task::Check(_) | Task::Scatter(..) | Task::Clear(..) => 0,
-        Task::Rebuild(..) => return true,
+        Task::Rebuild(..) | Task::Inherit(_) => return true,
     };
     request.goal.saturating_add(inherited) > stripe / 2
 }

@@ -53,7 +53,7 @@ impl Meter {
 
     pub fn begin(&self, request: &RunTask) -> MeteredTask {
         let kind = match *request.task {
-            Task::Save(_) | Task::Check(_) => TaskKind::Save,
+            Task::Save(_) | Task::Check(_) | Task::Inherit(_) => TaskKind::Save,
             Task::Load(_) | Task::Scatter(..) | Task::Clear(..) => TaskKind::Load,
             Task::Rebuild(..) => TaskKind::Rebuild,
         };

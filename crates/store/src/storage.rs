@@ -4,9 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
 use sheaf_core::folder::Format;
+use sheaf_core::image::Segment;
+use sheaf_core::message::aggregator::RunTask;
 use sheaf_core::roster::Roster;
-use sheaf_core::{AttemptId, Epoch, ObjectId, ServerId};
+use sheaf_core::{AttemptId, Epoch, ObjectId, ServerId, SheafError, Status};
 use sheaf_net::Host;
 
 use crate::{Folder, OthersWait, Reader, SegmentReader, SegmentWriter, Servers, Writer};
@@ -51,6 +55,17 @@ pub trait Storage: Send + Sync {
     /// A writer of `object`.
     fn writer(&self, object: ObjectId, options: WriteOptions) -> Arc<dyn SegmentWriter>;
 
+    /// Makes sure of `segments` that the save of `request` inherits, and gives those that it must copy instead.
+    /// `progress` is told the bytes of each. Servers do this themselves, when they confirm their parts.
+    fn inherit<'a>(
+        &'a self,
+        _request: &'a RunTask,
+        _segments: &'a [Arc<Segment>],
+        _progress: &'a (dyn Fn(u64) + Sync),
+    ) -> BoxFuture<'a, Result<Vec<Arc<Segment>>, SheafError>> {
+        ready(Err(Status::Invalid.because("only a folder has segments to link"))).boxed()
+    }
+
     /// Which object of a grant has waited longest for one call to a file system, and how long.
     fn longest_call(&self, _: AttemptId, _: Epoch) -> Option<(ObjectId, Duration)> {
         None
@@ -77,6 +92,15 @@ impl Storage for Folder {
 
     fn writer(&self, object: ObjectId, options: WriteOptions) -> Arc<dyn SegmentWriter> {
         self.new_writer(&options.dir, object, options.format, options.may_abandon)
+    }
+
+    fn inherit<'a>(
+        &'a self,
+        request: &'a RunTask,
+        segments: &'a [Arc<Segment>],
+        progress: &'a (dyn Fn(u64) + Sync),
+    ) -> BoxFuture<'a, Result<Vec<Arc<Segment>>, SheafError>> {
+        self.take_over(&request.source, &request.target, segments, progress).boxed()
     }
 
     fn longest_call(&self, attempt: AttemptId, epoch: Epoch) -> Option<(ObjectId, Duration)> {

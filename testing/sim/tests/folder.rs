@@ -34,7 +34,11 @@ fn holds(scenario: Scenario, listed: &str, unreached: &[Step]) {
 
 #[test]
 fn every_promise_holds_for_segments() {
-    holds(Segments, WORTH_REACHING, &[Step::Publishing, Step::Published, Step::Unpublished]);
+    holds(
+        Segments,
+        &format!("{WORTH_REACHING}, inherited by the nodes"),
+        &[Step::Publishing, Step::Published, Step::Unpublished],
+    );
 }
 
 #[test]

@@ -155,6 +155,11 @@ impl Aggregator {
                 Task::Scatter(cell, pass, pages) => {
                     self.scattering(request, nodes, *pass, &counter)?.scatter(cell, pages).await
                 }
+                Task::Inherit(segments) => {
+                    let progress = |bytes| counter.note_progress(bytes);
+                    let unsynced = self.resources.storage().inherit(request, segments, &progress);
+                    Ok(Done { segments: unsynced.await?, ..Done::default() })
+                }
                 Task::Clear(_, pass) => {
                     self.scattering(request, nodes, *pass, &counter)?.clear(&holders).await
                 }

@@ -115,6 +115,9 @@ pub enum Task {
     Scatter(Cell, Pass, Pages),
     /// Have the ranks of a cell's nodes fill all their pieces with zeros.
     Clear(Cell, Pass),
+    /// In a folder, link segments that a save inherits into its directory, read them and sync them. The result
+    /// has those that must be copied.
+    Inherit(Vec<Arc<Segment>>),
 }
 
 impl Task {
@@ -128,6 +131,7 @@ impl Task {
         match self {
             Self::Save(cell) | Self::Load(cell) | Self::Check(cell) => Some(cell),
             Self::Scatter(cell, ..) | Self::Clear(cell, _) => Some(cell),
+            Self::Inherit(_) => None,
             Self::Rebuild(..) => None,
         }
     }

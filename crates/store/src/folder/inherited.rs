@@ -4,6 +4,8 @@
 //! since they were written, and a checkpoint that has just been copied in is not synced. So each
 //! is read against its checksums, and then synced.
 //!
+//! If they are many or large, the job's nodes share that work.
+//!
 //! A sync that has failed cannot be tried again, and one that is stuck may never end. Such a file is
 //! copied to a new one. Only the save's coordinator does that, since a copy takes the place of a name.
 
@@ -34,6 +36,32 @@ pub(super) struct Inherited {
 }
 
 impl Folder {
+    /// One node's share of [`Save::gather`] and [`Save::check_inherited`], for a save in `dir` that inherits
+    /// from `source`. Gives the `segments` that it leaves to the coordinator, to be copied.
+    pub(crate) async fn take_over(
+        &self,
+        source: &str,
+        dir: &str,
+        segments: &[Arc<Segment>],
+        progress: &(dyn Fn(u64) + Sync),
+    ) -> Result<Vec<Arc<Segment>>, SheafError> {
+        let parts = segments.iter().flat_map(|segment| &segment.parts);
+        let objects = BTreeSet::from_iter(parts.map(|part| part.object));
+        self.link_objects(source, dir, objects.into_iter()).await?;
+        let reader = self.uncached_reader(dir);
+        let mut unsynced = Vec::new();
+        // One at a time, since a task has memory for one index.
+        for segment in segments {
+            match self.read_and_sync(dir, &*reader, segment).await {
+                Ok(true) => progress(segment.bytes),
+                Err(error) if unsynced.is_empty() => return Err(error),
+                // After an error the task would be done again, and a sync that has failed would then succeed.
+                Ok(false) | Err(_) => unsynced.push(segment.clone()),
+            }
+        }
+        Ok(unsynced)
+    }
+
     /// Fails unless `segment` is whole in the directory `dir`, which `reader` reads.
     async fn read_inherited(
         &self,
@@ -72,6 +100,18 @@ impl Folder {
 }
 
 impl Save {
+    /// Notes that nodes have [taken over](Folder::take_over) these `segments`, except the `unsynced`.
+    pub fn note_taken_over(&self, segments: &[Arc<Segment>], unsynced: &[Arc<Segment>]) {
+        let Inherited { checked, unsynced: known } = &mut *self.inherited.lock();
+        known.extend(unsynced.iter().map(|segment| segment.id));
+        checked.extend(segments.iter().map(|segment| segment.id).filter(|id| !known.contains(id)));
+    }
+
+    /// Whether all of `object` has been read, as a segment that it inherits.
+    pub(super) fn has_checked(&self, object: ObjectId) -> bool {
+        self.inherited.lock().checked.contains(&object)
+    }
+
     /// Fails unless the `segments`, which it has [gathered](Self::gather), are whole and durable.
     pub async fn check_inherited(&self, segments: &[Arc<Segment>]) -> Result<(), SheafError> {
         let checks = Vec::from_iter(segments.iter().map(|segment| self.check_segment(segment)));
@@ -82,7 +122,7 @@ impl Save {
     }
 
     async fn check_segment(&self, segment: &Segment) -> Result<(), SheafError> {
-        if self.inherited.lock().checked.contains(&segment.id) {
+        if self.has_checked(segment.id) {
             return Ok(());
         }
         let folder = &self.change.folder;

@@ -165,7 +165,8 @@ impl Save {
         let remove = folder.remove_objects(&dir, present.difference(objects).copied());
         try_join(link, remove).await?;
         // Otherwise the new checkpoint would be damaged from the start, and a whole one would expire.
-        let inherited = Vec::from_iter(lengths.iter().filter(|(object, _)| !own(object)));
+        let is_unchecked = |object: &ObjectId| !own(object) && !self.has_checked(*object);
+        let inherited = Vec::from_iter(lengths.iter().filter(|(object, _)| is_unchecked(object)));
         let checked = folder.check_lengths(&dir, inherited).await;
         if checked.is_err() {
             // If only this save's link has gone since the listing, the next try makes it again.

@@ -3,6 +3,7 @@
 
 mod closing;
 mod drafts;
+mod inheriting;
 mod opening;
 mod readers;
 mod revising;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use futures::future::{join, try_join};
+use futures::future::{join, ready, try_join};
 use sheaf_core::folder::{Description, Format, Found, flat_image};
 use sheaf_core::image::{Manifest, Root, Segment};
 use sheaf_core::records::KeptCheckpoint;
@@ -13,6 +13,7 @@ use sheaf_fs::within_from;
 use sheaf_net::Step;
 use sheaf_store::{Save, Storage, WriteOptions};
 
+use super::inheriting::{FEW_INHERITED, is_worth_sharing, share_among_nodes};
 use super::revising::revised_by_another;
 use super::{InFolder, OpenSave};
 use crate::attempt::Attempt;
@@ -140,7 +141,12 @@ impl InFolder {
     pub(super) async fn prepare_ahead(&self, id: AttemptId, inherited: &Manifest) {
         let Ok((open, save)) = self.begun(id) else { return };
         let dir = save.dir();
-        let link = self.folder.link_objects(&open.source, &dir, objects_of(inherited).into_iter());
+        let mut objects = objects_of(inherited);
+        // The nodes link those.
+        if objects.len() > FEW_INHERITED {
+            objects.clear();
+        }
+        let link = self.folder.link_objects(&open.source, &dir, objects.into_iter());
         _ = join(save.announce(), link).await;
     }
 
@@ -162,6 +168,11 @@ impl InFolder {
         }
         attempt.context.host.step(Step::Sealed).await;
         let inherited = open.inherited_of(attempt.id, manifest);
+        if is_worth_sharing(attempt, &inherited) {
+            let unsynced = share_among_nodes(attempt, &inherited).await;
+            let unsynced = unless_overtaken(Some(&save), ready(unsynced)).await?;
+            save.note_taken_over(&inherited, &unsynced);
+        }
         let gather = async || {
             save.gather(&objects, &open.source).await?;
             save.check_inherited(&inherited).await

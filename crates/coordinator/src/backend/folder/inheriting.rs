@@ -1,0 +1,49 @@
+//! Sharing among a job's nodes the links, reads and syncs of what a save inherits.
+
+use std::sync::Arc;
+
+use sheaf_core::SheafError;
+use sheaf_core::image::Segment;
+use sheaf_core::message::aggregator::Task;
+use sheaf_core::plan::{CellStats, Domains};
+
+use crate::attempt::Attempt;
+use crate::task::PlannedTask;
+
+/// The root has so many calls in flight at once, so it is done with such a few before a task could be.
+pub const FEW_INHERITED: usize = 32;
+/// And it reads so many groups' worth in a few hundredths of a second.
+const FEW_GROUPS: u64 = 8;
+/// As many as a node runs at once.
+const TASKS_A_NODE: usize = 6;
+/// This keeps the message that grants a task small.
+const MOST_SEGMENTS_A_TASK: usize = 256;
+
+fn bytes_in(segments: &[Arc<Segment>]) -> u64 {
+    segments.iter().map(|segment| segment.bytes).fold(0, u64::saturating_add)
+}
+
+pub fn is_worth_sharing(attempt: &Attempt<'_>, inherited: &[Arc<Segment>]) -> bool {
+    let is_much = bytes_in(inherited) > FEW_GROUPS * attempt.context.cluster.group_bytes();
+    attempt.pool.aggregators.len() > 1 && (is_much || inherited.len() > FEW_INHERITED)
+}
+
+/// Gives those of the `inherited` that the nodes have left to the root, to be copied.
+pub async fn share_among_nodes(
+    attempt: &mut Attempt<'_>,
+    inherited: &[Arc<Segment>],
+) -> Result<Vec<Arc<Segment>>, SheafError> {
+    let task_count = TASKS_A_NODE * attempt.pool.aggregators.len();
+    let each = inherited.len().div_ceil(task_count).clamp(1, MOST_SEGMENTS_A_TASK);
+    let task = |segments: &[Arc<Segment>]| PlannedTask {
+        task: Arc::new(Task::Inherit(segments.to_vec())),
+        stats: CellStats { bytes: bytes_in(segments), ..CellStats::default() },
+        owner: None,
+    };
+    let tasks = Vec::from_iter(inherited.chunks(each).map(task));
+    let mut unsynced = Vec::new();
+    for result in attempt.dispatch(&tasks, Domains::Local).await? {
+        unsynced.extend(result?.segments);
+    }
+    Ok(unsynced)
+}
