@@ -35,6 +35,11 @@ impl Context {
         self.backend.finish_reclaiming().await;
     }
 
+    /// Waits for the old checkpoints that this process lets expire after a save's outcome.
+    pub async fn finish_expiries(&self) {
+        self.backend.finish_expiries().await;
+    }
+
     /// Forgets a run. None of its ranks may ask for an outcome again.
     pub async fn forget_run(&self, job: &str, run: RunId) {
         self.backend.forget_run(self, job, run).await;

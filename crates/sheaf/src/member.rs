@@ -22,10 +22,10 @@ use sheaf_core::tree::{RankAction, RankEvent, RankProtocol};
 use sheaf_core::{
     AttemptId, Call, MAX_FILE_SIZE, Outcome, Piece, Rank, RunId, SheafError, Status, timeouts,
 };
-use sheaf_net::{Backoff, InjectedBug, JoinHandle, Link, LinkError, Service, Step, ensure_room};
+use sheaf_net::{Backoff, InjectedBug, Link, LinkError, Service, Step, ensure_room};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::leader::Leader;
+use crate::leader::{Leader, RunningLeader};
 use crate::leader_names::LeaderNames;
 use crate::loan::{Lender, copy_overlaps};
 use crate::log::warn_of_short_lease;
@@ -66,7 +66,7 @@ pub struct Member {
     offered: Option<Cores>,
     last_pieces: Option<LastPieces>,
     /// The node's leader, if it runs in this process.
-    leader: Option<JoinHandle<()>>,
+    leader: Option<RunningLeader>,
 }
 
 impl Member {
@@ -331,9 +331,11 @@ impl Member {
     /// Leaves the job. If other ranks go on to make a call, it fails with [`Status::PeerLost`].
     pub async fn leave(mut self) {
         let leader = self.leader.take();
+        // This may take longer than the rest is given, and the job would end with a checkpoint too many.
+        OptionFuture::from(leader.as_ref().map(|leader| leader.context.finish_expiries())).await;
         let leaving = async {
             self.link.call(&Leave).await.ok();
-            OptionFuture::from(leader).await;
+            OptionFuture::from(leader.map(|leader| leader.task)).await;
         };
         self.context.host.timeout(timeouts::LEAVE, leaving).await;
     }
@@ -351,7 +353,7 @@ async fn greet_leader(
     settings: &Settings,
     mut names: LeaderNames,
     service: Service,
-) -> Result<(Link, Welcome, Option<JoinHandle<()>>), SheafError> {
+) -> Result<(Link, Welcome, Option<RunningLeader>), SheafError> {
     let (host, mut leader) = (&context.host, None);
     let mut backoff = Backoff::up_to(Duration::from_millis(100));
     let mut deadline = host.now() + settings.silence;
@@ -392,7 +394,7 @@ async fn greet_leader(
         }
     };
     // A leader in this process may have taken in other ranks, and have yet to tell them.
-    host.timeout(linger, OptionFuture::from(leader)).await;
+    host.timeout(linger, OptionFuture::from(leader.map(|leader| leader.task))).await;
     Err(error)
 }
 

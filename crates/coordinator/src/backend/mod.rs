@@ -204,6 +204,9 @@ pub trait Backend: Drafts + Readers {
     /// Waits for the space that this process has begun to free in the background.
     async fn finish_reclaiming(&self);
 
+    /// Waits for the old checkpoints that this process lets expire after a save's outcome, if it ever does.
+    async fn finish_expiries(&self) {}
+
     /// Deletes what nothing needs any more.
     async fn reclaim(&self, context: &Context) -> Result<(), SheafError>;
 

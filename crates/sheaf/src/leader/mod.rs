@@ -32,3 +32,4 @@ mod state;
 mod tasks;
 
 pub use self::state::Leader;
+pub use self::tasks::RunningLeader;

@@ -22,13 +22,21 @@ use super::state::{Leader, LeaderState};
 use crate::paging::Pages;
 use crate::settings::Settings;
 
+/// A leader that runs in this process.
+pub struct RunningLeader {
+    /// This ends when every child is gone.
+    pub task: JoinHandle<()>,
+    /// What it coordinates with, if it is the root.
+    pub context: Context,
+}
+
 impl Leader {
-    /// Starts to lead the ranks that connect to `local`. The task ends when every child is gone.
+    /// Starts to lead the ranks that connect to `local`.
     pub fn start(
         context: &Context,
         settings: &Settings,
         local: Box<dyn Listener>,
-    ) -> Result<JoinHandle<()>, SheafError> {
+    ) -> Result<RunningLeader, SheafError> {
         let host = context.host.widened();
         // An aggregator on another machine may have to reach even a job of one rank, unless the
         // store has no such machines.
@@ -64,7 +72,9 @@ impl Leader {
             fetching: Default::default(),
             state: Watched::default(),
         });
-        Ok(host.task(leader.run(local, for_leaders, for_aggregators)))
+        let context = leader.context.clone();
+        let task = host.task(leader.run(local, for_leaders, for_aggregators));
+        Ok(RunningLeader { task, context })
     }
 
     /// If this is stopped, or panics, every link closes and the ranks ask the catalog.

@@ -3,8 +3,8 @@
 //! Only the length of each file shows that a checkpoint which is to stay is whole. That is a call for each, and
 //! a large job's checkpoint has thousands. So its outcome comes first, and the expiry follows in the background.
 //!
-//! The end of the job, or anybody's next commit, cuts such an expiry short. The next save then finds a checkpoint
-//! too many, and makes up for that before its outcome. So jobs that save once, or very often, pile up none.
+//! Leaving the job waits for such an expiry. The job's death, or anybody's next commit, cuts it short. The next
+//! save then finds a checkpoint too many, and makes up for that before its outcome. So none pile up.
 
 use std::collections::BTreeMap;
 use std::num::NonZero;
@@ -16,6 +16,7 @@ use sheaf_core::folder::{
 use sheaf_core::{Checkpoint, SheafError, Status, timeouts};
 use sheaf_net::Step;
 
+use super::Folder;
 use super::change::Change;
 use super::checkpoints::is_damage;
 use super::doubt::Rotten;
@@ -48,6 +49,17 @@ fn missed(description: &Description, numbers: &[Checkpoint]) -> usize {
     older.count().saturating_sub(description.policy.keep.get() as usize)
 }
 
+impl Folder {
+    /// Waits for the expiries that have followed their outcomes, for as long as the file system answers.
+    pub async fn finish_expiries(&self) {
+        tokio::select! {
+            biased;
+            () = self.late_expiries.wait_until(|count| *count == 0) => {}
+            () = self.until_silent(timeouts::FOLDER_FIRST_LATE_CALL) => {}
+        }
+    }
+}
+
 impl Change {
     /// Begins the expiry under the checkpoint just `committed`, by a job with these `options`.
     pub(super) async fn plan_expiry(&self, committed: &Description, options: FolderOptions) -> Due {
@@ -60,6 +72,20 @@ impl Change {
             return Due::AfterOutcome(numbers);
         }
         Due::Now(self.expiring(committed, numbers, options).await)
+    }
+
+    /// The expiry that is [`Due::AfterOutcome`]. It counts as begun at once, or the job could leave before it.
+    pub(super) fn expire_late(
+        self,
+        committed: Description,
+        numbers: Vec<Checkpoint>,
+        options: FolderOptions,
+    ) -> impl Future<Output = ()> {
+        self.folder.late_expiries.update(|count| *count += 1);
+        async move {
+            self.expire_or_leave(self.expiring(&committed, numbers, options).await).await;
+            self.folder.late_expiries.update(|count| *count -= 1);
+        }
     }
 
     /// Those of the file's `numbers` that expire under the checkpoint that has this `description`.

@@ -96,6 +96,8 @@ pub struct Folder {
     stuck: Arc<stuck::Stuck>,
     /// How many tasks are tidying up in the background.
     chores: Arc<Watched<usize>>,
+    /// How many of those have old checkpoints yet to expire.
+    late_expiries: Arc<Watched<usize>>,
     /// How many more files its readers may keep open for good.
     keepable: Arc<Semaphore>,
     /// The runs that consist of this process alone.
@@ -122,6 +124,7 @@ impl Folder {
             calls: Arc::default(),
             stuck: Arc::default(),
             chores: Arc::default(),
+            late_expiries: Arc::default(),
             keepable,
             lone_runs: Arc::default(),
             committing: Arc::default(),

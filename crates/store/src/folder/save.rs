@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::FutureExt;
-use futures::future::{join, try_join, try_join4};
+use futures::future::{OptionFuture, join, try_join, try_join4};
 use parking_lot::Mutex;
 use sheaf_core::folder::{
     DESCRIPTION, Description, DirMark, FolderOptions, Format, Found, Outline, Ticket, turn_dir,
@@ -342,11 +342,11 @@ impl Save {
         };
         let rivals = std::mem::take(&mut self.progress.lock().rivals);
         let change = self.change.clone();
-        let options = self.options;
+        let late_expiry = late_expiry.map(|(description, numbers)| {
+            change.clone().expire_late(description, numbers, self.options)
+        });
         folder.in_background(async move {
-            if let Some((description, numbers)) = late_expiry {
-                change.expire_or_leave(change.expiring(&description, numbers, options).await).await;
-            }
+            OptionFuture::from(late_expiry).await;
             change.end_turn().await?;
             change.end_rivals(rivals).await;
             change.clear_up().await?;

@@ -139,7 +139,7 @@ impl Folder {
     }
 
     /// Ends once no old file has answered for `patience`.
-    async fn until_silent(&self, patience: Duration) {
+    pub(super) async fn until_silent(&self, patience: Duration) {
         // Counted in ticks, so that a pause of this process is not blamed on a file.
         const TICKS: u32 = 4;
         let mut quiet = 0;

@@ -53,8 +53,8 @@ pub async fn play(world: &Arc<World>, host: &Host, has_long_tasks: bool) {
         return world.report_hang();
     }
 
-    // Those with a stuck description stay, and a large job may leave before its last expiry has ended.
-    let most = 2 * world.cluster.keep as usize + usize::from(is_large);
+    // Those with a stuck description stay.
+    let most = 2 * world.cluster.keep as usize;
     let kept = Vec::from_iter(world.history.kept(&file.name).iter().map(|image| image.number.0));
     if kept.last() != Some(&SAVES) || kept.len() > most {
         return world.violate(Promise::Progress, format!("the checkpoints are {kept:?}"));

@@ -406,6 +406,10 @@ impl Backend for InFolder {
         Ok(())
     }
 
+    async fn finish_expiries(&self) {
+        self.folder.finish_expiries().await;
+    }
+
     async fn finish_reclaiming(&self) {
         self.folder.finish_chores().await;
     }
