@@ -150,6 +150,8 @@ pub enum Scenario {
     StuckTarget,
     /// As `StuckTarget`, where each task writes dozens of files.
     StuckLongTasks,
+    /// A large job leaves while the expiry after its last save is under way.
+    LateExpiry,
     /// Two jobs save over one checkpoint in a folder, and one is paused when it gets the turn.
     Rivals,
     /// Jobs open a file several times at once, as MPI-IO does, and are killed, on servers.
@@ -299,6 +301,7 @@ pub fn simulate(
         | Scenario::FailingTwice
         | Scenario::StuckTarget
         | Scenario::StuckLongTasks
+        | Scenario::LateExpiry
         | Scenario::PurgedClose
         | Scenario::PurgedSave
         | Scenario::PurgedBase => cluster = folder::draw_cluster(&rng, Format::Segments),

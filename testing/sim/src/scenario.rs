@@ -73,6 +73,7 @@ pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
         return crate::folder::troubled_closes::write_late(&world).await;
     }
     match scenario {
+        Scenario::LateExpiry => return crate::folder::late_expiry::play(&world, &host).await,
         Scenario::StuckTarget | Scenario::StuckLongTasks => {
             let has_long_tasks = scenario == Scenario::StuckLongTasks;
             return crate::folder::stuck_target::play(&world, &host, has_long_tasks).await;

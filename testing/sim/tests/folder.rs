@@ -137,6 +137,11 @@ fn open_bug_a_task_of_many_files_keeps_meeting_a_stuck_target() {
 }
 
 #[test]
+fn leaving_waits_for_the_expiry_that_follows_a_large_save() {
+    common::holds(Scenario::LateExpiry, 20, "expiries after the outcome");
+}
+
+#[test]
 fn going_back_that_has_lost_its_turn_disowns_no_later_image() {
     common::holds(Scenario::LateGoingBack, 50, "overtaken changes, checkpoints removed by hand");
 }

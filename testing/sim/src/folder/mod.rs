@@ -9,6 +9,7 @@ mod commands;
 pub mod failing_twice;
 mod faults;
 pub mod flat_user;
+pub mod late_expiry;
 pub mod late_going_back;
 pub mod late_restart;
 mod onlookers;
