@@ -93,6 +93,18 @@ An image is made in Sheaf's own directory, which inherits nothing that is chosen
 - I expected Lustre to mark the default that it makes up. It gives `ENODATA`, and a default that was set on the root looks just like a directory's own.
   So a layout counts as chosen unless it is plain and equals that of the top directory. Otherwise a site's `-c 1` would put terabytes on one target.
 
+Writers divide an image at the stripes that it really has, up to 16 MiB, which are read from the same attribute. That has only a unit test, and has not run on Lustre.
+
+## Why direct writes are still read back
+
+This is from the source of 2.18.0, and was not tried.
+
+- Only a cached write carries `OBD_BRW_ASYNC` (`osc_cache.c`). For any other the target commits before it replies (`ofd_io.c`, `mdt_io.c`). So a write that was really direct cannot be lost.
+- But `llite/rw26.c` may fall back to the cache without saying so. The unaligned end of a file and Sheaf's small files go through the cache anyway.
+- On ZFS, `osd_txg_sync_delay_us` makes the target reply without waiting for its commit.
+
+So an open with `O_DIRECT` does not show that the check is needless, and it stays.
+
 ## The simulator
 
 Its folder runs `make_names_durable` and `ReadBack` themselves. In the scenario `lustre` a directory's sync does nothing, names are spread over up to three servers, asking for the type

@@ -6,7 +6,7 @@ With one target of 16 stuck, each save took 12 s more, until a task was raced fr
 window for good, so after five to nine saves a node had none left, and the save hung. The job could not exit either, since
 it waited for those threads. `folder/stuck_target_hangs_saves` hangs in its second save without the fix.
 
-## The rule
+## The files of tasks
 
 The coordinator gives a file up when **one call** on it has taken longer than whole tasks do, and the same node begins that task
 again under a new epoch. `core/hedge/stuck_files.rs` has the limits. An abandoned call keeps only its thread and its file:
@@ -36,11 +36,43 @@ Three runs of each build in turn, on 32 cores, with disks played by a shim. The 
 | race the task by its age | a node that is only slow would get twice the work, and a rival on the same node needs the windows that are stuck |
 | a budget for abandoned windows, or a small first write | the first runs out. The second does not help when a target stops in mid-file |
 
+## Sheaf's own files
+
+The rule above left out manifests, descriptions, a run's records, and the old checkpoints that a commit looks at. Any of them on the stuck target held the save up.
+One rule now covers them (`store/folder/stuck.rs`): only names are on the metadata server, so nothing on the way to the outcome waits for the bytes or the length of one file.
+A new file that is late gets a rival under another name. An old one is done without, and is not asked again until it has answered, which bounds the threads.
+
+A save does need a few facts about the checkpoint before it, such as its format and how many to keep. They are its *outline*.
+
+| where the outline could be | |
+| --- | --- |
+| in the description alone | that is a file, which may be stuck |
+| in a name | it would change what is stored, and a name is too short for the expired series |
+| **in an attribute of the directory, and in the job's memory** | Chosen. Lustre keeps such attributes only if it is mounted with `user_xattr`, hence the memory |
+
+## A task that begins again
+
+It was compared with the usual task, which had queued behind many others. When its second file was stuck too, it waited as long again.
+It is now compared with the quickest twentieth, once four times as many tasks have ended as are running.
+
+On 16 nodes, with 16 targets of 40 MB/s played by a shim, and 1.6 GB a save. Other work kept the machine's load between 66 and 294.
+
+| | saves | median, s | worst, s | bytes written |
+| --- | ---: | ---: | ---: | ---: |
+| healthy | 6 | 3.5 | 3.7 | 1.001 |
+| one target ten times slower | 6 | 4.5 | 6.4 | 1.03 to 1.04 |
+| one stuck | 58 | 4.8 | 10.4 | |
+| one stuck, before this change | 16 | 5.1 | 13.8 | |
+| all three times slower, before this change | 6 | 10.0 to 10.4 | | 1.001 |
+
+The aim was at most 3 s more. Eight of the 58 saves missed it, five of them by less than 0.4 s. No process had more than 56 threads or 45 descriptors.
+
 ## Limits
 
-- Each stuck file keeps one or two descriptors and about two threads. A process has room for 4,096 such threads.
+- Each stuck file keeps one or two descriptors and about two threads. A process has room for 1,024 such threads, or a quarter of its limit of descriptors.
 - Under `ulimit -v` the ordinary threads are used, so a stuck call keeps the job from exiting.
 - A save with too few tasks to compare waits 10 s, and a second for each 20 MiB.
 - A partial save reads what it inherits, and so waits for a target that holds any of that.
-- The manifest, the description and the records of a run are not watched, nor are the old checkpoints that a commit looks at.
+- A task begins again from its first file. One that has dozens may meet the target every time: 13 of 100 seeds hung, where each of 12 ranks had 512 stripes.
+- A node whose strands are all stuck is freed only after 10 s.
 - Only shims have played the target. A file system that makes an unlink wait for a stuck write would hold up the commit.
