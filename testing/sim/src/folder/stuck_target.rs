@@ -48,13 +48,15 @@ pub async fn play(world: &Arc<World>, host: &Host, has_long_tasks: bool) {
     }
     world.folder.stuck_target.get_or_init(|| StuckTarget::draw(world));
     let stuck = world.impose(&[STUCK]);
+    let at_stop = world.history.kept(&file.name).len();
     world.fault_log.add(Site::Catalog, Effect::Waiting, world.now(), FOR_EVER);
     if host.timeout(FOR_EVER, job.ended()).await.is_none() {
         return world.report_hang();
     }
 
-    // Those with a stuck description stay.
-    let most = 2 * world.cluster.keep as usize;
+    // Those with a stuck description stay. The target may have stopped between a large save and its expiry.
+    let keep = world.cluster.keep as usize;
+    let most = keep + keep.max(at_stop);
     let kept = Vec::from_iter(world.history.kept(&file.name).iter().map(|image| image.number.0));
     if kept.last() != Some(&SAVES) || kept.len() > most {
         return world.violate(Promise::Progress, format!("the checkpoints are {kept:?}"));
