@@ -34,11 +34,7 @@ fn holds(scenario: Scenario, listed: &str, unreached: &[Step]) {
 
 #[test]
 fn every_promise_holds_for_segments() {
-    holds(
-        Segments,
-        &format!("{WORTH_REACHING}, inherited by the nodes"),
-        &[Step::Publishing, Step::Published, Step::Unpublished],
-    );
+    holds(Segments, WORTH_REACHING, &[Step::Publishing, Step::Published, Step::Unpublished]);
 }
 
 #[test]
@@ -134,6 +130,11 @@ fn saves_go_on_whichever_files_a_stuck_target_holds() {
 #[should_panic(expected = "it hangs")]
 fn open_bug_a_task_of_many_files_keeps_meeting_a_stuck_target() {
     common::holds(Scenario::StuckLongTasks, 10, "revoked");
+}
+
+#[test]
+fn every_promise_holds_while_the_nodes_check_what_a_save_inherits() {
+    common::holds(Scenario::FolderRegrid, 200, "inherited by the nodes");
 }
 
 #[test]
