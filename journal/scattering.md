@@ -43,11 +43,41 @@ Letting each task subtract the newer layers would have every task open every ind
 ranks' memory instead, the oldest first, after a pass of zeros unless the oldest layer is known to be dense. A barrier between passes is not enough:
 a revoked task may still be sending old bytes. So a rank refuses any pass earlier than the newest that it has taken.
 
+## A leader's memory
+
+Windows and letters had budgets from the start. Pages, and the answers that relays and keepers hold, had only a sum on paper: three pages of 13 MB,
+twice that while each was merged, and one answer of up to 400 KB for each link. None of it was in the node's `MemoryPlan`.
+
+| option for pages | |
+| --- | --- |
+| a share of their own | the plan has 11 MB to spare. Three pages of that size would read Cirrus-9 in five rounds, and not two |
+| varints, merged from the sorted lists | about 9 bytes a piece if it must be bounded beforehand, and a slower search |
+| room for only one or two | a node that stands in for two failed keepers would merge a page anew for each offer |
+| **16 bytes a piece, in a buffer out of `parcels`** | a scattered restart needs few parcels. The pool of buffers counts pages with all else, so idle buffers make way |
+
+The census has counted a page's pieces, so the keeper reserves its 8 MiB at most before it lists any, and sorts in place. Listings cut pieces where
+ranks overlap, which would exceed the count, so the parts are joined again. Answers have 8 MiB in four budgets, since relays wait for keepers,
+and offers for lists.
+
+What is still arithmetic: one batch of listings for each page that is being merged (131,072 pieces, about 1 MB), about 40 bytes for each rank
+that has pieces in it, and the head of one waiting request for each link and kind of letter.
+
+## Cells that exceed a page
+
+A call has at most about 16,384 cells. So 16 TB in pieces of 1 KB has a million pieces in each, and silently went by ranges. Such cells are now
+cut into equal parts and counted again, up to four times. Projecting that job found this. No run had.
+
+## Separate aggregators
+
+They read by ranges, because only a leader could send letters. Now an aggregator sends its letters straight, and the leaders keep the pages as before.
+It has a link to each node for saves anyway, and relays would make every byte cross twice. The root introduces the leaders to each other through
+deputies, when a restart first needs that. The limit of 1,024 interleaved nodes for such clusters went with this.
+
 ## What still goes by ranges
 
 - Up to 16 writers. Slivers are then half a megabyte, and ranks can fill shared windows on their own cores.
-- A read of one window or less, and one whose pieces are so small that a single cell exceeds a page.
-- Separate aggregators and MPI-IO, whose leaders have no memory between tasks.
+- A read of one window or less, and one in pieces of under 256 bytes, so many that a single cell exceeds a page.
+- MPI-IO, whose leaders have no memory between tasks.
 
 ## Measured
 

@@ -23,6 +23,10 @@ fn folder() -> Rig {
     Rig::folder_keeping(Format::Segments, 2)
 }
 
+fn servers(aggregators: u16) -> Rig {
+    Rig::shaped(ClusterShape { aggregators, ..ClusterShape::default() })
+}
+
 fn one_rank_a_node(rig: &Rig, layout: &Layout) -> NodeRanks {
     NodeRanks::whole(rig.location(), layout.len() as u32, layout.len() as u32)
 }
@@ -45,25 +49,35 @@ fn restart(rig: &Rig, image: &Image, layout: &Layout, most: u64) -> Report {
 
 /// All of the checkpoint, with its indexes. Reading by ranges fetches about a tenth more.
 const ONCE: u64 = SIZE + SIZE / 500;
+/// The same, with a few stripes that are fetched again because a server was slow.
+const ONCE_ON_SERVERS: u64 = SIZE + SIZE / 10;
 
 #[test]
 fn columns_a_transposed_grid_and_a_shared_header_each_cost_one_read() {
-    let rig = folder();
+    read_columns_a_transposed_grid_and_a_header(folder(), ONCE);
+    read_columns_a_transposed_grid_and_a_header(servers(0), ONCE_ON_SERVERS);
+}
+
+fn read_columns_a_transposed_grid_and_a_header(rig: Rig, once: u64) {
     let image = gather(&rig, &dealt(SIZE, WRITERS, RECORD));
 
     let mut columns = dealt(SIZE, READERS, 1000);
     columns.iter_mut().for_each(|pieces| pieces.push(piece(0, 300_000)));
-    let report = restart(&rig, &image, &columns, ONCE);
+    let report = restart(&rig, &image, &columns, once);
     assert!(report.traffic.exchange <= 2 * report.bytes, "{report:?}");
 
     let transposed = dealt(SIZE, READERS, SIZE.div_ceil(READERS as u64));
-    restart(&rig, &image, &transposed, ONCE);
-    restart(&rig, &image, &dealt(SIZE, 1, SIZE), ONCE);
+    restart(&rig, &image, &transposed, once);
+    restart(&rig, &image, &dealt(SIZE, 1, SIZE), once);
 }
 
 #[test]
 fn a_reader_of_two_variables_does_not_read_what_lies_between() {
-    let rig = folder();
+    read_two_variables(folder());
+    read_two_variables(servers(0));
+}
+
+fn read_two_variables(rig: Rig) {
     let image = gather(&rig, &dealt(SIZE, WRITERS, RECORD));
     for length in [MIB / 2, 6 * MIB] {
         let variables = vec![vec![piece(3 * MIB, length)], vec![piece(100 * MIB, length)]];
@@ -75,7 +89,12 @@ fn a_reader_of_two_variables_does_not_read_what_lies_between() {
 
 #[test]
 fn holes_are_zero_and_updates_show_and_each_layer_is_read_once() {
-    let rig = folder();
+    read_layers(folder(), SIZE + SIZE / 25);
+    read_layers(servers(0), ONCE_ON_SERVERS);
+    read_layers(servers(3), ONCE_ON_SERVERS);
+}
+
+fn read_layers(rig: Rig, most: u64) {
     let mut layout = dealt(SIZE, WRITERS, RECORD);
     layout[3].iter_mut().for_each(|piece| piece.length /= 2);
     let mut image = gather(&rig, &layout);
@@ -85,17 +104,43 @@ fn holes_are_zero_and_updates_show_and_each_layer_is_read_once() {
         rig.save("f", number, SIZE, &update).unwrap();
         image = image.updated(number, SIZE, &update);
     }
-    restart(&rig, &image, &dealt(SIZE, READERS, 10_851), SIZE + SIZE / 25);
+    restart(&rig, &image, &dealt(SIZE, READERS, 10_851), most);
+}
+
+#[test]
+fn a_layout_that_changes_at_every_save_is_gathered_and_read_once_each_time() {
+    let rig = folder();
+    let mut image = Image::default();
+    for (number, record) in (1..).zip([RECORD, 1000, 30_011]) {
+        let layout = dealt(SIZE, WRITERS, record);
+        let nodes = one_rank_a_node(&rig, &layout);
+        let saves = play(&nodes, |job, rank| write(job, "f", number, SIZE, &layout[rank]));
+        assert_eq!(agreed(saves).unwrap().traffic.exchange, 0);
+        image = image.updated(number, SIZE, &layout);
+        // An index has three bytes for each piece.
+        restart(&rig, &image, &dealt(SIZE, READERS, 10_851), ONCE + 4 * SIZE / record);
+    }
+}
+
+#[test]
+fn separate_aggregators_read_once_and_send_once_also_when_one_is_lost() {
+    let rig = servers(3);
+    let image = gather(&rig, &dealt(SIZE, WRITERS, RECORD));
+    let readers = dealt(SIZE, READERS, 1000);
+    let report = restart(&rig, &image, &readers, ONCE_ON_SERVERS);
+    assert!(report.traffic.exchange <= report.bytes, "{report:?}");
+    rig.kill(Role::Aggregator.number(1)).unwrap();
+    restart(&rig, &image, &readers, ONCE_ON_SERVERS);
 }
 
 #[test]
 fn servers_are_read_once_and_around_one_that_is_lost() {
-    let rig = Rig::shaped(ClusterShape { aggregators: 0, ..ClusterShape::default() });
+    let rig = servers(0);
     let image = gather(&rig, &dealt(SIZE, WRITERS, RECORD));
     let readers = dealt(SIZE, READERS, 10_851);
-    restart(&rig, &image, &readers, SIZE + SIZE / 10);
+    restart(&rig, &image, &readers, ONCE_ON_SERVERS);
     rig.destroy(Role::Server.number(3));
-    restart(&rig, &image, &readers, SIZE + SIZE / 10);
+    restart(&rig, &image, &readers, ONCE_ON_SERVERS);
 }
 
 /// Runs `regrid.c` with one rank on each of `nodes`, and gives how many descriptors its call added to each.

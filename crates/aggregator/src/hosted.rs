@@ -13,25 +13,27 @@ use sheaf_core::message::aggregator::{
 use sheaf_core::message::job::Node;
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
 use sheaf_core::{Cluster, ObjectId, ServerId, timeouts};
-use sheaf_net::{Host, Incoming, Router, Service};
+use sheaf_net::{Budget, Host, Incoming, Router, Service};
 use tokio::sync::Mutex;
 
 use crate::aggregator::{Aggregator, not_introduced};
 use crate::local::{HomeNode, LocalNode};
 use crate::memory::MemoryBudgets;
 use crate::meter::Meter;
-use crate::post::Post;
+use crate::post::{Office, Post};
 use crate::resources::Resources;
 
-/// The aggregator of `node`, which its leader serves on its own listener.
+/// The aggregator of `node`, which its leader serves on its own listener. `parcels` is the leader's budget
+/// for [`MemoryPlan::parcels`].
 pub fn in_leader(
     host: &Host,
     cluster: Arc<Cluster>,
     node: Node,
     local: Arc<dyn LocalNode>,
     plan: MemoryPlan,
+    parcels: Budget,
 ) -> Service {
-    let post = Post::new(host, &cluster, &node.name, local.clone());
+    let post = Post::of_node(host, &cluster, Office::new(&node.name, local.clone(), plan, parcels));
     let name = node.name.clone();
     let home = HomeNode { name, local: Some((node, local)), post: Some(post.clone()) };
     post.service(&Hosted::service(host, cluster, home, plan, None))
@@ -135,6 +137,8 @@ impl Hosted {
         incoming: Incoming<RunTask>,
     ) -> Result<Done, AggregatorError> {
         let aggregator = self.current().await.ok_or_else(not_introduced)?;
+        // Not before: a leader that is introduced only to keep pages has no aggregator's limit to spend.
+        sheaf_net::retain_buffers(self.plan.for_bytes());
         let _reservation = self.reserve_for(&incoming.request).await;
         aggregator.on_run_task(incoming).await
     }

@@ -27,7 +27,6 @@ pub struct MemoryBudgets {
 
 impl MemoryBudgets {
     pub fn new(plan: MemoryPlan) -> Self {
-        sheaf_net::retain_buffers(plan.for_bytes());
         let windows = Budget::new(plan.windows);
         let transit = Budget::new(plan.transit);
         Self {

@@ -230,7 +230,7 @@ impl Nodes {
     }
 
     /// Waits for an `answer` from `node`, which counts towards a stall meanwhile.
-    async fn watch<T>(
+    pub async fn watch<T>(
         &self,
         node: NodeId,
         answer: impl Future<Output = Result<T, AggregatorError>>,

@@ -15,14 +15,14 @@ use sheaf_core::message::aggregator::{AggregatorError, Cell, Done};
 use sheaf_core::message::post::{
     Content, Letter, MAX_LETTERS, MAX_REPLY_PIECES, Offer, Pass, Reply, Stroke, Want,
 };
-use sheaf_core::scatter::{Groups, Pages};
+use sheaf_core::scatter::{Groups, KEEPERS, Page, Pages};
 use sheaf_core::{AttemptId, ByteRange, NodeId};
 use sheaf_net::{Buffer, Permit, Step};
 use sheaf_store::{SegmentReader, StoredWindow};
 
 use crate::meter::ByteCounter;
 use crate::pipeline::{Overlap, Pipeline, few_at_a_time};
-use crate::post::{KEEPERS, Mail, Post, wrong_reply};
+use crate::post::{Mail, Post, wrong_reply};
 use crate::resources::Resources;
 
 /// An offer first asks for this many wants for each of its extents. A piece of one grid is usually
@@ -216,8 +216,8 @@ impl Scattering {
 /// What `entry` has in each of the `pages`, as far as it counts in `band`.
 fn offers_of(entry: &Entry, band: &Band, pages: &Pages) -> Offers {
     let hull = entry.extents.hull();
-    let offer = |(number, page): (u32, ByteRange)| {
-        let ranges = band.ranges_within(page.intersect(hull)?);
+    let offer = |(number, page): (u32, Page)| {
+        let ranges = band.ranges_within(page.range.intersect(hull)?);
         let extents: Extents = ranges.flat_map(|range| entry.extents.within(range)).collect();
         let limit = (WANTS_PER_EXTENT * extents.count()) as u64 + extents.bytes() / BYTES_PER_WANT;
         let limit = limit.min(MAX_REPLY_PIECES.into()) as u32;

@@ -29,6 +29,7 @@ pub async fn run(
     })?;
     let home = HomeNode { name: settings.node.clone(), ..HomeNode::default() };
     let memory = MemoryBudgets::new(MemoryPlan::within(settings.memory_mb, &cluster));
+    sheaf_net::retain_buffers(memory.plan.for_bytes());
     let writer = (position, cluster.aggregators.len());
     let resources = Resources::new(host, cluster.clone(), writer, memory);
     let aggregator = Aggregator::new(resources, home, Meter::new(host));

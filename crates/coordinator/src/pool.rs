@@ -15,7 +15,7 @@ use sheaf_core::codec::encode;
 use sheaf_core::message::Request;
 use sheaf_core::message::aggregator::{
     AggregatorError, Appoint, Done, FindLateFile, FindMembersLateFile, Introduce, IntroduceMember,
-    NotPassedOn, PassOn, RunTask,
+    NotPassedOn, PassOn, RunTask, Task,
 };
 use sheaf_core::message::job::Node;
 use sheaf_core::message::watch::ProbeAggregator;
@@ -41,6 +41,8 @@ pub struct AggregatorPool {
     introducing: Budget,
     /// The groups of the run, if each has a deputy.
     groups: Option<Groups>,
+    /// The run's leaders, if they are not its aggregators.
+    leaders: Option<Box<Leaders>>,
 }
 
 pub struct AggregatorLink {
@@ -71,6 +73,33 @@ impl AggregatorLink {
     }
 }
 
+/// Leaders that run no tasks. They must know each other all the same, to keep the pages of a scattered restart.
+struct Leaders {
+    pool: AggregatorPool,
+    /// By node. A leader remembers its introduction for as long as it lives.
+    was_introduced: Vec<AtomicBool>,
+}
+
+impl Leaders {
+    fn new(pool: AggregatorPool) -> Self {
+        let was_introduced = pool.aggregators.iter().map(|_| AtomicBool::new(false)).collect();
+        Self { pool, was_introduced }
+    }
+
+    /// Introduces those that have not been, and can be reached.
+    async fn introduce_rest(&self) {
+        let is_due = |(index, done): &(usize, &AtomicBool)| {
+            !done.load(Relaxed) && !self.pool.aggregators[*index].peer.is_down()
+        };
+        let introduce = async |(index, done): (usize, &AtomicBool)| {
+            done.fetch_or(self.pool.introduce(index).await, Relaxed);
+        };
+        let due: Vec<_> =
+            self.was_introduced.iter().enumerate().filter(is_due).map(introduce).collect();
+        join_all(due).await;
+    }
+}
+
 impl AggregatorPool {
     pub fn new(context: &Context, nodes: Vec<Node>) -> Self {
         let cluster = &context.cluster;
@@ -82,8 +111,14 @@ impl AggregatorPool {
         };
         let aggregators = cluster.aggregators.iter().map(link).collect();
         let is_large = nodes.len() > NODES_PER_PEER * straight_peers(cluster).max(1);
-        let groups = (cluster.aggregators_in_job && is_large).then(|| Groups::of(nodes.len()));
-        Self::of(aggregators, Introduce(nodes), groups)
+        let groups = is_large.then(|| Groups::of(nodes.len()));
+        let introduction = Introduce(nodes);
+        if cluster.aggregators_in_job {
+            return Self::of(aggregators, introduction, groups);
+        }
+        let leaders =
+            Leaders::new(Self { groups, ..Self::of_deputy(context, introduction.clone()) });
+        Self { leaders: Some(leaders.into()), ..Self::of(aggregators, introduction, None) }
     }
 
     /// A deputy's links to the aggregators in the nodes of `introduction`.
@@ -100,7 +135,7 @@ impl AggregatorPool {
     ) -> Self {
         let at_once = MAX_INTRODUCTION_BYTES / encode(&introduction).len();
         let introducing = Budget::new(at_once.max(1));
-        Self { aggregators, appointment: Appoint(introduction), introducing, groups }
+        Self { aggregators, appointment: Appoint(introduction), introducing, groups, leaders: None }
     }
 
     /// The nodes of the run.
@@ -119,8 +154,11 @@ impl AggregatorPool {
         own.for_each(|index| drop(self.aggregators[index].peer.link()));
     }
 
-    /// Tells the run's nodes to every aggregator that can be reached.
+    /// Tells the run's nodes to every leader that can be reached.
     pub async fn introduce_all(&self) {
+        if let Some(leaders) = &self.leaders {
+            return leaders.introduce_rest().await;
+        }
         let up =
             (0..self.aggregators.len()).filter(|index| !self.aggregators[*index].peer.is_down());
         join_all(up.map(|index| self.introduce(index))).await;
@@ -155,6 +193,10 @@ impl AggregatorPool {
 
     /// Has the aggregator at `index` run a task. Dropping the future withdraws the task.
     pub async fn run_task(&self, index: usize, request: RunTask) -> Result<Done, AggregatorError> {
+        if let (Some(leaders), Task::Scatter(..)) = (&self.leaders, &*request.task) {
+            // A leader that was missed could otherwise keep no page, however often the task is tried.
+            leaders.introduce_rest().await;
+        }
         let aggregator = &self.aggregators[index];
         if let Some(deputy) = self.link_to_deputy(index).await {
             let failure = match deputy.call(&PassOn(NodeId(index as u32), request.clone())).await {

@@ -122,6 +122,8 @@ pub enum Scenario {
     Regrid,
     /// The same in a folder.
     FolderRegrid,
+    /// As `Regrid`, with separate aggregators.
+    SeparateRegrid,
     /// A server is lost or crawls in the middle of a large save, which must not take much longer.
     LostServer,
     /// As `LostServer`, where every disk has a long queue.
@@ -354,6 +356,7 @@ pub fn simulate(
             | Scenario::StalledJobs
             | Scenario::ShortStall
             | Scenario::TwoLacks
+            | Scenario::SeparateRegrid
     );
     if seed % 3 == 2 && !needs_aggregators {
         cluster.aggregators.clear();
@@ -361,7 +364,8 @@ pub fn simulate(
     let world = World::new(rng, Arc::new(cluster), bug);
     let has_large_shares = matches!(scenario, Scenario::Strands | Scenario::FolderStrands);
     world.has_large_shares.store(has_large_shares, Relaxed);
-    let has_many_nodes = matches!(scenario, Scenario::Regrid | Scenario::FolderRegrid);
+    let has_many_nodes =
+        matches!(scenario, Scenario::Regrid | Scenario::FolderRegrid | Scenario::SeparateRegrid);
     world.has_many_nodes.store(has_many_nodes, Relaxed);
     let logger = |level| {
         let logger = tracing_subscriber::fmt().with_max_level(level).with_target(false);

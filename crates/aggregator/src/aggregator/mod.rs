@@ -22,6 +22,7 @@ use self::rebuild::{FromRanks, rebuild};
 use crate::local::HomeNode;
 use crate::meter::{ByteCounter, Meter};
 use crate::nodes::Nodes;
+use crate::post::Post;
 use crate::resources::Resources;
 use crate::scatter::Scattering;
 use crate::stall::TaskGuard;
@@ -155,10 +156,13 @@ impl Aggregator {
                 Task::Load(cell) => load::load(walker(cell).into()).await,
                 Task::Check(cell) => save::check(walker(cell).into()).await,
                 Task::Scatter(cell, pass, pages) => {
-                    self.scattering(request, nodes, *pass, &counter)?.scatter(cell, pages).await
+                    let scattering = self.scattering(&resources, request, nodes, *pass, &counter);
+                    scattering.scatter(cell, pages).await
                 }
                 Task::Clear(_, pass) => {
-                    self.scattering(request, nodes, *pass, &counter)?.clear(&holders).await
+                    self.scattering(&resources, request, nodes, *pass, &counter)
+                        .clear(&holders)
+                        .await
                 }
                 Task::Rebuild(segment, lost, cell) => {
                     let ranks = cell.as_ref().map(|cell| FromRanks::new(walker(cell)));
@@ -248,22 +252,23 @@ impl Aggregator {
 
     fn scattering(
         &self,
+        resources: &Arc<Resources>,
         request: &RunTask,
         nodes: &Arc<Nodes>,
         pass: Pass,
         counter: &ByteCounter,
-    ) -> Result<Arc<Scattering>, AggregatorError> {
-        let outside = || AggregatorError::Node("only an aggregator in the job can scatter".into());
-        Ok(Arc::new(Scattering {
-            resources: self.resources.clone(),
-            post: self.home.post.clone().ok_or_else(outside)?,
+    ) -> Arc<Scattering> {
+        let outside = || Post::outside(&resources.host, &resources.cluster, nodes.clone());
+        Arc::new(Scattering {
+            resources: resources.clone(),
+            post: self.home.post.clone().unwrap_or_else(outside),
             reader: self.resources.reader(request, self.others_have_tasks(nodes)),
             attempt: request.attempt,
             pass,
             groups: Groups::of(nodes.count()),
             counter: counter.clone(),
             done: Mutex::default(),
-        }))
+        })
     }
 
     pub fn late_file(&self, request: &FindLateFile) -> Option<(ObjectId, Duration)> {

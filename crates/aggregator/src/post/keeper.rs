@@ -1,4 +1,6 @@
 //! Keeping pages. Any node keeps whichever page it is asked about, so forgetting one costs only time.
+//!
+//! All the pages that are in memory, kept or only still in use, fit in [`MemoryPlan::pages`].
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -6,69 +8,109 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
+use sheaf_core::memory::MemoryPlan;
 use sheaf_core::message::aggregator::AggregatorError;
 use sheaf_core::message::post::{Content, Letter, MAX_REPLY_PIECES, Reply};
-use sheaf_core::scatter::PageWants;
+use sheaf_core::scatter::{KEEPERS, PIECE_BYTES, Page, PageMerge, PageWants};
 use sheaf_core::{AttemptId, ByteRange, NodeId, timeouts};
-use sheaf_net::ensure_room;
+use sheaf_net::{Budget, Buffer, Permit};
 
-use super::{KEEPERS, Post, wrong_reply};
+use super::{Post, wrong_reply};
 
 /// Each node is first asked for one piece for every so many bytes of a stripe: 256 with the largest.
 const STRIPE_PER_PIECE: u64 = 1 << 12;
 /// A node that has more is asked for this many times as many.
 const GROWTH: u32 = 4;
+/// The listings that are on their way to one page have one piece for every so many bytes of a stripe. They
+/// take about as much as the stripe.
+const STRIPE_PER_LISTED: u64 = 8;
 
-type Merged = Result<Arc<PageWants>, AggregatorError>;
+/// A page, and its part of [`MemoryPlan::pages`].
+type Merged = Result<Arc<(PageWants<Buffer>, Permit)>, AggregatorError>;
 /// A page that is being merged, or has been. All who wait for it share its failure.
 type Merging = Shared<BoxFuture<'static, Merged>>;
 
-/// At most [`KEEPERS`] pages, the oldest first. There is only one in use, unless other keepers have failed.
-#[derive(Default)]
-pub struct KeptPages(Mutex<VecDeque<((AttemptId, ByteRange), Merging)>>);
+/// The pages of one leader.
+pub struct KeptPages {
+    /// At most [`KEEPERS`], the oldest first. There is only one in use, unless other keepers have failed.
+    kept: Mutex<VecDeque<((AttemptId, Page), Merging)>>,
+    /// Pages are held for long. Without this limit they could leave no `parcels` for the bytes that arrive.
+    allowance: Budget,
+    parcels: Budget,
+}
+
+impl KeptPages {
+    pub fn new(plan: MemoryPlan, parcels: Budget) -> Self {
+        Self { kept: Mutex::default(), allowance: Budget::new(plan.pages), parcels }
+    }
+
+    /// Waits for the memory of `page`.
+    async fn memory_for(&self, page: Page) -> Result<(Buffer, Permit), AggregatorError> {
+        let length = page.pieces as usize * PIECE_BYTES;
+        if length > self.allowance.total() / KEEPERS {
+            return Err(AggregatorError::Node("a page has more pieces than any may".into()));
+        }
+        let allowed = self.allowance.reserve(Buffer::footprint(length)).await;
+        Ok((self.parcels.buffer(length).await?, allowed))
+    }
+}
 
 impl Post {
-    /// What the ranks of all nodes want in `range`.
-    pub(super) fn page(self: &Arc<Self>, attempt: AttemptId, range: ByteRange) -> Merging {
-        let mut kept = self.pages.0.lock();
+    /// What the ranks of all nodes want in `page`.
+    pub(super) fn page(self: &Arc<Self>, attempt: AttemptId, page: Page) -> Merging {
+        let mut kept = self.office().pages.kept.lock();
         kept.retain(|(_, merging)| !matches!(merging.peek(), Some(Err(_))));
-        if let Some((_, merging)) = kept.iter().find(|(key, _)| *key == (attempt, range)) {
+        if let Some((_, merging)) = kept.iter().find(|(key, _)| *key == (attempt, page)) {
             return merging.clone();
         }
         if kept.len() == KEEPERS {
             kept.pop_front();
         }
-        let merging = self.host.task(self.clone().merge(attempt, range)).boxed().shared();
-        kept.push_back(((attempt, range), merging.clone()));
+        let merging = self.host.task(self.clone().merge(attempt, page)).boxed().shared();
+        kept.push_back(((attempt, page), merging.clone()));
         self.forget_pages_after(attempt);
         merging
     }
 
-    async fn merge(self: Arc<Self>, attempt: AttemptId, page: ByteRange) -> Merged {
+    async fn merge(self: Arc<Self>, attempt: AttemptId, page: Page) -> Merged {
         let nodes = self.run()?.0.count() as u32;
-        let mut unlisted: Vec<_> = (0..nodes).map(|node| (NodeId(node), page)).collect();
-        let mut listings = Vec::new();
-        // Every keeper asks with the same limits, so that each finds the pieces cut alike.
+        let (memory, allowed) = self.office().pages.memory_for(page).await?;
+        let mut merge = PageMerge::new(memory);
+        let mut unlisted: Vec<_> = (0..nodes).map(|node| (NodeId(node), page.range)).collect();
+        // Every keeper asks in the same order, so that each gives its answers in the same order.
         let mut limit = (self.stripe / STRIPE_PER_PIECE).max(2) as u32;
         while !unlisted.is_empty() {
-            let ask = |&(to, range): &_| Letter { to, content: Content::List(range, limit) }.into();
-            let sent = self.send(attempt, unlisted.iter().map(ask).collect()).await?;
-            for ((node, range), delivery) in
-                std::mem::take(&mut unlisted).into_iter().zip(sent.deliveries)
-            {
-                let listing = match delivery? {
-                    Reply::Listed(listing) if listing.answers(range, limit as usize) => listing,
-                    _ => return Err(wrong_reply(node)),
-                };
-                if listing.until < range.end {
-                    unlisted.push((node, ByteRange::new(listing.until, range.end)));
-                }
-                listings.push((node, listing));
+            let at_once = (self.stripe / STRIPE_PER_LISTED / u64::from(limit)).max(1);
+            for asked in std::mem::take(&mut unlisted).chunks(at_once as usize) {
+                unlisted.extend(self.list(attempt, asked, limit, &mut merge).await?);
             }
             limit = (limit * GROWTH).min(MAX_REPLY_PIECES);
         }
-        ensure_room(PageWants::footprint(&listings))?;
-        Ok(Arc::new(PageWants::of(&listings)))
+        Ok(Arc::new((merge.finish(), allowed)))
+    }
+
+    /// Adds about `limit` pieces from each of the `asked` ranges to `merge`, and gives what is left of them.
+    async fn list(
+        self: &Arc<Self>,
+        attempt: AttemptId,
+        asked: &[(NodeId, ByteRange)],
+        limit: u32,
+        merge: &mut PageMerge<Buffer>,
+    ) -> Result<Vec<(NodeId, ByteRange)>, AggregatorError> {
+        let ask = |&(to, range): &_| Letter { to, content: Content::List(range, limit) }.into();
+        let sent = self.send(attempt, asked.iter().map(ask).collect()).await?;
+        let mut left = Vec::new();
+        for (&(node, range), delivery) in asked.iter().zip(sent.deliveries) {
+            let listing = match delivery? {
+                Reply::Listed(listing) if listing.answers(range, limit as usize) => listing,
+                _ => return Err(wrong_reply(node)),
+            };
+            merge.add(node, &listing).map_err(|_| wrong_reply(node))?;
+            if listing.until < range.end {
+                left.push((node, ByteRange::new(listing.until, range.end)));
+            }
+        }
+        Ok(left)
     }
 
     /// Frees the pages of `attempt` soon after its call has ended.
@@ -76,11 +118,11 @@ impl Post {
         let host = self.host.clone();
         let post = Arc::downgrade(self);
         let forget = async move {
-            while post.upgrade().is_some_and(|post| post.leader.crew(attempt).is_ok()) {
+            while post.upgrade().is_some_and(|post| post.office().leader.crew(attempt).is_ok()) {
                 host.sleep(timeouts::PAGE_EXPIRY).await;
             }
             if let Some(post) = post.upgrade() {
-                post.pages.0.lock().retain(|((of, _), _)| *of != attempt);
+                post.office().pages.kept.lock().retain(|((of, _), _)| *of != attempt);
             }
         };
         self.host.spawn(forget.boxed());

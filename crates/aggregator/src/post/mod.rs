@@ -3,6 +3,8 @@
 //! A letter goes through a relay, which puts it in one message with other nodes' letters to the same
 //! node. If that way fails, it goes straight. A keeper that cannot reach some node is replaced too.
 //! So a cut link fails only the tasks that run at its two ends, as it does in any other call.
+//!
+//! A separate aggregator has a link to every node anyway, so its letters go straight.
 
 mod keeper;
 mod outbox;
@@ -15,30 +17,27 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use sheaf_core::message::aggregator::AggregatorError;
 use sheaf_core::message::post::{Delivery, Letter};
-use sheaf_core::scatter::{Groups, straight_peers};
+use sheaf_core::scatter::{Groups, KEEPERS, straight_peers};
 use sheaf_core::{AttemptId, Cluster, NodeId};
 use sheaf_net::Host;
 
-use self::keeper::KeptPages;
 use self::outbox::{Leg, Outbox};
-use crate::local::LocalNode;
+pub use self::receiving::Office;
 use crate::nodes::Nodes;
 
-/// How many nodes are tried as the keeper of one page. A cut link spoils two.
-pub const KEEPERS: usize = 3;
+/// The nodes of a run, and the number of the one that a post is on, unless it is a separate aggregator's.
+type Run = (Arc<Nodes>, Option<NodeId>);
 
-/// One node's part in carrying letters.
+/// One node's part in carrying letters, or that of one task of a separate aggregator.
 pub struct Post {
     host: Host,
-    /// The node's name.
-    name: String,
     stripe: u64,
     straight_peers: usize,
-    leader: Arc<dyn LocalNode>,
-    /// The run's nodes and this one's number, once a coordinator has introduced them.
-    run: Mutex<Option<(Arc<Nodes>, NodeId)>>,
+    /// A separate aggregator has none, since it only sends.
+    office: Option<Office>,
+    /// Once a coordinator has introduced it.
+    run: Mutex<Option<Run>>,
     outbox: Outbox,
-    pages: KeptPages,
     /// The nodes to which large letters go straight. They stay the same, since each costs a link.
     partners: Mutex<BTreeSet<NodeId>>,
     detours: Mutex<Detours>,
@@ -90,21 +89,24 @@ pub fn wrong_reply(node: NodeId) -> AggregatorError {
 }
 
 impl Post {
-    pub fn new(
-        host: &Host,
-        cluster: &Cluster,
-        name: &str,
-        leader: Arc<dyn LocalNode>,
-    ) -> Arc<Self> {
+    /// The post of a leader, which opens letters in its `office`.
+    pub fn of_node(host: &Host, cluster: &Cluster, office: Office) -> Arc<Self> {
+        Self::new(host, cluster, Some(office), None)
+    }
+
+    /// The post of a separate aggregator, for letters to `nodes`.
+    pub fn outside(host: &Host, cluster: &Cluster, nodes: Arc<Nodes>) -> Arc<Self> {
+        Self::new(host, cluster, None, Some((nodes, None)))
+    }
+
+    fn new(host: &Host, cluster: &Cluster, office: Option<Office>, run: Option<Run>) -> Arc<Self> {
         Arc::new(Self {
             host: host.clone(),
-            name: name.into(),
             stripe: cluster.stripe,
             straight_peers: straight_peers(cluster),
-            leader,
-            run: Mutex::default(),
+            office,
+            run: Mutex::new(run),
             outbox: Outbox::default(),
-            pages: KeptPages::default(),
             partners: Mutex::default(),
             detours: Mutex::default(),
         })
@@ -112,13 +114,19 @@ impl Post {
 
     /// From now on letters go to `nodes`, of which this is number `own`.
     pub fn introduce(&self, nodes: Arc<Nodes>, own: NodeId) {
-        *self.run.lock() = Some((nodes, own));
+        *self.run.lock() = Some((nodes, Some(own)));
     }
 
-    fn run(&self) -> Result<(Arc<Nodes>, NodeId), AggregatorError> {
+    fn run(&self) -> Result<Run, AggregatorError> {
         // To those that have sent it letters, this node is then like one with a cut link. They go round it.
-        let cut_off = || format!("node {} has not heard from the root", self.name);
+        let cut_off = || format!("node {} has not heard from the root", self.office().name);
         self.run.lock().clone().ok_or_else(|| AggregatorError::Unreachable(NodeId(0), cut_off()))
+    }
+
+    fn office(&self) -> &Office {
+        self.office
+            .as_ref()
+            .expect("only a leader's post is sent letters, or waits to be introduced")
     }
 
     /// The most bulk in one message, and so in one letter. A rank has room for two.
@@ -154,7 +162,8 @@ impl Post {
         let mut again = Vec::new();
         for (place, ((leg, next), mail)) in routes.into_iter().zip(mail).enumerate() {
             let to = mail.letter.to;
-            exchanged += mail.bulk.len() as u64 * (u64::from(own != next) + u64::from(next != to));
+            let hops = u64::from(nodes.is_remote(next)) + u64::from(next != to);
+            exchanged += mail.bulk.len() as u64 * hops;
             let is_unreached = matches!(deliveries[place], Err(AggregatorError::Unreachable(..)));
             if is_unreached && leg == Leg::ToRelay {
                 self.with_detours(attempt, |detours| detours.straight.insert(to));
@@ -170,7 +179,14 @@ impl Post {
     }
 
     /// The first leg of the way `to` a node, and the node at the end of that leg.
-    fn route(&self, attempt: AttemptId, nodes: usize, own: NodeId, to: NodeId) -> (Leg, NodeId) {
+    fn route(
+        &self,
+        attempt: AttemptId,
+        nodes: usize,
+        own: Option<NodeId>,
+        to: NodeId,
+    ) -> (Leg, NodeId) {
+        let Some(own) = own else { return (Leg::FromOutside, to) };
         let relay = Groups::of(nodes).relay(own, to);
         if relay == own {
             return (Leg::InGroup, to);

@@ -32,6 +32,8 @@ pub enum Leg {
     Straight,
     /// To its addressee in this node's group. Nothing on that link waits for a third node's memory.
     InGroup,
+    /// From a separate aggregator to its addressee. It sends on no other leg.
+    FromOutside,
 }
 
 impl Leg {
@@ -40,19 +42,20 @@ impl Leg {
         match self {
             Self::ToRelay | Self::InGroup => 6,
             Self::Straight => 4,
+            Self::FromOutside => 16,
         }
     }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Kind {
+pub enum Kind {
     List,
     Offer,
     Bytes,
 }
 
 impl Kind {
-    fn of(content: &Content) -> Self {
+    pub fn of(content: &Content) -> Self {
         match content {
             Content::List(..) => Self::List,
             Content::Offer(_) => Self::Offer,
@@ -201,7 +204,7 @@ impl Post {
         mail: Vec<Mail>,
     ) -> Result<Vec<Delivery>, AggregatorError> {
         let (nodes, own) = self.run()?;
-        if next == own {
+        if Some(next) == own {
             return self.open(attempt, mail).await;
         }
         let (letters, mut bulk): (_, Vec<_>) =
@@ -211,6 +214,10 @@ impl Post {
         match leg {
             Leg::ToRelay => nodes.call(next, &Relay(bundle), bulk).await?.0,
             Leg::Straight | Leg::InGroup => nodes.call(next, &HandOver(bundle), bulk).await?.0,
+            // The wait counts towards a stall, so that a paused job does not keep memory from others.
+            Leg::FromOutside => {
+                nodes.watch(next, nodes.call(next, &HandOver(bundle), bulk)).await?.0
+            }
         }
     }
 }

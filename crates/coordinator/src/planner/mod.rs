@@ -143,9 +143,10 @@ impl Planner<'_> {
         let (mut cells, _) = self.cut_and_count(sketch, &image, size).await;
         if matches!(self.domains, Domains::Local | Domains::Gather)
             && self.tree.has_memory_to_scatter()
-            && let Some(plan) = scatter::plan(self.cluster, &image, &cells)
+            && scatter::suits(self.cluster, &image, &cells)
+            && let Some(passes) = self.scatter(&image, &cells, first_pass).await
         {
-            return self.scattered(plan, first_pass);
+            return passes;
         }
         if image.is_interleaved() {
             cells = gather::coarsen(self.cluster, &cells);

@@ -124,14 +124,14 @@ fn a_small_save_is_exchanged_unless_the_user_asks_for_gathering() {
 }
 
 #[test]
-fn four_thousand_nodes_that_all_interleave_are_gathered_if_they_can_scatter() {
+fn four_thousand_nodes_that_all_interleave_are_gathered() {
     let job = Job { nodes: 4096, bytes: 64 * MIB, piece: 2048, key: KEY };
     for aggregators_in_job in [true, false] {
         let cluster = Cluster { aggregators_in_job, ..cluster(10, 4096) };
         let planner = Planner { cluster: &cluster, tree: &job, domains: Domains::Gather, key: KEY };
         let sketch = Sketch::of([ByteRange::new(0, job.bytes)].into_iter(), job.bytes, MIB, 0);
         let plan = planner.save(sketch, job.bytes, Manifest::default(), None);
-        assert_eq!(gathers(&plan.now_or_never().unwrap().tasks), aggregators_in_job);
+        assert!(gathers(&plan.now_or_never().unwrap().tasks));
     }
 }
 
@@ -185,4 +185,28 @@ fn a_flat_save_copies_what_it_inherits_and_no_two_tasks_share_a_stripe() {
     assert_eq!(ranges.iter().map(|range| range.len()).sum::<u64>(), LARGE.bytes);
     assert!(ranges.len() > 1 && ranges.iter().all(|range| range.start % stripe == 0));
     assert!(plan.old.layers.is_empty());
+}
+
+#[test]
+fn cells_with_more_pieces_than_a_page_are_cut_and_counted_anew() {
+    // With this stripe a page has 2,048 pieces, and each cell has twice as many.
+    let cluster = Cluster { stripe: 4096, ..cluster(10, 4) };
+    let job = Job { nodes: 20, bytes: 4 * MIB, piece: 256, key: KEY };
+    let ranges = Vec::from_iter((0..4).map(|number| ByteRange::at(number * MIB, MIB)));
+    let census = job.count(TakeCensus { cells: ranges.clone(), key: KEY });
+    let cells = Vec::from_iter(ranges.into_iter().zip(census.cells.into_values()));
+    let whole = sheaf_core::testing::segment(0, ByteRange::at(0, job.bytes), job.bytes);
+    let image = Manifest::of([vec![sheaf_core::band::Band::whole(whole)]]);
+
+    let planner = Planner { cluster: &cluster, tree: &job, domains: Domains::Local, key: KEY };
+    let passes = planner.scatter(&image, &cells, Pass(0)).now_or_never().flatten().unwrap();
+    let mut pages = std::collections::BTreeMap::new();
+    for planned in passes.iter().flat_map(|pass| &pass.tasks) {
+        let Task::Scatter(_, _, some) = &*planned.task else { panic!("{:?}", planned.task) };
+        pages.extend(some.iter().map(|(_, page)| (page.range, u64::from(page.pieces))));
+    }
+    assert_eq!(pages.keys().map(|range| range.len()).sum::<u64>(), job.bytes);
+    for (range, pieces) in pages {
+        assert!((range.len() / job.piece..=2048).contains(&pieces), "{pieces} in {range}");
+    }
 }

@@ -32,6 +32,10 @@ pub struct MemoryPlan {
     pub packets: usize,
     /// In a leader, the letters that it relays.
     pub relayed: usize,
+    /// In a leader, the answers to other nodes' letters, until they have been sent.
+    pub answers: usize,
+    /// How much of `parcels` may hold the pages that a leader keeps. The rest takes the bytes that arrive.
+    pub pages: usize,
     /// Whether other plans share its limit. It then keeps nothing between calls, and so has no slots.
     pub is_shared: bool,
 }
@@ -61,6 +65,7 @@ impl MemoryPlan {
         let of_128 = if cluster.width() > Cluster::NARROW_WIDTH { 94 } else { 76 };
         let windows = (for_bytes * of_128 / 128).max(32);
         let listings = all.saturating_sub(WAITING + tasks * INDEXES + for_bytes);
+        let parcels = (all / 4).max(Cluster::MAX_WIDTH);
         let bytes = |stripes: usize| stripes * cluster.stripe as usize;
         Self {
             // A task is no smaller where stripes are tiny.
@@ -70,9 +75,11 @@ impl MemoryPlan {
             windows: bytes(windows),
             transit: bytes(for_bytes - windows),
             listings: bytes(listings),
-            parcels: bytes((all / 4).max(Cluster::MAX_WIDTH)),
+            parcels: bytes(parcels),
             packets: bytes((all / 24).max(4)),
             relayed: bytes(all / 12),
+            answers: bytes(all / 24),
+            pages: bytes(parcels / 2),
             is_shared: false,
         }
     }
@@ -133,7 +140,7 @@ mod tests {
     fn a_node_leaves_a_quarter_of_its_limit_as_slack() {
         for cluster in narrow_and_wide() {
             let plan = MemoryPlan::of_node(false, &cluster);
-            let of_leader = plan.buffers_of_leader(false) + plan.relayed;
+            let of_leader = plan.buffers_of_leader(false) + plan.relayed + plan.answers;
             assert!(of_leader <= 128 * MB * 3 / 4);
             assert!(of_leader + of_aggregator(plan) <= (128 + 256) * MB * 3 / 4);
             let shared = MemoryPlan::of_node(true, &cluster);

@@ -10,6 +10,7 @@ use super::job::Listing;
 use super::share::NotMoved;
 use crate::codec::at_most;
 use crate::extents::Extents;
+use crate::scatter::Page;
 use crate::{AttemptId, ByteRange, NodeId, Rank, requests};
 
 /// The most letters in one message.
@@ -69,7 +70,7 @@ impl Content {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Offer {
     /// The page.
-    pub page: ByteRange,
+    pub page: Page,
     /// The bytes.
     pub extents: Extents,
     /// How many wants of the first extent have been given in earlier replies.

@@ -27,8 +27,6 @@ const MAX_CELLS: u64 = 1 << 14;
 /// The most nodes that may interleave in a band. A task that compacts a range of it, or reads a little,
 /// is sent a segment of each in one message.
 const MAX_INTERLEAVED: usize = 4096;
-/// The most with separate aggregators. They cannot scatter, so each opens an index for every node.
-const MAX_INTERLEAVED_WITHOUT_SCATTERING: usize = 1024;
 /// A restart mirrors the save only if that reads at most one byte in this many in vain.
 const MAX_WASTE: u64 = 4;
 /// Each node's task in a band lists all that updates have done there. A restart mirrors the save
@@ -80,7 +78,7 @@ pub fn gather(
     let least = (total / aggregators / 2).clamp(1, LEAST_GROUPS * cluster.group_bytes());
     let share = (total / (aggregators * CELLS_PER_NODE).min(MAX_CELLS)).max(least);
     let bands = join(cells, |band| band.bytes >= share * band.nodes.iter().count() as u64);
-    are_readable(cluster, &bands).then(|| by_node(&bands, holdings))?
+    are_readable(&bands).then(|| by_node(&bands, holdings))?
 }
 
 /// As [`gather`], if ranks should write [strands](crate::strands). There is one band, since a rank has files
@@ -93,15 +91,11 @@ pub fn in_strands(
 ) -> Option<Vec<NodeCell>> {
     let is_suited = domains == Domains::Local && crate::strands::suit(cluster, holdings);
     let bands = is_suited.then(|| join(cells, |_| false))?;
-    are_readable(cluster, &bands).then(|| by_node(&bands, holdings))?
+    are_readable(&bands).then(|| by_node(&bands, holdings))?
 }
 
-fn are_readable(cluster: &Cluster, bands: &[(ByteRange, CellStats)]) -> bool {
-    let most = match cluster.aggregators_in_job {
-        true => MAX_INTERLEAVED,
-        false => MAX_INTERLEAVED_WITHOUT_SCATTERING,
-    };
-    bands.iter().all(|(_, band)| band.nodes.iter().nth(most).is_none())
+fn are_readable(bands: &[(ByteRange, CellStats)]) -> bool {
+    bands.iter().all(|(_, band)| band.nodes.iter().nth(MAX_INTERLEAVED).is_none())
 }
 
 /// The ranges in which to look for overlaps between nodes, about one for each aggregator. If the save is

@@ -18,6 +18,6 @@ mod tests;
 mod wants;
 
 pub use groups::{Groups, straight_peers};
-pub use pages::Pages;
-pub use passes::{Painting, ScatterPlan, plan};
-pub use wants::PageWants;
+pub use pages::{KEEPERS, Page, Pages, most_pieces};
+pub use passes::{Painting, ScatterPlan, parts_of_crowded, plan, suits};
+pub use wants::{PIECE_BYTES, PageMerge, PageWants};

@@ -5,14 +5,34 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ByteRange;
+use super::PIECE_BYTES;
 use crate::codec::Malformed;
+use crate::memory::MemoryPlan;
+use crate::{ByteRange, Cluster};
+
+/// How many nodes are tried as the keeper of one page, and so how many pages one node may have to keep.
+/// A cut link spoils two.
+pub const KEEPERS: usize = 3;
+
+/// The most pieces that a page may have.
+pub fn most_pieces(cluster: &Cluster) -> u64 {
+    (MemoryPlan::of_node(false, cluster).pages / KEEPERS / PIECE_BYTES) as u64
+}
+
+/// One page.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    /// Where it is in the file.
+    pub range: ByteRange,
+    /// All ranks together have at most so many pieces there.
+    pub pieces: u32,
+}
 
 /// Consecutive pages, in file order. Every cut shares one list in memory, and is sent without the rest.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(try_from = "SentPages", into = "SentPages")]
 pub struct Pages {
-    list: Arc<[ByteRange]>,
+    list: Arc<[Page]>,
     /// The number of the first page in `list`.
     first: u32,
     /// Which of the list these are.
@@ -21,29 +41,29 @@ pub struct Pages {
 
 /// The number of the first page, and the pages.
 #[derive(Serialize, Deserialize)]
-struct SentPages(u32, Vec<ByteRange>);
+struct SentPages(u32, Vec<Page>);
 
 impl Pages {
-    pub(super) fn new(list: Vec<ByteRange>) -> Self {
+    pub(super) fn new(list: Vec<Page>) -> Self {
         Self { first: 0, part: 0..list.len(), list: list.into() }
     }
 
     /// Those that meet `range`.
     pub fn meeting(&self, range: ByteRange) -> Self {
         let own = &self.list[self.part.clone()];
-        let start = own.partition_point(|page| page.end <= range.start);
-        let end = own.partition_point(|page| page.start < range.end).max(start);
+        let start = own.partition_point(|page| page.range.end <= range.start);
+        let end = own.partition_point(|page| page.range.start < range.end).max(start);
         Self { part: self.part.start + start..self.part.start + end, ..self.clone() }
     }
 
     /// Each page with its number.
-    pub fn iter(&self) -> impl Iterator<Item = (u32, ByteRange)> + '_ {
+    pub fn iter(&self) -> impl Iterator<Item = (u32, Page)> + '_ {
         self.part.clone().map(|index| (self.first.wrapping_add(index as u32), self.list[index]))
     }
 
     /// From the start of the first to the end of the last.
     pub fn hull(&self) -> ByteRange {
-        self.iter().map(|(_, page)| page).reduce(ByteRange::cover).unwrap_or_default()
+        self.iter().map(|(_, page)| page.range).reduce(ByteRange::cover).unwrap_or_default()
     }
 }
 
@@ -57,7 +77,7 @@ impl TryFrom<SentPages> for Pages {
     type Error = Malformed;
 
     fn try_from(SentPages(first, list): SentPages) -> Result<Self, Malformed> {
-        let is_sorted = list.is_sorted_by(|a, b| a.end <= b.start);
+        let is_sorted = list.is_sorted_by(|a, b| a.range.end <= b.range.start);
         is_sorted.then(|| Self { first, ..Self::new(list) }).ok_or(Malformed("list of pages"))
     }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Pages, straight_peers};
+use super::{Page, Pages, most_pieces, straight_peers};
 use crate::band::{Band, Member, bands_within};
 use crate::image::Manifest;
 use crate::plan::CellStats;
@@ -15,12 +15,15 @@ use crate::{ByteRange, Cluster};
 /// Reading by ranges fetches less than a block of checksums from each segment, if there are this many
 /// times more at one offset than a node has straight peers.
 const SEGMENTS_PER_PEER: u64 = 8;
-/// A page has at most one piece for every so many bytes of a stripe, and then takes 13 MB.
-const STRIPE_PER_PIECE_AT_MOST: u64 = 2;
-/// And at least one for every so many, since each page costs every node a letter or two.
+/// A page has at least one piece for every so many bytes of a stripe, since each page costs every node a
+/// letter or two.
 const STRIPE_PER_PIECE_AT_LEAST: u64 = 64;
-/// Tasks for each node in a large pass. More balance better, and less is lost with each.
-const TASKS_PER_NODE: u64 = 4;
+/// A cell is not cut into pages if so many of its pieces fit in a stripe. They cost more than their bytes do.
+const TINY_PIECES_IN_STRIPE: u64 = 4096;
+/// The most parts into which cells are cut at once, which bounds the coordinator's memory.
+const MAX_PARTS: u64 = 1 << 17;
+/// Tasks for each aggregator in a large pass. More balance better, and less is lost with each.
+const TASKS_PER_AGGREGATOR: u64 = 4;
 /// No segment is cut into parts of fewer groups than this.
 const LEAST_GROUPS: u64 = 4;
 /// The most segments in a task, so that it fits in a message.
@@ -51,29 +54,51 @@ pub struct Painting {
     pub bytes: Option<u64>,
 }
 
-/// The plan for reading the `cells` of `image`. There is none if they had better be read by ranges.
+/// Whether the `cells` of `image` had better be scattered than read by ranges.
+pub fn suits(cluster: &Cluster, image: &Manifest, cells: &[(ByteRange, CellStats)]) -> bool {
+    let wanted: u64 = cells.iter().map(|(_, stats)| stats.bytes).sum();
+    let repeated = |band: &Band| band.ranges().len().saturating_sub(1) * band.members().count();
+    wanted > cluster.group_bytes()
+        && image.layers.len() <= MAX_LAYERS
+        && is_finely_interleaved(cluster, image)
+        && image.bands().map(repeated).sum::<usize>() <= MAX_REPEATED
+}
+
+/// Takes out those `cells` that have more pieces than a page may, and gives their parts, to be counted
+/// anew. If that is of no use, it leaves the cells and gives nothing.
+pub fn parts_of_crowded(
+    cluster: &Cluster,
+    cells: &mut Vec<(ByteRange, CellStats)>,
+) -> Vec<ByteRange> {
+    let most = most_pieces(cluster);
+    // The parts have room to spare, since pieces are seldom spread quite evenly.
+    let count_of = |stats: &CellStats| stats.pieces.div_ceil(most - most / 8);
+    let is_tiny =
+        |stats: &CellStats| stats.bytes / stats.pieces < cluster.stripe / TINY_PIECES_IN_STRIPE;
+    let crowded = cells.iter().map(|(_, stats)| stats).filter(|stats| stats.pieces > most);
+    if crowded.clone().any(is_tiny) || crowded.map(count_of).sum::<u64>() > MAX_PARTS {
+        return Vec::new();
+    }
+    let crowded = cells.extract_if(.., |(_, stats)| stats.pieces > most);
+    let parts = crowded.flat_map(|(range, stats)| equal_parts(range, count_of(&stats)));
+    parts.filter(|part| !part.is_empty()).collect()
+}
+
+/// The plan for scattering the `cells` of `image` to at least so many `nodes`. There is none if a cell has
+/// more pieces than a page may.
 pub fn plan(
     cluster: &Cluster,
+    nodes: usize,
     image: &Manifest,
     cells: &[(ByteRange, CellStats)],
 ) -> Option<ScatterPlan> {
-    let wanted: u64 = cells.iter().map(|(_, stats)| stats.bytes).sum();
-    let repeated = |band: &Band| band.ranges().len().saturating_sub(1) * band.members().count();
-    let is_suited = cluster.aggregators_in_job
-        && wanted > cluster.group_bytes()
-        && image.layers.len() <= MAX_LAYERS
-        && is_finely_interleaved(cluster, image)
-        && image.bands().map(repeated).sum::<usize>() <= MAX_REPEATED;
-    if !is_suited {
-        return None;
-    }
-    let pages = paginate(cluster, cells)?;
+    let pages = paginate(cluster, nodes, cells)?;
     let oldest = image.layers.last()?;
     let needs_clearing = !is_dense(oldest, pages.first()?.range.cover(pages.last()?.range));
     let mut paintings = Vec::new();
     // A node has memory for few pages, so all layers are read within some before the next are merged.
-    for round in pages.chunks(cluster.aggregators.len().max(1)) {
-        let pages = Pages::new(round.iter().map(|page| page.range).collect());
+    for round in pages.chunks(nodes.max(1)) {
+        let pages = Pages::new(round.iter().map(Counted::page).collect());
         let mut bytes = (!needs_clearing).then(|| round.iter().map(|page| page.bytes).sum());
         for layer in image.layers.iter().rev() {
             let tasks = share_out(cluster, layer, &pages);
@@ -107,22 +132,32 @@ fn is_dense(layer: &[Band], range: ByteRange) -> bool {
     range.without(&full).next().is_none()
 }
 
-struct Page {
+struct Counted {
     range: ByteRange,
     bytes: u64,
     pieces: u64,
 }
 
+impl Counted {
+    fn page(&self) -> Page {
+        Page { range: self.range, pieces: self.pieces as u32 }
+    }
+}
+
 /// Joins `cells` into pages, unless one has more pieces than a page may.
-fn paginate(cluster: &Cluster, cells: &[(ByteRange, CellStats)]) -> Option<Vec<Page>> {
-    let most = cluster.stripe / STRIPE_PER_PIECE_AT_MOST;
+fn paginate(
+    cluster: &Cluster,
+    nodes: usize,
+    cells: &[(ByteRange, CellStats)],
+) -> Option<Vec<Counted>> {
+    let most = most_pieces(cluster);
     let total: u64 = cells.iter().map(|(_, stats)| stats.pieces).sum();
-    let share = total.div_ceil(cluster.aggregators.len().max(1) as u64);
+    let share = total.div_ceil(nodes.max(1) as u64);
     let enough = share.max(cluster.stripe / STRIPE_PER_PIECE_AT_LEAST);
-    let mut pages = Vec::<Page>::new();
+    let mut pages = Vec::<Counted>::new();
     for &(range, CellStats { bytes, pieces, .. }) in cells.iter().filter(|(_, it)| it.bytes > 0) {
         // A page spans no cell in which nothing is read, so no index is opened for such a cell.
-        let has_room = |page: &&mut Page| {
+        let has_room = |page: &&mut Counted| {
             page.range.end == range.start && page.pieces < enough && page.pieces + pieces <= most
         };
         match pages.last_mut().filter(has_room) {
@@ -132,7 +167,7 @@ fn paginate(cluster: &Cluster, cells: &[(ByteRange, CellStats)]) -> Option<Vec<P
                 page.pieces += pieces;
             }
             None if pieces > most => return None,
-            None => pages.push(Page { range, bytes, pieces }),
+            None => pages.push(Counted { range, bytes, pieces }),
         }
     }
     Some(pages)
@@ -144,9 +179,9 @@ fn share_out(cluster: &Cluster, layer: &[Band], pages: &Pages) -> Vec<Band> {
     let bands: Vec<_> =
         bands_within(layer, pages.hull()).filter_map(|band| band.select(is_needed)).collect();
     let total: u64 = bands.iter().map(Band::estimated_bytes).sum();
-    let node_share = total / cluster.aggregators.len().max(1) as u64;
-    let longest = node_share.max(LEAST_GROUPS * cluster.group_bytes());
-    let bundles = bands.iter().flat_map(|band| bundle(band, node_share / TASKS_PER_NODE));
+    let share = total / cluster.aggregators.len().max(1) as u64;
+    let longest = share.max(LEAST_GROUPS * cluster.group_bytes());
+    let bundles = bands.iter().flat_map(|band| bundle(band, share / TASKS_PER_AGGREGATOR));
     bundles.flat_map(|band| split(&band, longest)).collect()
 }
 
@@ -173,8 +208,11 @@ fn bundle(band: &Band, enough: u64) -> Vec<Band> {
 
 /// Cuts `band` by ranges if it has several times `longest` bytes, as when few nodes saved what many read.
 fn split(band: &Band, longest: u64) -> Vec<Band> {
-    let hull = band.hull();
     let count = (band.estimated_bytes() / longest).max(1);
-    let cut = |index| hull.start + scale(hull.len(), index, count);
-    (0..count).filter_map(|index| band.cut_to(ByteRange::new(cut(index), cut(index + 1)))).collect()
+    equal_parts(band.hull(), count).filter_map(|part| band.cut_to(part)).collect()
+}
+
+fn equal_parts(range: ByteRange, count: u64) -> impl Iterator<Item = ByteRange> {
+    let cut = move |index| range.start + scale(range.len(), index, count);
+    (0..count).map(move |index| ByteRange::new(cut(index), cut(index + 1)))
 }

@@ -49,7 +49,11 @@ proptest! {
             let ranks = vec![(want.rank, Extents::from_iter([want.range]))];
             (want.node, Listing { until: 500, ranks })
         };
-        let page = PageWants::of(&Vec::from_iter(pieces.iter().map(listed)));
+        let mut merge = PageMerge::new(vec![0xa5; pieces.len() * PIECE_BYTES]);
+        for (node, listing) in pieces.iter().map(listed) {
+            merge.add(node, &listing).unwrap();
+        }
+        let page = merge.finish();
         let extents: Extents = offered.iter().map(|slot| ByteRange::at(slot * 10, 7)).collect();
         let mut expected = Vec::new();
         for piece in &pieces {
@@ -57,7 +61,7 @@ proptest! {
         }
 
         let mut found = Vec::new();
-        let mut next = Some(Offer { page: ByteRange::ALL, extents, skip: 0, limit });
+        let mut next = Some(Offer { page: Page { range: ByteRange::ALL, pieces: 40 }, extents, skip: 0, limit });
         while let Some(offer) = next {
             let answer = page.answer(&offer);
             prop_assert!(answer.wants.len() <= limit as usize);
@@ -68,6 +72,19 @@ proptest! {
         expected.sort_unstable();
         prop_assert_eq!(found, expected);
     }
+}
+
+#[test]
+fn a_page_holds_what_was_counted_however_listings_cut_it_and_no_more() {
+    let listing = |start, until| {
+        let extents = Extents::from_iter([ByteRange::new(start, until)]);
+        Listing { until, ranks: vec![(Rank(0), extents.clone()), (Rank(1), extents)] }
+    };
+    let mut merge = PageMerge::new(vec![0; 2 * PIECE_BYTES]);
+    for start in [0, 10, 20] {
+        merge.add(NodeId(0), &listing(start, start + 10)).unwrap();
+    }
+    assert!(merge.add(NodeId(0), &listing(31, 40)).is_err());
 }
 
 fn job(nodes: u16) -> Cluster {
@@ -93,7 +110,8 @@ fn cells(numbers: std::ops::Range<u64>, pieces: u64) -> Vec<(ByteRange, CellStat
 #[test]
 fn each_segment_is_in_one_task_whole() {
     let band = gathered(1024);
-    let plan = plan(&job(768), &Manifest::of([vec![band.clone()]]), &cells(0..256, 800)).unwrap();
+    let plan =
+        plan(&job(768), 768, &Manifest::of([vec![band.clone()]]), &cells(0..256, 800)).unwrap();
     let [painting] = &plan.paintings[..] else { panic!("{plan:?}") };
     assert!(!plan.needs_clearing);
     assert_eq!(painting.bytes, Some(2048 * MIB));
@@ -107,8 +125,10 @@ fn each_segment_is_in_one_task_whole() {
 
 #[test]
 fn few_writers_little_data_and_tiny_pieces_are_read_by_ranges() {
-    let is_scattered = |writers, cells: Vec<_>| {
-        plan(&job(16), &Manifest::of([vec![gathered(writers)]]), &cells).is_some()
+    let is_scattered = |writers, mut cells: Vec<_>| {
+        let image = Manifest::of([vec![gathered(writers)]]);
+        assert_eq!(parts_of_crowded(&job(16), &mut cells), []);
+        suits(&job(16), &image, &cells) && plan(&job(16), 16, &image, &cells).is_some()
     };
     assert!(is_scattered(20, cells(0..4, 800)));
     assert!(!is_scattered(16, cells(0..4, 800)));
@@ -121,7 +141,7 @@ fn many_writers_that_do_not_interleave_are_read_by_ranges() {
     let side_by_side = gathered(32).map_segments(|it| {
         segment(it.id.serial, ByteRange::at(u64::from(it.id.serial) * 2 * MIB, 2 * MIB), 2 * MIB)
     });
-    assert!(plan(&job(16), &Manifest::of([vec![side_by_side]]), &cells(0..8, 800)).is_none());
+    assert!(!suits(&job(16), &Manifest::of([vec![side_by_side]]), &cells(0..8, 800)));
 }
 
 #[test]
@@ -129,7 +149,7 @@ fn layers_are_painted_oldest_first_in_each_round_of_pages_and_over_zeros_if_ther
     let hole = ByteRange::at(MIB, 60 * MIB);
     let update = Band::whole(segment(99, hole, MIB));
     let image = Manifest::of([vec![update], vec![gathered(32).without(&[hole]).unwrap()]]);
-    let plan = plan(&job(4), &image, &cells(0..8, 400_000)).unwrap();
+    let plan = plan(&job(4), 4, &image, &cells(0..8, 400_000)).unwrap();
     assert!(plan.needs_clearing);
     let outline =
         |it: &Painting| (it.pages.hull().start / MIB, it.tasks[0].is_gathered(), it.bytes);

@@ -3,46 +3,130 @@
 //! Ranks may ask for the same bytes, and one may ask for all. So the pieces are kept apart by the power of
 //! two of their length. Within such a class, those that meet a range start near it or in it.
 //!
-//! Answers depend only on the set of pieces, so an offer can be resumed at another keeper.
+//! Answers depend only on the listings and their order, so an offer can be resumed at another keeper.
+//!
+//! The census has counted a page's pieces, so its memory is given before the first is listed, and never grows.
 
 use std::collections::BTreeMap;
+use std::ops::{DerefMut, Range};
 
+use crate::codec::Malformed;
 use crate::message::job::Listing;
 use crate::message::post::{MAX_REPLY_PIECES, Offer, Want, Wanted};
-use crate::{ByteRange, NodeId};
+use crate::{ByteRange, NodeId, Rank};
 
-/// The pieces that all ranks have in one page.
-#[derive(Debug, Default)]
-pub struct PageWants {
-    /// By a length that none of them exceeds.
-    classes: BTreeMap<u64, Vec<Want>>,
+/// The memory that a page takes for each of its pieces.
+pub const PIECE_BYTES: usize = 16;
+/// The rest of a word is for the length, which may be 17 TB.
+const HOLDER_BITS: u32 = 20;
+
+type Packed = [u8; PIECE_BYTES];
+
+/// A piece, and its rank's place in the page's list of holders.
+#[derive(Clone, Copy)]
+struct Held {
+    range: ByteRange,
+    holder: usize,
 }
 
-impl PageWants {
-    /// The most memory that merging `listings` takes.
-    pub fn footprint(listings: &[(NodeId, Listing)]) -> usize {
-        let lists = listings.iter().flat_map(|(_, listing)| &listing.ranks);
-        2 * size_of::<Want>() * lists.map(|(_, extents)| extents.count()).sum::<usize>()
+impl Held {
+    fn pack(self) -> Option<Packed> {
+        let length = self.range.len().checked_mul(1 << HOLDER_BITS)?;
+        let packed = u128::from(self.range.start) << 64 | u128::from(length | self.holder as u64);
+        (self.holder < 1 << HOLDER_BITS).then_some(packed.to_ne_bytes())
     }
 
-    /// Merges what the nodes have listed.
-    pub fn of(listings: &[(NodeId, Listing)]) -> Self {
-        let mut classes = BTreeMap::<_, Vec<_>>::new();
-        for (node, listing) in listings {
-            for (rank, extents) in &listing.ranks {
-                for range in extents.iter() {
-                    let class = classes.entry(range.len().next_power_of_two()).or_default();
-                    class.push(Want { range, node: *node, rank: *rank });
-                }
+    fn unpack(packed: &Packed) -> Self {
+        let packed = u128::from_ne_bytes(*packed);
+        let start = (packed >> 64) as u64;
+        let range = ByteRange::at(start, packed as u64 >> HOLDER_BITS);
+        Self { range, holder: packed as usize % (1 << HOLDER_BITS) }
+    }
+}
+
+/// A length that the piece does not exceed.
+fn class_of(packed: &Packed) -> u64 {
+    Held::unpack(packed).range.len().next_power_of_two()
+}
+
+/// A page whose pieces are being listed.
+pub struct PageMerge<M> {
+    memory: M,
+    count: usize,
+    holders: Vec<(NodeId, Rank)>,
+    /// The place of each holder's last piece.
+    last_pieces: BTreeMap<(NodeId, Rank), usize>,
+}
+
+impl<M: DerefMut<Target = [u8]>> PageMerge<M> {
+    /// A page in `memory`, which has [`PIECE_BYTES`] for each piece.
+    pub fn new(memory: M) -> Self {
+        Self { memory, count: 0, holders: Vec::new(), last_pieces: BTreeMap::new() }
+    }
+
+    /// Adds the next listing of `node`.
+    ///
+    /// # Errors
+    /// If the page has no room for it.
+    pub fn add(&mut self, node: NodeId, listing: &Listing) -> Result<(), Malformed> {
+        for (rank, extents) in &listing.ranks {
+            let mut last = self.last_pieces.remove(&(node, *rank));
+            for range in extents.iter() {
+                let place = self.push((node, *rank), last, range);
+                last = Some(place.ok_or(Malformed("list with more pieces than were counted"))?);
             }
+            self.last_pieces.extend(last.map(|place| ((node, *rank), place)));
         }
-        for class in classes.values_mut() {
-            class.sort_unstable();
-            class.shrink_to_fit();
-        }
-        Self { classes }
+        Ok(())
     }
 
+    /// Stores `range`, which follows the piece at `last` in its holder's list, and says where.
+    fn push(
+        &mut self,
+        holder: (NodeId, Rank),
+        last: Option<usize>,
+        range: ByteRange,
+    ) -> Option<usize> {
+        let pieces = self.memory.as_chunks_mut().0;
+        let (place, held) = match last.map(|place| (place, Held::unpack(&pieces[place]))) {
+            // A listing may cut a piece. Unless its parts are joined, they would exceed the count.
+            Some((place, before)) if before.range.end == range.start => {
+                (place, Held { range: before.range.cover(range), ..before })
+            }
+            Some((_, before)) => (self.count, Held { range, ..before }),
+            None => {
+                self.holders.push(holder);
+                (self.count, Held { range, holder: self.holders.len() - 1 })
+            }
+        };
+        *pieces.get_mut(place)? = held.pack()?;
+        self.count = self.count.max(place + 1);
+        Some(place)
+    }
+
+    /// The page, once every node has been listed to its end.
+    pub fn finish(mut self) -> PageWants<M> {
+        let pieces = &mut self.memory.as_chunks_mut().0[..self.count];
+        pieces.sort_unstable_by_key(|piece| (class_of(piece), u128::from_ne_bytes(*piece)));
+        let mut classes = Vec::new();
+        let mut start = 0;
+        for class in pieces.chunk_by(|a, b| class_of(a) == class_of(b)) {
+            classes.push((class_of(&class[0]), start..start + class.len()));
+            start += class.len();
+        }
+        PageWants { memory: self.memory, holders: self.holders, classes }
+    }
+}
+
+/// The pieces that all ranks have in one page.
+pub struct PageWants<M> {
+    memory: M,
+    holders: Vec<(NodeId, Rank)>,
+    /// A length that no piece of the class exceeds, and the places of its pieces.
+    classes: Vec<(u64, Range<usize>)>,
+}
+
+impl<M: DerefMut<Target = [u8]>> PageWants<M> {
     /// Who wants the bytes of `offer`.
     pub fn answer(&self, offer: &Offer) -> Wanted {
         let limit = offer.limit.clamp(1, MAX_REPLY_PIECES) as usize;
@@ -63,10 +147,14 @@ impl PageWants {
 
     /// The pieces that meet `range`, cut to it.
     fn within(&self, range: ByteRange) -> impl Iterator<Item = Want> + '_ {
-        self.classes.iter().flat_map(move |(longest, class)| {
-            let first = class.partition_point(|want| want.range.start + longest <= range.start);
-            let near = class[first..].iter().take_while(move |want| want.range.start < range.end);
-            near.filter_map(move |want| Some(Want { range: want.range.intersect(range)?, ..*want }))
+        self.classes.iter().flat_map(move |(longest, places)| {
+            let class = &self.memory.as_chunks().0[places.clone()];
+            let is_before = |piece: &_| Held::unpack(piece).range.start + longest <= range.start;
+            let rest = class[class.partition_point(is_before)..].iter().map(Held::unpack);
+            rest.take_while(move |held| held.range.start < range.end).filter_map(move |held| {
+                let (node, rank) = self.holders[held.holder];
+                Some(Want { range: held.range.intersect(range)?, node, rank })
+            })
         })
     }
 }
@@ -74,7 +162,7 @@ impl PageWants {
 impl Offer {
     /// What is left to ask after an answer that ended with this `resume`.
     pub fn resumed(&self, (start, skip): (u64, u32)) -> Self {
-        let extents = self.extents.within(ByteRange::new(start, self.page.end)).collect();
+        let extents = self.extents.within(ByteRange::new(start, self.page.range.end)).collect();
         Self { extents, skip, ..*self }
     }
 }

@@ -42,6 +42,7 @@ impl Leader {
             self.node.clone(),
             self.clone(),
             plan,
+            self.memory.parcels.clone(),
         );
         Router::new(self.clone())
             .on(async |leader, asked: Incoming<List>| leader.list(asked.request).await)
