@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sheaf_core::plan::{Grant, Schedule};
-use sheaf_core::{Cluster, Epoch};
+use sheaf_core::{Cluster, Epoch, NodeId};
 
 use crate::job::Job;
 use crate::root::{Neighbourhood, Plan};
@@ -22,14 +22,20 @@ const ROUNDS: usize = 2;
 #[derive(Clone, Copy, clap::Args)]
 pub struct Speeds {
     /// MB/s at which a node that does nothing else serves its ranks' bytes
-    #[arg(long, default_value_t = 295.0)]
-    serve: f64,
+    #[arg(long, default_value_t = 200.0)]
+    pub serve: f64,
     /// MB/s at which a node that does nothing else pulls, assembles and writes
-    #[arg(long, default_value_t = 430.0)]
-    aggregate: f64,
+    #[arg(long, default_value_t = 292.0)]
+    pub aggregate: f64,
+    /// MB/s at which an aggregator in the job writes its own node's bytes
+    #[arg(long, default_value_t = 270.0)]
+    pub own: f64,
+    /// MB/s at which a node that does nothing else passes bytes on
+    #[arg(long, default_value_t = 450.0)]
+    pub relay: f64,
     /// MB/s that a server takes: the lesser of its link and its disk
-    #[arg(long, default_value_t = 410.0)]
-    server: f64,
+    #[arg(long, default_value_t = 180.0)]
+    pub server: f64,
 }
 
 pub struct Flow<'a> {
@@ -90,7 +96,12 @@ impl Flow<'_> {
         let storing = servers.map(|(server, share)| {
             (job.nodes + u32::from(server.0), share * self.redundancy() / speeds.server)
         });
-        let costs = serving.chain(storing).chain([(home, 1.0 / speeds.aggregate)]);
+        let is_own = self.cluster.aggregators_in_job && stats.sole_holder() == Some(NodeId(home));
+        let on_nodes = match is_own {
+            true => vec![(home, 1.0 / speeds.own)],
+            false => serving.chain([(home, 1.0 / speeds.aggregate)]).collect(),
+        };
+        let costs = on_nodes.into_iter().chain(storing);
         let costs = costs.map(|(resource, cost)| (resource, cost as f32)).collect();
         Stream { grant, megabytes_left: stats.bytes as f64 / 1e6, rate: 0.0, costs }
     }

@@ -28,7 +28,7 @@ pub struct Job {
     /// Compute nodes
     #[arg(long, default_value_t = 512)]
     pub nodes: u32,
-    /// Aggregators, which are spread evenly over the nodes
+    /// Aggregators, which are spread evenly over the nodes. One for each node is in the job
     #[arg(long, default_value_t = 256)]
     pub aggregators: u16,
     /// Storage servers, each on a machine of its own
@@ -75,6 +75,7 @@ impl Job {
         Cluster {
             servers: (0..self.servers).map(server).collect(),
             aggregators: (0..self.aggregators).map(aggregator).collect(),
+            aggregators_in_job: u32::from(self.aggregators) == self.nodes,
             ..Cluster::default()
         }
     }

@@ -7,7 +7,9 @@
 //! - [`root`]: the coordinator's plan and manifest.
 //! - [`walk`]: an aggregator's way through a sample of the cells.
 //! - [`flow`]: the schedule, over nodes and servers of limited speed.
+//! - [`even`]: a save and a restart with the worst interleaving, for which no piece is made.
 
+mod even;
 mod flow;
 mod job;
 mod root;
@@ -18,6 +20,7 @@ use clap::Parser;
 use sheaf_core::plan::{self, NodeSet};
 use sheaf_core::{Cluster, image::Manifest};
 
+use crate::even::{Even, Projection};
 use crate::flow::{Flow, Speeds};
 use crate::job::Job;
 use crate::root::Plan;
@@ -33,6 +36,9 @@ struct Args {
     job: Job,
     #[command(flatten)]
     speeds: Speeds,
+    /// Make no pieces. Project a save and a restart on another grid, if all nodes take pieces of this size in turn
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    piece_bytes: Option<u64>,
 }
 
 /// All that was found out.
@@ -124,10 +130,30 @@ impl Findings {
     }
 }
 
+fn print_projection(projection: &Projection) {
+    let save = if projection.is_gathered { "gathered" } else { "exchanged" };
+    let restart = if projection.scattered.is_some() { "scattered" } else { "by ranges" };
+    println!("{:32}{save}, {:.1} s", "save", projection.save_seconds);
+    println!("{:32}{restart}, {:.1} s", "restart on another grid", projection.restart_seconds);
+    let Some(scattered) = &projection.scattered else { return };
+    let rows = [
+        ("rounds", scattered.rounds.to_string()),
+        ("pages", scattered.pages.to_string()),
+        ("largest page", ByteSize(scattered.largest_page as u64).display().si().to_string()),
+        ("tasks", scattered.tasks.to_string()),
+        ("reads of each index", format!("{:.1}", scattered.opens)),
+        ("a node's row and group", scattered.peers.to_string()),
+    ];
+    rows.iter().for_each(|(name, value)| println!("{name:32}{value}"));
+}
+
 fn main() {
-    let Args { job, speeds } = Args::parse();
+    let Args { job, speeds, piece_bytes } = Args::parse();
     println!("SIMULATED: {}", std::env::args().skip(1).collect::<Vec<_>>().join(" "));
-    simulate(job, speeds).print();
+    match piece_bytes {
+        Some(piece) => print_projection(&Even { job: &job, speeds, piece }.project()),
+        None => simulate(job, speeds).print(),
+    }
 }
 
 #[cfg(test)]
@@ -135,8 +161,18 @@ mod tests {
     use super::*;
 
     fn findings(options: &str) -> Findings {
-        let Args { job, speeds } = Args::parse_from(options.split(' '));
+        let Args { job, speeds, .. } = Args::parse_from(options.split(' '));
         simulate(job, speeds)
+    }
+
+    #[test]
+    fn sixteen_terabytes_in_pieces_of_a_kilobyte_are_scattered_in_pages_that_fit() {
+        let options = "scale --ranks 16384 --nodes 2048 --aggregators 2048 --bytes 16TB";
+        let Args { job, speeds, .. } = Args::parse_from(options.split(' '));
+        let scattered = Even { job: &job, speeds, piece: 1000 }.project().scattered.unwrap();
+        assert!(scattered.largest_page <= 8 << 20);
+        assert!(scattered.pages * scattered.largest_page >= 16_000_000_000 * 16);
+        assert!(scattered.peers <= 2 * 46);
     }
 
     #[test]

@@ -154,7 +154,7 @@ impl Job {
 }
 
 /// What the aggregator with this `neighbourhood` makes of cell `number`.
-fn segments(
+pub fn segments(
     cluster: &Cluster,
     number: usize,
     cell: ByteRange,
