@@ -211,13 +211,14 @@ impl Post {
             mail.into_iter().map(|it| (it.letter, it.bulk)).unzip();
         bulk.retain(|bytes| !bytes.is_empty());
         let bundle = Bundle { attempt, letters };
-        match leg {
+        let reply = match leg {
             Leg::ToRelay => nodes.call(next, &Relay(bundle), bulk).await?.0,
             Leg::Straight | Leg::InGroup => nodes.call(next, &HandOver(bundle), bulk).await?.0,
             // The wait counts towards a stall, so that a paused job does not keep memory from others.
             Leg::FromOutside => {
                 nodes.watch(next, nodes.call(next, &HandOver(bundle), bulk)).await?.0
             }
-        }
+        };
+        reply.map(|deliveries| deliveries.0)
     }
 }

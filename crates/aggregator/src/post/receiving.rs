@@ -13,7 +13,7 @@ use sheaf_core::memory::MemoryPlan;
 use sheaf_core::message::aggregator::AggregatorError;
 use sheaf_core::message::job::{List, Listed, Stale};
 use sheaf_core::message::post::{
-    Content, Delivery, HandOver, Letter, MAX_MESSAGE_PIECES, PaintRank, Relay, Reply,
+    Content, Deliveries, Delivery, HandOver, Letter, MAX_MESSAGE_PIECES, PaintRank, Relay, Reply,
 };
 use sheaf_core::message::share::NotMoved;
 use sheaf_net::{Answer, Budget, Incoming, Permit, Router, Service};
@@ -26,8 +26,6 @@ use crate::nodes::not_served;
 
 /// About what a piece of an answer takes, in memory and in its message together.
 const ANSWERED_PIECE_BYTES: usize = 40;
-
-type Deliveries = Result<Vec<Delivery>, AggregatorError>;
 
 /// What a leader has for the letters that it is given.
 pub struct Office {
@@ -85,26 +83,27 @@ impl Post {
     async fn on_relay(
         self: Arc<Self>,
         Incoming { request: Relay(bundle), bulk, .. }: Incoming<Relay>,
-    ) -> Answer<Deliveries> {
+    ) -> Answer<Result<Deliveries, AggregatorError>> {
         let mail = match with_bulk(bundle.letters, bulk) {
             Ok(mail) => mail,
             Err(error) => return Err(error).into(),
         };
         let permit = self.office().relaying.reserve(&mail).await;
         let routed = mail.into_iter().map(|mail| ((Leg::InGroup, mail.letter.to), mail)).collect();
-        Answer { permit, ..Ok(self.dispatch(bundle.attempt, routed).await).into() }
+        let deliveries = Deliveries(self.dispatch(bundle.attempt, routed).await);
+        Answer { permit, ..Ok(deliveries).into() }
     }
 
     async fn on_hand_over(
         self: Arc<Self>,
         Incoming { request: HandOver(bundle), bulk, .. }: Incoming<HandOver>,
-    ) -> Answer<Deliveries> {
+    ) -> Answer<Result<Deliveries, AggregatorError>> {
         let mail = match with_bulk(bundle.letters, bulk) {
             Ok(mail) => mail,
             Err(error) => return Err(error).into(),
         };
         let permit = self.office().opening.reserve(&mail).await;
-        Answer { permit, ..self.open(bundle.attempt, mail).await.into() }
+        Answer { permit, ..self.open(bundle.attempt, mail).await.map(Deliveries).into() }
     }
 
     /// Answers letters that are addressed to this node.

@@ -122,6 +122,12 @@ pub enum Reply {
 /// The reply to one letter, or why there is none.
 pub type Delivery = Result<Reply, AggregatorError>;
 
+/// One for each letter of a [`Bundle`]. Each takes many times more room in memory than on the wire.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Deliveries(
+    #[serde(deserialize_with = "at_most::<MAX_LETTERS, _, _>")] pub Vec<Delivery>,
+);
+
 /// Letters that go the same way. Their bulk comes in the same order.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Bundle {
@@ -163,8 +169,8 @@ pub struct ClearRank {
 }
 
 requests! {
-    90: HandOver => Result<Vec<Delivery>, AggregatorError>;
-    91: Relay => Result<Vec<Delivery>, AggregatorError>;
+    90: HandOver => Result<Deliveries, AggregatorError>;
+    91: Relay => Result<Deliveries, AggregatorError>;
     92: PaintRank => Result<(), NotMoved>;
     93: ClearRank => Result<(u64, u64), NotMoved>;
 }
