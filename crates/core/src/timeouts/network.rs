@@ -14,6 +14,10 @@ pub fn link_silence(cluster: &Cluster) -> Duration {
 /// it has, so this matters only to one that has stopped reading for lack of memory.
 pub const LINK_DRAIN: Duration = Duration::from_secs(1);
 
+/// How long part of a frame's bulk data may lie in a socket, while its reader sleeps until the rest has come.
+/// It is far less than any link's tick, and long enough for a stripe at 50 MB/s.
+pub const UNREAD_BULK: Duration = Duration::from_millis(20);
+
 /// How often a link that may hear nothing for `limit` looks whether it has heard anything, and
 /// sends a ping. The link may close up to one tick before its limit, or one tick after it.
 pub fn link_tick(limit: Duration) -> Duration {

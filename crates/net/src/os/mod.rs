@@ -27,6 +27,7 @@ mod traps;
 mod unmapped;
 mod usage;
 pub mod variables;
+mod wake_mark;
 mod writer;
 
 pub use address::{ip_for_job, listening_place};

@@ -13,6 +13,7 @@ use sheaf_core::codec::checksum;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::frame::{CLEAR_MARK, Preamble, Protection, invalid};
+use super::wake_mark::LONG_READ;
 use crate::Receiver;
 
 /// A TLS record starts with its type, a version and, in two big-endian bytes, its length.
@@ -23,6 +24,8 @@ const MAX_RECORD: usize = RECORD_HEADER + (16 << 10) + 256;
 const READ_AHEAD: usize = 2 << 10;
 /// How far to read ahead in the middle of a long encrypted stretch.
 const LONG_READ_AHEAD: usize = 64 << 10;
+// A read ahead must end with the first byte that arrives.
+const _: () = assert!(LONG_READ_AHEAD + READ_AHEAD < LONG_READ);
 
 /// Opens TLS records. A fuzzer can stand in for it, and so reach the frames inside.
 pub trait Decrypt: Send {

@@ -18,6 +18,7 @@ use socket2::{SockAddr, Socket, TcpKeepalive, Type};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, ReadBuf};
 
+use super::wake_mark::WakeMark;
 use super::{address, descriptors, sys, unmapped};
 use crate::Address;
 
@@ -47,11 +48,22 @@ pub enum Priority {
 }
 
 /// One clone may read while another writes. The socket closes with the last.
-#[derive(Clone)]
 pub struct Stream {
     socket: Arc<AsyncFd<Socket>>,
     has_written: Arc<AtomicBool>,
     pub is_tcp: bool,
+    wake_mark: WakeMark,
+}
+
+impl Clone for Stream {
+    fn clone(&self) -> Self {
+        Self {
+            socket: self.socket.clone(),
+            has_written: self.has_written.clone(),
+            is_tcp: self.is_tcp,
+            wake_mark: WakeMark::new(),
+        }
+    }
 }
 
 /// A look at a [`Stream`] that does not keep it open.
@@ -75,7 +87,12 @@ impl Stream {
     pub fn adopt(socket: Socket, peer: &SockAddr) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         let socket = Arc::new(sys::register(socket)?);
-        Ok(Self { socket, has_written: Arc::default(), is_tcp: !peer.is_unix() })
+        Ok(Self {
+            socket,
+            has_written: Arc::default(),
+            is_tcp: !peer.is_unix(),
+            wake_mark: WakeMark::new(),
+        })
     }
 
     pub fn watch(&self) -> StreamWatch {
@@ -193,8 +210,17 @@ impl AsyncRead for Stream {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        let this = self.get_mut();
         loop {
-            let mut readiness = ready!(self.socket.poll_read_ready(context))?;
+            let Poll::Ready(readiness) = this.socket.poll_read_ready(context) else {
+                if this.is_tcp {
+                    this.wake_mark
+                        .set(this.socket.get_ref(), buffer.remaining(), context)
+                        .map_err(explain)?;
+                }
+                return Poll::Pending;
+            };
+            let mut readiness = readiness?;
             let room = buffer.initialize_unfilled();
             let Ok(read) = readiness.try_io(|socket| socket.get_ref().read(room)) else { continue };
             let read = read.map_err(explain)?;
@@ -202,7 +228,8 @@ impl AsyncRead for Stream {
             if 0 < read && read < room.len() {
                 readiness.clear_ready();
             }
-            self.count(&RECEIVED, read);
+            this.wake_mark.note_read();
+            this.count(&RECEIVED, read);
             buffer.advance(read);
             return Poll::Ready(Ok(()));
         }

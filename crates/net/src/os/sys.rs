@@ -27,6 +27,17 @@ pub fn retransmit_every_second(socket: &impl AsRawFd) {
     unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_TCP, TCP_RTO_MAX_MS, value, length) };
 }
 
+/// Has `socket` count as readable only once it holds so many `bytes`, is short of room, or has ended.
+pub fn set_low_water_mark(socket: &impl AsRawFd, bytes: usize) -> io::Result<()> {
+    let bytes = c_int::try_from(bytes).unwrap_or(c_int::MAX);
+    let (value, length) = (ptr::from_ref(&bytes).cast(), size_of::<c_int>() as u32);
+    // SAFETY: The call only reads `length` bytes at `value`.
+    let status = unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, length)
+    };
+    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
 /// Discards one of `signals` that is pending for this thread, if there is one.
 pub fn discard_pending(signals: &SigSet) {
     let at_once = libc::timespec { tv_sec: 0, tv_nsec: 0 };

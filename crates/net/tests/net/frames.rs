@@ -199,3 +199,22 @@ proptest! {
         }
     }
 }
+
+/// While it awaits long bulk data, a reader is woken only by many bytes at once.
+#[test]
+fn a_short_frame_wakes_a_reader_that_has_waited_for_long_bulk() {
+    let rig = Rig::new("");
+    rig.run(async {
+        let (mut near, mut far) = rig.pipes(&loopback()).await;
+        for bulk in [100 << 10, 0, 1 << 20, 1, MAX_BULK, 0] {
+            let send = async {
+                // So that the reader is asleep by then.
+                rig.host.sleep(Duration::from_millis(5)).await;
+                near.sender.send(vec![frame(10, bulk)]).await
+            };
+            let (received, sent) = tokio::join!(receive(&mut far), send);
+            sent.unwrap();
+            assert_eq!(received.unwrap().1.len(), bulk);
+        }
+    });
+}
