@@ -55,7 +55,9 @@ impl Saving<'_> {
             if entries.is_empty() {
                 return Ok(done);
             }
-            done.segments.push(self.encoder.finish(&*writer, &entries).await?);
+            let segment = self.encoder.finish(&*writer, &entries).await?;
+            done.sealed.extend(writer.seal_if_at_risk(&segment.parts).await);
+            done.segments.push(segment);
             done.traffic.storage += writer.traffic();
         }
     }
